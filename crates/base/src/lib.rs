@@ -1,0 +1,1 @@
+//! Identifiers, the byte codec and the injected environment.

@@ -1,0 +1,1 @@
+//! Catalog records, state and checkpoints.

@@ -1,0 +1,1 @@
+//! The catalog log on object storage.

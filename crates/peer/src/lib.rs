@@ -1,0 +1,1 @@
+//! Requests between database nodes.

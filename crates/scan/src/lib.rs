@@ -1,0 +1,1 @@
+//! The scan messages that cross nodes.

@@ -1,0 +1,1 @@
+//! Memtables, segments and scans over them.

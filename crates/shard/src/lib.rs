@@ -1,0 +1,1 @@
+//! Shard ownership: WAL, manifests, flushes and compaction.
