@@ -1,0 +1,1 @@
+//! The asking side of a scan: fan-out to shard owners.
