@@ -1,0 +1,147 @@
+//! The ports, folders, flags and secrets of each process that `up` starts.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use crate::process::PID_FILE_VARIABLE;
+use crate::{Cluster, Process, Role};
+
+/// Every port of a cluster lies within this many of its first.
+pub const PORTS: u16 = 1000;
+pub const MAX_NODES: u16 = 400;
+pub const MAX_STORES: u16 = 90;
+
+const NODE_PEER_PORTS: u16 = 400;
+const STORE_PORTS: u16 = 800;
+const STORE_PEER_PORTS: u16 = 900;
+
+const TOKEN: &str = "WINDLASS_TOKEN";
+const PEER_SECRET: &str = "WINDLASS_PEER_SECRET";
+const STORE_SECRET: &str = "WINDLASS_STORE_SECRET";
+const ACCESS_KEY: &str = "WINDLASS_S3_ACCESS_KEY";
+const SECRET_KEY: &str = "WINDLASS_S3_SECRET_KEY";
+
+/// Where the cluster keeps its data.
+pub enum Storage {
+    /// Store processes of its own, optionally slowed by `PUT_MS,GET_MS`.
+    Bundled { processes: u16, latency: Option<String> },
+    /// An existing S3 bucket.
+    External { url: String, bucket: String, access_key: String, secret_key: String },
+}
+
+pub struct Layout {
+    pub binary: PathBuf,
+    /// Absolute, so that `argv` works from any folder.
+    pub dir: PathBuf,
+    pub port: u16,
+    pub nodes: u16,
+    pub storage: Storage,
+    /// Appended to every `windlass serve`.
+    pub serve_flags: Vec<String>,
+}
+
+/// 192 random bits.
+pub fn secret() -> String {
+    hex::encode(rand::random::<[u8; 24]>())
+}
+
+impl Layout {
+    /// Describes every process, keeping the secrets of an `earlier` run in the same folder.
+    pub fn plan(&self, earlier: Option<&Cluster>) -> Cluster {
+        let kept = |name: &'static str| {
+            let mut processes = earlier.iter().flat_map(|cluster| &cluster.processes);
+            (name, processes.find_map(|process| process.env.get(name).cloned()).unwrap_or_else(secret))
+        };
+        let token = kept(TOKEN);
+        let mut processes = Vec::new();
+        let (urls, bucket, keys) = match &self.storage {
+            Storage::Bundled { processes: count, latency } => {
+                let keys = [kept(ACCESS_KEY), kept(SECRET_KEY)];
+                let secrets = [&keys[..], &[kept(STORE_SECRET)]].concat();
+                processes.extend((0..*count).map(|index| self.store(index, *count, latency, &secrets)));
+                let urls: Vec<_> = processes.iter().map(|store| store.url.as_str()).collect();
+                (urls.join(","), "windlass", keys)
+            }
+            Storage::External { url, bucket, access_key, secret_key } => (
+                url.clone(),
+                bucket.as_str(),
+                [(ACCESS_KEY, access_key.clone()), (SECRET_KEY, secret_key.clone())],
+            ),
+        };
+        let secrets = [&keys[..], &[token.clone(), kept(PEER_SECRET)]].concat();
+        let mut node = self.blank(Role::Node, "serve", &secrets);
+        node.set_flag("--s3-url", urls);
+        node.set_flag("--s3-bucket", bucket);
+        node.argv.extend(self.serve_flags.iter().cloned());
+        processes.extend((0..self.nodes).map(|index| Self::node_like(&node, &self.dir, self.port, index)));
+        Cluster { token: token.1, processes }
+    }
+
+    /// Node number `index`, counted from zero, with the other settings of `template`.
+    pub fn node_like(template: &Process, dir: &Path, port: u16, index: u16) -> Process {
+        let mut node = template.clone();
+        place(&mut node, dir, format!("node{}", index + 1), port + index, port + NODE_PEER_PORTS + index);
+        node.set_flag("--name", node.name.clone());
+        node
+    }
+
+    /// The ports that a cluster starting at `port` uses for its first `count` processes of each role.
+    pub fn ports(port: u16, count: u16) -> impl Iterator<Item = u16> {
+        let nodes = [0, NODE_PEER_PORTS].map(|offset| port + offset..port + offset + count);
+        let stores = [STORE_PORTS, STORE_PEER_PORTS]
+            .map(|offset| port + offset..port + offset + count.min(MAX_STORES));
+        nodes.into_iter().chain(stores).flatten()
+    }
+
+    fn store(&self, index: u16, count: u16, latency: &Option<String>, secrets: &[(&str, String)]) -> Process {
+        let peer_port = |index| self.port + STORE_PEER_PORTS + index;
+        let peers: Vec<_> =
+            (0..count).map(|peer| format!("{}={}", peer + 1, loopback(peer_port(peer)))).collect();
+        let mut store = self.blank(Role::Store, "store", secrets);
+        place(
+            &mut store,
+            &self.dir,
+            format!("store{}", index + 1),
+            self.port + STORE_PORTS + index,
+            peer_port(index),
+        );
+        store.set_flag("--id", index + 1);
+        store.set_flag("--peers", peers.join(","));
+        if let Some(latency) = latency {
+            store.set_flag("--latency", latency);
+        }
+        store
+    }
+
+    fn blank(&self, role: Role, command: &str, secrets: &[(&str, String)]) -> Process {
+        Process {
+            name: String::new(),
+            role,
+            url: String::new(),
+            pid: 0,
+            argv: vec![self.binary.display().to_string(), command.to_owned()],
+            env: secrets
+                .iter()
+                .map(|(name, value)| (name.to_string(), value.clone()))
+                .collect::<BTreeMap<_, _>>(),
+            dir: PathBuf::new(),
+            log: PathBuf::new(),
+        }
+    }
+}
+
+/// Gives a process its name, ports and files. The log and the pid file outlive a wiped `dir`.
+fn place(process: &mut Process, dir: &Path, name: String, port: u16, peer_port: u16) {
+    process.url = format!("http://{}", loopback(port));
+    process.dir = dir.join(&name);
+    process.log = dir.join(format!("{name}.log"));
+    process.env.insert(PID_FILE_VARIABLE.into(), dir.join(format!("{name}.pid")).display().to_string());
+    process.set_flag("--dir", process.dir.display().to_string());
+    process.set_flag("--listen", loopback(port));
+    process.set_flag("--peer-listen", loopback(peer_port));
+    process.name = name;
+}
+
+fn loopback(port: u16) -> String {
+    format!("127.0.0.1:{port}")
+}

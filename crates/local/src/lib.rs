@@ -1,0 +1,15 @@
+//! A cluster of processes on one machine, as `windlass up` lays it out.
+//!
+//! `DIR/cluster.json` ([`Cluster`]) says how to start each process. Whoever restarts one (`up`,
+//! `upgrade roll`, a test, a person) runs its `argv` with its `env`. The process then holds a lock on its
+//! [`PidFile`], so all of them can find it again without trusting a stale process ID.
+
+mod cluster;
+mod layout;
+mod pid_file;
+mod process;
+
+pub use cluster::Cluster;
+pub use layout::{Layout, MAX_NODES, MAX_STORES, PORTS, Storage, secret};
+pub use pid_file::PidFile;
+pub use process::{Lifetime, Process, Role, Signal, http_client};

@@ -1,0 +1,82 @@
+//! What to start.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use windlass_local::{Process, Role};
+
+/// A bucket outside the cluster, such as [`crate::Minio`]'s.
+#[derive(Clone)]
+pub struct ExternalS3 {
+    pub url: String,
+    pub bucket: String,
+    pub access_key: String,
+    pub secret_key: String,
+}
+
+#[derive(Clone)]
+pub struct Options {
+    pub binary: PathBuf,
+    pub nodes: u16,
+    pub store_nodes: u16,
+    /// By default a temporary folder, deleted with the cluster unless the thread is panicking.
+    pub dir: Option<PathBuf>,
+    /// The first of 1,000 ports. By default free ones are found.
+    pub port: Option<u16>,
+    /// Milliseconds added to each put and each get of the bundled store.
+    pub store_latency: Option<(u32, u32)>,
+    /// Used in place of the bundled store.
+    pub s3: Option<ExternalS3>,
+    /// Appended to every `windlass serve`, one word each.
+    pub serve_flags: Vec<String>,
+    /// Set for every process, restarted ones included.
+    pub env: BTreeMap<String, String>,
+}
+
+impl Options {
+    /// Three nodes on three store processes.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            nodes: 3,
+            store_nodes: 3,
+            dir: None,
+            port: None,
+            store_latency: None,
+            s3: None,
+            serve_flags: Vec::new(),
+            env: BTreeMap::new(),
+        }
+    }
+
+    /// The `windlass up` that starts the cluster.
+    pub(crate) fn up(&self, dir: &Path, port: u16) -> Process {
+        let mut up = Process {
+            name: "up".into(),
+            role: Role::Node,
+            url: String::new(),
+            pid: 0,
+            argv: vec![self.binary.display().to_string(), "up".into()],
+            env: self.env.clone(),
+            dir: dir.into(),
+            log: dir.join("up.log"),
+        };
+        up.set_flag("--dir", dir.display());
+        up.set_flag("--port", port);
+        up.set_flag("--nodes", self.nodes);
+        if let Some(s3) = &self.s3 {
+            up.set_flag("--s3-url", &s3.url);
+            up.set_flag("--s3-bucket", &s3.bucket);
+            up.env.insert("WINDLASS_S3_ACCESS_KEY".into(), s3.access_key.clone());
+            up.env.insert("WINDLASS_S3_SECRET_KEY".into(), s3.secret_key.clone());
+        } else {
+            up.set_flag("--store-nodes", self.store_nodes);
+        }
+        if let Some((put, get)) = self.store_latency {
+            up.set_flag("--store-latency", format!("{put},{get}"));
+        }
+        up.argv.push("--".into());
+        up.argv.extend(self.serve_flags.iter().cloned());
+        up
+    }
+}
