@@ -1,1 +1,3 @@
 //! The load generator and benchmarks.
+
+pub mod data;
