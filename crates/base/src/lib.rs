@@ -1,1 +1,27 @@
-//! Identifiers, the byte codec and the injected environment.
+//! What every other crate shares: identifiers, the byte codec and the injected environment.
+//!
+//! This crate knows nothing about catalogs, shards or SQL.
+
+mod budget;
+mod codec;
+mod env;
+mod host;
+mod ids;
+mod kind;
+pub mod metrics;
+mod seal;
+
+pub use budget::{Budget, Reservation};
+pub use codec::{DecodeError, Reader, Writer, unzigzag, zigzag};
+pub use env::{Env, Host, Job, Task};
+pub use host::{SeededHost, SystemHost};
+pub use ids::{ClusterId, ColumnId, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, TableId};
+pub use kind::ColumnKind;
+pub use seal::{SEAL_HEADER_BYTES, Seal, SealError};
+
+/// The hasher behind [`HashMap`] and [`HashSet`].
+pub type Hasher = foldhash::fast::FixedState;
+/// A hash map that iterates in the same order on every run, so that a seed replays exactly.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, Hasher>;
+/// A hash set that iterates in the same order on every run.
+pub type HashSet<K> = std::collections::HashSet<K, Hasher>;

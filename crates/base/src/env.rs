@@ -1,0 +1,146 @@
+//! Tasks, the wall clock and randomness, passed in so that a simulation can own them.
+//!
+//! Timers come from `tokio::time`, which a simulation pauses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::metrics::Metrics;
+use crate::{SeededHost, SystemHost};
+
+/// A piece of blocking work.
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// The machine under a node: the real one, or a simulated one.
+pub trait Host: Send + Sync + 'static {
+    /// Nanoseconds since 1970. May jump either way; no promise may rest on it.
+    fn wall_nanos(&self) -> i64;
+    fn random(&self) -> u64;
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs CPU-heavy work where it cannot delay acknowledgements.
+    fn compute(&self, job: Job);
+    /// How many jobs [`Self::compute`] runs at once.
+    fn parallelism(&self) -> usize {
+        1
+    }
+}
+
+/// A [`Host`] and a scope for tasks. Cancelling the scope drops its tasks and those of its children.
+#[derive(Clone)]
+pub struct Env {
+    host: Arc<dyn Host>,
+    scope: CancellationToken,
+    metrics: Arc<Metrics>,
+}
+
+/// The result of a spawned task, or an error if its scope was cancelled. Dropping this detaches the task.
+pub type Task<T> = oneshot::Receiver<T>;
+
+impl Env {
+    pub fn new(host: Arc<dyn Host>) -> Self {
+        Self { host, scope: CancellationToken::new(), metrics: Arc::default() }
+    }
+
+    /// The real machine. Call this inside the runtime that is to run the tasks.
+    pub fn system() -> Self {
+        Self::new(Arc::new(SystemHost::new()))
+    }
+
+    /// A repeatable environment for tests.
+    pub fn seeded(seed: u64) -> Self {
+        Self::new(Arc::new(SeededHost::new(seed)))
+    }
+
+    /// A scope that ends with this one, and can also be cancelled alone.
+    #[must_use]
+    pub fn child(&self) -> Self {
+        Self { scope: self.scope.child_token(), ..self.clone() }
+    }
+
+    pub fn cancel(&self) {
+        self.scope.cancel();
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.scope.is_cancelled()
+    }
+
+    pub async fn cancelled(&self) {
+        self.scope.cancelled().await;
+    }
+
+    /// Runs `work` here and now, or gives `None` once the scope is cancelled.
+    pub async fn run<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.scope.cancelled() => None,
+            result = work => Some(result),
+        }
+    }
+
+    /// Runs `work` in the background until it ends or the scope is cancelled. A panic in it stops the node.
+    pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        let (sender, task) = oneshot::channel();
+        let env = self.clone();
+        self.host.spawn(Box::pin(async move {
+            if let Some(result) = env.run(work).await {
+                let _ = sender.send(result);
+            }
+        }));
+        task
+    }
+
+    /// Runs CPU-heavy work on the low-priority pool. Work whose caller has gone before it starts is skipped.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, result) = oneshot::channel();
+        self.host.compute(Box::new(move || {
+            if !sender.is_closed() {
+                let _ = sender.send(work());
+            }
+        }));
+        result.await.expect("a host runs every job that is still awaited")
+    }
+
+    /// How many [`Self::compute`] jobs run at once.
+    pub fn parallelism(&self) -> usize {
+        self.host.parallelism()
+    }
+
+    /// Nanoseconds since 1970. May jump either way; no promise may rest on it.
+    pub fn wall_nanos(&self) -> i64 {
+        self.host.wall_nanos()
+    }
+
+    pub fn random(&self) -> u64 {
+        self.host.random()
+    }
+
+    /// A random duration between a half and one and a half times `mean`.
+    pub fn jitter(&self, mean: Duration) -> Duration {
+        mean.mul_f64(0.5 + (self.random() >> 11) as f64 / (1u64 << 53) as f64)
+    }
+
+    pub fn metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn cancelling_a_scope_ends_its_tasks_and_no_others() {
+        let parent = Env::system();
+        let child = parent.child();
+        let stuck = child.child().spawn(std::future::pending::<()>());
+        child.cancel();
+        assert!(stuck.await.is_err());
+        assert_eq!(parent.spawn(async { 1 }).await, Ok(1));
+        assert_eq!(parent.compute(|| 2).await, 2);
+    }
+}

@@ -1,0 +1,115 @@
+//! The real machine, and a repeatable one for tests.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::time::Instant;
+
+use crate::{Host, Job};
+
+/// How much less the kernel favours compute threads than the threads that acknowledge writes.
+#[cfg(target_os = "linux")]
+const COMPUTE_NICENESS: i32 = 5;
+
+/// The real clock, randomness and threads.
+pub struct SystemHost {
+    tasks: Handle,
+    compute: Option<Runtime>,
+    parallelism: usize,
+}
+
+impl SystemHost {
+    pub(crate) fn new() -> Self {
+        // Two at least, so that one long compaction on a one-core machine does not hold up every scan.
+        let parallelism = std::thread::available_parallelism().map_or(1, usize::from).max(2);
+        let compute = Builder::new_current_thread()
+            .max_blocking_threads(parallelism)
+            .thread_name("compute")
+            .on_thread_start(|| {
+                // Only Linux keeps a niceness for each thread.
+                #[cfg(target_os = "linux")]
+                let _ = rustix::process::nice(COMPUTE_NICENESS);
+            })
+            .build()
+            .expect("a runtime without drivers needs no resources");
+        Self { tasks: Handle::current(), compute: Some(compute), parallelism }
+    }
+}
+
+/// A halted node is recoverable; one that carries on without one of its tasks may not be.
+fn halt() -> ! {
+    tracing::error!("stopping, because an internal invariant is broken");
+    std::process::abort()
+}
+
+impl Host for SystemHost {
+    fn wall_nanos(&self) -> i64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.tasks
+            .spawn(AssertUnwindSafe(task).catch_unwind().map(|result| result.unwrap_or_else(|_| halt())));
+    }
+
+    fn compute(&self, job: Job) {
+        let pool = self.compute.as_ref().expect("the pool lives until the host is dropped");
+        pool.spawn_blocking(|| catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|_| halt()));
+    }
+
+    fn parallelism(&self) -> usize {
+        self.parallelism
+    }
+}
+
+impl Drop for SystemHost {
+    fn drop(&mut self) {
+        // A plain drop would block, which a task may not do.
+        if let Some(pool) = self.compute.take() {
+            pool.shutdown_background();
+        }
+    }
+}
+
+/// Seeded randomness, a wall clock that follows `tokio::time`, and compute jobs that run at once.
+pub struct SeededHost {
+    rng: Mutex<StdRng>,
+    started: Instant,
+}
+
+impl SeededHost {
+    /// 2025-03-01T00:00:00Z.
+    const START_NANOS: i64 = 1_740_787_200_000_000_000;
+
+    pub fn new(seed: u64) -> Self {
+        Self { rng: Mutex::new(StdRng::seed_from_u64(seed)), started: Instant::now() }
+    }
+}
+
+impl Host for SeededHost {
+    fn wall_nanos(&self) -> i64 {
+        Self::START_NANOS + self.started.elapsed().as_nanos() as i64
+    }
+
+    fn random(&self) -> u64 {
+        self.rng.lock().random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn compute(&self, job: Job) {
+        job();
+    }
+}

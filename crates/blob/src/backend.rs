@@ -1,0 +1,67 @@
+//! The few requests that Windlass makes of a store.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// An object's ETag. It may be a hash of the content, so an object that is swapped must carry a counter.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version(pub Arc<str>);
+
+/// An object, or the part of it that was asked for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    pub body: Bytes,
+    pub version: Version,
+}
+
+/// One entry of a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub key: String,
+    pub size: u64,
+}
+
+/// When a put may take effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Always,
+    /// Only if the key is absent.
+    Absent,
+    /// Only if the key holds this version. MinIO also accepts an absent key, so never rely on that refusal.
+    Holds(Version),
+}
+
+/// Why one attempt failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BackendError {
+    #[error("no such key")]
+    NotFound,
+    /// This attempt did nothing: its condition failed, or it overlapped a rival.
+    #[error("the condition of the put does not hold")]
+    Precondition,
+    /// A put or delete may have been applied, or may yet be.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Trying again cannot help: wrong credentials, a missing bucket or a range past the end.
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// One attempt at a request to a store whose keys are each linearizable.
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// Reads an object or a non-empty range of it. A range is cut at the object's end.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError>;
+
+    async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError>;
+
+    /// Deletes a key; an absent key is no error.
+    async fn delete(&self, key: &str) -> Result<(), BackendError>;
+
+    /// Lists, in key order, the keys at any depth under `directory` (which ends in `/`, or is empty) that
+    /// sort after the whole key `after`. Every key present throughout the call is listed.
+    async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError>;
+}

@@ -1,0 +1,213 @@
+//! Retries, and the settling of conditional puts.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use windlass_base::Env;
+use windlass_base::metrics::Counter;
+
+use crate::{Backend, BackendError, Condition, Listed, MemoryBackend, Object, Version};
+
+/// How long a request is retried unless [`Bucket::with_patience`] says otherwise.
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(20);
+/// An attempt that takes longer is given up. A backend that knows its endpoints fails over sooner.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A put or ranged get is allowed a further second for each this many bytes.
+const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
+const FIRST_BACKOFF: Duration = Duration::from_millis(5);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+
+/// A request that got no answer. A put or delete may have been applied, or may yet be.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("the blob store is unavailable: {0}")]
+    Unavailable(String),
+    /// Trying again cannot help.
+    #[error("the blob store refused a request: {0}")]
+    Refused(String),
+}
+
+/// The settled outcome of [`Bucket::create`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Created {
+    Won(Version),
+    /// The key holds this other object.
+    Lost(Object),
+}
+
+/// The settled outcome of [`Bucket::swap`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Swapped {
+    Won(Version),
+    /// The key now holds this other object, or none. An attempt of ours whose reply went missing may have
+    /// won and been overwritten since, so this never licenses deleting what our body names.
+    Lost(Option<Object>),
+}
+
+/// A cluster's bucket. Clones are cheap. Dropping a call leaves its outcome unknown.
+#[derive(Clone)]
+pub struct Bucket {
+    shared: Arc<Shared>,
+    patience: Duration,
+}
+
+struct Shared {
+    env: Env,
+    backend: Arc<dyn Backend>,
+    /// When the oldest request began that no answer, to it or to any other, has followed.
+    unanswered_since: Mutex<Option<Instant>>,
+    gets: Counter,
+    puts: Counter,
+    lists: Counter,
+    deletes: Counter,
+    put_bytes: Counter,
+    failures: Counter,
+}
+
+impl Bucket {
+    pub fn new(env: &Env, backend: Arc<dyn Backend>) -> Self {
+        let metrics = env.metrics();
+        let shared = Shared {
+            env: env.clone(),
+            backend,
+            unanswered_since: Mutex::default(),
+            gets: metrics.counter("blob_gets", "Get requests sent to the blob store"),
+            puts: metrics.counter("blob_puts", "Put requests sent to the blob store"),
+            lists: metrics.counter("blob_lists", "List requests sent to the blob store"),
+            deletes: metrics.counter("blob_deletes", "Delete requests sent to the blob store"),
+            put_bytes: metrics.counter("blob_put_bytes", "Bytes sent to the blob store"),
+            failures: metrics.counter("blob_failures", "Requests that the blob store did not answer"),
+        };
+        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE }
+    }
+
+    /// A new, empty bucket in memory.
+    pub fn in_memory(env: &Env) -> Self {
+        Self::new(env, Arc::new(MemoryBackend::default()))
+    }
+
+    /// The same bucket, starting no new attempt once a request has taken `patience`.
+    #[must_use]
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { shared: self.shared.clone(), patience }
+    }
+
+    /// How long this node has been asking the store without getting any answer.
+    pub fn silence(&self) -> Duration {
+        self.shared.unanswered_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    pub async fn get(&self, key: &str) -> Result<Option<Object>, StoreError> {
+        self.retry(&self.shared.gets, 0, || self.shared.backend.get(key, None)).await
+    }
+
+    /// Reads a non-empty range, cut at the object's end.
+    pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
+        let bytes = range.end.saturating_sub(range.start);
+        let get = || self.shared.backend.get(key, Some(range.clone()));
+        Ok(self.retry(&self.shared.gets, bytes, get).await?.map(|object| object.body))
+    }
+
+    /// Puts unconditionally: for hints, and for keys that only ever get these bytes.
+    pub async fn put(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
+        let put = self.put_if(key, &body, Condition::Always).await?;
+        put.map(drop).ok_or_else(|| StoreError::Unavailable(format!("the put of {key} met a rival")))
+    }
+
+    /// Puts unless the key exists. No rival may put the same bytes: they are how we know our own put when
+    /// its reply was lost and the resend finds the key taken.
+    pub async fn create(&self, key: &str, body: Bytes) -> Result<Created, StoreError> {
+        Ok(match self.settle(key, body, None).await? {
+            Swapped::Won(version) => Created::Won(version),
+            Swapped::Lost(found) => Created::Lost(found.expect("an absent key is what a create expects")),
+        })
+    }
+
+    /// Puts if the key still holds `expected`. As with [`Self::create`], no rival may put the same bytes.
+    pub async fn swap(&self, key: &str, expected: &Version, body: Bytes) -> Result<Swapped, StoreError> {
+        self.settle(key, body, Some(expected)).await
+    }
+
+    pub async fn delete(&self, key: &str) -> Result<(), StoreError> {
+        self.retry(&self.shared.deletes, 0, || self.shared.backend.delete(key)).await.map(drop)
+    }
+
+    /// See [`Backend::list`].
+    pub async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, StoreError> {
+        let listed = self.retry(&self.shared.lists, 0, || self.shared.backend.list(directory, after)).await?;
+        // An empty listing would read as "nothing to replay".
+        listed.ok_or_else(|| StoreError::Refused(format!("{directory} cannot be listed: no such bucket")))
+    }
+
+    async fn settle(
+        &self,
+        key: &str,
+        body: Bytes,
+        expected: Option<&Version>,
+    ) -> Result<Swapped, StoreError> {
+        let started = Instant::now();
+        loop {
+            let condition = expected.map_or(Condition::Absent, |version| Condition::Holds(version.clone()));
+            if let Some(version) = self.put_if(key, &body, condition).await? {
+                return Ok(Swapped::Won(version));
+            }
+            match self.get(key).await? {
+                Some(found) if found.body == body => return Ok(Swapped::Won(found.version)),
+                // S3 also refuses a put that merely overlaps a rival's, and then nothing is decided.
+                found if found.as_ref().map(|object| &object.version) == expected => {}
+                found => return Ok(Swapped::Lost(found)),
+            }
+            if started.elapsed() >= self.patience {
+                return Err(StoreError::Unavailable(format!("the put of {key} keeps meeting rivals")));
+            }
+            sleep(self.shared.env.jitter(FIRST_BACKOFF)).await;
+        }
+    }
+
+    async fn put_if(&self, key: &str, body: &Bytes, when: Condition) -> Result<Option<Version>, StoreError> {
+        let bytes = body.len() as u64;
+        self.shared.put_bytes.inc_by(bytes);
+        self.retry(&self.shared.puts, bytes, || self.shared.backend.put(key, body.clone(), when.clone()))
+            .await
+    }
+
+    /// Repeats `attempt` until the store answers. `None` is a missing key or a failed condition.
+    async fn retry<T, F>(
+        &self,
+        requests: &Counter,
+        bytes: u64,
+        attempt: impl Fn() -> F,
+    ) -> Result<Option<T>, StoreError>
+    where
+        F: Future<Output = Result<T, BackendError>>,
+    {
+        let started = Instant::now();
+        let allowed = ATTEMPT_TIMEOUT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND);
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            requests.inc();
+            self.shared.unanswered_since.lock().get_or_insert_with(Instant::now);
+            let timed_out = |_| Err(BackendError::Unavailable(format!("no answer in {allowed:?}")));
+            let answer = match timeout(allowed, attempt()).await.unwrap_or_else(timed_out) {
+                Ok(value) => Some(value),
+                Err(BackendError::NotFound | BackendError::Precondition) => None,
+                Err(BackendError::Refused(reason)) => return Err(StoreError::Refused(reason)),
+                Err(BackendError::Unavailable(reason)) => {
+                    self.shared.failures.inc();
+                    if started.elapsed() >= self.patience {
+                        return Err(StoreError::Unavailable(reason));
+                    }
+                    sleep(self.shared.env.jitter(backoff)).await;
+                    backoff = MAX_BACKOFF.min(backoff * 2);
+                    continue;
+                }
+            };
+            *self.shared.unanswered_since.lock() = None;
+            return Ok(answer);
+        }
+    }
+}

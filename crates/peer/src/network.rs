@@ -1,0 +1,81 @@
+//! The interface that the real and the simulated network share.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use windlass_base::{ClusterId, Env, Level};
+
+/// The longest request or reply.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+
+/// Where a node takes peer requests: `host:port`.
+pub type Address = Arc<str>;
+
+/// Whom a request is for. The numbers are part of the wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(u8)]
+pub enum Service {
+    /// Failure detection.
+    Probe = 0,
+    /// Load reports and requests to flush before a move.
+    Placement = 1,
+    /// Intents for the coordinator, and new entries from it.
+    Log = 2,
+    /// Reads of the catalog tail on another node's behalf.
+    Tail = 3,
+    /// Batches for a shard's owner.
+    Write = 4,
+    /// Scans of a shard.
+    Scan = 5,
+}
+
+impl Service {
+    pub const ALL: [Self; 6] = [Self::Probe, Self::Placement, Self::Log, Self::Tail, Self::Write, Self::Scan];
+}
+
+/// A request without a reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The request did not reach a handler, and never will.
+    #[error("the peer cannot be reached: {0}")]
+    NotSent(String),
+    /// The request may have been handled, or may yet be.
+    #[error("the peer did not reply: {0}")]
+    Lost(String),
+}
+
+/// Answers the requests of one [`Service`]. Any `Fn(Bytes) -> impl Future<Output = Bytes>` is one.
+#[async_trait]
+pub trait Handler: Send + Sync + 'static {
+    async fn handle(&self, request: Bytes) -> Bytes;
+}
+
+#[async_trait]
+impl<F, R> Handler for F
+where
+    F: Fn(Bytes) -> R + Send + Sync + 'static,
+    R: Future<Output = Bytes> + Send,
+{
+    async fn handle(&self, request: Bytes) -> Bytes {
+        self(request).await
+    }
+}
+
+/// One node's end of the network. Requests may be delayed, reordered, duplicated or lost.
+#[async_trait]
+pub trait Network: Send + Sync + 'static {
+    /// The address at which peers reach this node.
+    fn address(&self) -> &Address;
+
+    /// Says which cluster this node belongs to and what level its binary has. Peers of another cluster, and
+    /// all peers until this is called, are turned away.
+    fn identify(&self, _cluster: ClusterId, _level: Level) {}
+
+    /// Has `handler` answer `service`, in place of any before it, until `env` is cancelled.
+    fn serve(&self, env: &Env, service: Service, handler: Arc<dyn Handler>);
+
+    /// Sends a request and waits for the reply. A request to our own address skips the socket. Dropping the
+    /// call does not stop the handler, and is like [`CallError::Lost`].
+    async fn call(&self, to: &Address, service: Service, request: Bytes) -> Result<Bytes, CallError>;
+}
