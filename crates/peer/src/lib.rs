@@ -6,7 +6,9 @@
 mod memory;
 mod network;
 mod services;
+mod tcp;
 
 pub use memory::MemoryHub;
 pub use network::{Address, CallError, Handler, MAX_MESSAGE_BYTES, Network, Service};
 pub use services::Services;
+pub use tcp::{PeerTls, TcpConfig, TcpNetwork};

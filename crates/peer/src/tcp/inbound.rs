@@ -1,0 +1,86 @@
+//! Connections that peers opened.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::frame::{Frame, QUEUE_FRAMES};
+use super::handshake::{Role, shake};
+use super::{CONNECT_TIMEOUT, Endpoint, Stream, tune};
+use crate::services::stopped;
+use crate::{CallError, Service};
+
+/// The pause after a failed accept, which mostly means that the process is out of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
+    let open = endpoint.env.metrics().gauge("peer_connections_in", "Open connections from peers");
+    loop {
+        match listener.accept().await {
+            Ok((socket, from)) => {
+                let (shared, open) = (endpoint.clone(), open.clone());
+                endpoint.env.spawn(async move {
+                    open.inc();
+                    if let Err(error) = serve(&shared, socket).await {
+                        tracing::debug!(%from, %error, "a peer's connection ended");
+                    }
+                    open.dec();
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer's connection");
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn accept(endpoint: &Endpoint, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
+    tune(&socket)?;
+    let mut stream: Box<dyn Stream> = match &endpoint.config.tls {
+        Some(tls) => Box::new(TlsAcceptor::from(tls.server.clone()).accept(socket).await?),
+        None => Box::new(socket),
+    };
+    shake(endpoint, &mut *stream, Role::Listener).await?;
+    Ok(stream)
+}
+
+async fn serve(endpoint: &Arc<Endpoint>, socket: TcpStream) -> io::Result<()> {
+    let (reader, mut writer) = tokio::io::split(timeout(CONNECT_TIMEOUT, accept(endpoint, socket)).await??);
+    let (replies, mut queue) = mpsc::channel(QUEUE_FRAMES);
+    let read = async {
+        let mut reader = BufReader::new(reader);
+        loop {
+            let request = Frame::read(&mut reader).await?;
+            endpoint.env.spawn(answer(endpoint.clone(), request, replies.clone()));
+        }
+    };
+    let write = async {
+        let mut frames = Vec::new();
+        while queue.recv_many(&mut frames, QUEUE_FRAMES).await > 0 {
+            Frame::write_all(&mut writer, &mut frames).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        ended = write => ended,
+        ended = read => ended,
+    }
+}
+
+async fn answer(endpoint: Arc<Endpoint>, request: Frame, replies: mpsc::Sender<Frame>) {
+    let outcome = async {
+        let service = Service::ALL.get(usize::from(request.code));
+        let service = service.ok_or_else(|| CallError::NotSent("it does not know the service".into()))?;
+        let (env, handler) = endpoint.services.handler(*service)?;
+        env.run(handler.handle(request.body)).await.ok_or_else(stopped)
+    };
+    let _ = replies.send(Frame::reply(request.call, outcome.await)).await;
+}

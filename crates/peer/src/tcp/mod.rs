@@ -1,0 +1,131 @@
+//! The real network: requests multiplexed over TCP, with a shared secret and optional TLS.
+//!
+//! A node opens at most three connections to a peer, one for each [`Lane`], when it first needs them, and
+//! closes them when idle. So its connections follow whom it talks to, not the size of the cluster.
+
+mod frame;
+mod handshake;
+mod inbound;
+mod outbound;
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::net::sockopt;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::rustls::{ClientConfig, ServerConfig};
+use windlass_base::{ClusterId, Env, HashMap, Level};
+
+use self::outbound::Connection;
+use crate::{Address, CallError, Handler, MAX_MESSAGE_BYTES, Network, Service, Services};
+
+/// How long connecting and the handshake may take together.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection whose bytes go unacknowledged this long is closed. Left open, TCP's back-off would keep it
+/// silent long after a partition has healed.
+const DEAD_LINK_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The certificates that peers show and trust.
+#[derive(Clone)]
+pub struct PeerTls {
+    pub server: Arc<ServerConfig>,
+    pub client: Arc<ClientConfig>,
+}
+
+/// How a node meets its peers.
+#[derive(Clone)]
+pub struct TcpConfig {
+    /// The `host:port` at which peers reach the listener.
+    pub advertise: Address,
+    /// The same on every node. It is proved, never sent.
+    pub secret: String,
+    pub tls: Option<PeerTls>,
+}
+
+/// Keeps a probe from queueing behind a batch, and a batch from queueing behind a scan's result.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lane {
+    Control,
+    Write,
+    Scan,
+}
+
+impl From<Service> for Lane {
+    fn from(service: Service) -> Self {
+        match service {
+            Service::Probe | Service::Placement | Service::Log | Service::Tail => Self::Control,
+            Service::Write => Self::Write,
+            Service::Scan => Self::Scan,
+        }
+    }
+}
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+/// What both directions need.
+struct Endpoint {
+    env: Env,
+    config: TcpConfig,
+    identity: OnceLock<(ClusterId, Level)>,
+    services: Services,
+    connections: Mutex<HashMap<(Address, Lane), Arc<Connection>>>,
+}
+
+/// A [`Network`] over TCP.
+pub struct TcpNetwork(Arc<Endpoint>);
+
+impl TcpNetwork {
+    /// Takes peers' connections on `listener` until `env` is cancelled.
+    pub fn start(env: &Env, listener: TcpListener, config: TcpConfig) -> Arc<Self> {
+        let endpoint = Arc::new(Endpoint {
+            env: env.clone(),
+            config,
+            identity: OnceLock::new(),
+            services: Services::default(),
+            connections: Mutex::default(),
+        });
+        env.spawn(inbound::listen(endpoint.clone(), listener));
+        Arc::new(Self(endpoint))
+    }
+}
+
+#[async_trait]
+impl Network for TcpNetwork {
+    fn address(&self) -> &Address {
+        &self.0.config.advertise
+    }
+
+    fn identify(&self, cluster: ClusterId, level: Level) {
+        self.0.identity.get_or_init(|| (cluster, level));
+    }
+
+    fn serve(&self, env: &Env, service: Service, handler: Arc<dyn Handler>) {
+        self.0.services.serve(env, service, handler);
+    }
+
+    async fn call(&self, to: &Address, service: Service, request: Bytes) -> Result<Bytes, CallError> {
+        if request.len() > MAX_MESSAGE_BYTES {
+            return Err(CallError::NotSent(format!("the request is over {MAX_MESSAGE_BYTES} bytes")));
+        }
+        if to == self.address() {
+            return self.0.services.dispatch(service, request).await;
+        }
+        Connection::to(&self.0, to, service.into()).call(service, request).await
+    }
+}
+
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, DEAD_LINK_TIMEOUT)?;
+    sockopt::set_tcp_keepintvl(socket, Duration::from_secs(1))?;
+    #[cfg(target_os = "linux")]
+    sockopt::set_tcp_user_timeout(socket, DEAD_LINK_TIMEOUT.as_millis() as u32)?;
+    Ok(())
+}
