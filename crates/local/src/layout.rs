@@ -13,13 +13,12 @@ pub const MAX_STORES: u16 = 90;
 
 const NODE_PEER_PORTS: u16 = 400;
 const STORE_PORTS: u16 = 800;
-const STORE_PEER_PORTS: u16 = 900;
 
 const TOKEN: &str = "WINDLASS_TOKEN";
 const PEER_SECRET: &str = "WINDLASS_PEER_SECRET";
-const STORE_SECRET: &str = "WINDLASS_STORE_SECRET";
-const ACCESS_KEY: &str = "WINDLASS_S3_ACCESS_KEY";
-const SECRET_KEY: &str = "WINDLASS_S3_SECRET_KEY";
+const STORE_SECRET: &str = "WINDLASS_STORE_REPLICA_SECRET";
+const ACCESS_KEY: &str = "WINDLASS_STORE_ACCESS_KEY";
+const SECRET_KEY: &str = "WINDLASS_STORE_SECRET_KEY";
 
 /// Where the cluster keeps its data.
 pub enum Storage {
@@ -70,8 +69,8 @@ impl Layout {
         };
         let secrets = [&keys[..], &[token.clone(), kept(PEER_SECRET)]].concat();
         let mut node = self.blank(Role::Node, "serve", &secrets);
-        node.set_flag("--s3-url", urls);
-        node.set_flag("--s3-bucket", bucket);
+        node.set_flag("--store", urls);
+        node.set_flag("--store-bucket", bucket);
         node.argv.extend(self.serve_flags.iter().cloned());
         processes.extend((0..self.nodes).map(|index| Self::node_like(&node, &self.dir, self.port, index)));
         Cluster { token: token.1, processes }
@@ -80,33 +79,27 @@ impl Layout {
     /// Node number `index`, counted from zero, with the other settings of `template`.
     pub fn node_like(template: &Process, dir: &Path, port: u16, index: u16) -> Process {
         let mut node = template.clone();
-        place(&mut node, dir, format!("node{}", index + 1), port + index, port + NODE_PEER_PORTS + index);
+        place(&mut node, dir, format!("node{}", index + 1), port + index);
+        node.set_flag("--peer-listen", loopback(port + NODE_PEER_PORTS + index));
         node.set_flag("--name", node.name.clone());
         node
     }
 
     /// The ports that a cluster starting at `port` uses for its first `count` processes of each role.
     pub fn ports(port: u16, count: u16) -> impl Iterator<Item = u16> {
-        let nodes = [0, NODE_PEER_PORTS].map(|offset| port + offset..port + offset + count);
-        let stores = [STORE_PORTS, STORE_PEER_PORTS]
-            .map(|offset| port + offset..port + offset + count.min(MAX_STORES));
-        nodes.into_iter().chain(stores).flatten()
+        let ranges = [(0, count), (NODE_PEER_PORTS, count), (STORE_PORTS, count.min(MAX_STORES))];
+        ranges.into_iter().flat_map(move |(offset, count)| port + offset..port + offset + count)
     }
 
     fn store(&self, index: u16, count: u16, latency: &Option<String>, secrets: &[(&str, String)]) -> Process {
-        let peer_port = |index| self.port + STORE_PEER_PORTS + index;
-        let peers: Vec<_> =
-            (0..count).map(|peer| format!("{}={}", peer + 1, loopback(peer_port(peer)))).collect();
+        let port = |index| self.port + STORE_PORTS + index;
         let mut store = self.blank(Role::Store, "store", secrets);
-        place(
-            &mut store,
-            &self.dir,
-            format!("store{}", index + 1),
-            self.port + STORE_PORTS + index,
-            peer_port(index),
-        );
-        store.set_flag("--id", index + 1);
-        store.set_flag("--peers", peers.join(","));
+        place(&mut store, &self.dir, format!("store{}", index + 1), port(index));
+        if count > 1 {
+            let peers: Vec<_> = (0..count).map(|peer| loopback(port(peer))).collect();
+            store.set_flag("--peers", peers.join(","));
+            store.set_flag("--index", index);
+        }
         if let Some(latency) = latency {
             store.set_flag("--latency", latency);
         }
@@ -130,15 +123,14 @@ impl Layout {
     }
 }
 
-/// Gives a process its name, ports and files. The log and the pid file outlive a wiped `dir`.
-fn place(process: &mut Process, dir: &Path, name: String, port: u16, peer_port: u16) {
+/// Gives a process its name, port and files. The log and the pid file outlive a wiped `dir`.
+fn place(process: &mut Process, dir: &Path, name: String, port: u16) {
     process.url = format!("http://{}", loopback(port));
     process.dir = dir.join(&name);
     process.log = dir.join(format!("{name}.log"));
     process.env.insert(PID_FILE_VARIABLE.into(), dir.join(format!("{name}.pid")).display().to_string());
     process.set_flag("--dir", process.dir.display().to_string());
     process.set_flag("--listen", loopback(port));
-    process.set_flag("--peer-listen", loopback(peer_port));
     process.name = name;
 }
 

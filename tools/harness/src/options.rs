@@ -65,10 +65,10 @@ impl Options {
         up.set_flag("--port", port);
         up.set_flag("--nodes", self.nodes);
         if let Some(s3) = &self.s3 {
-            up.set_flag("--s3-url", &s3.url);
-            up.set_flag("--s3-bucket", &s3.bucket);
-            up.env.insert("WINDLASS_S3_ACCESS_KEY".into(), s3.access_key.clone());
-            up.env.insert("WINDLASS_S3_SECRET_KEY".into(), s3.secret_key.clone());
+            up.set_flag("--store", &s3.url);
+            up.set_flag("--store-bucket", &s3.bucket);
+            up.env.insert("WINDLASS_STORE_ACCESS_KEY".into(), s3.access_key.clone());
+            up.env.insert("WINDLASS_STORE_SECRET_KEY".into(), s3.secret_key.clone());
         } else {
             up.set_flag("--store-nodes", self.store_nodes);
         }
