@@ -1,0 +1,154 @@
+//! Writing rows.
+
+use windlass_base::{ColumnId, TableId};
+
+use crate::row::HEADER_BYTES;
+use crate::{Cell, Row, Rows, Value};
+
+/// A row with at most this many absent cells for each present one is a single run. Sparser rows
+/// are cut wherever this many cells in a row are absent, which bounds a row's size by its fields.
+const MAX_GAP: usize = 4;
+
+/// The fields of the row being built, set in any order. Reusable, so that a line allocates nothing.
+#[derive(Debug)]
+pub struct Fields {
+    /// By column ID. All absent outside `low..high`.
+    cells: Vec<[u8; 4]>,
+    tail: Vec<u8>,
+    low: usize,
+    high: usize,
+    present: usize,
+}
+
+impl Default for Fields {
+    fn default() -> Self {
+        Self { cells: Vec::new(), tail: Vec::new(), low: usize::MAX, high: 0, present: 0 }
+    }
+}
+
+impl Fields {
+    /// Sets a field. Returns false if the column was already set.
+    #[inline(always)]
+    pub fn set(&mut self, column: ColumnId, value: Value<'_>) -> bool {
+        let index = column.0 as usize;
+        let cell = Cell::encode(value, &mut self.tail).0.to_le_bytes();
+        if index >= self.cells.len() {
+            self.grow(index);
+        }
+        (self.low, self.high) = (self.low.min(index), self.high.max(index + 1));
+        self.present += 1;
+        std::mem::replace(&mut self.cells[index], cell) == [0; 4]
+    }
+
+    /// The number of fields set.
+    pub fn len(&self) -> usize {
+        self.present
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.present == 0
+    }
+
+    pub fn clear(&mut self) {
+        self.cells[self.low.min(self.high)..self.high].fill([0; 4]);
+        self.tail.clear();
+        (self.low, self.high, self.present) = (usize::MAX, 0, 0);
+    }
+
+    #[cold]
+    fn grow(&mut self, index: usize) {
+        self.cells.resize(index + 1, [0; 4]);
+    }
+
+    /// The ranges of column IDs to store.
+    fn runs(&self) -> impl Iterator<Item = std::ops::Range<usize>> {
+        let mut next = self.low;
+        let dense = self.high.saturating_sub(self.low) <= self.present * MAX_GAP;
+        std::iter::from_fn(move || {
+            let present = |&index: &usize| self.cells[index] != [0; 4];
+            let start = (next..self.high).find(present)?;
+            next = if dense { self.high } else { start + 1 };
+            while let Some(index) = (next..self.high.min(next + MAX_GAP)).find(present) {
+                next = index + 1;
+            }
+            Some(start..next)
+        })
+    }
+}
+
+/// Appends rows to a buffer.
+#[derive(Debug, Default)]
+pub struct RowsBuilder {
+    bytes: Vec<u8>,
+    count: usize,
+}
+
+impl RowsBuilder {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), count: 0 }
+    }
+
+    /// Appends a row, allocating scratch space: convenient where speed does not matter.
+    pub fn push<'a>(
+        &mut self,
+        table: TableId,
+        key: &[u8],
+        time: i64,
+        values: impl IntoIterator<Item = (ColumnId, Value<'a>)>,
+    ) {
+        let mut fields = Fields::default();
+        for (column, value) in values {
+            assert!(fields.set(column, value), "{column:?} is given twice");
+        }
+        self.push_fields(table, key, time, &fields);
+    }
+
+    /// Appends a row. `key` is a series key of at most [`crate::MAX_KEY_BYTES`].
+    pub fn push_fields(&mut self, table: TableId, key: &[u8], time: i64, fields: &Fields) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
+        self.bytes.extend_from_slice(key);
+        let mut run_count = 0usize;
+        for run in fields.runs() {
+            self.bytes.extend_from_slice(&(run.start as u64 | (run.len() as u64) << 32).to_le_bytes());
+            run_count += 1;
+        }
+        for run in fields.runs() {
+            self.bytes.extend_from_slice(fields.cells[run].as_flattened());
+        }
+        self.bytes.extend_from_slice(&fields.tail);
+
+        let length = u32::try_from(self.bytes.len() - start).expect("a row is under 4 GiB");
+        let header = &mut self.bytes[start..][..HEADER_BYTES];
+        header[..4].copy_from_slice(&length.to_le_bytes());
+        header[4..8].copy_from_slice(&table.0.to_le_bytes());
+        header[8..16].copy_from_slice(&time.to_le_bytes());
+        header[16..18].copy_from_slice(&u16::try_from(key.len()).expect("key length").to_le_bytes());
+        header[18..].copy_from_slice(&u16::try_from(run_count).expect("run count").to_le_bytes());
+        self.count += 1;
+    }
+
+    /// Copies a finished row.
+    pub fn push_row(&mut self, row: Row<'_>) {
+        self.bytes.extend_from_slice(row.as_bytes());
+        self.count += 1;
+    }
+
+    /// The number of rows so far.
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// The size of the rows so far, which is the offset of the next.
+    pub fn byte_len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn finish(self) -> Rows {
+        Rows { bytes: self.bytes.into(), count: self.count }
+    }
+}

@@ -1,0 +1,212 @@
+//! Reading rows in place.
+
+use bytes::Bytes;
+use windlass_base::{ColumnId, DecodeError, TableId};
+
+use crate::{Cell, SeriesKey, Value, series_hash};
+
+pub(crate) const HEADER_BYTES: usize = 20;
+
+/// Rows back to back, in the order of their lines, known to be well formed.
+///
+/// Where two rows give a value for one series, time and field, the later row wins.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rows {
+    pub(crate) bytes: Bytes,
+    pub(crate) count: usize,
+}
+
+impl Rows {
+    /// Checks `bytes` completely, without copying them.
+    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        let (mut rest, mut count) = (&bytes[..], 0);
+        while !rest.is_empty() {
+            let row = Row::split(rest).ok_or(DecodeError("a row is cut short"))?;
+            row.validate()?;
+            rest = &rest[row.bytes.len()..];
+            count += 1;
+        }
+        Ok(Self { bytes, count })
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The number of rows.
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
+        self.with_offsets().map(|(_, row)| row)
+    }
+
+    /// Each row with its position in [`Rows::as_bytes`], for [`Row::at`].
+    pub fn with_offsets(&self) -> impl Iterator<Item = (usize, Row<'_>)> {
+        let mut next = 0;
+        (0..self.count).map(move |_| {
+            let (offset, row) = (next, Row::at(&self.bytes, next));
+            next += row.bytes.len();
+            (offset, row)
+        })
+    }
+}
+
+/// The points of one line: fields of one series at one time.
+#[derive(Clone, Copy, Debug)]
+pub struct Row<'a> {
+    bytes: &'a [u8],
+    key: &'a [u8],
+    runs: &'a [[u8; 8]],
+    cells: &'a [[u8; 4]],
+    tail: &'a [u8],
+}
+
+impl<'a> Row<'a> {
+    /// The row that starts at `offset`. Rows hold no outside references, so `bytes` may be any
+    /// buffer that [`Row::as_bytes`] was copied into.
+    ///
+    /// # Panics
+    /// If no row starts there. Bytes from outside the process go through [`Rows::decode`].
+    #[inline]
+    pub fn at(bytes: &'a [u8], offset: usize) -> Self {
+        Self::split(&bytes[offset..]).expect("a row starts at this offset")
+    }
+
+    #[inline]
+    fn split(bytes: &'a [u8]) -> Option<Self> {
+        let bytes = bytes.get(..u32::from_le_bytes(*bytes.first_chunk()?) as usize)?;
+        let (header, mut rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+        let key = rest.split_off(..usize::from(u16::from_le_bytes([header[16], header[17]])))?;
+        let run_count = usize::from(u16::from_le_bytes([header[18], header[19]]));
+        let runs = rest.split_off(..run_count * 8)?.as_chunks().0;
+        let cell_count: usize = runs.iter().map(|run| decode_run(run).1).sum();
+        let cells = rest.split_off(..cell_count.checked_mul(4)?)?.as_chunks().0;
+        Some(Self { bytes, key, runs, cells, tail: rest })
+    }
+
+    fn validate(&self) -> Result<(), DecodeError> {
+        if !SeriesKey::is_valid(self.key) {
+            return Err(DecodeError("a series key is not canonical"));
+        }
+        let mut floor = 0;
+        for (first, count) in self.runs.iter().map(decode_run) {
+            let end = u64::from(first) + count as u64;
+            if u64::from(first) < floor || end > u64::from(u32::MAX) {
+                return Err(DecodeError("a row's columns are out of order"));
+            }
+            floor = end;
+        }
+        Cell::all_valid(self.cells, self.tail).then_some(()).ok_or(DecodeError("a cell holds no value"))
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    #[inline]
+    pub fn table(&self) -> TableId {
+        TableId(u32::from_le_bytes(self.header_field(4)))
+    }
+
+    /// Nanoseconds since the Unix epoch.
+    #[inline]
+    pub fn time(&self) -> i64 {
+        i64::from_le_bytes(self.header_field(8))
+    }
+
+    /// The series key; see [`SeriesKey`].
+    #[inline]
+    pub fn key(&self) -> &'a [u8] {
+        self.key
+    }
+
+    /// Computes the [`series_hash`] of the key.
+    #[inline]
+    pub fn hash(&self) -> u64 {
+        series_hash(self.key)
+    }
+
+    /// One field, without reading the others.
+    #[inline]
+    pub fn get(&self, column: ColumnId) -> Option<Value<'a>> {
+        self.value(self.cell(column))
+    }
+
+    /// One field still encoded, or [`Cell::ABSENT`].
+    #[inline]
+    pub fn cell(&self, column: ColumnId) -> Cell {
+        let find = |run: Run<'_>| run.cells.get(column.0.wrapping_sub(run.first.0) as usize).copied();
+        self.runs().find_map(find).map_or(Cell::ABSENT, |bytes| Cell(u32::from_le_bytes(bytes)))
+    }
+
+    /// Decodes one of this row's cells; `None` if it is absent.
+    #[inline(always)]
+    pub fn value(&self, cell: Cell) -> Option<Value<'a>> {
+        cell.decode(self.tail)
+    }
+
+    /// The fields that are present, by rising column ID.
+    pub fn fields(&self) -> impl Iterator<Item = (ColumnId, Value<'a>)> + use<'a> {
+        let row = *self;
+        self.runs().flat_map(Run::iter).filter_map(move |(column, cell)| Some((column, row.value(cell)?)))
+    }
+
+    /// The cells, absent ones included, by rising column ID.
+    #[inline]
+    pub fn runs(&self) -> impl Iterator<Item = Run<'a>> + use<'a> {
+        let mut rest = self.cells;
+        self.runs.iter().map(decode_run).map(move |(first, count)| {
+            let cells;
+            (cells, rest) = rest.split_at(count);
+            Run { first: ColumnId(first), cells }
+        })
+    }
+
+    /// The number of fields that are present.
+    pub fn points(&self) -> usize {
+        self.cells.iter().filter(|&&cell| cell != [0; 4]).count()
+    }
+
+    #[inline]
+    fn header_field<const N: usize>(&self, offset: usize) -> [u8; N] {
+        *self.bytes[offset..].first_chunk().expect("a row has a header")
+    }
+}
+
+/// The cells of consecutive column IDs.
+#[derive(Clone, Copy, Debug)]
+pub struct Run<'a> {
+    first: ColumnId,
+    cells: &'a [[u8; 4]],
+}
+
+impl<'a> Run<'a> {
+    /// The column IDs covered.
+    #[inline]
+    pub fn columns(&self) -> std::ops::Range<u32> {
+        self.first.0..self.first.0 + self.cells.len() as u32
+    }
+
+    #[inline]
+    pub fn cells(&self) -> impl ExactSizeIterator<Item = Cell> + use<'a> {
+        self.cells.iter().map(|bytes| Cell(u32::from_le_bytes(*bytes)))
+    }
+
+    #[inline]
+    pub fn iter(self) -> impl Iterator<Item = (ColumnId, Cell)> + use<'a> {
+        self.columns().map(ColumnId).zip(self.cells())
+    }
+}
+
+#[inline]
+fn decode_run(run: &[u8; 8]) -> (u32, usize) {
+    let run = u64::from_le_bytes(*run);
+    (run as u32, (run >> 32) as usize)
+}

@@ -1,0 +1,152 @@
+//! From text to rows: the only code that runs for every point on its way in.
+
+use std::ops::Range;
+
+use windlass_base::{ColumnId, ColumnKind};
+use windlass_batch::{Fields, RowsBuilder, SeriesKey};
+
+use crate::layout::Slot;
+use crate::line::field_value;
+use crate::text::{Token, byte, ends_value, skip_spaces};
+use crate::{Clock, Layout, MAX_LINE_BYTES, MAX_LINE_COLUMNS, MAX_TAG_BYTES, TAG_OVERHEAD_BYTES};
+
+/// How many wrong guesses of one line correct the layout. A client that shuffles its fields has no
+/// order to learn, and must not keep other cores' copies of the layout out of their caches.
+const LESSONS_PER_LINE: u32 = 3;
+
+/// Finds the layouts of one database's tables.
+pub trait Layouts {
+    /// `table` is unescaped and may not be UTF-8.
+    fn get(&mut self, table: &[u8]) -> Option<&Layout>;
+}
+
+/// Scratch space for encoding lines.
+#[derive(Debug, Default)]
+pub struct Encoder {
+    fields: Fields,
+    /// Each tag's entry in `key`.
+    tags: Vec<(ColumnId, Range<usize>)>,
+    key: Vec<u8>,
+    text: Vec<u8>,
+    spelling: Vec<u8>,
+    lessons: u32,
+}
+
+impl Encoder {
+    /// Appends the line that begins at `start` to `out`, and returns the offset after it.
+    ///
+    /// Returns `None` and appends nothing if the line is malformed, names a table or column that
+    /// `layouts` lacks, or gives a column another kind. [`Line::parse`](crate::Line::parse) tells which.
+    pub fn encode(
+        &mut self,
+        body: &[u8],
+        start: usize,
+        clock: Clock,
+        layouts: &mut impl Layouts,
+        out: &mut RowsBuilder,
+    ) -> Option<usize> {
+        let (table, at) = Token::Table.read(body, start, &mut self.text).ok()?;
+        let layout = layouts.get(table)?;
+        self.lessons = LESSONS_PER_LINE;
+        let (last_tag, at) = self.tags(layout, body, at)?;
+        let at = self.fields(layout, last_tag, body, at)?;
+        let (time, end) = clock.finish_line(body, at).ok()?;
+        if end - start > MAX_LINE_BYTES || self.tags.len() + self.fields.len() > MAX_LINE_COLUMNS {
+            return None;
+        }
+        out.push_fields(layout.table(), &self.key, time, &self.fields);
+        Some(end)
+    }
+
+    /// Builds the series key. Returns the last tag's slot and where the fields start.
+    fn tags<'a>(&mut self, layout: &'a Layout, body: &[u8], mut at: usize) -> Option<(&'a Slot, usize)> {
+        self.key.clear();
+        self.tags.clear();
+        let (mut slot, mut size) = (layout.slot(0), 0);
+        while byte(body, at) == b',' {
+            (slot, at) = self.column(layout, slot, body, at + 1)?;
+            let (value, end) = Token::TagValue.read(body, at, &mut self.text).ok()?;
+            size += value.len() + TAG_OVERHEAD_BYTES;
+            let utf8 = value.is_ascii() || str::from_utf8(value).is_ok();
+            if slot.kind != ColumnKind::Tag || value.is_empty() || size > MAX_TAG_BYTES || !utf8 {
+                return None;
+            }
+            let entry = self.key.len();
+            SeriesKey::append(&mut self.key, slot.column, value);
+            self.tags.push((slot.column, entry..self.key.len()));
+            at = end;
+        }
+        if !self.tags.is_sorted_by(|a, b| a.0 < b.0) {
+            self.sort_key()?;
+        }
+        (byte(body, at) == b' ').then(|| (slot, skip_spaces(body, at)))
+    }
+
+    /// Puts the key's entries in order of column ID. Fails if a tag is repeated.
+    fn sort_key(&mut self) -> Option<()> {
+        self.tags.sort_unstable_by_key(|tag| tag.0);
+        self.text.clear();
+        for (_, entry) in &self.tags {
+            self.text.extend_from_slice(&self.key[entry.clone()]);
+        }
+        std::mem::swap(&mut self.key, &mut self.text);
+        self.tags.is_sorted_by(|a, b| a.0 < b.0).then_some(())
+    }
+
+    /// Fills `self.fields`. Returns the offset after the last value.
+    fn fields<'a>(
+        &mut self,
+        layout: &'a Layout,
+        mut slot: &'a Slot,
+        body: &[u8],
+        mut at: usize,
+    ) -> Option<usize> {
+        self.fields.clear();
+        // Cutting the body bounds the row. A line that reaches the cut is too long anyway.
+        let body = &body[..body.len().min(at + MAX_LINE_BYTES)];
+        loop {
+            (slot, at) = self.column(layout, slot, body, at)?;
+            let (value, end) = field_value(body, at, &mut self.text).ok()?;
+            if value.kind() != slot.kind || !self.fields.set(slot.column, value) {
+                return None;
+            }
+            if byte(body, end) != b',' {
+                return ends_value(body, end).then_some(end);
+            }
+            at = end + 1;
+        }
+    }
+
+    /// Recognises the column named at `at`. Returns its slot and where its value starts.
+    #[inline(always)]
+    fn column<'a>(
+        &mut self,
+        layout: &'a Layout,
+        previous: &Slot,
+        body: &[u8],
+        at: usize,
+    ) -> Option<(&'a Slot, usize)> {
+        layout.guess(previous, body, at).or_else(|| self.look_up(layout, previous, body, at))
+    }
+
+    #[inline(never)]
+    fn look_up<'a>(
+        &mut self,
+        layout: &'a Layout,
+        previous: &Slot,
+        body: &[u8],
+        at: usize,
+    ) -> Option<(&'a Slot, usize)> {
+        let (name, end) = Token::ColumnName.read(body, at, &mut self.text).ok()?;
+        if byte(body, end) != b'=' {
+            return None;
+        }
+        let number =
+            layout.find_spelling(&body[at..=end]).or_else(|| layout.find_name(name, &mut self.spelling))?;
+        if self.lessons > 0 {
+            self.lessons -= 1;
+            layout.learn(previous, number);
+        }
+        Some((layout.slot(number), end + 1))
+    }
+}

@@ -1,0 +1,198 @@
+//! Names, strings, escapes and the boundaries of lines.
+//!
+//! Reads past the end of the body see newlines, so the last line needs no special case.
+
+use memchr::{memchr, memchr2};
+
+use crate::number::BadValue;
+use crate::time::line_break;
+use crate::{MAX_STRING_BYTES, SyntaxError};
+
+pub(crate) const EACH_BYTE: u64 = 0x0101_0101_0101_0101;
+
+#[inline(always)]
+pub(crate) fn byte(body: &[u8], at: usize) -> u8 {
+    body.get(at).copied().unwrap_or(b'\n')
+}
+
+/// The eight bytes at `at`, the first in the lowest bits.
+#[inline(always)]
+pub(crate) fn word(body: &[u8], at: usize) -> u64 {
+    #[cold]
+    fn padded(body: &[u8], at: usize) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|index| byte(body, at + index)))
+    }
+    match body.get(at..).and_then(<[u8]>::first_chunk) {
+        Some(bytes) => u64::from_le_bytes(*bytes),
+        None => padded(body, at),
+    }
+}
+
+#[inline(always)]
+pub(crate) fn skip_spaces(body: &[u8], mut at: usize) -> usize {
+    while byte(body, at) == b' ' {
+        at += 1;
+    }
+    at
+}
+
+/// Where the first line starts, after any byte-order mark, blanks and comments.
+pub fn first_line(body: &[u8]) -> Option<usize> {
+    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+    next_line(body, if body.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 })
+}
+
+/// Where the next line starts, given where the previous one ended.
+#[inline]
+pub fn next_line(body: &[u8], mut at: usize) -> Option<usize> {
+    loop {
+        match body.get(at)? {
+            b' ' | b'\t' | b'\r' | b'\n' => at += 1,
+            b'#' => at += memchr(b'\n', &body[at..])?,
+            _ => return Some(at),
+        }
+    }
+}
+
+/// Where the line that begins at `start` ends, whether or not it is well formed.
+///
+/// A string counts only if it closes and a delimiter follows. So a stray quote costs one line and
+/// not the rest of the batch, while text inside a true string is never mistaken for a line.
+pub fn skip_line(body: &[u8], start: usize) -> usize {
+    let newline = memchr2(b'\n', b'"', &body[start..]).map_or(body.len(), |found| start + found);
+    let mut at = if byte(body, newline) == b'\n' { newline } else { start };
+    let mut in_fields = false;
+    loop {
+        at += match (byte(body, at), byte(body, at + 1)) {
+            (b'\n', _) => return body.len().min(at + 1),
+            (b'\\', escaped) if escaped != b'\n' => 2,
+            (b'=', b'"') if in_fields => match closing_quote(body, at + 2) {
+                Some((quote, _)) if ends_value(body, quote + 1) => quote + 1 - at,
+                _ => 1,
+            },
+            (other, _) => {
+                in_fields |= other == b' ';
+                1
+            }
+        };
+    }
+}
+
+/// Whether what stands at `at` may follow a field value.
+#[inline(always)]
+pub(crate) fn ends_value(body: &[u8], at: usize) -> bool {
+    matches!(byte(body, at), b',' | b' ') || line_break(body, at).is_some()
+}
+
+/// The three kinds of unquoted text, which differ in what ends them and what can be escaped.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Token {
+    Table,
+    ColumnName,
+    TagValue,
+}
+
+impl Token {
+    #[inline(always)]
+    fn delimiter(self) -> u8 {
+        if self == Self::ColumnName { b'=' } else { b',' }
+    }
+
+    pub(crate) fn can_escape(self, byte: u8) -> bool {
+        matches!(byte, b',' | b' ' | b'\\') || (byte == b'=' && self != Self::Table)
+    }
+
+    /// Reads the token at `at`, unescaping it into `scratch` if need be. Returns it, possibly
+    /// empty and not checked for UTF-8, and the offset of the byte that ended it.
+    #[inline(always)]
+    pub(crate) fn read<'a>(
+        self,
+        body: &'a [u8],
+        at: usize,
+        scratch: &'a mut Vec<u8>,
+    ) -> Result<(&'a [u8], usize), SyntaxError> {
+        let end = self.find_stop(body, at);
+        if byte(body, end) == b'\\' { self.unescape(body, at, scratch) } else { Ok((&body[at..end], end)) }
+    }
+
+    /// The first delimiter, blank or backslash.
+    #[inline(always)]
+    fn find_stop(self, body: &[u8], mut at: usize) -> usize {
+        // Exact for the lowest match, which is the only one used.
+        let below = |word: u64, limit: u8| word.wrapping_sub(EACH_BYTE * u64::from(limit)) & !word;
+        let equal = |word: u64, byte: u8| below(word ^ (EACH_BYTE * u64::from(byte)), 1);
+        loop {
+            let word = word(body, at);
+            let found = below(word, b' ' + 1) | equal(word, self.delimiter()) | equal(word, b'\\');
+            let skipped = (found & (EACH_BYTE * 0x80)).trailing_zeros() as usize / 8;
+            at += skipped;
+            if skipped < 8 {
+                match byte(body, at) {
+                    b' '.. | b'\t' | b'\n' => return at,
+                    0 if self == Self::Table => return at,
+                    _ => at += 1,
+                }
+            }
+        }
+    }
+
+    fn unescape<'a>(
+        self,
+        body: &[u8],
+        mut at: usize,
+        text: &'a mut Vec<u8>,
+    ) -> Result<(&'a [u8], usize), SyntaxError> {
+        text.clear();
+        loop {
+            let stop = self.find_stop(body, at);
+            text.extend_from_slice(&body[at..stop]);
+            match (byte(body, stop), byte(body, stop + 1)) {
+                (b'\\', b'\n') => return Err(SyntaxError::TrailingBackslash),
+                (b'\\', escaped) if self.can_escape(escaped) => text.push(escaped),
+                (b'\\', other) => text.extend_from_slice(&[b'\\', other]),
+                _ if text.ends_with(b"\\") => return Err(SyntaxError::TrailingBackslash),
+                _ => return Ok((text, stop)),
+            }
+            at = stop + 2;
+        }
+    }
+}
+
+/// The quote that closes a string whose text starts at `at`, and whether a backslash came first.
+#[inline]
+fn closing_quote(body: &[u8], mut at: usize) -> Option<(usize, bool)> {
+    let mut escapes = false;
+    loop {
+        at += memchr2(b'"', b'\\', body.get(at..)?)?;
+        if body[at] == b'"' {
+            return Some((at, escapes));
+        }
+        (at, escapes) = (at + 2, true);
+    }
+}
+
+/// Reads the string whose opening quote is at `at`, unescaping it into `scratch` if need be.
+#[inline]
+pub(crate) fn quoted<'a>(
+    body: &'a [u8],
+    at: usize,
+    scratch: &'a mut Vec<u8>,
+) -> Result<(&'a str, usize), BadValue> {
+    let (quote, escapes) = closing_quote(body, at + 1).ok_or(BadValue::Unclosed)?;
+    let mut text = &body[at + 1..quote];
+    if escapes {
+        scratch.clear();
+        while let Some(backslash) = memchr(b'\\', text) {
+            let escaped = usize::from(matches!(text[backslash + 1], b'"' | b'\\'));
+            scratch.extend_from_slice(&text[..backslash]);
+            scratch.push(text[backslash + escaped]);
+            text = &text[backslash + escaped + 1..];
+        }
+        scratch.extend_from_slice(text);
+        text = scratch;
+    }
+    if text.len() > MAX_STRING_BYTES {
+        return Err(BadValue::TooLong);
+    }
+    Ok((str::from_utf8(text).map_err(|_| BadValue::NotUtf8)?, quote + 1))
+}
