@@ -1,1 +1,30 @@
-//! The scan messages that cross nodes.
+//! What one node may ask of another's data, and the shape of the answer.
+//!
+//! A query engine's plans and aggregate states change from version to version, and a cluster runs
+//! two versions at once during every upgrade. So no plan crosses the network. A [`Scan`] does: a
+//! closed list of filters and outputs over one table, by ID, whose meaning and bytes are frozen.
+//! Whatever it cannot express, the asking node computes from [`Output::Rows`].
+//!
+//! The answer is any number of [`Frame`]s, each a partial result: some of the rows, candidates for
+//! a top list, or aggregates over some of the rows. A [`Merger`] combines frames into one of the
+//! same shape, so merging can happen at the owner, at the asking node, or at both.
+//!
+//! A *row* is one series at one time, after overwrites have been applied. It exists if any field
+//! was written for it, even when every column that a scan asks for is NULL.
+
+mod filter;
+mod frame;
+mod groups;
+mod merge;
+mod request;
+mod top;
+mod wire;
+
+pub use filter::{Comparison, Literal, MAX_PREDICATE_DEPTH, Predicate, Test};
+pub use frame::{Datum, Frame, Texts, Vector, rank};
+pub use groups::{Groups, Slot, TagGroup};
+pub use merge::Merger;
+pub use request::{
+    Aggregate, Column, Function, Output, Scan, ScanInvalid, SortKey, TimeBucket, TimeRange, Top,
+};
+pub use top::Leaders;

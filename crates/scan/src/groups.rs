@@ -1,0 +1,243 @@
+//! Aggregate states by group.
+//!
+//! The state of an aggregate is a value and a time, and one step combines it with another state.
+//! A single row, a stretch of rows and another node's partial result all enter by that same step.
+
+use std::cmp::Ordering;
+
+use windlass_base::{ColumnKind, HashMap};
+
+use crate::{Aggregate, Datum, Frame, Function, Vector};
+
+/// One combination of the values of the tags that are grouped by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TagGroup(u32);
+
+/// One row of the result: a [`TagGroup`] in a time bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot(u32);
+
+/// The result of an [`crate::Output::Aggregate`] while it is being computed.
+#[derive(Debug)]
+pub struct Groups {
+    /// One row for each [`TagGroup`].
+    tags: Vec<Vector>,
+    tag_groups: HashMap<Box<[u8]>, TagGroup>,
+    key: Vec<u8>,
+    slots: HashMap<(TagGroup, i64), Slot>,
+    /// By slot.
+    places: Vec<(TagGroup, i64)>,
+    last: Slot,
+    states: Vec<States>,
+}
+
+/// One aggregate's state, by slot.
+#[derive(Debug)]
+struct States {
+    aggregate: Aggregate,
+    kind: ColumnKind,
+    words: Vec<Option<u64>>,
+    /// Empty unless the aggregate has a time.
+    times: Vec<Option<i64>>,
+    /// Empty unless the value is text.
+    texts: Vec<String>,
+}
+
+impl Groups {
+    pub fn new(tag_count: usize, aggregates: &[Aggregate]) -> Self {
+        Self {
+            tags: vec![Vector::new(ColumnKind::Tag); tag_count],
+            tag_groups: HashMap::default(),
+            key: Vec::new(),
+            slots: HashMap::default(),
+            places: Vec::new(),
+            last: Slot(0),
+            states: aggregates.iter().map(|&aggregate| States::new(aggregate)).collect(),
+        }
+    }
+
+    /// The number of rows in the result so far.
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    /// The group for one value of each tag.
+    pub fn tag_group<'a>(&mut self, values: impl Iterator<Item = Datum<'a>> + Clone) -> TagGroup {
+        self.key.clear();
+        for value in values.clone() {
+            // Neither byte occurs in UTF-8.
+            match value {
+                Datum::Text(text) => self.key.extend(text.bytes().chain([0xff])),
+                _ => self.key.push(0xfe),
+            }
+        }
+        if let Some(&group) = self.tag_groups.get(&self.key[..]) {
+            return group;
+        }
+        let group = TagGroup(self.tag_groups.len() as u32);
+        self.tag_groups.insert(self.key[..].into(), group);
+        self.tags.iter_mut().zip(values).for_each(|(tag, value)| tag.push(value));
+        group
+    }
+
+    /// The result row for `group` in the bucket that starts at `time`, created if need be.
+    #[inline]
+    pub fn slot(&mut self, group: TagGroup, time: i64) -> Slot {
+        // Series walk the same buckets in the same order, which mostly spares the hash lookup.
+        let guess = self.last.0 + 1;
+        if self.places.get(guess as usize) == Some(&(group, time)) {
+            self.last = Slot(guess);
+        } else if self.places.get(self.last.0 as usize) != Some(&(group, time)) {
+            self.last = self.look_up(group, time);
+        }
+        self.last
+    }
+
+    fn look_up(&mut self, group: TagGroup, time: i64) -> Slot {
+        *self.slots.entry((group, time)).or_insert_with(|| {
+            self.places.push((group, time));
+            self.states.iter_mut().for_each(States::add_slot);
+            Slot(self.places.len() as u32 - 1)
+        })
+    }
+
+    /// Combines the state of the aggregate at `index` with the state of some other rows.
+    /// `time` matters only if the aggregate has one.
+    #[inline]
+    pub fn update(&mut self, slot: Slot, index: usize, value: Datum<'_>, time: i64) {
+        self.states[index].update(slot.0 as usize, value, time);
+    }
+
+    /// The value so far of the aggregate at `index`.
+    #[inline]
+    pub fn value(&self, slot: Slot, index: usize) -> Datum<'_> {
+        self.states[index].get(slot.0 as usize)
+    }
+
+    /// Merges a partial result of the same shape.
+    pub fn push(&mut self, frame: &Frame) {
+        let (tags, values) = frame.vectors.split_at(self.tags.len());
+        let mut slots = Vec::with_capacity(frame.len());
+        let mut group = TagGroup(0);
+        for (row, &time) in frame.time.iter().enumerate() {
+            if row == 0 || tags.iter().any(|tag| tag.get(row) != tag.get(row - 1)) {
+                group = self.tag_group(tags.iter().map(|tag| tag.get(row)));
+            }
+            slots.push(self.slot(group, time).0 as usize);
+        }
+        let mut next = 0;
+        for states in &mut self.states {
+            let value = &values[next];
+            let times = states.aggregate.has_time().then(|| &values[next + 1]);
+            next += 1 + usize::from(times.is_some());
+            for (row, &slot) in slots.iter().enumerate() {
+                match times {
+                    Some(times) if !times.valid[row] => {}
+                    _ => {
+                        states.update(slot, value.get(row), times.map_or(0, |times| times.words[row] as i64))
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn finish(self) -> Frame {
+        let mut vectors = Vec::new();
+        for Vector { kind, words, valid, texts } in self.tags {
+            let groups = || self.places.iter().map(|(group, _)| group.0 as usize);
+            let words = groups().map(|group| words[group]).collect();
+            vectors.push(Vector { kind, words, valid: groups().map(|group| valid[group]).collect(), texts });
+        }
+        for states in &self.states {
+            let mut values = Vector::new(states.kind);
+            (0..self.places.len()).for_each(|slot| values.push(states.get(slot)));
+            vectors.push(values);
+            if states.aggregate.has_time() {
+                let mut times = Vector::new(ColumnKind::Integer);
+                states
+                    .times
+                    .iter()
+                    .for_each(|time| times.push(time.map_or(Datum::Null, |t| Datum::Word(t as u64))));
+                vectors.push(times);
+            }
+        }
+        Frame { time: self.places.iter().map(|&(_, time)| time).collect(), vectors }
+    }
+}
+
+impl States {
+    fn new(aggregate: Aggregate) -> Self {
+        Self { aggregate, kind: aggregate.kind(), words: Vec::new(), times: Vec::new(), texts: Vec::new() }
+    }
+
+    fn add_slot(&mut self) {
+        let counts = matches!(self.aggregate, Aggregate::CountRows | Aggregate::Of(Function::Count, _));
+        self.words.push(counts.then_some(0));
+        self.times.extend(self.aggregate.has_time().then_some(None));
+        self.texts.extend(matches!(self.kind, ColumnKind::Tag | ColumnKind::String).then(String::new));
+    }
+
+    #[inline]
+    fn get(&self, slot: usize) -> Datum<'_> {
+        match self.words[slot] {
+            None => Datum::Null,
+            Some(word) => self.texts.get(slot).map_or(Datum::Word(word), |text| Datum::Text(text)),
+        }
+    }
+
+    #[inline]
+    fn update(&mut self, slot: usize, value: Datum<'_>, time: i64) {
+        let function = match self.aggregate {
+            Aggregate::CountRows => Function::Count,
+            Aggregate::MinTime => Function::Min,
+            Aggregate::MaxTime => Function::Max,
+            Aggregate::Of(function, _) => function,
+        };
+        match (function, value) {
+            (Function::Count | Function::Sum | Function::FloatSum, Datum::Word(word)) => {
+                let state = &mut self.words[slot];
+                *state = Some(match *state {
+                    None => word,
+                    Some(sum) if self.kind == ColumnKind::Float => {
+                        (f64::from_bits(sum) + f64::from_bits(word)).to_bits()
+                    }
+                    Some(sum) => sum.wrapping_add(word),
+                });
+            }
+            (Function::FirstRow | Function::LastRow, _) => self.select(function, slot, value, time),
+            (_, Datum::Null) => {}
+            _ => self.select(function, slot, value, time),
+        }
+    }
+
+    /// Keeps the better of the state and the candidate.
+    fn select(&mut self, function: Function, slot: usize, value: Datum<'_>, time: i64) {
+        let (held, held_time) = (self.get(slot), self.times.get(slot).copied().flatten());
+        let greater = value.compare(held, self.kind);
+        let earlier = held_time.map_or(Ordering::Equal, |held| held.cmp(&time));
+        let better = match function {
+            Function::Min | Function::MinAt => greater.reverse().then(earlier),
+            Function::Max | Function::MaxAt => greater.then(earlier),
+            Function::First | Function::FirstRow => earlier.then(greater),
+            _ => earlier.reverse().then(greater),
+        };
+        if better.is_le() && (held != Datum::Null || held_time.is_some()) {
+            return;
+        }
+        self.words[slot] = match value {
+            Datum::Null => None,
+            Datum::Word(word) => Some(word),
+            Datum::Text(text) => {
+                text.clone_into(&mut self.texts[slot]);
+                Some(0)
+            }
+        };
+        if let Some(held) = self.times.get_mut(slot) {
+            *held = Some(time);
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! The question: which rows of a table, and what to make of them.
+
+use windlass_base::{ColumnId, ColumnKind, TableId};
+
+use crate::Predicate;
+
+/// A read of one table.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scan {
+    pub table: TableId,
+    pub time: TimeRange,
+    /// A row must pass all of these. They see rows after overwrites have been applied.
+    pub filters: Vec<Predicate>,
+    pub output: Output,
+}
+
+/// A tag or a field. Time is not a column: every [`crate::Frame`] carries it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Column {
+    pub id: ColumnId,
+    pub kind: ColumnKind,
+}
+
+/// Nanoseconds from `min` to `max`, both included. Empty if `min > max`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeRange {
+    pub min: i64,
+    pub max: i64,
+}
+
+/// What a scan returns.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// Every row, in no particular order. A frame has one vector for each column.
+    Rows(Vec<Column>),
+    /// The first rows in some order. Frames are shaped as for `Rows`.
+    Top(Top),
+    /// One row for each group that has rows; with no aggregates, the distinct groups.
+    ///
+    /// A frame's time is the start of the bucket, or 0 without one. Its vectors are the `group_by`
+    /// tags and then, for each aggregate, its value followed by a time if [`Aggregate::has_time`].
+    Aggregate { group_by: Vec<ColumnId>, bucket: Option<TimeBucket>, aggregates: Vec<Aggregate> },
+}
+
+/// `ORDER BY key LIMIT limit`. Ties are broken arbitrarily.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Top {
+    pub columns: Vec<Column>,
+    pub key: SortKey,
+    pub descending: bool,
+    pub limit: u32,
+}
+
+/// What a [`Top`] sorts by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SortKey {
+    Time,
+    /// One of [`Top::columns`], by position.
+    Column {
+        index: u32,
+        nulls_first: bool,
+    },
+}
+
+/// Buckets of `width` nanoseconds, one of which starts at `origin`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeBucket {
+    pub width: i64,
+    pub origin: i64,
+}
+
+/// One value for each group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aggregate {
+    /// `count(*)`, as an integer.
+    CountRows,
+    /// `min(time)`, as an integer.
+    MinTime,
+    /// `max(time)`, as an integer.
+    MaxTime,
+    Of(Function, Column),
+}
+
+/// An aggregate of one column. Each skips NULLs, and is NULL if nothing is left, unless it says
+/// otherwise. Floats are ordered as by [`f64::total_cmp`], and text by its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Function {
+    /// An integer, never NULL.
+    Count,
+    /// Of a number, in its own kind. Integers wrap.
+    Sum,
+    /// Of a number, as a float: the numerator of an average.
+    FloatSum,
+    Min,
+    Max,
+    /// The least value, with the earliest time at which it occurs.
+    MinAt,
+    /// The greatest value, with the earliest time at which it occurs.
+    MaxAt,
+    /// The earliest value, with its time. Among series that tie, the greatest value.
+    First,
+    /// The latest value, with its time. Among series that tie, the greatest value.
+    Last,
+    /// As `First`, but of the earliest row even if the column is NULL there.
+    FirstRow,
+    /// As `Last`, but of the latest row even if the column is NULL there.
+    LastRow,
+}
+
+/// A scan that makes no sense, or a frame that does not answer its scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid scan: {0}")]
+pub struct ScanInvalid(pub &'static str);
+
+impl Scan {
+    /// Every row of `table`.
+    pub fn rows(table: TableId, columns: Vec<Column>) -> Self {
+        Self { table, time: TimeRange::ALL, filters: Vec::new(), output: Output::Rows(columns) }
+    }
+
+    /// Checks what the types cannot.
+    pub fn validate(&self) -> Result<(), ScanInvalid> {
+        self.filters.iter().try_for_each(|filter| filter.validate(0))?;
+        match &self.output {
+            Output::Top(Top { columns, key: SortKey::Column { index, .. }, .. })
+                if *index as usize >= columns.len() =>
+            {
+                Err(ScanInvalid("the sort key is not among the columns"))
+            }
+            Output::Aggregate { bucket: Some(bucket), .. } if bucket.width <= 0 => {
+                Err(ScanInvalid("a time bucket must have a positive width"))
+            }
+            Output::Aggregate { aggregates, .. } if aggregates.iter().any(Aggregate::sums_non_number) => {
+                Err(ScanInvalid("only numbers can be summed"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Output {
+    /// The kinds of a frame's vectors, in order.
+    pub fn kinds(&self) -> Vec<ColumnKind> {
+        match self {
+            Self::Rows(columns) | Self::Top(Top { columns, .. }) => columns.iter().map(|c| c.kind).collect(),
+            Self::Aggregate { group_by, aggregates, .. } => {
+                let mut kinds = vec![ColumnKind::Tag; group_by.len()];
+                for aggregate in aggregates {
+                    kinds.push(aggregate.kind());
+                    kinds.extend(aggregate.has_time().then_some(ColumnKind::Integer));
+                }
+                kinds
+            }
+        }
+    }
+}
+
+impl Aggregate {
+    /// The kind of the value.
+    pub fn kind(&self) -> ColumnKind {
+        match *self {
+            Self::CountRows | Self::MinTime | Self::MaxTime | Self::Of(Function::Count, _) => {
+                ColumnKind::Integer
+            }
+            Self::Of(Function::FloatSum, _) => ColumnKind::Float,
+            Self::Of(_, column) => column.kind,
+        }
+    }
+
+    /// Whether a vector of times follows the value.
+    pub fn has_time(&self) -> bool {
+        use Function::{First, FirstRow, Last, LastRow, MaxAt, MinAt};
+        matches!(self, Self::Of(MinAt | MaxAt | First | Last | FirstRow | LastRow, _))
+    }
+
+    fn sums_non_number(&self) -> bool {
+        matches!(self, Self::Of(Function::Sum | Function::FloatSum, column) if !column.is_number())
+    }
+}
+
+impl Column {
+    pub fn tag(id: ColumnId) -> Self {
+        Self { id, kind: ColumnKind::Tag }
+    }
+
+    pub fn is_number(self) -> bool {
+        matches!(self.kind, ColumnKind::Float | ColumnKind::Integer | ColumnKind::Unsigned)
+    }
+}
+
+impl TimeRange {
+    pub const ALL: Self = Self { min: i64::MIN, max: i64::MAX };
+    /// The empty range that [`TimeRange::union`] starts from.
+    pub const EMPTY: Self = Self { min: i64::MAX, max: i64::MIN };
+
+    /// The range of one instant.
+    pub fn at(time: i64) -> Self {
+        Self { min: time, max: time }
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.min > self.max
+    }
+
+    pub fn contains(self, time: i64) -> bool {
+        self.min <= time && time <= self.max
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        self.min <= other.min && other.max <= self.max
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        !self.intersect(other).is_empty()
+    }
+
+    #[must_use]
+    pub fn intersect(self, other: Self) -> Self {
+        Self { min: self.min.max(other.min), max: self.max.min(other.max) }
+    }
+
+    /// The least range that covers both.
+    #[must_use]
+    pub fn union(self, other: Self) -> Self {
+        Self { min: self.min.min(other.min), max: self.max.max(other.max) }
+    }
+}
+
+impl TimeBucket {
+    /// The bucket that holds `time`, cut off at the ends of the range of timestamps.
+    pub fn containing(self, time: i64) -> TimeRange {
+        let into = match time.checked_sub(self.origin) {
+            Some(since) => since.rem_euclid(self.width),
+            None => (i128::from(time) - i128::from(self.origin)).rem_euclid(self.width.into()) as i64,
+        };
+        TimeRange { min: time.saturating_sub(into), max: time.saturating_add(self.width - 1 - into) }
+    }
+}

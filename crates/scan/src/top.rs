@@ -1,0 +1,101 @@
+//! The first rows in some order, kept in bounded memory.
+
+use std::cmp::Ordering;
+
+use windlass_base::ColumnKind;
+
+use crate::{Datum, Frame, SortKey, Top};
+
+/// The result of an [`crate::Output::Top`] while it is being computed.
+#[derive(Debug)]
+pub struct Leaders {
+    key: SortKey,
+    key_kind: ColumnKind,
+    descending: bool,
+    limit: usize,
+    rows: Frame,
+    /// Whether `rows` begins with `limit` sorted rows, the last of which is the one to beat.
+    full: bool,
+}
+
+impl Leaders {
+    pub fn new(top: &Top) -> Self {
+        let key_kind = match top.key {
+            SortKey::Time => ColumnKind::Integer,
+            SortKey::Column { index, .. } => top.columns[index as usize].kind,
+        };
+        let rows = Frame::new(top.columns.iter().map(|column| column.kind));
+        Self {
+            key: top.key,
+            key_kind,
+            descending: top.descending,
+            limit: top.limit as usize,
+            rows,
+            full: false,
+        }
+    }
+
+    /// Whether `limit` rows have been seen.
+    pub fn is_full(&self) -> bool {
+        self.rows.len() >= self.limit
+    }
+
+    /// False if a row with this sort key cannot improve the result. A time is given as a word.
+    #[inline]
+    pub fn admits(&self, key: Datum<'_>) -> bool {
+        self.limit > 0 && (!self.full || self.order(key, self.key_of(&self.rows, self.limit - 1)).is_lt())
+    }
+
+    /// The order of two sort keys in the result.
+    #[inline]
+    pub fn order(&self, left: Datum<'_>, right: Datum<'_>) -> Ordering {
+        let reversed = match self.key {
+            SortKey::Column { nulls_first, .. } if left == Datum::Null || right == Datum::Null => {
+                !nulls_first
+            }
+            _ => self.descending,
+        };
+        let order = left.compare(right, self.key_kind);
+        if reversed { order.reverse() } else { order }
+    }
+
+    /// Offers rows of the same shape.
+    pub fn push(&mut self, frame: &Frame) {
+        let admitted: Vec<_> = (0..frame.len()).filter(|&row| self.admits(self.key_of(frame, row))).collect();
+        self.rows.extend_from(frame, admitted.iter().copied());
+        // Waiting for twice the limit makes the sorting cost logarithmic for each row.
+        if !admitted.is_empty() && self.rows.len() >= self.limit * (1 + usize::from(self.full)) {
+            self.sort_and_cut();
+        }
+    }
+
+    /// At most `limit` rows, in order.
+    pub fn finish(mut self) -> Frame {
+        if self.rows.len() > 1 {
+            self.sort_and_cut();
+        }
+        self.rows
+    }
+
+    fn sort_and_cut(&mut self) {
+        self.full = self.is_full();
+        if self.rows.len() == 1 {
+            return;
+        }
+        let mut order: Vec<_> = (0..self.rows.len()).collect();
+        order.sort_by(|&left, &right| {
+            self.order(self.key_of(&self.rows, left), self.key_of(&self.rows, right))
+        });
+        let mut kept = Frame::new(self.rows.vectors.iter().map(|vector| vector.kind));
+        kept.extend_from(&self.rows, order.iter().copied().take(self.limit));
+        self.rows = kept;
+    }
+
+    #[inline]
+    fn key_of<'a>(&self, frame: &'a Frame, row: usize) -> Datum<'a> {
+        match self.key {
+            SortKey::Time => Datum::Word(frame.time[row] as u64),
+            SortKey::Column { index, .. } => frame.vectors[index as usize].get(row),
+        }
+    }
+}

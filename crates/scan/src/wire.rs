@@ -1,0 +1,292 @@
+//! The bytes of scans and frames. Frozen: a new filter or aggregate takes a new code, and is sent
+//! only once the cluster's level allows it.
+
+use windlass_base::{ColumnKind, DecodeError, Reader, Writer};
+
+use crate::{
+    Aggregate, Column, Comparison, Frame, Function, Literal, MAX_PREDICATE_DEPTH, Output, Predicate, Scan,
+    SortKey, Test, Texts, TimeBucket, TimeRange, Top, Vector,
+};
+
+type Result<T> = std::result::Result<T, DecodeError>;
+
+/// A comparison's code is its position here.
+const COMPARISONS: [Comparison; 6] = {
+    use Comparison::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual};
+    [Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual]
+};
+/// A function's code is its position here.
+const FUNCTIONS: [Function; 11] = {
+    use Function::{Count, First, FirstRow, FloatSum, Last, LastRow, Max, MaxAt, Min, MinAt, Sum};
+    [Count, Sum, FloatSum, Min, Max, MinAt, MaxAt, First, Last, FirstRow, LastRow]
+};
+
+impl Scan {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.table);
+        out.put_i64(self.time.min);
+        out.put_i64(self.time.max);
+        out.put_list(&self.filters, put_predicate);
+        put_output(out, &self.output);
+    }
+
+    /// The result passes [`Scan::validate`].
+    pub fn decode(reader: &mut Reader<'_>) -> Result<Self> {
+        let scan = Self {
+            table: reader.varint()?,
+            time: TimeRange { min: reader.i64()?, max: reader.i64()? },
+            filters: reader.list(|reader| predicate(reader, 0))?,
+            output: output(reader)?,
+        };
+        scan.validate().map_err(|invalid| DecodeError(invalid.0))?;
+        Ok(scan)
+    }
+}
+
+fn put_code<T: PartialEq>(out: &mut Vec<u8>, table: &[T], item: T) {
+    out.put_count(table.iter().position(|entry| *entry == item).expect("every variant has a code"));
+}
+
+fn code<T: Copy>(reader: &mut Reader<'_>, table: &[T]) -> Result<T> {
+    table.get(reader.varint::<usize>()?).copied().ok_or(DecodeError("unknown comparison or function"))
+}
+
+fn put_column(out: &mut Vec<u8>, column: &Column) {
+    out.put_varint(column.id);
+    out.put_u8(column.kind.code());
+}
+
+fn column(reader: &mut Reader<'_>) -> Result<Column> {
+    Ok(Column { id: reader.varint()?, kind: ColumnKind::from_code(reader.u8()?)? })
+}
+
+fn put_predicate(out: &mut Vec<u8>, predicate: &Predicate) {
+    match predicate {
+        Predicate::Test(column, test) => {
+            out.put_u8(0);
+            put_column(out, column);
+            put_test(out, test);
+        }
+        Predicate::And(parts) | Predicate::Or(parts) => {
+            out.put_u8(if matches!(predicate, Predicate::And(_)) { 1 } else { 2 });
+            out.put_list(parts, put_predicate);
+        }
+    }
+}
+
+fn predicate(reader: &mut Reader<'_>, depth: usize) -> Result<Predicate> {
+    let parts = |reader: &mut Reader<'_>| reader.list(|reader| predicate(reader, depth + 1));
+    match reader.u8()? {
+        0 => Ok(Predicate::Test(column(reader)?, test(reader)?)),
+        _ if depth >= MAX_PREDICATE_DEPTH => Err(DecodeError("a filter nests too deeply")),
+        1 => parts(reader).map(Predicate::And),
+        2 => parts(reader).map(Predicate::Or),
+        _ => Err(DecodeError("unknown predicate")),
+    }
+}
+
+fn put_test(out: &mut Vec<u8>, test: &Test) {
+    match test {
+        Test::Compare(comparison, literal) => {
+            out.put_u8(0);
+            put_code(out, &COMPARISONS, *comparison);
+            put_literal(out, literal);
+        }
+        Test::In(literals) | Test::NotIn(literals) => {
+            out.put_u8(if matches!(test, Test::In(_)) { 1 } else { 2 });
+            out.put_list(literals, put_literal);
+        }
+        Test::StartsWith(prefix) => {
+            out.put_u8(3);
+            out.put_str(prefix);
+        }
+        Test::IsNull => out.put_u8(4),
+        Test::IsNotNull => out.put_u8(5),
+    }
+}
+
+fn test(reader: &mut Reader<'_>) -> Result<Test> {
+    Ok(match reader.u8()? {
+        0 => Test::Compare(code(reader, &COMPARISONS)?, literal(reader)?),
+        1 => Test::In(reader.list(literal)?),
+        2 => Test::NotIn(reader.list(literal)?),
+        3 => Test::StartsWith(reader.str()?.into()),
+        4 => Test::IsNull,
+        5 => Test::IsNotNull,
+        _ => return Err(DecodeError("unknown test")),
+    })
+}
+
+fn put_literal(out: &mut Vec<u8>, literal: &Literal) {
+    let (code, word) = match literal {
+        Literal::Float(float) => (0, float.to_bits()),
+        Literal::Integer(integer) => (1, *integer as u64),
+        Literal::Unsigned(unsigned) => (2, *unsigned),
+        Literal::Boolean(boolean) => (3, u64::from(*boolean)),
+        Literal::Text(text) => {
+            out.put_u8(4);
+            return out.put_str(text);
+        }
+    };
+    out.put_u8(code);
+    out.put_u64(word);
+}
+
+fn literal(reader: &mut Reader<'_>) -> Result<Literal> {
+    Ok(match reader.u8()? {
+        0 => Literal::Float(reader.f64()?),
+        1 => Literal::Integer(reader.i64()?),
+        2 => Literal::Unsigned(reader.u64()?),
+        3 => Literal::Boolean(reader.u64()? != 0),
+        4 => Literal::Text(reader.str()?.into()),
+        _ => return Err(DecodeError("unknown literal")),
+    })
+}
+
+fn put_output(out: &mut Vec<u8>, output: &Output) {
+    match output {
+        Output::Rows(columns) => {
+            out.put_u8(0);
+            out.put_list(columns, put_column);
+        }
+        Output::Top(top) => {
+            out.put_u8(1);
+            out.put_list(&top.columns, put_column);
+            out.put_bool(top.key != SortKey::Time);
+            if let SortKey::Column { index, nulls_first } = top.key {
+                out.put_varint(index);
+                out.put_bool(nulls_first);
+            }
+            out.put_bool(top.descending);
+            out.put_varint(top.limit);
+        }
+        Output::Aggregate { group_by, bucket, aggregates } => {
+            out.put_u8(2);
+            out.put_list(group_by, |out, &id| out.put_varint(id));
+            out.put_option(*bucket, |out, bucket| {
+                out.put_signed(bucket.width);
+                out.put_signed(bucket.origin);
+            });
+            out.put_list(aggregates, put_aggregate);
+        }
+    }
+}
+
+fn output(reader: &mut Reader<'_>) -> Result<Output> {
+    Ok(match reader.u8()? {
+        0 => Output::Rows(reader.list(column)?),
+        1 => Output::Top(Top {
+            columns: reader.list(column)?,
+            key: reader
+                .option(|reader| {
+                    Ok(SortKey::Column { index: reader.varint()?, nulls_first: reader.bool()? })
+                })?
+                .unwrap_or(SortKey::Time),
+            descending: reader.bool()?,
+            limit: reader.varint()?,
+        }),
+        2 => Output::Aggregate {
+            group_by: reader.list(Reader::varint)?,
+            bucket: reader
+                .option(|reader| Ok(TimeBucket { width: reader.signed()?, origin: reader.signed()? }))?,
+            aggregates: reader.list(aggregate)?,
+        },
+        _ => return Err(DecodeError("unknown output")),
+    })
+}
+
+fn put_aggregate(out: &mut Vec<u8>, aggregate: &Aggregate) {
+    match aggregate {
+        Aggregate::CountRows => out.put_u8(0),
+        Aggregate::MinTime => out.put_u8(1),
+        Aggregate::MaxTime => out.put_u8(2),
+        Aggregate::Of(function, column) => {
+            out.put_u8(3);
+            put_code(out, &FUNCTIONS, *function);
+            put_column(out, column);
+        }
+    }
+}
+
+fn aggregate(reader: &mut Reader<'_>) -> Result<Aggregate> {
+    Ok(match reader.u8()? {
+        0 => Aggregate::CountRows,
+        1 => Aggregate::MinTime,
+        2 => Aggregate::MaxTime,
+        3 => Aggregate::Of(code(reader, &FUNCTIONS)?, column(reader)?),
+        _ => return Err(DecodeError("unknown aggregate")),
+    })
+}
+
+impl Frame {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.reserve(self.bytes());
+        out.put_count(self.len());
+        out.extend(self.time.iter().flat_map(|time| time.to_le_bytes()));
+        out.put_list(&self.vectors, put_vector);
+    }
+
+    pub fn decode(reader: &mut Reader<'_>) -> Result<Self> {
+        let rows = reader.count()?;
+        let time =
+            reader.raw(rows * 8)?.as_chunks().0.iter().map(|&bytes| i64::from_le_bytes(bytes)).collect();
+        Ok(Self { time, vectors: reader.list(|reader| vector(reader, rows))? })
+    }
+}
+
+/// Kind, a bitmap if there are NULLs, the words in 1, 2, 4 or 8 bytes each, and the texts.
+fn put_vector(out: &mut Vec<u8>, vector: &Vector) {
+    fn narrow<const N: usize>(out: &mut Vec<u8>, words: &[u64]) {
+        out.put_u8(N as u8);
+        out.extend(
+            words.iter().flat_map(|word| -> [u8; N] { std::array::from_fn(|i| word.to_le_bytes()[i]) }),
+        );
+    }
+    out.put_u8(vector.kind.code());
+    out.put_option(vector.valid.contains(&false).then_some(&vector.valid), |out, valid| {
+        out.extend(valid.chunks(8).map(|bits| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit))));
+    });
+    match vector.words.iter().fold(0, |bits, word| bits | word) {
+        0..=0xff => narrow::<1>(out, &vector.words),
+        0x100..=0xffff => narrow::<2>(out, &vector.words),
+        0x1_0000..=0xffff_ffff => narrow::<4>(out, &vector.words),
+        _ => narrow::<8>(out, &vector.words),
+    }
+    if vector.is_text() {
+        out.put_list(vector.texts.iter(), Vec::put_str);
+    }
+}
+
+fn vector(reader: &mut Reader<'_>, rows: usize) -> Result<Vector> {
+    fn widen<const N: usize>(reader: &mut Reader<'_>, rows: usize) -> Result<Vec<u64>> {
+        let word =
+            |bytes: &[u8; N]| u64::from_le_bytes(std::array::from_fn(|i| if i < N { bytes[i] } else { 0 }));
+        Ok(reader.raw(rows * N)?.as_chunks().0.iter().map(word).collect())
+    }
+    let kind = ColumnKind::from_code(reader.u8()?)?;
+    let bitmap = reader.option(|reader| reader.raw(rows.div_ceil(8)))?;
+    let words = match reader.u8()? {
+        1 => widen::<1>(reader, rows)?,
+        2 => widen::<2>(reader, rows)?,
+        4 => widen::<4>(reader, rows)?,
+        8 => widen::<8>(reader, rows)?,
+        _ => return Err(DecodeError("unknown width of a vector's words")),
+    };
+    let valid = match bitmap {
+        Some(bitmap) => (0..rows).map(|row| bitmap[row / 8] >> (row % 8) & 1 != 0).collect(),
+        None => vec![true; rows],
+    };
+    let mut vector = Vector { kind, words, valid, texts: Texts::default() };
+    if vector.is_text() {
+        for _ in 0..reader.count()? {
+            vector.texts.data.push_str(reader.str()?);
+            vector.texts.ends.push(vector.texts.data.len());
+        }
+        let count = vector.texts.len() as u64;
+        if vector.words.iter().zip(&vector.valid).any(|(&word, &valid)| word >= if valid { count } else { 1 })
+        {
+            return Err(DecodeError("a vector points past its texts"));
+        }
+    }
+    Ok(vector)
+}
