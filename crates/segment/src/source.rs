@@ -1,0 +1,73 @@
+//! How the engine gets at a stored segment's bytes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use windlass_base::{DecodeError, SealError};
+
+use crate::{Built, Summary};
+
+/// Why a scan or a compaction stopped.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SegmentError {
+    /// Compaction has replaced the segment: start again from a newer manifest.
+    #[error("a segment no longer exists")]
+    Gone,
+    /// Trying again may help.
+    #[error("a segment could not be read: {0}")]
+    Unavailable(String),
+    /// The bytes are wrong. If they came from a cache, drop them.
+    #[error("a segment is damaged: {0}")]
+    Damaged(#[from] DecodeError),
+    #[error("a segment cannot be opened: {0}")]
+    Refused(#[from] SealError),
+}
+
+/// The bytes of one segment.
+#[async_trait]
+pub trait RangeReader: Send + Sync {
+    /// One buffer for each of `ranges`, which lie within the object. A scan asks for a few kilobytes
+    /// of each column that it needs; a compaction asks once for the whole object.
+    async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError>;
+}
+
+/// A stored segment.
+#[derive(Clone)]
+pub struct Segment {
+    pub summary: Summary,
+    pub reader: Arc<dyn RangeReader>,
+}
+
+impl Segment {
+    /// As [`RangeReader::read`], checked.
+    pub(crate) async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError> {
+        if ranges.iter().any(|range| range.end > self.summary.bytes) {
+            return Err(DecodeError("an offset lies past the end").into());
+        }
+        let buffers = self.reader.read(ranges).await?;
+        let whole =
+            buffers.iter().map(|buffer| buffer.len() as u64).eq(ranges.iter().map(|r| r.end - r.start));
+        whole.then_some(buffers).ok_or(DecodeError("a read came back short").into())
+    }
+
+    pub(crate) async fn read_one(&self, range: Range<u64>) -> Result<Bytes, SegmentError> {
+        Ok(self.read(std::slice::from_ref(&range)).await?.swap_remove(0))
+    }
+}
+
+impl From<Built> for Segment {
+    /// A segment that stays in memory.
+    fn from(built: Built) -> Self {
+        Self { summary: built.summary, reader: Arc::new(built.bytes) }
+    }
+}
+
+#[async_trait]
+impl RangeReader for Bytes {
+    async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError> {
+        let clamp = |offset: u64| self.len().min(offset as usize);
+        Ok(ranges.iter().map(|range| self.slice(clamp(range.start)..clamp(range.end))).collect())
+    }
+}
