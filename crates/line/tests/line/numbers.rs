@@ -1,0 +1,60 @@
+//! Every number reads as the standard library reads it, bit for bit.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::{CLOCK, Database, Owned, cases};
+
+fn value(database: &mut Database, text: &str) -> Option<Owned> {
+    let point = database.read_line(format!("m v={text}").as_bytes(), 0, CLOCK).ok()?;
+    point.columns.into_values().next()
+}
+
+fn check(database: &mut Database, text: &str) {
+    let float = text.parse::<f64>().ok().filter(|float| float.is_finite());
+    assert_eq!(value(database, text), float.map(|float| Owned::Float(float.to_bits())), "{text}");
+    assert_eq!(value(database, &format!("{text}i")), text.parse().ok().map(Owned::Integer), "{text}i");
+    assert_eq!(value(database, &format!("{text}u")), text.parse().ok().map(Owned::Unsigned), "{text}u");
+}
+
+fn digits(rng: &mut SmallRng) -> String {
+    let longest = [3, 9, 24][rng.random_range(0..3)];
+    let zeros = [0.0, 0.3, 0.9][rng.random_range(0..3)];
+    let length = rng.random_range(1..=longest);
+    (0..length).map(|_| if rng.random_bool(zeros) { '0' } else { rng.random_range('0'..='9') }).collect()
+}
+
+#[test]
+fn random_numbers_are_exact() {
+    let (mut database, mut rng) = (Database::default(), SmallRng::seed_from_u64(1));
+    for _ in 0..cases(100_000) {
+        let mut text = format!("{}{}", ["", "-"][rng.random_range(0..2)], digits(&mut rng));
+        if rng.random_bool(0.7) {
+            text = format!("{text}.{}", digits(&mut rng));
+        }
+        if rng.random_bool(0.1) {
+            text += &format!("{}{}", ["e", "E+", "e-"][rng.random_range(0..3)], rng.random_range(0..330));
+        }
+        check(&mut database, &text);
+    }
+}
+
+#[test]
+fn numbers_at_the_edges_of_each_form_are_exact() {
+    let mut database = Database::default();
+    for edge in [1, 1i128 << 27, 1 << 28, 1 << 31, 1 << 53, 1 << 63, 1 << 64, 10i128.pow(19)] {
+        for number in [edge - 1, edge, edge + 1] {
+            for places in 0..12 {
+                let mut text = format!("{number:0width$}", width = places + 1);
+                if places > 0 {
+                    text.insert(text.len() - places, '.');
+                }
+                check(&mut database, &text);
+                check(&mut database, &format!("-{text}"));
+            }
+        }
+    }
+    for text in ["-0e0", "4.9e-324", "1e-400", "1.7976931348623157e308", "1.8e308", "-1e999"] {
+        check(&mut database, text);
+    }
+}
