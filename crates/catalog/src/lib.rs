@@ -1,1 +1,41 @@
-//! Catalog records, state and checkpoints.
+//! The catalog as a state machine: its records, its state, and the rules for changing it.
+//!
+//! ```text
+//! Intent ──Draft──► records ──► Entry ──Catalog::apply──► Catalog        (held in full)
+//!        validates              └─► per Part ──fold──► Directory, TableSchema (loaded on demand)
+//! ```
+//!
+//! All judgement happens once, in the [`Draft`]. The records it writes state outcomes, with IDs already
+//! chosen, so a node applies them without loading the tables they touch.
+//!
+//! This crate does no I/O and has no clock or randomness. `windlass-log` stores and moves its bytes.
+
+mod attachments;
+mod database;
+mod draft;
+mod entry;
+mod intent;
+mod intent_wire;
+mod member;
+mod names;
+mod part;
+mod record;
+pub mod records;
+mod schema;
+mod shard;
+mod state;
+pub mod wire;
+
+pub use attachments::Attachments;
+pub use database::Database;
+pub use draft::{Draft, Limits, Loaded, Verdict};
+pub use entry::{Author, Entry, ReplayError};
+pub use intent::{Blocker, Change, Gate, Intent, Refusal};
+pub use member::{Departure, Member, MemberState, NodeInfo, RosterEntry};
+pub use names::{MAX_NAME_BYTES, check_database_name};
+pub use part::{Directory, Part, PartState};
+pub use record::{RawRecord, Record, RecordId, Records, Scope};
+pub use records::{BASE_LEVEL, SUPPORTED_LEVEL};
+pub use schema::{Column, TableSchema};
+pub use shard::{Position, Shard, ShardRange};
+pub use state::Catalog;

@@ -1,0 +1,120 @@
+//! The rules for membership, placement and the level.
+
+use windlass_base::{Epoch, Incarnation, Level, ShardId};
+
+use super::{Draft, Step};
+use crate::names::check_length;
+use crate::records::{Assign, Child, Depart, Drain, Forget, Join, Raise, SetHold, Split};
+use crate::{Departure, Member, MemberState, NodeInfo, Position, Refusal, Scope, Shard};
+
+impl Draft<'_> {
+    pub(super) fn member(&self, incarnation: Incarnation) -> Step<&Member> {
+        Ok(self.catalog.member(incarnation).ok_or(Refusal::NotMember(incarnation))?)
+    }
+
+    pub(super) fn join(&mut self, node: &NodeInfo, level: Level, joined_at: i64, nonce: u64) -> Step {
+        check_length("node", &node.name)?;
+        if level < self.catalog.level {
+            return Err(Refusal::BinaryTooOld { supported: level, committed: self.catalog.level }.into());
+        }
+        match self.catalog.member_named(&node.name) {
+            Some(member) if member.nonce == nonce => return Ok(()),
+            Some(member) => self.depart(member.incarnation, Departure::Replaced)?,
+            None => {}
+        }
+        let NodeInfo { name, url, peer_address, version } = node.clone();
+        let (incarnation, state) = (self.catalog.next.incarnation, MemberState::Active);
+        let member = Member { incarnation, name, url, peer_address, version, level, state, joined_at, nonce };
+        self.write(Scope::Cluster, &Join { member });
+        Ok(())
+    }
+
+    pub(super) fn drain(&mut self, member: Incarnation) -> Step {
+        if self.member(member)?.state == MemberState::Active {
+            self.write(Scope::Cluster, &Drain { member });
+        }
+        Ok(())
+    }
+
+    pub(super) fn depart(&mut self, member: Incarnation, how: Departure) -> Step {
+        if !self.catalog.has_departed(member) {
+            self.member(member)?;
+            self.write(Scope::Cluster, &Depart { member, how });
+        }
+        Ok(())
+    }
+
+    pub(super) fn forget(&mut self, name: &str) -> Step {
+        if self.catalog.member_named(name).is_some() {
+            return Err(Refusal::Invalid(format!("node '{name}' is a member: stop it first")).into());
+        }
+        if self.catalog.roster.contains_key(name) {
+            self.write(Scope::Cluster, &Forget { name });
+        }
+        Ok(())
+    }
+
+    pub(super) fn assign(
+        &mut self,
+        shard: ShardId,
+        expected: Epoch,
+        owner: Incarnation,
+        home: &Option<String>,
+    ) -> Step {
+        let scope = Scope::Database(self.shard_at(shard, expected)?.database);
+        self.member(owner)?;
+        self.write(scope, &Assign { shard, owner, home: home.clone() });
+        Ok(())
+    }
+
+    pub(super) fn split(
+        &mut self,
+        parent: ShardId,
+        expected: Epoch,
+        at: Position,
+        owners: [Incarnation; 2],
+    ) -> Step {
+        let shard = self.shard_at(parent, expected)?;
+        if shard.range.split(at).is_none() {
+            return Err(
+                Refusal::Invalid(format!("that split would leave part of shard {parent} empty")).into()
+            );
+        }
+        owners.iter().try_for_each(|&owner| self.member(owner).map(drop))?;
+        let id = self.catalog.next.shard;
+        let (low, high) = (Child { id, owner: owners[0] }, Child { id: id.next(), owner: owners[1] });
+        self.write(Scope::Database(shard.database), &Split { parent, at, low, high });
+        Ok(())
+    }
+
+    pub(super) fn raise(&mut self, level: Level, despite_hold: bool) -> Step {
+        if level <= self.catalog.level {
+            return Ok(());
+        }
+        if self.catalog.held && !despite_hold {
+            return Err(Refusal::Held.into());
+        }
+        let blockers = self.catalog.blockers(level);
+        // With no member left to vouch for it, any level would pass.
+        if !blockers.is_empty() || self.catalog.members.is_empty() {
+            return Err(Refusal::RaiseBlocked { level, blockers }.into());
+        }
+        self.write(Scope::Cluster, &Raise { level });
+        Ok(())
+    }
+
+    pub(super) fn set_hold(&mut self, held: bool) -> Step {
+        if held != self.catalog.held {
+            self.write(Scope::Cluster, &SetHold { held });
+        }
+        Ok(())
+    }
+
+    /// The shard, if its epoch is the expected one and from an earlier entry: two tenures that began in one
+    /// entry would share an epoch.
+    fn shard_at(&self, id: ShardId, expected: Epoch) -> Step<&Shard> {
+        let shard = self.catalog.shard(id);
+        let unmoved = shard.filter(|shard| shard.epoch == expected && expected.0 < self.catalog.sequence.0);
+        Ok(unmoved.ok_or(Refusal::Moved(id))?)
+    }
+}

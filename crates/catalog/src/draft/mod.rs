@@ -1,0 +1,216 @@
+//! Turning intents into the next entry.
+//!
+//! Each record is applied to a copy of the state as it is written, by the same code that replays it. So an
+//! intent is judged after those before it in the entry, and a record that cannot be applied is never stored.
+
+mod cluster;
+mod schema;
+
+use std::sync::Arc;
+
+use windlass_base::{DatabaseId, HashMap, Incarnation, TableId};
+
+use crate::records::{self, Numbered, record_type};
+use crate::wire::Wire;
+use crate::{
+    Author, Catalog, Change, Departure, Directory, Entry, Intent, Part, PartState, RawRecord, Refusal, Scope,
+    TableSchema,
+};
+
+/// Bounds on what may be created. They bind the coordinator of the moment, and never a replay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub databases: usize,
+    pub tables_per_database: usize,
+    pub columns_per_table: usize,
+    /// The key and body of one attachment.
+    pub attachment_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            databases: 10_000,
+            tables_per_database: 1_000_000,
+            columns_per_table: 500_000,
+            attachment_bytes: 64 << 10,
+        }
+    }
+}
+
+/// Gives a part as of the catalog that a draft began from, or `None` if it is not in memory.
+pub type Loaded<'a> = &'a mut dyn FnMut(Part) -> Option<PartState>;
+
+/// What became of an intent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Granted,
+    Refused(Refusal),
+    /// It cannot be judged until this part is loaded.
+    Needs(Part),
+}
+
+/// Why a change went no further.
+enum Stop {
+    Refused(Refusal),
+    Needs(Part),
+}
+
+impl From<Refusal> for Stop {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+type Step<T = ()> = Result<T, Stop>;
+
+/// The next entry, in the making.
+pub struct Draft<'a> {
+    catalog: Catalog,
+    limits: Limits,
+    loaded: Loaded<'a>,
+    parts: HashMap<Part, PartState>,
+    records: Vec<u8>,
+    /// The parts as they were before the intent in hand changed them, if it might yet be refused.
+    undo: Option<HashMap<Part, PartState>>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(base: &Catalog, limits: Limits, loaded: Loaded<'a>) -> Self {
+        let catalog = Catalog { sequence: base.sequence.next(), ..base.clone() };
+        Self { catalog, limits, loaded, parts: HashMap::default(), records: Vec::new(), undo: None }
+    }
+
+    /// The state with everything granted so far.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// The size of the records so far. It is 0 if nothing granted changes anything.
+    pub fn record_bytes(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Adds all of an intent or none of it. Only a joiner has no `sender`.
+    pub fn admit(&mut self, sender: Option<Incarnation>, intent: &Intent) -> Verdict {
+        // A single change checks everything before it writes, so the common case copies nothing.
+        let before = (intent.changes.len() > 1).then(|| (self.catalog.clone(), self.records.len()));
+        self.undo = before.as_ref().map(|_| HashMap::default());
+        let outcome = self.check_sender(sender, intent).and_then(|()| {
+            intent.check_level(&self.catalog)?;
+            intent.changes.iter().try_for_each(|change| self.change(change))
+        });
+        let Err(stop) = outcome else { return Verdict::Granted };
+        if let Some((catalog, record_bytes)) = before {
+            self.catalog = catalog;
+            self.records.truncate(record_bytes);
+            for (part, state) in self.undo.take().into_iter().flatten() {
+                // The ID of a table or database that was taken back may be given out again.
+                if part.may_exist_in(&self.catalog) {
+                    self.parts.insert(part, state);
+                } else {
+                    self.parts.remove(&part);
+                }
+            }
+        }
+        match stop {
+            Stop::Refused(refusal) => Verdict::Refused(refusal),
+            Stop::Needs(part) => Verdict::Needs(part),
+        }
+    }
+
+    /// The entry to put.
+    pub fn seal(self, author: Author) -> Entry {
+        Entry::seal(&self.catalog, author, &self.records)
+    }
+
+    fn check_sender(&self, sender: Option<Incarnation>, intent: &Intent) -> Step {
+        match sender {
+            Some(sender) => self.member(sender).map(drop),
+            None if matches!(intent.changes[..], [Change::Join { .. }]) => Ok(()),
+            None => Err(Refusal::Invalid("only a member may change the catalog".into()).into()),
+        }
+    }
+
+    fn change(&mut self, change: &Change) -> Step {
+        match *change {
+            Change::EnsureDatabase { ref name } => self.ensure_database(name).map(drop),
+            Change::EnsureTable { ref database, ref table, ref columns } => {
+                self.ensure_table(database, table, columns)
+            }
+            Change::DropDatabase { database } => self.drop_database(database),
+            Change::DropTable { database, table } => self.drop_table(database, table),
+            Change::Join { ref node, level, joined_at, nonce } => self.join(node, level, joined_at, nonce),
+            Change::Drain { member } => self.drain(member),
+            Change::Leave { member } => self.depart(member, Departure::Left),
+            Change::Evict { member } => self.depart(member, Departure::Evicted),
+            Change::Forget { ref name } => self.forget(name),
+            Change::Assign { shard, expected, owner, ref home } => self.assign(shard, expected, owner, home),
+            Change::Split { shard, expected, at, owners } => self.split(shard, expected, at, owners),
+            Change::Raise { level, despite_hold } => self.raise(level, despite_hold),
+            Change::Hold => self.set_hold(true),
+            Change::Resume => self.set_hold(false),
+            Change::Attach(ref record) => self.attach(&record.as_raw()),
+        }
+    }
+
+    fn part(&mut self, part: Part) -> Step<PartState> {
+        if let Some(state) = self.parts.get(&part) {
+            return Ok(state.clone());
+        }
+        let state = (self.loaded)(part).ok_or(Stop::Needs(part))?;
+        self.parts.insert(part, state.clone());
+        Ok(state)
+    }
+
+    fn directory(&mut self, database: DatabaseId) -> Step<Directory> {
+        self.part(Part::directory(database)).map(PartState::into_directory)
+    }
+
+    fn table(&mut self, database: DatabaseId, table: TableId) -> Step<Option<Arc<TableSchema>>> {
+        if !self.catalog.may_hold_table(database, table) {
+            return Ok(None);
+        }
+        self.part(Part::table(database, table)).map(PartState::into_table)
+    }
+
+    /// Notes a part that this entry creates, so that nobody tries to load it.
+    fn create_part(&mut self, part: Part) {
+        self.parts.insert(part, PartState::empty(part));
+        if let Some(undo) = &mut self.undo {
+            undo.insert(part, PartState::empty(part));
+        }
+    }
+
+    /// Writes an event. The parts that it changes must have been looked at.
+    fn write<'e>(&mut self, scope: Scope, event: &(impl Numbered + Wire<'e>)) {
+        let start = self.records.len();
+        records::write(&mut self.records, scope, event);
+        self.apply_from(start);
+    }
+
+    /// Applies the last record written.
+    fn apply_from(&mut self, start: usize) {
+        const SOUND: &str = "a draft writes only records that apply";
+        let bytes = &self.records[start..];
+        let record = RawRecord::decode(bytes).expect(SOUND);
+        self.catalog.apply_record(&record).expect(SOUND);
+        for part in Part::changed_by(&record) {
+            let state = self.parts.get_mut(&part).expect("a part is looked at before it is changed");
+            if let Some(undo) = &mut self.undo {
+                undo.entry(part).or_insert_with(|| state.clone());
+            }
+            state.apply([bytes], self.catalog.sequence).expect(SOUND);
+        }
+    }
+}
+
+impl Intent {
+    /// Checks that the committed level allows every change.
+    pub fn check_level(&self, catalog: &Catalog) -> Result<(), Refusal> {
+        self.changes.iter().filter_map(Change::gated_by).try_for_each(|id| {
+            let feature = record_type(id).map_or("a newer release's feature", |row| row.feature);
+            catalog.require(feature, id.level()).map_err(Refusal::Gated)
+        })
+    }
+}

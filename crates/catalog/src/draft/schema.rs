@@ -1,0 +1,163 @@
+//! The rules for databases, tables, columns and attachments.
+
+use windlass_base::{ColumnKind, DatabaseId, HashMap, Incarnation, TableId};
+
+use super::{Draft, Step};
+use crate::names::{check_column_name, check_length};
+use crate::records::{
+    AddColumns, Child, Class, CreateDatabase, CreateTable, DropDatabase, DropTable, record_type,
+};
+use crate::wire::Wire;
+use crate::{MemberState, Part, RawRecord, Refusal, Scope, TableSchema, check_database_name};
+
+impl Draft<'_> {
+    pub(super) fn ensure_database(&mut self, name: &str) -> Step<DatabaseId> {
+        if let Some(database) = self.catalog.database_named(name) {
+            return Ok(database.id);
+        }
+        check_database_name(name)?;
+        within(self.catalog.databases.len() + 1, self.limits.databases, || "databases in a cluster".into())?;
+        let id = self.catalog.next.database;
+        let shard = Child { id: self.catalog.next.shard, owner: self.least_loaded()? };
+        self.create_part(Part::directory(id));
+        self.write(Scope::Database(id), &CreateDatabase { name: name.into(), shard });
+        Ok(id)
+    }
+
+    pub(super) fn ensure_table(
+        &mut self,
+        database: &str,
+        name: &str,
+        columns: &[(String, ColumnKind)],
+    ) -> Step {
+        let found = self.catalog.database_named(database).map(|found| (found.id, found.table_count));
+        let mut schema = None;
+        if let Some((database, _)) = found
+            && let Some(table) = self.directory(database)?.get(name)
+        {
+            schema = self.table(database, table)?;
+        }
+        let missing = self.missing_columns(name, schema.as_deref(), columns)?;
+        // Taking only the IDs lets go of the schema, which can then be changed without a copy.
+        let (scope, first) = match schema.map(|schema| (schema.database, schema.id, schema.next_column())) {
+            Some((database, table, first)) => (Scope::Table(database, table), first),
+            None => {
+                check_length("table", name)?;
+                let count = found.map_or(0, |(_, count)| count as usize) + 1;
+                within(count, self.limits.tables_per_database, || {
+                    format!("tables in database '{database}'")
+                })?;
+                let database = self.ensure_database(database)?;
+                (self.create_table(database, name), Default::default())
+            }
+        };
+        if !missing.is_empty() {
+            self.write(scope, &AddColumns { first, columns: &AddColumns::list(missing) });
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_database(&mut self, database: DatabaseId) -> Step {
+        if self.catalog.database(database).is_some() {
+            self.write(Scope::Database(database), &DropDatabase {});
+        } else if !self.catalog.is_database_dropped(database) {
+            return Err(Refusal::NotFound(Scope::Database(database).to_string()).into());
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_table(&mut self, database: DatabaseId, table: TableId) -> Step {
+        let scope = Scope::Table(database, table);
+        if let Some(schema) = self.table(database, table)? {
+            self.directory(database)?;
+            self.write(scope, &DropTable { name: &schema.name });
+        } else if !self.catalog.is_table_dropped(database, table) {
+            return Err(Refusal::NotFound(scope.to_string()).into());
+        }
+        Ok(())
+    }
+
+    pub(super) fn attach(&mut self, record: &RawRecord<'_>) -> Step {
+        let expected = if record.skip_safe { Class::Note } else { Class::Setting };
+        // An unknown type that got past the gate is skip-safe: a newer node's, which we pass on.
+        if record.id.0 == 0 || record_type(record.id).is_some_and(|row| row.class != expected) {
+            return Err(Refusal::Invalid(format!("record type {} cannot be attached", record.id.0)).into());
+        }
+        let size = record.key.len() + record.body.len();
+        within(size, self.limits.attachment_bytes, || "bytes in one catalog value".into())?;
+        let exists = match record.scope {
+            Scope::Cluster => true,
+            Scope::Database(database) => self.catalog.database(database).is_some(),
+            Scope::Table(database, table) => self.table(database, table)?.is_some(),
+            Scope::Column(database, table, column) => {
+                self.table(database, table)?.is_some_and(|schema| schema.column_by_id(column).is_some())
+            }
+        };
+        if !exists {
+            return Err(Refusal::NotFound(record.scope.to_string()).into());
+        }
+        let start = self.records.len();
+        record.put(&mut self.records);
+        self.apply_from(start);
+        Ok(())
+    }
+
+    fn create_table(&mut self, database: DatabaseId, name: &str) -> Scope {
+        let table = self.catalog.next.table;
+        self.create_part(Part::table(database, table));
+        self.write(Scope::Table(database, table), &CreateTable { name });
+        Scope::Table(database, table)
+    }
+
+    /// The wanted columns that do not exist yet, each once.
+    fn missing_columns<'c>(
+        &self,
+        table: &str,
+        schema: Option<&TableSchema>,
+        wanted: &'c [(String, ColumnKind)],
+    ) -> Result<Vec<(&'c str, ColumnKind)>, Refusal> {
+        let mut missing = Vec::new();
+        let mut kinds = HashMap::default();
+        for &(ref name, wanted) in wanted {
+            let existing = match schema.and_then(|schema| schema.column(name)) {
+                Some(column) => column.kind,
+                None => *kinds.entry(name).or_insert_with(|| {
+                    missing.push((name.as_str(), wanted));
+                    wanted
+                }),
+            };
+            if existing != wanted {
+                return Err(Refusal::ColumnConflict {
+                    table: table.into(),
+                    column: name.clone(),
+                    existing,
+                    wanted,
+                });
+            }
+        }
+        if !missing.is_empty() {
+            missing.iter().try_for_each(|(name, _)| check_column_name(name))?;
+            let count = schema.map_or(0, TableSchema::column_count) + missing.len();
+            within(count, self.limits.columns_per_table, || format!("columns in table '{table}'"))?;
+        }
+        Ok(missing)
+    }
+
+    /// The member with the fewest shards, and an active one if there is any.
+    fn least_loaded(&self) -> Result<Incarnation, Refusal> {
+        let mut counts = HashMap::<_, usize>::default();
+        self.catalog.shards().for_each(|shard| *counts.entry(shard.owner).or_default() += 1);
+        (self.catalog.members())
+            .min_by_key(|member| (member.state != MemberState::Active, counts.get(&Some(member.incarnation))))
+            .map(|member| member.incarnation)
+            .ok_or_else(|| Refusal::NotFound("a member to hold the database".into()))
+    }
+}
+
+fn within(count: usize, limit: usize, what: impl FnOnce() -> String) -> Result<(), Refusal> {
+    if count <= limit {
+        Ok(())
+    } else {
+        Err(Refusal::Limit(format!("there may be at most {limit} {}", what())))
+    }
+}

@@ -1,0 +1,190 @@
+//! What a node asks of the catalog, and why it may be refused.
+
+use std::fmt;
+
+use windlass_base::{ColumnKind, DatabaseId, Epoch, Incarnation, Level, ShardId, TableId};
+
+use crate::{NodeInfo, Position, Record};
+
+/// Changes that are granted together, in order, in one log entry, or refused together.
+///
+/// An intent may be sent twice when its first answer is lost, so every change is either harmless
+/// to repeat or conditional. One whose effect is already there is granted and writes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Intent {
+    pub changes: Vec<Change>,
+}
+
+impl From<Change> for Intent {
+    fn from(change: Change) -> Self {
+        Self { changes: vec![change] }
+    }
+}
+
+impl From<Vec<Change>> for Intent {
+    fn from(changes: Vec<Change>) -> Self {
+        Self { changes }
+    }
+}
+
+/// One step of an [`Intent`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Creates the database unless it exists, with one shard on the active member that has fewest.
+    EnsureDatabase {
+        name: String,
+    },
+    /// Creates whichever of the database, the table and the columns are missing.
+    EnsureTable {
+        database: String,
+        table: String,
+        columns: Vec<(String, ColumnKind)>,
+    },
+    DropDatabase {
+        database: DatabaseId,
+    },
+    DropTable {
+        database: DatabaseId,
+        table: TableId,
+    },
+    /// Adds a member, replacing any of the same name. `Log::join` sends it.
+    Join {
+        node: NodeInfo,
+        level: Level,
+        joined_at: i64,
+        nonce: u64,
+    },
+    /// Marks a member as draining.
+    Drain {
+        member: Incarnation,
+    },
+    /// Removes a member at its own wish. Its shards have no owner until they are assigned.
+    Leave {
+        member: Incarnation,
+    },
+    /// Removes a member that is thought dead. Its shards have no owner until they are assigned.
+    Evict {
+        member: Incarnation,
+    },
+    /// Takes the name of a retired node off the roster.
+    Forget {
+        name: String,
+    },
+    /// Gives a shard to a member under a new epoch, if its epoch is still `expected`.
+    /// With `home: None` its home stays as it is.
+    Assign {
+        shard: ShardId,
+        expected: Epoch,
+        owner: Incarnation,
+        home: Option<String>,
+    },
+    /// Replaces a shard with two, below and from `at`, each at home with its owner.
+    Split {
+        shard: ShardId,
+        expected: Epoch,
+        at: Position,
+        owners: [Incarnation; 2],
+    },
+    /// Raises the committed level, if every member supports it. A hold refuses it unless
+    /// `despite_hold`, which is for an operator's explicit order.
+    Raise {
+        level: Level,
+        despite_hold: bool,
+    },
+    /// Stops the level from rising automatically.
+    Hold,
+    /// Ends a hold.
+    Resume,
+    /// Puts or deletes an attachment: a record that only stores a value under its type, scope and key.
+    Attach(Record),
+}
+
+/// Why an intent was not granted. None of it was applied.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// A column exists with another kind.
+    #[error("column '{column}' of table '{table}' is {existing}, not {wanted}")]
+    ColumnConflict { table: String, column: String, existing: ColumnKind, wanted: ColumnKind },
+    /// The request can never succeed as it is, such as one with a malformed name.
+    #[error("{0}")]
+    Invalid(String),
+    /// It would take the number of databases, tables or columns past the limit.
+    #[error("{0}")]
+    Limit(String),
+    /// What it refers to does not exist, or no longer does.
+    #[error("{0} does not exist")]
+    NotFound(String),
+    /// The sender, or a member that it names, is not one.
+    #[error("incarnation {0} is not a member of the cluster")]
+    NotMember(Incarnation),
+    /// The shard was assigned or split since the sender looked.
+    #[error("shard {0} has been reassigned")]
+    Moved(ShardId),
+    /// It needs a record above the committed level.
+    #[error("{0}")]
+    Gated(Gate),
+    /// The joiner's binary is older than the cluster allows.
+    #[error(
+        "this binary supports feature level {supported}, but the cluster has committed to level \
+         {committed}; run a newer release"
+    )]
+    BinaryTooOld { supported: Level, committed: Level },
+    /// Some members do not support the level.
+    #[error("cannot raise the feature level to {level}: held back by {}", Blockers(blockers))]
+    RaiseBlocked { level: Level, blockers: Vec<Blocker> },
+    /// An operator holds the level.
+    #[error("the feature level is on hold")]
+    Held,
+}
+
+/// A feature that the committed level does not allow yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Gate {
+    pub feature: String,
+    pub required: Level,
+    pub committed: Level,
+    /// The members whose binaries are below `required`.
+    pub blockers: Vec<Blocker>,
+    pub held: bool,
+}
+
+/// A member whose binary holds the level back.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Blocker {
+    pub name: String,
+    pub version: String,
+    pub level: Level,
+}
+
+impl fmt::Display for Gate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { feature, required, committed, blockers, held } = self;
+        write!(f, "{feature} needs feature level {required}, but the cluster is at level {committed}; ")?;
+        if !blockers.is_empty() {
+            write!(f, "held back by {}", Blockers(blockers))
+        } else if *held {
+            f.write_str("every node supports it, but the level is on hold: run `windlass upgrade finalize`")
+        } else {
+            f.write_str(
+                "every node supports it: wait for the level to rise, or run `windlass upgrade finalize`",
+            )
+        }
+    }
+}
+
+/// Names the first few blockers, so that a message stays readable in a large cluster.
+struct Blockers<'a>(&'a [Blocker]);
+
+impl fmt::Display for Blockers<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const MAX_NAMED: usize = 10;
+        for (index, Blocker { name, version, level }) in self.0.iter().take(MAX_NAMED).enumerate() {
+            let separator = if index == 0 { "" } else { ", " };
+            write!(f, "{separator}{name} (version {version}, level {level})")?;
+        }
+        match self.0.len().saturating_sub(MAX_NAMED) {
+            0 => Ok(()),
+            more => write!(f, " and {more} more"),
+        }
+    }
+}

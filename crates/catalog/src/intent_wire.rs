@@ -1,0 +1,54 @@
+//! How intents and refusals travel between a node and the coordinator.
+//!
+//! A new kind of change gets a new tag, and [`Change::gated_by`] keeps it from being sent to a
+//! coordinator that might not know it.
+
+use crate::records::SPLIT;
+use crate::{Blocker, Change, Gate, Intent, NodeInfo, RecordId, Refusal, wire_enum, wire_struct};
+
+wire_struct!(Intent { changes });
+wire_struct!(NodeInfo { name, url, peer_address, version });
+wire_struct!(Blocker { name, version, level });
+wire_struct!(Gate { feature, required, committed, blockers, held });
+
+wire_enum!(Change {
+    1 => EnsureDatabase { name },
+    2 => EnsureTable { database, table, columns },
+    3 => DropDatabase { database },
+    4 => DropTable { database, table },
+    5 => Join { node, level, joined_at, nonce },
+    6 => Drain { member },
+    7 => Leave { member },
+    8 => Evict { member },
+    9 => Forget { name },
+    10 => Assign { shard, expected, owner, home },
+    11 => Split { shard, expected, at, owners },
+    12 => Raise { level, despite_hold },
+    13 => Hold,
+    14 => Resume,
+    15 => Attach(record),
+});
+
+wire_enum!(Refusal {
+    1 => ColumnConflict { table, column, existing, wanted },
+    2 => Invalid(why),
+    3 => Limit(why),
+    4 => NotFound(what),
+    5 => NotMember(incarnation),
+    6 => Moved(shard),
+    7 => Gated(gate),
+    8 => BinaryTooOld { supported, committed },
+    9 => RaiseBlocked { level, blockers },
+    10 => Held,
+});
+
+impl Change {
+    /// The record above the base level that this change needs, if any.
+    pub fn gated_by(&self) -> Option<RecordId> {
+        match self {
+            Self::Split { .. } => Some(SPLIT),
+            Self::Attach(record) if !record.skip_safe => Some(record.id),
+            _ => None,
+        }
+    }
+}

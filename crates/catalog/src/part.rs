@@ -1,0 +1,160 @@
+//! The pieces of the catalog that are loaded on demand.
+//!
+//! A part is the fold of the records that changed it, and a record's envelope says which parts those are.
+//! So the log and checkpoints sort, join and store a part's records without understanding them.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use windlass_base::{DatabaseId, DecodeError, Reader, Sequence, TableId};
+
+use crate::records::{self, AddColumns, CreateTable, Target};
+use crate::wire::Wire;
+use crate::{Catalog, RawRecord, Records, Scope, TableSchema};
+
+/// Names one table's schema, or one database's directory. Parts sort by database, directory first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Part {
+    pub database: DatabaseId,
+    /// `None` for the directory.
+    pub table: Option<TableId>,
+}
+
+impl Part {
+    pub fn directory(database: DatabaseId) -> Self {
+        Self { database, table: None }
+    }
+
+    pub fn table(database: DatabaseId, table: TableId) -> Self {
+        Self { database, table: Some(table) }
+    }
+
+    /// False if the part was dropped or is not created yet.
+    pub fn may_exist_in(self, catalog: &Catalog) -> bool {
+        match self.table {
+            None => catalog.database(self.database).is_some(),
+            Some(table) => catalog.may_hold_table(self.database, table),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn changed_by(record: &RawRecord<'_>) -> impl Iterator<Item = Self> + use<> {
+        let table = record.scope.table();
+        let listed = table.filter(|_| !record.skip_safe && records::changes_directory(record.id));
+        let directory = listed.map(|(database, _)| Self::directory(database));
+        directory.into_iter().chain(table.map(|(database, table)| Self::table(database, table)))
+    }
+}
+
+impl<'a> Wire<'a> for Part {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.database, self.table.unwrap_or(TableId(0))).put(out);
+    }
+
+    fn take(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let (database, table) = Wire::take(reader)?;
+        Ok(Self { database, table: Some(table).filter(|&table| table != TableId(0)) })
+    }
+}
+
+/// The names of a database's tables. Clones are cheap.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Directory(pub(crate) OrdMap<Arc<str>, TableId>);
+
+impl Directory {
+    pub fn get(&self, name: &str) -> Option<TableId> {
+        self.0.get(name).copied()
+    }
+
+    /// The tables in name order.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&Arc<str>, TableId)> {
+        self.0.iter().map(|(name, &id)| (name, id))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+/// A decoded part. Clones are cheap, and are not affected by later changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PartState {
+    Directory(Directory),
+    /// `None` before the table's creation and after its drop.
+    Table(Option<Arc<TableSchema>>),
+}
+
+impl PartState {
+    /// The state before any record.
+    pub fn empty(part: Part) -> Self {
+        if part.table.is_some() { Self::Table(None) } else { Self::Directory(Directory::default()) }
+    }
+
+    /// Applies runs of the part's records, which bring it up to the entry `version`.
+    /// After an error the state is of no use.
+    pub fn apply<'a>(
+        &mut self,
+        runs: impl IntoIterator<Item = &'a [u8]>,
+        version: Sequence,
+    ) -> Result<(), DecodeError> {
+        let mut records = runs.into_iter().flat_map(Records::new);
+        match self {
+            Self::Directory(directory) => {
+                records.try_for_each(|record| records::apply(&record?, Target::Directory(directory)))
+            }
+            Self::Table(shared) => {
+                let mut table = shared.take().map(Arc::unwrap_or_clone);
+                records.try_for_each(|record| records::apply(&record?, Target::Table(&mut table)))?;
+                *shared = table.map(|mut table| {
+                    table.version = version;
+                    Arc::new(table)
+                });
+                Ok(())
+            }
+        }
+    }
+
+    /// Appends the fewest records that rebuild this state from an empty one.
+    pub fn write_records(&self, database: DatabaseId, out: &mut Vec<u8>) {
+        match self {
+            Self::Directory(directory) => directory.iter().for_each(|(name, table)| {
+                records::write(out, Scope::Table(database, table), &CreateTable { name });
+            }),
+            Self::Table(None) => {}
+            Self::Table(Some(table)) => {
+                let scope = Scope::Table(database, table.id);
+                let columns = AddColumns::list(table.columns().map(|column| (column.name, column.kind)));
+                records::write(out, scope, &CreateTable { name: &table.name });
+                records::write(out, scope, &AddColumns { first: Default::default(), columns: &columns });
+                table.attachments.write(out);
+            }
+        }
+    }
+
+    /// Roughly how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        const BYTES_PER_NAME: usize = 80;
+        match self {
+            Self::Directory(directory) => directory.len() * BYTES_PER_NAME,
+            Self::Table(table) => table.as_ref().map_or(0, |table| table.memory_bytes()),
+        }
+    }
+
+    /// # Panics
+    /// If this is a table.
+    pub fn into_directory(self) -> Directory {
+        let Self::Directory(directory) = self else { panic!("a table was taken for a directory") };
+        directory
+    }
+
+    /// # Panics
+    /// If this is a directory.
+    pub fn into_table(self) -> Option<Arc<TableSchema>> {
+        let Self::Table(table) = self else { panic!("a directory was taken for a table") };
+        table
+    }
+}

@@ -1,0 +1,244 @@
+//! Every record type and format that there has ever been.
+//!
+//! A binary's level is the highest ID below, and nothing gated is written until the cluster's committed
+//! level has reached its ID. A released row never changes, nor do its type's bytes or effect: new meaning
+//! gets a new row. `docs/adding-a-record.md` shows how.
+
+mod databases;
+mod level;
+mod membership;
+mod placement;
+mod snapshot;
+mod tables;
+
+use std::fmt::Debug;
+
+use windlass_base::{DecodeError, Level};
+
+pub(crate) use self::databases::{CreateDatabase, DropDatabase};
+pub(crate) use self::level::{Raise, SetHold};
+pub(crate) use self::membership::{Depart, Drain, Forget, Join};
+pub(crate) use self::placement::{Assign, Child, Split};
+use self::snapshot::{ClusterState, DatabaseState, MemberEntry, RosterName};
+pub(crate) use self::tables::{AddColumns, CreateTable, DropTable};
+use crate::wire::Wire;
+use crate::{Catalog, Directory, RawRecord, RecordId, Scope, TableSchema};
+
+macro_rules! registry {
+    ($($id:literal $constant:ident $class:ident $(($event:ty))? $feature:literal;)*) => {
+        $(#[doc = concat!("The ID of ", $feature, ".")]
+        pub const $constant: RecordId = RecordId($id);)*
+
+        /// Every type, in ID order.
+        pub const TYPES: &[RecordType] = &[$(RecordType {
+            id: $constant,
+            name: stringify!($constant),
+            class: Class::$class,
+            feature: $feature,
+        }),*];
+
+        $($(impl Numbered for $event {
+            const ID: RecordId = $constant;
+        })?)*
+
+        /// Decodes an event and hands it to `visitor`.
+        #[inline]
+        fn visit<V: Visitor>(record: &RawRecord<'_>, visitor: V) -> Result<V::Output, DecodeError> {
+            match record.id.0 {
+                $($($id => visitor.visit(record.scope, <$event>::decode(record.body)?),)?)*
+                _ => Err(DecodeError("a record is of a type that this binary does not know")),
+            }
+        }
+
+        /// Whether records of this type change a database's list of tables.
+        pub(crate) fn changes_directory(id: RecordId) -> bool {
+            match id.0 {
+                $($($id => <$event>::CHANGES_DIRECTORY,)?)*
+                _ => false,
+            }
+        }
+    };
+}
+
+registry! {
+    1  RAISE           Event(Raise)            "raising the level";
+    2  SET_HOLD        Event(SetHold)          "holding the level";
+    3  JOIN            Event(Join)             "joining";
+    4  DRAIN           Event(Drain)            "draining";
+    5  DEPART          Event(Depart)           "leaving and eviction";
+    6  FORGET          Event(Forget<'_>)       "forgetting a node";
+    7  CREATE_DATABASE Event(CreateDatabase)   "creating a database";
+    8  DROP_DATABASE   Event(DropDatabase)     "dropping a database";
+    9  CREATE_TABLE    Event(CreateTable<'_>)  "creating a table";
+    10 DROP_TABLE      Event(DropTable<'_>)    "dropping a table";
+    11 ADD_COLUMNS     Event(AddColumns<'_>)   "adding columns";
+    12 ASSIGN          Event(Assign)           "assigning a shard";
+    13 CLUSTER_STATE   Snapshot(ClusterState)  "a checkpoint's counters";
+    14 MEMBER_ENTRY    Snapshot(MemberEntry)   "a checkpoint's members";
+    15 ROSTER_NAME     Snapshot(RosterName)    "a checkpoint's roster";
+    16 DATABASE_STATE  Snapshot(DatabaseState) "a checkpoint's databases";
+    17 CHECKPOINT_V1   Format                  "the first form of checkpoints";
+    18 WAL_V1          Format                  "the first form of WAL objects";
+    19 SEGMENT_V1      Format                  "the first form of segments";
+    20 MANIFEST_V1     Format                  "the first form of shard manifests";
+    21 PEER_V1         Format                  "the first form of peer messages";
+    22 SPLIT           Event(Split)            "splitting a shard";
+}
+
+/// The lowest level at which a cluster can run: everything up to here is needed to store a point.
+pub const BASE_LEVEL: Level = PEER_V1.level();
+
+/// This binary's level.
+pub const SUPPORTED_LEVEL: Level = TYPES[TYPES.len() - 1].id.level();
+
+/// One row of the registry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordType {
+    pub id: RecordId,
+    pub name: &'static str,
+    pub class: Class,
+    /// What it makes possible, as a phrase for the refusal "... needs feature level N".
+    pub feature: &'static str,
+}
+
+/// How a type is written and applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Gated, with an effect of its own.
+    Event,
+    /// Gated, and found only in a checkpoint's root, where it restores what events built up.
+    Snapshot,
+    /// A gated attachment: one that no node may ignore.
+    Setting,
+    /// A skip-safe attachment.
+    Note,
+    /// No record at all: it gates a form of some other object or message.
+    Format,
+}
+
+/// Looks a type up. `None` for one newer than this binary.
+pub fn record_type(id: RecordId) -> Option<&'static RecordType> {
+    TYPES.get(usize::from(id.0).checked_sub(1)?)
+}
+
+/// The gated types that raising the level from `from` to `to` would allow.
+pub fn unlocked_between(from: Level, to: Level) -> impl Iterator<Item = &'static RecordType> {
+    TYPES.iter().filter(move |row| row.class != Class::Note && from < row.id.level() && row.id.level() <= to)
+}
+
+/// A record on one line, for people.
+pub fn describe(record: &RawRecord<'_>) -> String {
+    struct Describe;
+    impl Visitor for Describe {
+        type Output = String;
+        fn visit(self, _: Scope, event: impl Event) -> Result<String, DecodeError> {
+            Ok(format!("{event:?}"))
+        }
+    }
+    if !is_attachment(record) {
+        let text = visit(record, Describe).unwrap_or_else(|error| format!("type {}: {error}", record.id.0));
+        return format!("{}: {text}", record.scope);
+    }
+    let name = record_type(record.id).map_or_else(|| format!("type {}", record.id.0), |row| row.name.into());
+    let flag = if record.skip_safe { " (skip-safe)" } else { "" };
+    let value =
+        if record.tombstone { "deleted".into() } else { format!("= \"{}\"", record.body.escape_ascii()) };
+    format!("{}: {name}{flag} \"{}\" {value}", record.scope, record.key.escape_ascii())
+}
+
+/// The registry's ID for an event.
+pub(crate) trait Numbered {
+    const ID: RecordId;
+}
+
+/// What a record does. The scope of one that is about a table has been checked to exist.
+///
+/// These run on replay, so they check only what they need in order to go on, and never get stricter.
+pub(crate) trait Event: Numbered + Debug + Sized {
+    /// Whether [`Self::apply_to_directory`] does anything.
+    const CHANGES_DIRECTORY: bool = false;
+
+    fn apply(self, _scope: Scope, _catalog: &mut Catalog) -> Effect {
+        Ok(())
+    }
+
+    fn apply_to_directory(self, _scope: Scope, _directory: &mut Directory) -> Effect {
+        Ok(())
+    }
+
+    /// `table` is `None` before its creation and after its drop.
+    fn apply_to_table(self, _scope: Scope, _table: &mut Option<TableSchema>) -> Effect {
+        Ok(())
+    }
+}
+
+/// An error means that the log is damaged or that its writer had a bug.
+pub(crate) type Effect = Result<(), DecodeError>;
+
+const WRONG_SCOPE: DecodeError = DecodeError("a record has the wrong scope for its type");
+
+/// Fails with `otherwise` unless a record fits the state it is applied to.
+fn ensure(fits: bool, otherwise: &'static str) -> Effect {
+    if fits { Ok(()) } else { Err(DecodeError(otherwise)) }
+}
+
+trait Visitor {
+    type Output;
+    fn visit(self, scope: Scope, event: impl Event) -> Result<Self::Output, DecodeError>;
+}
+
+/// One of the three kinds of state that a record can change.
+pub(crate) enum Target<'a> {
+    Catalog(&'a mut Catalog),
+    Directory(&'a mut Directory),
+    Table(&'a mut Option<TableSchema>),
+}
+
+impl Visitor for Target<'_> {
+    type Output = ();
+
+    #[inline]
+    fn visit(self, scope: Scope, event: impl Event) -> Effect {
+        match self {
+            Self::Catalog(catalog) => event.apply(scope, catalog),
+            Self::Directory(directory) => event.apply_to_directory(scope, directory),
+            Self::Table(table) => event.apply_to_table(scope, table),
+        }
+    }
+}
+
+/// Applies a record of any class.
+#[inline]
+pub(crate) fn apply(record: &RawRecord<'_>, target: Target<'_>) -> Effect {
+    if !is_attachment(record) {
+        return visit(record, target);
+    }
+    let attachments = match (target, record.scope) {
+        (Target::Catalog(catalog), Scope::Cluster) => Some(&mut catalog.attachments),
+        (Target::Catalog(catalog), Scope::Database(id)) => {
+            catalog.database_mut(id).ok().map(|database| &mut database.attachments)
+        }
+        (Target::Table(Some(table)), Scope::Table(..)) => Some(&mut table.attachments),
+        (Target::Table(Some(table)), Scope::Column(.., column)) if table.column_by_id(column).is_some() => {
+            Some(&mut table.attachments)
+        }
+        _ => None,
+    };
+    // An attachment whose scope is gone does nothing.
+    if let Some(attachments) = attachments {
+        attachments.apply(record);
+    }
+    Ok(())
+}
+
+/// The flag decides, not the registry, so that binaries agree whether or not they know the type.
+#[inline]
+pub(crate) fn is_attachment(record: &RawRecord<'_>) -> bool {
+    record.skip_safe || record_type(record.id).is_some_and(|row| row.class == Class::Setting)
+}
+
+/// Appends an event in its envelope.
+pub(crate) fn write<'a, E: Numbered + Wire<'a>>(out: &mut Vec<u8>, scope: Scope, event: &E) {
+    let body = event.encode();
+    RawRecord { id: E::ID, skip_safe: false, tombstone: false, scope, key: &[], body: &body }.put(out);
+}

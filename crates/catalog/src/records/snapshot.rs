@@ -1,0 +1,125 @@
+//! The records that make up a checkpoint's root: the state that events built up, without their history.
+
+use std::sync::Arc;
+
+use windlass_base::{DecodeError, Incarnation, Sequence, TableId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Effect, Event, WRONG_SCOPE, ensure, write};
+use crate::state::NextIds;
+use crate::{Attachments, Catalog, Database, Member, Position, RosterEntry, Scope, Shard, wire_struct};
+
+impl Catalog {
+    /// Appends the records that rebuild this state from an empty one at the same sequence and level.
+    pub(crate) fn write_records(&self, out: &mut Vec<u8>) {
+        let Self { held, coordinator, term, topology, next, .. } = *self;
+        write(out, Scope::Cluster, &ClusterState { held, coordinator, term, topology, next });
+        self.members().for_each(|m| write(out, Scope::Cluster, &MemberEntry { member: Member::clone(m) }));
+        self.roster().for_each(|entry| write(out, Scope::Cluster, &RosterName { entry: entry.clone() }));
+        self.attachments.write(out);
+        for database in self.databases() {
+            let state = DatabaseState {
+                name: database.name.clone(),
+                invalidated: database.invalidated,
+                table_count: database.table_count,
+                dropped_tables: database.dropped_tables.iter().copied().collect(),
+                shards: database.shards().iter().map(|shard| Shard::clone(shard)).collect(),
+            };
+            write(out, Scope::Database(database.id), &state);
+            database.attachments.write(out);
+        }
+    }
+
+    /// A hash of the whole state, equal on all nodes at one sequence, whatever their release and whether
+    /// they replayed the log or started from a checkpoint. Tables count through the chain's hash.
+    pub fn digest(&self) -> u64 {
+        let mut records = Vec::new();
+        self.write_records(&mut records);
+        xxh3_64_with_seed(&records, self.hash ^ u64::from(self.level))
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct ClusterState {
+    held: bool,
+    coordinator: Option<Incarnation>,
+    term: Sequence,
+    topology: Sequence,
+    next: NextIds,
+}
+
+wire_struct!(NextIds { incarnation, database, table, shard });
+wire_struct!(ClusterState { held, coordinator, term, topology, next });
+
+impl Event for ClusterState {
+    fn apply(self, _: Scope, catalog: &mut Catalog) -> Effect {
+        Self {
+            held: catalog.held,
+            coordinator: catalog.coordinator,
+            term: catalog.term,
+            topology: catalog.topology,
+            next: catalog.next,
+        } = self;
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct MemberEntry {
+    member: Member,
+}
+
+wire_struct!(MemberEntry { member });
+
+impl Event for MemberEntry {
+    fn apply(self, _: Scope, catalog: &mut Catalog) -> Effect {
+        catalog.members.insert(self.member.incarnation, Arc::new(self.member));
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct RosterName {
+    entry: RosterEntry,
+}
+
+wire_struct!(RosterName { entry });
+
+impl Event for RosterName {
+    fn apply(self, _: Scope, catalog: &mut Catalog) -> Effect {
+        catalog.roster.insert(self.entry.name.clone(), self.entry);
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct DatabaseState {
+    name: Arc<str>,
+    invalidated: Sequence,
+    table_count: u32,
+    dropped_tables: Vec<TableId>,
+    shards: Vec<Shard>,
+}
+
+wire_struct!(DatabaseState { name, invalidated, table_count, dropped_tables, shards });
+
+impl Event for DatabaseState {
+    fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
+        let Scope::Database(id) = scope else { return Err(WRONG_SCOPE) };
+        let end = self.shards.iter().try_fold(Some(Position::MIN), |start, shard| {
+            let range = shard.range;
+            let fits = start == Some(range.start) && range.end.is_none_or(|end| range.start < end);
+            (fits && shard.database == id).then_some(range.end).ok_or(DecodeError("shards do not adjoin"))
+        })?;
+        ensure(end.is_none(), "shards do not cover their database")?;
+        catalog.insert_database(Database {
+            id,
+            name: self.name,
+            invalidated: self.invalidated,
+            table_count: self.table_count,
+            attachments: Attachments::default(),
+            dropped_tables: self.dropped_tables.into(),
+            shards: Arc::new(self.shards.into_iter().map(Arc::new).collect()),
+        })
+    }
+}

@@ -1,0 +1,258 @@
+//! The part of the catalog that every node holds in full.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Level, Sequence, ShardId, TableId};
+
+use crate::{Attachments, Blocker, Database, Gate, Member, MemberState, RosterEntry, Shard};
+
+pub(crate) const NO_DATABASE: DecodeError = DecodeError("a record names a database that does not exist");
+pub(crate) const NO_SHARD: DecodeError = DecodeError("a record names a shard that does not exist");
+
+/// The catalog as of one log entry: the level, members, databases and placement.
+///
+/// It never changes; the next entry makes a new one that shares most of its memory. Tables are not
+/// in it, since there may be millions of columns: the log loads them on demand.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Catalog {
+    pub(crate) cluster: ClusterId,
+    pub(crate) sequence: Sequence,
+    /// Of the entry at `sequence`, and so of the whole chain.
+    pub(crate) hash: u64,
+    pub(crate) level: Level,
+    pub(crate) held: bool,
+    pub(crate) coordinator: Option<Incarnation>,
+    pub(crate) term: Sequence,
+    pub(crate) topology: Sequence,
+    pub(crate) next: NextIds,
+    pub(crate) members: OrdMap<Incarnation, Arc<Member>>,
+    pub(crate) roster: OrdMap<String, RosterEntry>,
+    pub(crate) databases: OrdMap<DatabaseId, Arc<Database>>,
+    pub(crate) database_names: OrdMap<Arc<str>, DatabaseId>,
+    pub(crate) shards: OrdMap<ShardId, Arc<Shard>>,
+    pub(crate) attachments: Attachments,
+}
+
+/// IDs count from 1 across the whole cluster and are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct NextIds {
+    pub incarnation: Incarnation,
+    pub database: DatabaseId,
+    pub table: TableId,
+    pub shard: ShardId,
+}
+
+impl Catalog {
+    /// The state before entry 1.
+    pub fn empty(cluster: ClusterId) -> Self {
+        Self {
+            cluster,
+            sequence: Sequence(0),
+            hash: 0,
+            level: Level(0),
+            held: false,
+            coordinator: None,
+            term: Sequence(0),
+            topology: Sequence(0),
+            next: NextIds {
+                incarnation: Incarnation(1),
+                database: DatabaseId(1),
+                table: TableId(1),
+                shard: ShardId(1),
+            },
+            members: OrdMap::new(),
+            roster: OrdMap::new(),
+            databases: OrdMap::new(),
+            database_names: OrdMap::new(),
+            shards: OrdMap::new(),
+            attachments: Attachments::default(),
+        }
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    /// The last entry applied.
+    pub fn sequence(&self) -> Sequence {
+        self.sequence
+    }
+
+    /// The hash of the last entry applied, which covers every entry before it.
+    pub fn hash(&self) -> u64 {
+        self.hash
+    }
+
+    /// The committed level.
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
+    /// Whether an operator has stopped the level from rising by itself.
+    pub fn held(&self) -> bool {
+        self.held
+    }
+
+    /// The last entry that changed anything but the creation of tables and columns.
+    pub fn topology_sequence(&self) -> Sequence {
+        self.topology
+    }
+
+    /// The attachments of cluster scope.
+    pub fn attachments(&self) -> &Attachments {
+        &self.attachments
+    }
+
+    /// The members in the order they joined.
+    pub fn members(&self) -> impl DoubleEndedIterator<Item = &Arc<Member>> + ExactSizeIterator {
+        self.members.values()
+    }
+
+    pub fn member(&self, incarnation: Incarnation) -> Option<&Arc<Member>> {
+        self.members.get(&incarnation)
+    }
+
+    pub fn member_named(&self, name: &str) -> Option<&Arc<Member>> {
+        self.member(self.roster.get(name)?.incarnation)
+    }
+
+    /// Whether this incarnation was a member and no longer is. False for one newer than this snapshot.
+    pub fn has_departed(&self, incarnation: Incarnation) -> bool {
+        incarnation < self.next.incarnation && !self.members.contains_key(&incarnation)
+    }
+
+    /// Every known node name, members included, in name order.
+    pub fn roster(&self) -> impl ExactSizeIterator<Item = &RosterEntry> {
+        self.roster.values()
+    }
+
+    /// The member that commits for the rest. There is one whenever there are members.
+    pub fn coordinator(&self) -> Option<Incarnation> {
+        self.coordinator
+    }
+
+    /// The last entry that changed the coordinator or was committed by somebody else.
+    pub fn term(&self) -> Sequence {
+        self.term
+    }
+
+    /// The members in the order in which they would take over as coordinator: active ones first, and
+    /// the newest first, since a rolling restart has already passed it.
+    pub fn successors(&self) -> impl Iterator<Item = &Arc<Member>> {
+        let newest_first = |state| self.members().rev().filter(move |member| member.state == state);
+        newest_first(MemberState::Active).chain(newest_first(MemberState::Draining))
+    }
+
+    /// The members whose binaries do not support `level`.
+    pub fn blockers(&self, level: Level) -> Vec<Blocker> {
+        self.members()
+            .filter(|member| member.level < level)
+            .map(|m| Blocker { name: m.name.clone(), version: m.version.clone(), level: m.level })
+            .collect()
+    }
+
+    /// Checks that the committed level allows a feature.
+    pub fn require(&self, feature: &str, required: Level) -> Result<(), Gate> {
+        if required <= self.level {
+            return Ok(());
+        }
+        let blockers = self.blockers(required);
+        Err(Gate { feature: feature.to_owned(), required, committed: self.level, blockers, held: self.held })
+    }
+
+    /// The databases in the order they were created.
+    pub fn databases(&self) -> impl ExactSizeIterator<Item = &Arc<Database>> {
+        self.databases.values()
+    }
+
+    pub fn database(&self, id: DatabaseId) -> Option<&Arc<Database>> {
+        self.databases.get(&id)
+    }
+
+    pub fn database_named(&self, name: &str) -> Option<&Arc<Database>> {
+        self.database(*self.database_names.get(name)?)
+    }
+
+    /// Every shard, in ID order.
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = &Arc<Shard>> {
+        self.shards.values()
+    }
+
+    pub fn shard(&self, id: ShardId) -> Option<&Arc<Shard>> {
+        self.shards.get(&id)
+    }
+
+    /// The shards that one member owns. This visits every shard.
+    pub fn shards_of(&self, owner: Incarnation) -> impl Iterator<Item = &Arc<Shard>> {
+        self.shards().filter(move |shard| shard.owner == Some(owner))
+    }
+
+    /// The shards that hold what `id` held: itself, or those it was split into.
+    pub fn heirs_of(&self, id: ShardId) -> impl Iterator<Item = &Arc<Shard>> {
+        let descendants = (!self.shards.contains_key(&id)).then(|| self.shards.range(id..));
+        let descendants = descendants.into_iter().flatten().map(|(_, shard)| shard);
+        self.shard(id).into_iter().chain(descendants.filter(move |shard| shard.ancestors.contains(&id)))
+    }
+
+    /// Whether names that were resolved to IDs at `stamp` might resolve differently now, because the
+    /// database or something in it was dropped. The snapshot must be at least as new as `stamp`.
+    pub fn invalidated_since(&self, database: DatabaseId, stamp: Sequence) -> bool {
+        self.database(database).is_none_or(|database| database.invalidated > stamp)
+    }
+
+    /// Whether the database was dropped. False for an ID that is newer than this snapshot.
+    pub fn is_database_dropped(&self, id: DatabaseId) -> bool {
+        id < self.next.database && !self.databases.contains_key(&id)
+    }
+
+    /// Whether the table or its database was dropped. False for an ID that is newer than this snapshot.
+    pub fn is_table_dropped(&self, database: DatabaseId, table: TableId) -> bool {
+        match self.database(database) {
+            Some(database) => database.is_table_dropped(table),
+            None => self.is_database_dropped(database),
+        }
+    }
+
+    /// False if the table certainly does not exist. Only its schema tells which database it is in.
+    pub fn may_hold_table(&self, database: DatabaseId, table: TableId) -> bool {
+        table < self.next.table && self.database(database).is_some_and(|found| !found.is_table_dropped(table))
+    }
+
+    /// Whether the shard's data is unwanted, because its database was dropped. False for a shard that
+    /// was only split, and for an ID that is newer than this snapshot.
+    pub fn is_shard_dropped(&self, id: ShardId) -> bool {
+        id < self.next.shard && self.heirs_of(id).next().is_none()
+    }
+}
+
+/// Changes that keep the indexes in step. Only records call them.
+impl Catalog {
+    pub(crate) fn database_mut(&mut self, id: DatabaseId) -> Result<&mut Database, DecodeError> {
+        self.databases.get_mut(&id).map(Arc::make_mut).ok_or(NO_DATABASE)
+    }
+
+    pub(crate) fn insert_database(&mut self, database: Database) -> Result<(), DecodeError> {
+        let mut distinct = self.database_names.insert(database.name.clone(), database.id).is_none();
+        for shard in database.shards() {
+            distinct &= self.shards.insert(shard.id, shard.clone()).is_none();
+        }
+        distinct &= self.databases.insert(database.id, Arc::new(database)).is_none();
+        distinct.then_some(()).ok_or(DecodeError("a database's name, ID or shards are taken"))
+    }
+
+    /// Puts shards that cover the same range in the place of one.
+    pub(crate) fn replace_shard<const N: usize>(
+        &mut self,
+        id: ShardId,
+        with: [Shard; N],
+    ) -> Result<(), DecodeError> {
+        let old = self.shards.remove(&id).ok_or(NO_SHARD)?;
+        let with = with.map(Arc::new);
+        self.shards.extend(with.iter().map(|shard| (shard.id, shard.clone())));
+        let database = self.database_mut(old.database)?;
+        let index = database.shard_index(old.range.start);
+        Arc::make_mut(&mut database.shards).splice(index..=index, with);
+        Ok(())
+    }
+}
