@@ -1,3 +1,14 @@
-//! The load generator and benchmarks.
+//! The load generator and benchmarks. They see the product only as a client and an operator do.
+//!
+//! - [`data`] makes every line and every expected answer from a seed.
+//! - [`mix`] offers the Brightwater mix to any list of URLs and judges the result.
+//! - [`scenario`] runs the mix on a local cluster while its processes are restarted or killed.
+//! - [`peers`] runs the simpler workload on which other databases were measured.
 
+pub mod answer;
+pub mod client;
 pub mod data;
+pub mod local;
+pub mod mix;
+pub mod peers;
+pub mod scenario;

@@ -1,0 +1,154 @@
+//! Requests to a list of nodes, spread as a load balancer would spread them.
+
+use std::cell::RefCell;
+use std::fmt;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use libdeflater::{CompressionLvl, Compressor};
+use reqwest::RequestBuilder;
+
+use crate::data::hash;
+
+/// Telegraf's time-out.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const QUOTED_CHARACTERS: usize = 400;
+
+/// One row of a JSON result. NULL cells are left out.
+pub type Row = serde_json::Map<String, serde_json::Value>;
+
+/// A request that did not succeed.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// Absent if no answer came.
+    pub status: Option<u16>,
+    pub detail: String,
+}
+
+impl Failure {
+    /// Whether a client would drop the request instead of sending it again.
+    pub fn is_final(&self) -> bool {
+        self.status.is_some_and(|status| status < 500)
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let status = self.status.map_or("no answer".into(), |status| status.to_string());
+        write!(f, "{status}: {:.QUOTED_CHARACTERS$}", self.detail)
+    }
+}
+
+impl std::error::Error for Failure {}
+
+/// The body of a write.
+#[derive(Clone)]
+pub struct Body {
+    bytes: Bytes,
+    gzipped: bool,
+}
+
+impl Body {
+    pub fn plain(lines: impl Into<Bytes>) -> Self {
+        Self { bytes: lines.into(), gzipped: false }
+    }
+
+    /// Compresses at level 6, as Telegraf does.
+    pub fn gzip(lines: &[u8]) -> Self {
+        thread_local!(static COMPRESSOR: RefCell<Compressor> = Compressor::new(CompressionLvl::default()).into());
+        COMPRESSOR.with_borrow_mut(|compressor| {
+            let mut bytes = vec![0; compressor.gzip_compress_bound(lines.len())];
+            let length = compressor.gzip_compress(lines, &mut bytes).expect("the bound is large enough");
+            bytes.truncate(length);
+            Self { bytes: bytes.into(), gzipped: true }
+        })
+    }
+}
+
+pub struct Nodes {
+    pub urls: Vec<String>,
+    ready: Vec<AtomicBool>,
+    token: String,
+    http: reqwest::Client,
+    picks: AtomicU64,
+}
+
+impl Nodes {
+    pub fn new(urls: Vec<String>, token: &str) -> Self {
+        let secure = urls.iter().any(|url| url.starts_with("https:"));
+        Self {
+            ready: urls.iter().map(|_| AtomicBool::new(true)).collect(),
+            urls: urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
+            token: token.into(),
+            http: if secure { reqwest::Client::new() } else { windlass_harness::http_client() },
+            picks: AtomicU64::new(0),
+        }
+    }
+
+    /// Polls every node's `/ready` for as long as the future is polled.
+    pub async fn watch_readiness(&self) {
+        let watch = async |node: usize| loop {
+            let answer = send(self.get(node, "/ready").timeout(PROBE_TIMEOUT), 200).await;
+            self.ready[node].store(answer.is_ok(), Relaxed);
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        };
+        futures::future::join_all((0..self.urls.len()).map(watch)).await;
+    }
+
+    /// A random node among those that were ready when last asked, or among all if none was.
+    pub fn pick(&self) -> usize {
+        let draw = hash(0, self.picks.fetch_add(1, Relaxed)) as usize;
+        let ready: Vec<usize> = (0..self.urls.len()).filter(|&node| self.ready[node].load(Relaxed)).collect();
+        if ready.is_empty() { draw % self.urls.len() } else { ready[draw % ready.len()] }
+    }
+
+    pub fn get(&self, node: usize, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}{path}", self.urls[node])).bearer_auth(&self.token)
+    }
+
+    pub fn post(&self, node: usize, path: &str) -> RequestBuilder {
+        self.http.post(format!("{}{path}", self.urls[node])).bearer_auth(&self.token)
+    }
+
+    pub async fn write(
+        &self,
+        node: usize,
+        database: &str,
+        body: &Body,
+        timeout: Duration,
+    ) -> Result<(), Failure> {
+        let mut request = self.post(node, &format!("/api/v2/write?bucket={database}")).timeout(timeout);
+        if body.gzipped {
+            request = request.header("content-encoding", "gzip");
+        }
+        send(request.body(body.bytes.clone()), 204).await.map(drop)
+    }
+
+    /// The JSON text of the result, to be decoded by [`rows`] once the clock is stopped.
+    pub async fn query(&self, node: usize, database: &str, sql: &str) -> Result<Bytes, Failure> {
+        let body = serde_json::json!({ "db": database, "q": sql, "format": "json" });
+        send(self.post(node, "/api/v3/query_sql").json(&body).timeout(QUERY_TIMEOUT), 200).await
+    }
+}
+
+pub fn rows(result: &[u8]) -> Result<Vec<Row>> {
+    serde_json::from_slice(result).context("the result is not a JSON array of objects")
+}
+
+/// Sends a request and returns the answer's body if it has the `expected` status.
+pub async fn send(request: RequestBuilder, expected: u16) -> Result<Bytes, Failure> {
+    let lost =
+        |error: reqwest::Error| Failure { status: None, detail: format!("{:#}", anyhow::Error::from(error)) };
+    let answer = request.send().await.map_err(lost)?;
+    let status = answer.status().as_u16();
+    let body = answer.bytes().await.map_err(lost)?;
+    if status == expected {
+        return Ok(body);
+    }
+    Err(Failure { status: Some(status), detail: String::from_utf8_lossy(&body).into_owned() })
+}

@@ -1,0 +1,114 @@
+//! A cluster on this machine, as the command line describes it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use windlass_harness::{Cluster, Minio, Options, Role};
+
+use crate::client::{Nodes, send};
+
+const SETTLE_PATH: &str = "/api/node/compact";
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(1800);
+const REPLICAS: usize = 3;
+
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterArgs {
+    /// The windlass binary [default: the one beside this program]
+    #[arg(long)]
+    pub binary: Option<PathBuf>,
+    #[arg(long, default_value_t = 6)]
+    pub nodes: u16,
+    #[arg(long, default_value_t = 3)]
+    pub store_nodes: u16,
+    /// Where data and logs are kept [default: a temporary folder that is deleted]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// The first of the cluster's ports [default: free ones]
+    #[arg(long)]
+    pub port: Option<u16>,
+    /// Slow the store to S3's latency: 50 ms a put, 15 ms a get
+    #[arg(long)]
+    pub s3_like: bool,
+    /// Run on this MinIO binary in place of the bundled store
+    #[arg(long, conflicts_with = "s3_like")]
+    pub minio: Option<PathBuf>,
+    /// Flags for every `windlass serve`, separated by spaces
+    #[arg(long, allow_hyphen_values = true, default_value = "", hide_default_value = true)]
+    pub serve_flags: String,
+}
+
+impl ClusterArgs {
+    /// A cluster of `nodes` on the bundled store, in a temporary folder.
+    pub fn new(binary: impl Into<PathBuf>, nodes: u16) -> Self {
+        let (binary, serve_flags) = (Some(binary.into()), String::new());
+        Self {
+            binary,
+            nodes,
+            store_nodes: 3,
+            dir: None,
+            port: None,
+            s3_like: false,
+            minio: None,
+            serve_flags,
+        }
+    }
+
+    pub fn binary(&self) -> Result<PathBuf> {
+        let beside = || Ok(std::env::current_exe()?.with_file_name("windlass"));
+        let binary = self.binary.clone().map_or_else(beside, anyhow::Ok)?;
+        binary.canonicalize().with_context(|| format!("no windlass binary at {}", binary.display()))
+    }
+
+    /// What to start. MinIO, if asked for, is already running and stops when dropped.
+    pub async fn options(&self) -> Result<(Options, Option<Minio>)> {
+        let minio = match &self.minio {
+            Some(binary) => Some(Minio::start(binary).await?),
+            None => None,
+        };
+        let options = Options {
+            nodes: self.nodes,
+            store_nodes: self.store_nodes,
+            dir: self.dir.clone(),
+            port: self.port,
+            store_latency: self.s3_like.then_some((50, 15)),
+            s3: minio.as_ref().map(|minio| minio.s3.clone()),
+            serve_flags: self.serve_flags.split_whitespace().map(String::from).collect(),
+            ..Options::new(self.binary()?)
+        };
+        Ok((options, minio))
+    }
+}
+
+/// Has every node flush and compact all that it owns.
+pub async fn settle(nodes: &Nodes) -> Result<()> {
+    let requests =
+        (0..nodes.urls.len()).map(|node| send(nodes.post(node, SETTLE_PATH).timeout(SETTLE_TIMEOUT), 204));
+    futures::future::try_join_all(requests).await.context("cannot flush and compact")?;
+    Ok(())
+}
+
+/// Disk space that one replica of everything takes in the bundled store.
+pub fn bytes_per_replica(cluster: &Cluster) -> Option<u64> {
+    let stores: Vec<_> =
+        cluster.processes().into_iter().filter(|process| process.role == Role::Store).collect();
+    let bytes: u64 = stores.iter().map(|store| disk_usage(&store.dir)).sum();
+    bytes.checked_div(stores.len().min(REPLICAS) as u64)
+}
+
+/// Bytes allocated under a path. Files that vanish meanwhile count as nothing.
+pub fn disk_usage(path: &Path) -> u64 {
+    use std::os::unix::fs::MetadataExt;
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| disk_usage(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len().min(file.blocks() * 512)),
+    }
+}
+
+/// A stall of one second leaves thousands of requests open, each on a connection of its own.
+pub fn raise_file_limit() -> Result<()> {
+    use nix::sys::resource::{Resource, getrlimit, setrlimit};
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
+}

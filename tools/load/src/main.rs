@@ -1,0 +1,111 @@
+//! The `windlass-load` command.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand};
+use windlass_harness::Cluster;
+use windlass_load::client::Nodes;
+use windlass_load::local::{ClusterArgs, raise_file_limit};
+use windlass_load::mix::{MixArgs, Report, Run};
+use windlass_load::peers::{self, PeerArgs};
+use windlass_load::scenario::{self, Plan};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Benchmarks for Windlass. The exit status is 1 if a gate fails.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Also write the figures to this file as JSON
+    #[arg(long, global = true)]
+    json: Option<PathBuf>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a cluster on this machine and run the Brightwater mix on it
+    Run {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        #[command(flatten)]
+        mix: MixArgs,
+        #[command(flatten)]
+        plan: Plan,
+    },
+    /// Run the Brightwater mix on a cluster that is already running and holds no data of the mix
+    Mix {
+        #[command(flatten)]
+        existing: Existing,
+        #[command(flatten)]
+        mix: MixArgs,
+    },
+    /// Measure ingest at saturation, stored bytes and four queries, beside other databases
+    Peers {
+        #[command(flatten)]
+        peers: PeerArgs,
+        #[command(flatten)]
+        cluster: ClusterArgs,
+    },
+}
+
+#[derive(clap::Args)]
+struct Existing {
+    /// The nodes, separated by commas
+    #[arg(long, env = "WINDLASS_URL", value_delimiter = ',', required_unless_present = "attach")]
+    url: Vec<String>,
+    #[arg(long, env = "WINDLASS_TOKEN", hide_env_values = true, required_unless_present = "attach")]
+    token: Option<String>,
+    /// The folder of a cluster started by `up`, in place of --url; this adds CPU and memory figures
+    #[arg(long)]
+    attach: Option<PathBuf>,
+    /// Judge by the gates for a store with S3's latency
+    #[arg(long)]
+    s3_like: bool,
+}
+
+#[tokio::main]
+async fn main() -> Result<ExitCode> {
+    let cli = Cli::parse();
+    raise_file_limit()?;
+    let report = match cli.command {
+        Command::Run { cluster, mix, plan } => scenario::run(&cluster, mix, &plan).await?,
+        Command::Mix { existing, mix } => on_existing(existing, mix).await?,
+        Command::Peers { peers, cluster } => {
+            save(&cli.json, &peers::run(&cluster, &peers).await?)?;
+            None
+        }
+    };
+    let Some(report) = report else { return Ok(ExitCode::SUCCESS) };
+    println!("{report}");
+    save(&cli.json, &report)?;
+    Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn on_existing(existing: Existing, mix: MixArgs) -> Result<Option<Report>> {
+    let cluster = existing.attach.as_deref().map(Cluster::attach).transpose()?.map(Arc::new);
+    let nodes = match &cluster {
+        Some(cluster) => Nodes::new(cluster.urls(), cluster.token()),
+        None => Nodes::new(existing.url, &existing.token.unwrap_or_default()),
+    };
+    let run = Run::new(mix, nodes)?;
+    run.preload().await?;
+    if run.args.preload_only {
+        return Ok(None);
+    }
+    let mut report = run.offer(cluster, async { Ok(()) }).await?;
+    report.audits.push(run.audit().await);
+    report.judge(existing.s3_like);
+    Ok(Some(report))
+}
+
+fn save(path: &Option<PathBuf>, figures: &impl serde::Serialize) -> Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    std::fs::write(path, serde_json::to_vec_pretty(figures)?)
+        .with_context(|| format!("cannot write {path:?}"))
+}

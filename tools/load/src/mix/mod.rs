@@ -1,0 +1,254 @@
+//! The Brightwater mix: preload, offer load on a fixed schedule, check every answer, audit, report.
+//!
+//! Every request has a due time that follows from the seed, and its latency counts from then, retries
+//! included. A stalled cluster therefore shows as latency, never as less load.
+//!
+//! A run can be split into parts, each on its own machine. A part owns every nth sender, with that sender's
+//! devices and the queries about them.
+
+mod audit;
+mod monitor;
+mod preload;
+mod queries;
+mod recorder;
+mod report;
+mod storm;
+mod writes;
+
+use std::collections::{BTreeSet, HashSet};
+use std::future::Future;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use windlass_harness::Cluster;
+
+use self::recorder::Recorder;
+pub use self::recorder::{Class, Latency, Phase, PhaseKind, Tally};
+pub use self::report::Report;
+use crate::client::{Failure, Nodes};
+use crate::data::{Fleet, Shape};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A request is abandoned this long after it was due.
+const RETRY_LIMIT: Duration = Duration::from_secs(120);
+/// Bodies are made this long before they are due, so that making them is not counted as latency.
+const LEAD: Duration = Duration::from_millis(300);
+
+#[derive(clap::Args, Clone, Debug, serde::Serialize)]
+#[command(next_help_heading = "Load")]
+pub struct MixArgs {
+    /// 1 is 60,000 devices, 3 million points and 500 queries a second
+    #[arg(long, default_value_t = 0.1)]
+    pub scale: f64,
+    /// Decides all data [default: a new one]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// How long the load is measured
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// Load before the measurement, which only counts if an answer is wrong
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    pub warm_up: Duration,
+    /// How far back the preloaded history goes
+    #[arg(long, default_value = "6h", value_parser = humantime::parse_duration)]
+    pub history: Duration,
+    /// The time between a device's lines in the history; live lines are 1 s apart
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    pub history_interval: Duration,
+    /// Tables in the catalog [default: 80,000 times the scale]
+    #[arg(long)]
+    pub tables: Option<usize>,
+    /// Databases in the catalog [default: 400 times the scale]
+    #[arg(long)]
+    pub databases: Option<usize>,
+    /// Queries a second [default: 500 times the scale]
+    #[arg(long)]
+    pub queries: Option<f64>,
+    /// Put half of all traffic in one database
+    #[arg(long)]
+    pub hot_database: bool,
+    /// Add this many more columns a second, with writers racing for them
+    #[arg(long, default_value_t = 0.0)]
+    pub storm: f64,
+    /// New columns in each request of the storm
+    #[arg(long, default_value_t = 10)]
+    pub storm_columns: usize,
+    /// The Unix second at which the history ends and live data starts [default: now]
+    #[arg(long)]
+    pub origin: Option<i64>,
+    /// Load the catalog and the history, then stop
+    #[arg(long)]
+    pub preload_only: bool,
+    /// The cluster holds exactly what --preload-only wrote with the same flags
+    #[arg(long, requires_all = ["seed", "origin"], conflicts_with = "preload_only")]
+    pub skip_preload: bool,
+    /// Split the run into this many parts
+    #[arg(long, default_value_t = 1)]
+    pub parts: usize,
+    /// Which part this is, from 0
+    #[arg(long, default_value_t = 0, requires_all = ["seed", "origin", "start_at"])]
+    pub part: usize,
+    /// The Unix second at which the load starts [default: when the preload is done]
+    #[arg(long)]
+    pub start_at: Option<u64>,
+    /// Audit one table in this many at the end; 0 skips the audit
+    #[arg(long, default_value_t = 1)]
+    pub audit_every: usize,
+    /// Write one JSON line a second to this file
+    #[arg(long)]
+    pub seconds: Option<PathBuf>,
+}
+
+impl Default for MixArgs {
+    fn default() -> Self {
+        use clap::{Args, FromArgMatches};
+        let defaults = Self::augment_args(clap::Command::new("mix")).get_matches_from(["mix"]);
+        Self::from_arg_matches(&defaults).expect("every flag has a default")
+    }
+}
+
+impl MixArgs {
+    fn shape(&self) -> Result<Shape> {
+        let interval = self.history_interval.as_secs() as i64;
+        ensure!(self.scale > 0.0, "--scale must be above 0");
+        ensure!(self.part < self.parts, "--part must be below --parts");
+        ensure!(
+            interval > 0 && self.history >= self.history_interval,
+            "the history needs at least one sample"
+        );
+        let origin = self.origin.unwrap_or(unix_now().as_secs() as i64);
+        let seed = self.seed.unwrap_or(u64::from(unix_now().subsec_nanos()));
+        let full = Shape::brightwater(seed, self.scale, origin);
+        let shape = Shape {
+            tables: self.tables.unwrap_or(full.tables),
+            databases: self.databases.unwrap_or(full.databases),
+            hot_database: self.hot_database,
+            history_samples: self.history.as_secs() as i64 / interval,
+            history_interval: interval,
+            ..full
+        };
+        ensure!((1..=shape.tables).contains(&shape.databases), "every database needs a table");
+        Ok(shape)
+    }
+}
+
+pub(crate) fn unix_now() -> Duration {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
+/// Which of a sender's requests have been acknowledged.
+#[derive(Default)]
+struct Progress {
+    /// All requests below this number.
+    contiguous: i64,
+    beyond: BTreeSet<i64>,
+    /// Requests below this number may have been sent.
+    sent: i64,
+}
+
+/// One run of the mix against one cluster.
+pub struct Run {
+    pub args: MixArgs,
+    pub fleet: Fleet,
+    pub nodes: Nodes,
+    recorder: Recorder,
+    progress: Vec<Mutex<Progress>>,
+    /// The (device, sample) of every correction, entered before it is sent.
+    corrections: Mutex<HashSet<(usize, i64)>>,
+    tasks: TaskTracker,
+}
+
+impl Run {
+    pub fn new(args: MixArgs, nodes: Nodes) -> Result<Arc<Self>> {
+        let fleet = Fleet::new(args.shape()?);
+        let progress = fleet.senders.iter().map(|_| Mutex::default()).collect();
+        let (recorder, corrections, tasks) = (Recorder::default(), Mutex::default(), TaskTracker::new());
+        Ok(Arc::new(Self { args, fleet, nodes, recorder, progress, corrections, tasks }))
+    }
+
+    /// Offers the load. `operator` starts after the warm-up; it may restart processes and call
+    /// [`Self::enter`]. `cluster`, if given, is where CPU time and memory are read.
+    pub async fn offer(
+        self: &Arc<Self>,
+        cluster: Option<Arc<Cluster>>,
+        operator: impl Future<Output = Result<()>>,
+    ) -> Result<Report> {
+        let wait =
+            self.args.start_at.map_or(Some(LEAD), |at| Duration::from_secs(at).checked_sub(unix_now()));
+        let start = Instant::now() + wait.ok_or(anyhow::anyhow!("--start-at has already passed"))?;
+        let end = start + self.args.warm_up + self.args.duration;
+        let run = self.clone();
+        let _probes = AbortOnDropHandle::new(tokio::spawn(async move { run.nodes.watch_readiness().await }));
+        let monitor = tokio::spawn(monitor::watch(self.clone(), cluster.clone(), start, end));
+        for sender in self.own_senders() {
+            self.tasks.spawn(self.clone().send_on_schedule(sender, start, end));
+        }
+        self.tasks.spawn(self.clone().query_on_schedule(start, end));
+        self.tasks.spawn(self.clone().storm_on_schedule(start, end));
+
+        sleep_until(start + self.args.warm_up).await;
+        self.enter(Phase::STEADY, None);
+        operator.await?;
+        ensure!(Instant::now() < end, "the load ended before the restarts did: raise --duration");
+        let seconds = monitor.await??;
+        self.tasks.close();
+        self.tasks.wait().await;
+        Ok(Report::new(self, &seconds, cluster.as_deref()))
+    }
+
+    /// Counts what follows under `phase`. Requests that fail at the `faulty` node are not held against the
+    /// cluster.
+    pub fn enter(&self, phase: Phase, faulty: Option<usize>) {
+        self.recorder.enter(phase, faulty);
+    }
+
+    fn own_senders(&self) -> impl Iterator<Item = usize> + use<> {
+        (self.args.part..self.fleet.senders.len()).step_by(self.args.parts)
+    }
+
+    fn owns(&self, sender: usize) -> bool {
+        sender % self.args.parts == self.args.part
+    }
+
+    /// Every sample of the sender below this one has been acknowledged.
+    fn acknowledged(&self, sender: usize) -> i64 {
+        self.progress[sender].lock().contiguous * self.fleet.senders[sender].period()
+    }
+
+    /// Tries ready nodes until one succeeds or refuses for good, and records the latency from `due`.
+    async fn request<T, F>(
+        &self,
+        class: Class,
+        due: Instant,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        sleep_until(due).await;
+        let mut ticket = self.recorder.begin(class, due);
+        loop {
+            let node = self.nodes.pick();
+            let outcome = attempt(node).await;
+            self.recorder.attempted(&mut ticket, node);
+            match outcome {
+                Err(failure) if !failure.is_final() => {
+                    self.recorder.failed(&ticket, node, &format!("{}: {failure}", self.nodes.urls[node]));
+                    if due.elapsed() > RETRY_LIMIT {
+                        return Err(failure);
+                    }
+                    sleep(RETRY_PAUSE).await;
+                }
+                outcome => {
+                    self.recorder.finish(ticket);
+                    return outcome;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Once a second: what the clients saw, what the processes used, and what the nodes report in `/metrics`.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tokio::time::{Instant, sleep_until};
+use windlass_harness::{Cluster, Role, Usage};
+
+use super::{Phase, Run, Tally, unix_now};
+use crate::client::{Nodes, send};
+
+const SCRAPE_TIMEOUT: Duration = Duration::from_millis(800);
+const STORE_OPERATIONS: [&str; 4] = ["get", "put", "list", "delete"];
+pub(super) const UNFLUSHED: &str = "windlass_unflushed_bytes";
+pub(super) const BACKLOG: &str = "windlass_compaction_backlog";
+pub(super) const SEGMENT_BYTES: &str = "windlass_segment_bytes";
+
+#[derive(Serialize)]
+pub(super) struct Second {
+    pub second: u64,
+    pub unix_time: f64,
+    pub phase: Phase,
+    #[serde(flatten)]
+    pub tally: Tally,
+    /// CPU seconds since the line before, by process. This tool's own are under `load`.
+    pub cpu: BTreeMap<String, f64>,
+    /// Resident bytes of each database node.
+    pub memory: BTreeMap<String, u64>,
+    /// Requests to the store since the line before, by operation.
+    pub store_requests: BTreeMap<String, f64>,
+    /// Sums over the nodes.
+    pub gauges: BTreeMap<&'static str, f64>,
+}
+
+pub(super) async fn watch(
+    run: Arc<Run>,
+    cluster: Option<Arc<Cluster>>,
+    start: Instant,
+    end: Instant,
+) -> Result<Vec<Second>> {
+    let create = |path| File::create(path).with_context(|| format!("cannot create {path:?}"));
+    let mut file = run.args.seconds.as_ref().map(create).transpose()?;
+    let (mut counters, mut seconds) = (Counters::default(), Vec::new());
+    for second in 0..=(end - start).as_secs() {
+        sleep_until(start + Duration::from_secs(second)).await;
+        let (phase, tally) = run.recorder.take_second();
+        let (cpu, memory, store_requests, gauges) = Default::default();
+        let unix_time = unix_now().as_secs_f64();
+        let mut line = Second { second, unix_time, phase, tally, cpu, memory, store_requests, gauges };
+        line.read_usage(cluster.as_deref(), &mut counters);
+        line.read_metrics(&run.nodes, &mut counters).await;
+        // The first reading only sets the counters' starting points.
+        if second > 0 {
+            if let Some(file) = &mut file {
+                writeln!(file, "{}", serde_json::to_value(&line)?)?;
+            }
+            seconds.push(line);
+        }
+    }
+    Ok(seconds)
+}
+
+impl Second {
+    fn read_usage(&mut self, cluster: Option<&Cluster>, counters: &mut Counters) {
+        let mut usages = vec![("load".to_owned(), Usage::of(std::process::id()).unwrap_or_default())];
+        for (cluster, process) in cluster.iter().flat_map(|c| c.processes().into_iter().map(move |p| (c, p)))
+        {
+            let usage = cluster.usage(&process.name);
+            if process.role == Role::Node {
+                self.memory.insert(process.name.clone(), usage.memory);
+            }
+            usages.push((process.name, usage));
+        }
+        for (name, usage) in usages {
+            self.cpu.insert(name.clone(), counters.increase(name, usage.cpu.as_secs_f64()));
+        }
+    }
+
+    async fn read_metrics(&mut self, nodes: &Nodes, counters: &mut Counters) {
+        let scrape = |node| send(nodes.get(node, "/metrics").timeout(SCRAPE_TIMEOUT), 200);
+        let pages = futures::future::join_all((0..nodes.urls.len()).map(scrape)).await;
+        for (node, page) in
+            pages.iter().enumerate().filter_map(|(node, page)| Some((node, page.as_ref().ok()?)))
+        {
+            for (series, value) in samples(&String::from_utf8_lossy(page)) {
+                let name = series.split('{').next().unwrap_or(series);
+                if let Some(gauge) =
+                    [UNFLUSHED, BACKLOG, SEGMENT_BYTES].into_iter().find(|gauge| *gauge == name)
+                {
+                    *self.gauges.entry(gauge).or_default() += value;
+                } else if let Some(operation) = store_operation(name) {
+                    let increase = counters.increase(format!("{node} {series}"), value);
+                    *self.store_requests.entry(operation.into()).or_default() += increase;
+                }
+            }
+        }
+    }
+}
+
+fn store_operation(metric: &str) -> Option<&str> {
+    let operation = metric.strip_prefix("windlass_blob_")?.strip_suffix("s_total")?;
+    STORE_OPERATIONS.contains(&operation).then_some(operation)
+}
+
+fn samples(page: &str) -> impl Iterator<Item = (&str, f64)> {
+    let pairs = page.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.rsplit_once(' '));
+    pairs.filter_map(|(series, value)| Some((series, value.parse().ok()?)))
+}
+
+#[derive(Default)]
+struct Counters(HashMap<String, f64>);
+
+impl Counters {
+    /// A counter that fell belongs to a process that has restarted.
+    fn increase(&mut self, name: String, value: f64) -> f64 {
+        let before = self.0.insert(name, value).unwrap_or(0.0);
+        if value < before { value } else { value - before }
+    }
+}

@@ -1,0 +1,245 @@
+//! Latencies, failures and wrong answers, by phase of the run and by second.
+
+use std::collections::BTreeMap;
+
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::Instant;
+
+/// Only this many failures, and as many wrong answers, are printed.
+const EXAMPLES: u64 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Class {
+    Write,
+    SchemaWrite,
+    StormWrite,
+    Latest,
+    Buckets,
+    Site,
+    TableWide,
+    StormQuery,
+    /// Any request that was sent to a node while the node was being killed, paused or cut off.
+    AtFaultyNode,
+}
+
+/// In the order in which a request that spans two phases is counted under the later kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PhaseKind {
+    Steady,
+    Planned,
+    WarmUp,
+    /// The latency gates do not apply.
+    Fault,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Phase {
+    pub kind: PhaseKind,
+    pub name: &'static str,
+}
+
+impl Phase {
+    pub const WARM_UP: Self = Self { kind: PhaseKind::WarmUp, name: "warm-up" };
+    pub const STEADY: Self = Self { kind: PhaseKind::Steady, name: "steady" };
+    pub const RESTART: Self = Self { kind: PhaseKind::Planned, name: "restart" };
+
+    pub const fn fault(name: &'static str) -> Self {
+        Self { kind: PhaseKind::Fault, name }
+    }
+}
+
+impl Serialize for Phase {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.name)
+    }
+}
+
+/// A distribution of latencies.
+#[derive(Clone)]
+pub struct Latency(Histogram<u64>);
+
+impl Default for Latency {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("two digits are allowed"))
+    }
+}
+
+impl Latency {
+    pub fn record(&mut self, latency: std::time::Duration) {
+        self.0 += latency.as_micros() as u64;
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.0 += &other.0;
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
+    /// The latency at a quantile from 0 to 1, rounded up by at most 1%.
+    pub fn millis(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1000.0
+    }
+}
+
+impl Serialize for Latency {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (p50, p99, max) = (self.millis(0.5), self.millis(0.99), self.millis(1.0));
+        serde_json::json!({ "count": self.count(), "p50_ms": p50, "p99_ms": p99, "max_ms": max })
+            .serialize(serializer)
+    }
+}
+
+/// What happened over some span of time.
+#[derive(Clone, Default, Serialize)]
+pub struct Tally {
+    pub points: u64,
+    pub new_columns: u64,
+    /// Attempts that failed at a node that was ready and had nothing done to it.
+    pub failures: u64,
+    pub wrong: u64,
+    pub latency: BTreeMap<Class, Latency>,
+}
+
+impl Tally {
+    /// The latencies of several classes together.
+    pub fn of(&self, classes: &[Class]) -> Latency {
+        let mut all = Latency::default();
+        classes.iter().filter_map(|class| self.latency.get(class)).for_each(|latency| all.merge(latency));
+        all
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.points += other.points;
+        self.new_columns += other.new_columns;
+        self.failures += other.failures;
+        self.wrong += other.wrong;
+        other
+            .latency
+            .iter()
+            .for_each(|(class, latency)| self.latency.entry(*class).or_default().merge(latency));
+    }
+}
+
+/// A request in flight.
+pub(super) struct Ticket {
+    class: Class,
+    due: Instant,
+    phase: Phase,
+    faulty: Option<usize>,
+}
+
+#[derive(Default)]
+pub(super) struct Recorder(Mutex<State>);
+
+struct State {
+    phase: Phase,
+    faulty: Option<usize>,
+    phases: BTreeMap<Phase, Tally>,
+    second: Tally,
+    printed: [u64; 2],
+    preloaded: u64,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        let (phases, second) = Default::default();
+        Self { phase: Phase::WARM_UP, faulty: None, phases, second, printed: [0; 2], preloaded: 0 }
+    }
+}
+
+impl State {
+    fn count(&mut self, phase: Phase, change: impl Fn(&mut Tally)) {
+        change(self.phases.entry(phase).or_default());
+        change(&mut self.second);
+    }
+
+    fn print(&mut self, wrong: bool, text: std::fmt::Arguments) {
+        self.printed[usize::from(wrong)] += 1;
+        if self.printed[usize::from(wrong)] <= EXAMPLES {
+            eprintln!(
+                "{} [{}] {text}",
+                humantime::format_rfc3339_millis(std::time::SystemTime::now()),
+                self.phase.name
+            );
+        }
+    }
+}
+
+impl Recorder {
+    pub fn enter(&self, phase: Phase, faulty: Option<usize>) {
+        let mut state = self.0.lock();
+        (state.phase, state.faulty) = (phase, faulty);
+    }
+
+    pub fn begin(&self, class: Class, due: Instant) -> Ticket {
+        let state = self.0.lock();
+        Ticket { class, due, phase: state.phase, faulty: state.faulty }
+    }
+
+    /// Notes that an attempt at `node` has ended, one way or the other.
+    pub fn attempted(&self, ticket: &mut Ticket, node: usize) {
+        let state = self.0.lock();
+        ticket.phase = ticket.phase.max(state.phase);
+        ticket.faulty = ticket.faulty.or(state.faulty);
+        if ticket.faulty == Some(node) {
+            ticket.class = Class::AtFaultyNode;
+        }
+    }
+
+    pub fn failed(&self, ticket: &Ticket, node: usize, why: &str) {
+        if ticket.faulty != Some(node) {
+            let mut state = self.0.lock();
+            state.count(ticket.phase, |tally| tally.failures += 1);
+            state.print(false, format_args!("failed {:?} at {why}", ticket.class));
+        }
+    }
+
+    pub fn finish(&self, ticket: Ticket) {
+        let latency = ticket.due.elapsed();
+        self.0
+            .lock()
+            .count(ticket.phase, |tally| tally.latency.entry(ticket.class).or_default().record(latency));
+    }
+
+    pub fn saved(&self, points: u64, new_columns: u64) {
+        let mut state = self.0.lock();
+        let phase = state.phase;
+        state.count(phase, |tally| {
+            tally.points += points;
+            tally.new_columns += new_columns;
+        });
+    }
+
+    /// A wrong answer, a refusal of a valid request, or a request that was abandoned.
+    pub fn wrong(&self, why: impl std::fmt::Display) {
+        let mut state = self.0.lock();
+        let phase = state.phase;
+        state.count(phase, |tally| tally.wrong += 1);
+        state.print(true, format_args!("WRONG: {why}"));
+    }
+
+    /// What has ended since the last call.
+    pub fn take_second(&self) -> (Phase, Tally) {
+        let mut state = self.0.lock();
+        (state.phase, std::mem::take(&mut state.second))
+    }
+
+    pub fn preloaded(&self, points: u64) {
+        self.0.lock().preloaded += points;
+    }
+
+    /// Points written so far, the preload included.
+    pub fn points(&self) -> u64 {
+        let state = self.0.lock();
+        state.preloaded + state.phases.values().map(|tally| tally.points).sum::<u64>()
+    }
+
+    pub fn phases(&self) -> BTreeMap<Phase, Tally> {
+        self.0.lock().phases.clone()
+    }
+}

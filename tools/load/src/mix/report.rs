@@ -1,0 +1,230 @@
+//! The figures of a run, and the gates that it must pass to count.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+use windlass_harness::Cluster;
+
+use super::audit::Audit;
+use super::monitor::{BACKLOG, SEGMENT_BYTES, Second, UNFLUSHED};
+use super::{Class, Phase, PhaseKind, Run, Tally};
+use crate::data::Shape;
+use crate::local::bytes_per_replica;
+
+const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
+const BILLED_NODES: f64 = 150.0;
+const MIB: f64 = (1 << 20) as f64;
+/// Whether something is level can only be told over several flush cycles.
+const SECONDS_TO_JUDGE_GROWTH: usize = 240;
+/// The last third's peak may be this many times the middle third's.
+const GROWTH_LIMIT: f64 = 1.25;
+
+#[derive(Serialize)]
+pub struct Gate {
+    pub name: &'static str,
+    /// Absent if this run could not measure it.
+    pub value: Option<f64>,
+    pub limit: f64,
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    pub shape: Shape,
+    pub seconds: usize,
+    pub points_per_second: f64,
+    /// Average cores by kind of process: `node`, `store`, and `load` for this tool.
+    pub cores: BTreeMap<String, f64>,
+    pub peak_node_memory_mib: Option<f64>,
+    pub segment_bytes_per_point: Option<f64>,
+    /// One replica's disk space, with WAL, catalog and files that wait to be deleted.
+    pub disk_bytes_per_point: Option<f64>,
+    pub store_requests_per_second: BTreeMap<String, f64>,
+    pub dollars_per_month: f64,
+    /// Assumes that each of 150 nodes would make as many requests as each of these did.
+    pub dollars_per_month_at_150_nodes: f64,
+    /// The last third's peak over the middle third's.
+    pub growth: BTreeMap<&'static str, f64>,
+    pub phases: BTreeMap<Phase, Tally>,
+    pub audits: Vec<Audit>,
+    pub gates: Vec<Gate>,
+}
+
+impl Report {
+    pub(super) fn new(run: &Run, all_seconds: &[Second], cluster: Option<&Cluster>) -> Self {
+        let seconds = &all_seconds[(run.args.warm_up.as_secs() as usize).min(all_seconds.len())..];
+        let length = seconds.len().max(1) as f64;
+        let (mut cores, mut requests) = (BTreeMap::new(), BTreeMap::new());
+        for (process, cpu) in seconds.iter().flat_map(|second| &second.cpu) {
+            *cores.entry(process.trim_end_matches(char::is_numeric).to_owned()).or_default() += cpu / length;
+        }
+        for (operation, count) in seconds.iter().flat_map(|second| &second.store_requests) {
+            *requests.entry(operation.clone()).or_default() += count / length;
+        }
+        let dollars = requests.iter().map(|(op, rate)| rate * price(op)).sum::<f64>() * SECONDS_PER_MONTH;
+        // Only then does this process know how many points the cluster holds.
+        let points = (run.args.parts == 1 && !run.args.skip_preload).then(|| run.recorder.points() as f64);
+        let segment_bytes = seconds.last().and_then(|second| second.gauges.get(SEGMENT_BYTES));
+        let memory = seconds.iter().flat_map(|second| second.memory.values()).max();
+        Self {
+            shape: run.fleet.shape.clone(),
+            seconds: seconds.len(),
+            points_per_second: seconds.iter().map(|second| second.tally.points).sum::<u64>() as f64 / length,
+            cores,
+            peak_node_memory_mib: memory.map(|&bytes| bytes as f64 / MIB),
+            segment_bytes_per_point: segment_bytes.zip(points).map(|(bytes, points)| bytes / points),
+            disk_bytes_per_point: cluster
+                .and_then(bytes_per_replica)
+                .zip(points)
+                .map(|(b, points)| b as f64 / points),
+            store_requests_per_second: requests,
+            dollars_per_month: dollars,
+            dollars_per_month_at_150_nodes: dollars * BILLED_NODES / run.nodes.urls.len() as f64,
+            growth: growths(seconds),
+            phases: run.recorder.phases(),
+            audits: Vec::new(),
+            gates: Vec::new(),
+        }
+    }
+
+    /// The phases of some kinds together.
+    pub fn during(&self, kinds: &[PhaseKind]) -> Tally {
+        let mut all = Tally::default();
+        self.phases
+            .iter()
+            .filter(|(phase, _)| kinds.contains(&phase.kind))
+            .for_each(|(_, tally)| all.merge(tally));
+        all
+    }
+
+    /// Wrong answers during the load and mismatches in the audits.
+    pub fn wrong(&self) -> u64 {
+        let during_load: u64 = self.phases.values().map(|tally| tally.wrong).sum();
+        during_load + self.audits.iter().map(|audit| audit.mismatches).sum::<u64>()
+    }
+
+    /// Fills in the gates, with the limits for the bundled store or for S3-like latency.
+    pub fn judge(&mut self, s3_like: bool) {
+        use Class::*;
+        let limit = |bundled: f64, s3: f64| if s3_like { s3 } else { bundled };
+        let (calm, planned) =
+            (self.during(&[PhaseKind::Steady, PhaseKind::Planned]), self.during(&[PhaseKind::Planned]));
+        let at = |tally: &Tally, classes: &[Class], quantile| {
+            Some(tally.of(classes))
+                .filter(|latency| latency.count() > 0)
+                .map(|latency| latency.millis(quantile))
+        };
+        let growth =
+            |name| self.growth.get(name).copied().filter(|_| self.seconds >= SECONDS_TO_JUDGE_GROWTH);
+        let bill = Some(self.dollars_per_month_at_150_nodes).filter(|dollars| s3_like && *dollars > 0.0);
+        let gates = [
+            ("wrong, lost or misfiled answers", Some(self.wrong() as f64), 0.0),
+            ("failed requests at ready nodes", Some(calm.failures as f64), 0.0),
+            ("acknowledgement p99, ms", at(&calm, &[Write], 0.99), limit(100.0, 750.0)),
+            ("the same with new schema, ms", at(&calm, &[SchemaWrite], 0.99), limit(100.0, 750.0)),
+            ("the same in the storm, ms", at(&calm, &[StormWrite], 0.99), limit(150.0, 750.0)),
+            (
+                "slowest acknowledgement in restarts, ms",
+                at(&planned, &[Write, SchemaWrite], 1.0),
+                limit(1e3, 2e3),
+            ),
+            ("device query p99, ms", at(&calm, &[Latest, Buckets], 0.99), limit(50.0, 150.0)),
+            ("site or table-wide query p99, ms", at(&calm, &[Site, TableWide], 0.99), limit(500.0, 1e3)),
+            ("S3 requests at 150 nodes, $ a month", bill, 5000.0),
+            ("growth of memory", growth("memory"), GROWTH_LIMIT),
+            ("growth of unflushed WAL", growth(UNFLUSHED), GROWTH_LIMIT),
+            ("growth of compaction backlog", growth(BACKLOG), GROWTH_LIMIT),
+        ];
+        self.gates = gates.into_iter().map(|(name, value, limit)| Gate { name, value, limit }).collect();
+    }
+
+    pub fn passed(&self) -> bool {
+        self.gates.iter().all(|gate| gate.value.is_none_or(|value| value <= gate.limit))
+    }
+}
+
+/// Dollars for one request to S3 Standard in US East.
+fn price(operation: &str) -> f64 {
+    match operation {
+        "get" => 0.0004 / 1000.0,
+        "delete" => 0.0,
+        _ => 0.005 / 1000.0,
+    }
+}
+
+fn growths(seconds: &[Second]) -> BTreeMap<&'static str, f64> {
+    // Below its floor a quantity is too small for its ratio to mean anything.
+    let growth = |floor: f64, read: &dyn Fn(&Second) -> Option<f64>| {
+        let peak = |third: usize| {
+            let span = &seconds[seconds.len() * third / 3..seconds.len() * (third + 1) / 3];
+            span.iter().filter_map(read).reduce(f64::max).map(|peak| peak.max(floor))
+        };
+        Some(peak(2)? / peak(1)?)
+    };
+    let memory =
+        |second: &Second| second.memory.values().copied().reduce(|a, b| a + b).map(|bytes| bytes as f64);
+    let all = [
+        ("memory", growth(0.0, &memory)),
+        (UNFLUSHED, growth(MIB, &|second| second.gauges.get(UNFLUSHED).copied())),
+        (BACKLOG, growth(16.0, &|second| second.gauges.get(BACKLOG).copied())),
+    ];
+    all.into_iter().filter_map(|(name, growth)| Some((name, growth?))).collect()
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let number = |value: Option<f64>| value.map_or("-".into(), |value| format!("{value:.2}"));
+        writeln!(
+            f,
+            "{:<16}{:<14}{:>9}{:>10}{:>10}{:>10}",
+            "phase", "request", "count", "p50 ms", "p99 ms", "max ms"
+        )?;
+        for (phase, tally) in &self.phases {
+            for (class, latency) in &tally.latency {
+                let (class, [p50, p99, max]) =
+                    (format!("{class:?}"), [0.5, 0.99, 1.0].map(|q| latency.millis(q)));
+                writeln!(
+                    f,
+                    "{:<16}{class:<14}{:>9}{p50:>10.1}{p99:>10.1}{max:>10.1}",
+                    phase.name,
+                    latency.count()
+                )?;
+            }
+            if tally.failures > 0 {
+                writeln!(f, "{:<16}{:<14}{:>9}", phase.name, "FAILED", tally.failures)?;
+            }
+        }
+        writeln!(f)?;
+        for gate in &self.gates {
+            let verdict =
+                gate.value.map_or("not measured", |value| if value <= gate.limit { "pass" } else { "FAIL" });
+            writeln!(f, "{:<42}{:>10}  limit {:<6} {verdict}", gate.name, number(gate.value), gate.limit)?;
+        }
+        let (shape, audited) =
+            (&self.shape, self.audits.iter().map(|audit| audit.points).collect::<Vec<_>>());
+        writeln!(
+            f,
+            "\nseed {}, history of {} samples {} s apart",
+            shape.seed, shape.history_samples, shape.history_interval
+        )?;
+        writeln!(
+            f,
+            "{:.0} points/s for {} s; points audited: {audited:?}",
+            self.points_per_second, self.seconds
+        )?;
+        let (segments, disk) = (number(self.segment_bytes_per_point), number(self.disk_bytes_per_point));
+        writeln!(f, "bytes a point: {segments} in segments, {disk} on one replica's disk")?;
+        writeln!(f, "store requests a second: {:.1?}", self.store_requests_per_second)?;
+        let (here, large) = (self.dollars_per_month, self.dollars_per_month_at_150_nodes);
+        writeln!(f, "S3 requests a month: ${here:.0}; ${large:.0} for 150 nodes that each make as many")?;
+        writeln!(f, "peak memory of a node: {} MiB", number(self.peak_node_memory_mib))?;
+        let cores = self
+            .cores
+            .iter()
+            .filter(|(kind, _)| *kind != "load")
+            .map(|(_, cores)| *cores)
+            .reduce(|a, b| a + b);
+        writeln!(f, "{:.2?}\ncluster cores: {}", self.cores, number(cores))?;
+        write!(f, "{}", if self.passed() { "gates passed" } else { "GATES FAILED" })
+    }
+}
