@@ -6,6 +6,7 @@
 mod backend;
 mod bucket;
 mod memory;
+pub mod s3;
 
 pub use backend::{Backend, BackendError, Condition, Listed, Object, Version};
 pub use bucket::{Bucket, Created, StoreError, Swapped};

@@ -1,1 +1,58 @@
-//! The replicated blob store.
+//! The replicated blob store: a small S3 server whose keys live on Raft groups of three.
+//!
+//! A request enters at `front`, which speaks S3. The `router` maps its key to a group and finds that
+//! group's leader, here or through `peer`. A `group` orders writes with openraft and applies them to its
+//! `state`; `disk` keeps the log, which is also where bodies are served from.
+//!
+//! Three things differ from textbook Raft, and each is explained where it is done: a replica does not trust
+//! its own disk (`group::recovery`), a dead replica is replaced in its slot (`roster`), and a snapshot
+//! holds no bodies (`group::storage`).
+
+mod args;
+mod body;
+mod codec;
+mod command;
+mod disk;
+mod front;
+mod group;
+mod layout;
+mod metrics;
+mod peer;
+mod process;
+mod raft;
+mod roster;
+mod router;
+mod state;
+mod tls;
+
+pub use args::{Args, Latency};
+
+/// The highest store level that this binary supports. It governs the store's files and the messages
+/// between its processes, and has nothing to do with the database's level.
+pub const LEVEL: u16 = 1;
+
+/// Runs a store process until SIGTERM or SIGINT has drained it. Blocks, on a runtime of its own.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    // One put passes through half a dozen of openraft's tasks. On one thread none of those steps is a wake-up.
+    let mut runtime = match args.threads.get() {
+        1 => tokio::runtime::Builder::new_current_thread(),
+        threads => {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(threads);
+            builder
+        }
+    };
+    let runtime = runtime.enable_all().max_blocking_threads(MAX_DISK_THREADS).build()?;
+    let result = runtime.block_on(process::serve(args));
+    runtime.shutdown_background();
+    result
+}
+
+/// Threads for reads and background disk work. More reads than this wait their turn.
+const MAX_DISK_THREADS: usize = 32;
+
+/// Stops the process at once. The other replicas carry on, and a restart recovers.
+fn halt(reason: std::fmt::Arguments<'_>) -> ! {
+    tracing::error!("{reason}");
+    std::process::exit(1)
+}

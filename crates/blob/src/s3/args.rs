@@ -1,0 +1,76 @@
+//! The flags that name a bucket.
+
+use std::path::PathBuf;
+
+/// Where the blob store is, and how to sign in to it.
+#[derive(clap::Args, Clone)]
+#[command(next_help_heading = "Blob store")]
+pub struct S3Args {
+    /// URLs of the blob store: every `windlass store` process, or one S3 or MinIO endpoint.
+    #[arg(
+        id = "store",
+        long,
+        env = "WINDLASS_STORE",
+        value_name = "URL,...",
+        value_delimiter = ',',
+        required = true
+    )]
+    pub endpoints: Vec<String>,
+
+    /// Name of the bucket.
+    #[arg(
+        id = "store-bucket",
+        long,
+        env = "WINDLASS_STORE_BUCKET",
+        value_name = "NAME",
+        default_value = "windlass"
+    )]
+    pub bucket: String,
+
+    /// Region to sign requests for.
+    #[arg(
+        id = "store-region",
+        long,
+        env = "WINDLASS_STORE_REGION",
+        value_name = "NAME",
+        default_value = "us-east-1"
+    )]
+    pub region: String,
+
+    /// Access key.
+    #[arg(id = "store-access-key", long, env = "WINDLASS_STORE_ACCESS_KEY", value_name = "KEY")]
+    pub access_key: Option<String>,
+
+    /// Secret key.
+    #[arg(
+        id = "store-secret-key",
+        long,
+        env = "WINDLASS_STORE_SECRET_KEY",
+        value_name = "KEY",
+        hide_env_values = true
+    )]
+    pub secret_key: Option<String>,
+
+    /// In place of keys, use AWS_* variables, or the role of this pod, task or instance.
+    #[arg(id = "store-instance-credentials", long, env = "WINDLASS_STORE_INSTANCE_CREDENTIALS")]
+    pub instance_credentials: bool,
+
+    /// PEM certificates to trust for https URLs, in place of the system's.
+    #[arg(id = "store-ca", long, env = "WINDLASS_STORE_CA", value_name = "FILE")]
+    pub ca: Option<PathBuf>,
+}
+
+impl S3Args {
+    /// The default bucket at `endpoints`, signed in to with a pair of keys.
+    pub fn new(endpoints: Vec<String>, access_key: &str, secret_key: &str) -> Self {
+        Self {
+            endpoints,
+            bucket: "windlass".into(),
+            region: "us-east-1".into(),
+            access_key: Some(access_key.into()),
+            secret_key: Some(secret_key.into()),
+            instance_credentials: false,
+            ca: None,
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! The [`Backend`] for anything that speaks S3: `windlass store`, MinIO or S3 itself.
+//!
+//! Each call is one attempt at one endpoint, with the library's retries off: only [`crate::Bucket`] knows how
+//! to repeat a conditional put. What this adds is the choice of endpoint, and leaving a silent one early.
+
+mod args;
+mod routes;
+mod transport;
+
+use std::fmt::Write;
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path;
+use object_store::{
+    Attribute, Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryConfig,
+    UpdateVersion,
+};
+use parking_lot::Mutex;
+use reqwest::{StatusCode, Url};
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::args::S3Args;
+use self::routes::Routes;
+use self::transport::{Transport, observe};
+use crate::{Backend, BackendError, Condition, Listed, Object, StoreError, Version};
+
+/// In a response from `windlass store`: the HOST:PORT of the process that leads the key's group.
+pub const LEADER_HEADER: &str = "x-windlass-leader";
+
+/// Metadata that holds a body's XXH3-128 in hex. Bodies are not signed, which would take SHA-256, but this
+/// header is, and `windlass store` checks it.
+pub const CHECKSUM_METADATA: &str = "xxh3";
+
+/// While a request waits, its endpoint is asked this often whether it is alive, and has this long to say so.
+const PROBE_EVERY: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The unit that `windlass store` places on a group: up to two folders of a key.
+///
+/// ```
+/// # use windlass_blob::s3::directory;
+/// assert_eq!(["wal/7/12", "shard/3/a/b", "hint/x", "x"].map(directory), ["wal/7/", "shard/3/", "hint/", ""]);
+/// ```
+pub fn directory(key: &str) -> &str {
+    &key[..key.match_indices('/').take(2).last().map_or(0, |(at, _)| at + 1)]
+}
+
+struct Endpoint {
+    url: String,
+    address: String,
+    store: AmazonS3,
+    /// When the latest probe ended, and whether it was answered. Waiting requests share probes.
+    probed: tokio::sync::Mutex<Option<(Instant, bool)>>,
+}
+
+pub struct S3 {
+    endpoints: Vec<Endpoint>,
+    routes: Mutex<Routes>,
+    transport: Transport,
+}
+
+impl S3 {
+    /// Checks the flags. Nothing is sent until the first request.
+    pub fn new(args: &S3Args) -> Result<Self, StoreError> {
+        Self::build(args).map_err(StoreError::Refused)
+    }
+
+    fn build(args: &S3Args) -> Result<Self, String> {
+        // Without keys the library would fall back on the instance metadata service.
+        let builder =
+            match (&args.access_key, &args.secret_key, args.instance_credentials) {
+                (Some(access), Some(secret), false) => {
+                    AmazonS3Builder::new().with_access_key_id(access).with_secret_access_key(secret)
+                }
+                (None, None, true) => AmazonS3Builder::from_env(),
+                _ => return Err(
+                    "give either --store-access-key and --store-secret-key, or --store-instance-credentials"
+                        .into(),
+                ),
+            };
+        let transport = Transport::new(args)?;
+        let builder = builder
+            .with_bucket_name(&args.bucket)
+            .with_region(&args.region)
+            .with_allow_http(true)
+            .with_unsigned_payload(true)
+            .with_disable_bulk_delete(true)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_http_connector(transport.clone());
+        let endpoint = |text: &String| {
+            let url = Url::parse(text)
+                .ok()
+                .filter(|url| matches!(url.scheme(), "http" | "https") && url.path() == "/");
+            let address = url
+                .as_ref()
+                .and_then(|url| Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?)));
+            let (url, address) =
+                url.zip(address).ok_or(format!("--store takes http(s)://HOST:PORT, not {text:?}"))?;
+            let url = url.origin().ascii_serialization();
+            let store = builder.clone().with_endpoint(&url).build().map_err(|error| describe(&error))?;
+            Ok(Endpoint { url, address, store, probed: None.into() })
+        };
+        let endpoints = args.endpoints.iter().map(endpoint).collect::<Result<Vec<_>, String>>()?;
+        if endpoints.is_empty() {
+            return Err("--store names no endpoint".into());
+        }
+        Ok(Self { routes: Mutex::new(Routes::new(endpoints.len())), endpoints, transport })
+    }
+
+    async fn attempt<'a, T, F>(
+        &'a self,
+        key: &str,
+        request: impl FnOnce(&'a AmazonS3) -> F,
+    ) -> Result<T, BackendError>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let chosen = self.routes.lock().choose(key);
+        let endpoint = &self.endpoints[chosen];
+        let result = tokio::select! {
+            biased;
+            (result, seen) = observe(request(&endpoint.store)) => {
+                if let Some(leader) = self.endpoints.iter().position(|it| Some(&it.address) == seen.leader.as_ref()) {
+                    self.routes.lock().advise(key, leader);
+                }
+                result.map_err(|error| classify(&error, seen.status))
+            }
+            () = self.falls_silent(endpoint), if self.endpoints.len() > 1 => {
+                Err(BackendError::Unavailable(format!("{} does not answer", endpoint.url)))
+            }
+        };
+        if let Err(BackendError::Unavailable(_)) = result {
+            self.routes.lock().failed(chosen);
+        }
+        result
+    }
+
+    /// A fixed time-out would have to allow for the largest body on the slowest disk. A probe tells a
+    /// paused or unreachable endpoint from a busy one in under a second.
+    async fn falls_silent(&self, endpoint: &Endpoint) {
+        loop {
+            let asked = Instant::now();
+            sleep(PROBE_EVERY).await;
+            let mut probed = endpoint.probed.lock().await;
+            if probed.is_none_or(|(at, _)| at < asked) {
+                let probe = self.transport.0.head(format!("{}/health", endpoint.url)).send();
+                let answered = matches!(timeout(PROBE_TIMEOUT, Box::pin(probe)).await, Ok(Ok(_)));
+                *probed = Some((Instant::now(), answered));
+            }
+            if matches!(*probed, Some((_, false))) {
+                return;
+            }
+        }
+    }
+}
+
+/// An error with its causes, each once.
+fn describe(error: &dyn std::error::Error) -> String {
+    let mut text = error.to_string();
+    for cause in std::iter::successors(error.source(), |cause| cause.source()).map(ToString::to_string) {
+        if !text.contains(&cause) {
+            _ = write!(text, ": {cause}");
+        }
+    }
+    text
+}
+
+fn classify(error: &object_store::Error, status: Option<StatusCode>) -> BackendError {
+    let mentions = |code: &str| error.to_string().contains(&format!("<Code>{code}</Code>"));
+    match status.map(|status| status.as_u16()) {
+        Some(404) if mentions("NoSuchBucket") => BackendError::Refused(describe(error)),
+        Some(404) if matches!(error, object_store::Error::NotFound { .. }) => BackendError::NotFound,
+        Some(404) if matches!(error, object_store::Error::Precondition { .. }) => BackendError::Precondition,
+        Some(304 | 409 | 412) => BackendError::Precondition,
+        Some(400)
+            if ["RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken"]
+                .into_iter()
+                .any(mentions) =>
+        {
+            BackendError::Unavailable(describe(error))
+        }
+        Some(408 | 429) => BackendError::Unavailable(describe(error)),
+        Some(300..=499 | 501) => BackendError::Refused(describe(error)),
+        _ => BackendError::Unavailable(describe(error)),
+    }
+}
+
+fn path(key: &str) -> Result<Path, BackendError> {
+    Path::parse(key).map_err(|error| BackendError::Refused(error.to_string()))
+}
+
+fn version(etag: Option<String>) -> Result<Version, BackendError> {
+    etag.map(|etag| Version(etag.into()))
+        .ok_or_else(|| BackendError::Refused("the store gives no ETags".into()))
+}
+
+#[async_trait]
+impl Backend for S3 {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError> {
+        if range.as_ref().is_some_and(Range::is_empty) {
+            return Err(BackendError::Refused(format!("an empty range of {key} was asked for")));
+        }
+        let path = &path(key)?;
+        let get = |store| async move {
+            let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+            let found = AmazonS3::get_opts(store, path, options).await?;
+            let etag = found.meta.e_tag.clone();
+            Ok((found.bytes().await?, etag))
+        };
+        let (body, etag) = self.attempt(key, get).await?;
+        Ok(Object { body, version: version(etag)? })
+    }
+
+    async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {
+        let mode = match condition {
+            Condition::Always => PutMode::Overwrite,
+            Condition::Absent => PutMode::Create,
+            Condition::Holds(held) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(held.0.to_string()), version: None })
+            }
+        };
+        let checksum = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(&body));
+        let attributes = Attributes::from_iter([(Attribute::Metadata(CHECKSUM_METADATA.into()), checksum)]);
+        let (path, options) = (path(key)?, PutOptions { mode, attributes, ..PutOptions::default() });
+        version(self.attempt(key, |store| store.put_opts(&path, body.into(), options)).await?.e_tag)
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), BackendError> {
+        let path = path(key)?;
+        match self.attempt(key, |store| store.delete(&path)).await {
+            Err(BackendError::NotFound) => Ok(()),
+            other => other,
+        }
+    }
+
+    async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError> {
+        let (prefix, after) = (path(directory)?, after.map(path).transpose()?);
+        let list = |store: &AmazonS3| match &after {
+            Some(after) => store.list_with_offset(Some(&prefix), after).try_collect::<Vec<_>>(),
+            None => store.list(Some(&prefix)).try_collect(),
+        };
+        let found = self.attempt(directory, list).await?;
+        let mut listed: Vec<_> =
+            found.into_iter().map(|it| Listed { key: it.location.into(), size: it.size }).collect();
+        listed.sort_by(|a, b| a.key.cmp(&b.key));
+        Ok(listed)
+    }
+}

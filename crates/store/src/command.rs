@@ -1,0 +1,182 @@
+//! What can be asked of a group, and what it answers. All of these cross the wire; commands and objects
+//! are also stored.
+
+use std::fmt;
+
+use crate::body::Body;
+use crate::codec::codec;
+use crate::layout::{GroupId, Slot};
+
+/// Names a body by the index of the log entry that carried it, which is the same on every replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ChunkId(pub u64);
+codec!(struct ChunkId { 0 });
+
+/// One immutable piece of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    pub id: ChunkId,
+    pub len: u32,
+}
+codec!(struct Chunk { id, len });
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Meta {
+    /// XXH3-128 of the contents.
+    pub etag: u128,
+    pub size: u64,
+    /// Milliseconds since 1970, by the clock of the process that took the put. Only ever displayed.
+    pub modified: u64,
+}
+codec!(struct Meta { etag, size, modified });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    pub meta: Meta,
+    pub chunks: Vec<Chunk>,
+}
+codec!(struct Object { meta, chunks });
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Always,
+    Absent,
+    Present,
+    Matches(u128),
+}
+codec!(enum Condition { 0 => Always, 1 => Absent, 2 => Present, 3 => Matches(etag) });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    /// Keeps the entry's body for a later `Put`.
+    Stage,
+    /// Stores the staged `parts` followed by the entry's own body.
+    Put {
+        key: String,
+        condition: Condition,
+        meta: Meta,
+        parts: Vec<ChunkId>,
+    },
+    Delete {
+        keys: Vec<String>,
+    },
+    /// Drops parts that were staged before `before` and never used.
+    Abandon {
+        before: ChunkId,
+    },
+    /// Places a directory on one of `candidates`, unless it has a place already.
+    Place {
+        directory: String,
+        candidates: Vec<GroupId>,
+    },
+}
+codec!(enum Command {
+    1 => Stage,
+    2 => Put { key, condition, meta, parts },
+    3 => Delete { keys },
+    4 => Abandon { before },
+    5 => Place { directory, candidates },
+});
+
+/// The payload of a log entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    pub command: Command,
+    pub body: Body,
+}
+codec!(struct Proposal { command, body });
+
+impl From<Command> for Proposal {
+    fn from(command: Command) -> Self {
+        Self { command, body: Body::default() }
+    }
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Query {
+    Object {
+        key: String,
+    },
+    /// Up to `limit` keys that start with `prefix` and sort after `after`.
+    List {
+        prefix: String,
+        after: String,
+        limit: u32,
+    },
+    Directory {
+        directory: String,
+    },
+    /// Every group that has been given a directory.
+    Groups,
+    /// The index of the last applied entry.
+    Position,
+}
+codec!(enum Query {
+    1 => Object { key },
+    2 => List { prefix, after, limit },
+    3 => Directory { directory },
+    4 => Groups,
+    5 => Position,
+});
+
+/// A request for a group's leader.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Write(Proposal),
+    Read(Query),
+}
+codec!(enum Operation { 1 => Write(proposal), 2 => Read(query) });
+
+impl Operation {
+    /// Whether doing this twice is as good as doing it once. A part staged twice leaves one to be abandoned.
+    pub fn is_repeatable(&self) -> bool {
+        !matches!(self, Self::Write(Proposal { command: Command::Put { .. } | Command::Delete { .. }, .. }))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Done,
+    Missing,
+    ConditionFailed,
+    /// A put named a part that had been abandoned.
+    Expired,
+    Staged(ChunkId),
+    Object(Object),
+    Keys(Vec<(String, Meta)>),
+    Placed(GroupId),
+    Groups(Vec<GroupId>),
+    Position(u64),
+}
+codec!(enum Outcome {
+    1 => Done,
+    2 => Missing,
+    3 => ConditionFailed,
+    4 => Expired,
+    5 => Staged(chunk),
+    6 => Object(object),
+    7 => Keys(keys),
+    8 => Placed(group),
+    9 => Groups(groups),
+    10 => Position(index),
+});
+
+/// Why an operation has no outcome. Only after `Unknown` may it still take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("no leader could be found for this key")]
+    NotLeader(Option<Slot>),
+    #[error("a majority of this key's replicas cannot be reached")]
+    NoMajority,
+    #[error("the store's disk is full")]
+    Full,
+    #[error("the leader was lost while it worked on the request, which may yet take effect")]
+    Unknown,
+}
+codec!(enum Refusal { 1 => NotLeader(hint), 2 => NoMajority, 3 => Full, 4 => Unknown });

@@ -1,0 +1,96 @@
+//! Where this replica keeps each chunk, and which chunks it lacks. Unlike the state, this differs
+//! between replicas.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use imbl::OrdMap;
+
+use super::FileId;
+use super::extent::Extent;
+use crate::command::{Chunk, ChunkId};
+use crate::state::State;
+
+/// How long a deleted chunk stays readable, so that a get which has found its object can finish.
+const GRACE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Chunks {
+    extents: OrdMap<ChunkId, Extent>,
+    /// Lengths of the chunks that are absent or could not be read.
+    wanted: BTreeMap<ChunkId, u32>,
+    live_bytes: BTreeMap<FileId, u64>,
+    freed: VecDeque<(Instant, ChunkId)>,
+}
+
+impl Chunks {
+    /// Keeps those of `extents` that `state` refers to, and wants the rest of its chunks.
+    pub fn new(state: &State, extents: &OrdMap<ChunkId, Extent>) -> Self {
+        let mut chunks = Self::default();
+        let lengths: HashMap<ChunkId, u32> = state.chunks().map(|chunk| (chunk.id, chunk.len)).collect();
+        for (id, len) in lengths {
+            match extents.get(&id) {
+                Some(extent) => chunks.insert(id, *extent),
+                None => drop(chunks.wanted.insert(id, len)),
+            }
+        }
+        chunks
+    }
+
+    pub fn extents(&self) -> &OrdMap<ChunkId, Extent> {
+        &self.extents
+    }
+
+    pub fn insert(&mut self, id: ChunkId, extent: Extent) {
+        *self.live_bytes.entry(extent.at.file).or_default() += extent.stored_len();
+        self.extents.insert(id, extent);
+    }
+
+    /// Records a new copy of a chunk, unless the chunk was deleted while it was being copied.
+    pub fn relocate(&mut self, id: ChunkId, extent: Extent) {
+        if self.remove(id) {
+            self.insert(id, extent);
+        }
+    }
+
+    fn remove(&mut self, id: ChunkId) -> bool {
+        let wanted = self.wanted.remove(&id).is_some();
+        let Some(extent) = self.extents.remove(&id) else { return wanted };
+        let live = self.live_bytes.get_mut(&extent.at.file).expect("counted on insert");
+        *live -= extent.stored_len();
+        if *live == 0 {
+            self.live_bytes.remove(&extent.at.file);
+        }
+        true
+    }
+
+    /// Asks for a repair if the chunk is still meant to be at `extent`. The extent is kept: the error
+    /// may pass, and this may be the only copy.
+    pub fn suspect(&mut self, id: ChunkId, extent: Extent) -> bool {
+        self.extents.get(&id) == Some(&extent) && self.wanted.insert(id, extent.len).is_none()
+    }
+
+    /// The wanted chunks from `start` on, and then those before it.
+    pub fn wanted_from(&self, start: ChunkId) -> impl Iterator<Item = Chunk> {
+        let wanted = self.wanted.range(start..).chain(self.wanted.range(..start));
+        wanted.map(|(id, len)| Chunk { id: *id, len: *len })
+    }
+
+    pub fn wanted_count(&self) -> usize {
+        self.wanted.len()
+    }
+
+    pub fn free(&mut self, ids: impl Iterator<Item = ChunkId>) {
+        self.freed.extend(ids.map(|id| (Instant::now() + GRACE, id)));
+    }
+
+    pub fn forget_freed(&mut self, now: Instant) {
+        while let Some((_, id)) = self.freed.pop_front_if(|(due, _)| *due <= now) {
+            self.remove(id);
+        }
+    }
+
+    pub fn live_bytes(&self) -> &BTreeMap<FileId, u64> {
+        &self.live_bytes
+    }
+}

@@ -1,0 +1,138 @@
+//! One group's files.
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `N.log` | Votes and log entries, each entry followed by its body |
+//! | `N.pack` | Bodies alone: those that outlived their log file, and those fetched from a peer |
+//! | `checkpoint` | The state, where each of its chunks lies, and the log position to replay from |
+//!
+//! A body is served from the very place in the log where it was first written, so a put costs each
+//! replica one write and one sync. Files are only appended to, and never again after a restart.
+
+pub mod chunks;
+pub mod extent;
+pub mod record;
+pub mod replay;
+pub mod sealed;
+pub mod writer;
+
+use std::fs::{self, File};
+use std::io::{self, IoSlice, Write};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+use crate::codec::codec;
+
+/// A file is closed once it reaches this size. Space comes back a file at a time.
+pub const FILE_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileId {
+    Log(u64),
+    Pack(u64),
+}
+codec!(enum FileId { 1 => Log(number), 2 => Pack(number) });
+
+impl FileId {
+    pub fn path(self, dir: &Path) -> PathBuf {
+        dir.join(match self {
+            Self::Log(number) => format!("{number:010}.log"),
+            Self::Pack(number) => format!("{number:010}.pack"),
+        })
+    }
+
+    pub fn next(self) -> Self {
+        match self {
+            Self::Log(number) => Self::Log(number + 1),
+            Self::Pack(number) => Self::Pack(number + 1),
+        }
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        match name.split_once('.')? {
+            (number, "log") => number.parse().ok().map(Self::Log),
+            (number, "pack") => number.parse().ok().map(Self::Pack),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    pub file: FileId,
+    pub offset: u64,
+}
+codec!(struct Position { file, offset });
+
+impl Position {
+    pub fn start_of(file: FileId) -> Self {
+        Self { file, offset: 0 }
+    }
+
+    pub fn plus(self, bytes: u64) -> Self {
+        Self { offset: self.offset + bytes, ..self }
+    }
+
+    /// This position, or the start of the next file if this one is full.
+    pub fn rolled(self) -> Self {
+        if self.offset < FILE_BYTES { self } else { Self::start_of(self.file.next()) }
+    }
+}
+
+/// The log and pack files in `dir` with their sizes, in order.
+pub fn list(dir: &Path) -> io::Result<Vec<(FileId, u64)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        if let Some(id) = entry.file_name().to_str().and_then(FileId::parse) {
+            files.push((id, entry.metadata()?.len()));
+        }
+    }
+    files.sort_unstable();
+    Ok(files)
+}
+
+/// Creates a folder and makes its name durable.
+pub fn create_dir(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    sync_dir(&dir.join(".."))
+}
+
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+/// Writes consecutive pieces to a series of new files.
+pub struct Appender {
+    dir: PathBuf,
+    open: Option<(FileId, File)>,
+}
+
+impl Appender {
+    pub fn new(dir: &Path) -> Self {
+        Self { dir: dir.to_owned(), open: None }
+    }
+
+    pub fn append(&mut self, id: FileId, pieces: &[Bytes]) -> io::Result<()> {
+        if self.open.as_ref().is_none_or(|(open, _)| *open != id) {
+            self.sync()?;
+            self.open = Some((id, File::create_new(id.path(&self.dir))?));
+            sync_dir(&self.dir)?;
+        }
+        let (_, file) = self.open.as_mut().expect("opened above");
+        let mut slices: Vec<IoSlice<'_>> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            match file.write_vectored(rest)? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(&mut rest, written),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.open.as_ref().map_or(Ok(()), |(_, file)| file.sync_data())
+    }
+}

@@ -1,0 +1,93 @@
+//! Gets. The leader says which chunks make up the object; the bytes come from the nearest good copy.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use s3s::dto::{ETagCondition, GetObjectInput, GetObjectOutput, StreamingBlob};
+use s3s::{Body, S3Result, s3_error};
+
+use super::s3::{etag, modified, parse_etag};
+use crate::command::{ChunkId, Object, Operation, Outcome, Query};
+use crate::layout::GroupId;
+use crate::metrics::METRICS;
+use crate::router::Router;
+
+/// Chunks that are read ahead of the client.
+const READ_AHEAD: usize = 2;
+
+pub async fn find(
+    router: &Router,
+    key: &str,
+    if_match: &Option<ETagCondition>,
+    if_none_match: &Option<ETagCondition>,
+) -> S3Result<(GroupId, Object)> {
+    let group = router.find_group(key).await?.ok_or_else(|| s3_error!(NoSuchKey))?;
+    let Outcome::Object(object) =
+        router.execute(group, Operation::Read(Query::Object { key: key.to_owned() })).await?
+    else {
+        return Err(s3_error!(NoSuchKey));
+    };
+    let holds = |condition: &ETagCondition| {
+        condition.as_etag().is_none_or(|etag| parse_etag(etag) == Some(object.meta.etag))
+    };
+    if if_match.as_ref().is_some_and(|condition| !holds(condition)) {
+        return Err(s3_error!(PreconditionFailed));
+    }
+    if if_none_match.as_ref().is_some_and(holds) {
+        return Err(s3_error!(NotModified));
+    }
+    Ok((group, object))
+}
+
+/// The part of each chunk that `range` covers.
+fn pieces(object: &Object, range: &Range<u64>) -> Vec<(ChunkId, Range<usize>)> {
+    let mut end = 0;
+    let overlaps = object.chunks.iter().filter_map(|chunk| {
+        let start = end;
+        end += u64::from(chunk.len);
+        let (from, to) = (range.start.max(start), range.end.min(end));
+        (from < to).then(|| (chunk.id, (from - start) as usize..(to - start) as usize))
+    });
+    overlaps.collect()
+}
+
+pub async fn get(router: &Arc<Router>, input: GetObjectInput) -> S3Result<GetObjectOutput> {
+    let (group, object) = find(router, &input.key, &input.if_match, &input.if_none_match).await?;
+    let size = object.meta.size;
+    let range = input.range.map_or(Ok(0..size), |range| range.check(size))?;
+    let mut pieces = pieces(&object, &range).into_iter();
+    // The first piece is read before the status is sent, so that most failures get a proper error.
+    let first = match pieces.next() {
+        Some((chunk, range)) => router.read(group, chunk, range).await,
+        None => Some(Default::default()),
+    };
+    let first =
+        first.ok_or_else(|| s3_error!(ServiceUnavailable, "no replica within reach has an intact copy"))?;
+    let body = if pieces.len() == 0 {
+        StreamingBlob::from(Body::from(first))
+    } else {
+        let router = router.clone();
+        let read = move |(chunk, range)| {
+            let router = router.clone();
+            // Spawned, since a response body must be `Sync` and these futures are not.
+            tokio::spawn(async move { router.read(group, chunk, range).await })
+        };
+        let rest = stream::iter(pieces).map(read).buffered(READ_AHEAD);
+        let rest =
+            rest.map(|read| read?.ok_or_else(|| io::Error::other("the object was deleted or is damaged")));
+        StreamingBlob::wrap(stream::iter([Ok(first)]).chain(rest))
+    };
+    METRICS.get_bytes.inc_by(range.end - range.start);
+    Ok(GetObjectOutput {
+        body: Some(body),
+        content_length: Some((range.end - range.start) as i64),
+        content_range: input
+            .range
+            .map(|_| format!("bytes {}-{}/{size}", range.start, range.end.saturating_sub(1))),
+        e_tag: Some(etag(&object.meta)),
+        last_modified: Some(modified(&object.meta)),
+        ..Default::default()
+    })
+}

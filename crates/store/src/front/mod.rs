@@ -1,0 +1,158 @@
+//! The listening port: S3 requests, the operator's pages, and links from other store processes.
+
+mod download;
+mod listing;
+mod s3;
+mod status;
+mod upload;
+
+pub use self::status::RESERVED_NAMES;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use http::{HeaderValue, Method, Request, Response, StatusCode};
+use hyper::body::Incoming;
+use hyper_util::rt::TokioIo;
+use s3s::Body;
+use s3s::auth::SimpleAuth;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use tokio::io::AsyncBufReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+use windlass_blob::s3::LEADER_HEADER;
+
+use crate::args::{Args, Latency};
+use crate::metrics::METRICS;
+use crate::peer::link::{PREAMBLE, Stream};
+use crate::peer::message::Reply;
+use crate::router::Router;
+use crate::tls::Tls;
+
+/// How long a new connection may take to show what it is.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Further connections wait in the kernel's queue.
+const MAX_CONNECTIONS: usize = 16_384;
+
+pub struct Front {
+    router: Arc<Router>,
+    s3: S3Service,
+    tls: Tls,
+    bucket_path: String,
+    latency: Latency,
+    /// Each HTTP connection holds a receiver, and finishes its request when this is signalled.
+    closing: watch::Sender<bool>,
+}
+
+impl Front {
+    pub fn new(args: &Args, router: Arc<Router>, tls: Tls) -> Arc<Self> {
+        let mut s3 = S3ServiceBuilder::new(s3::Api::new(router.clone(), args.bucket.clone()));
+        s3.set_auth(SimpleAuth::from_single(args.access_key.clone(), args.secret_key.clone()));
+        Arc::new(Self {
+            router,
+            s3: s3.build(),
+            tls,
+            bucket_path: format!("/{}/", args.bucket),
+            latency: args.latency.unwrap_or_default(),
+            closing: watch::Sender::new(false),
+        })
+    }
+
+    pub async fn listen(self: Arc<Self>, listener: TcpListener) {
+        let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        loop {
+            let permit = room.clone().acquire_owned().await;
+            match listener.accept().await {
+                Ok((tcp, from)) => {
+                    let front = self.clone();
+                    tokio::spawn(async move {
+                        if let Err(error) = front.serve(tcp).await {
+                            tracing::debug!("connection from {from}: {error}");
+                        }
+                        drop(permit);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    /// Lets the S3 requests in flight finish, and takes no more.
+    pub async fn close(&self) {
+        self.closing.send_replace(true);
+        self.closing.closed().await;
+    }
+
+    async fn serve(&self, tcp: TcpStream) -> io::Result<()> {
+        let mut stream = timeout(OPENING_TIMEOUT, Box::pin(self.tls.accept(tcp))).await??;
+        if timeout(OPENING_TIMEOUT, stream.fill_buf()).await??.first() != PREAMBLE.first() {
+            return self.serve_http(stream).await.map_err(io::Error::other);
+        }
+        let Router { peers, groups, .. } = &*self.router;
+        let link = timeout(OPENING_TIMEOUT, peers.accept(stream)).await??;
+        let answer = |group, message| async move {
+            match groups.get(&group) {
+                Some(group) => group.answer(message).await,
+                None => Reply::Declined,
+            }
+        };
+        peers.serve(link, answer).await
+    }
+
+    async fn serve_http(&self, stream: Stream) -> hyper::Result<()> {
+        let service =
+            hyper::service::service_fn(|request| async { Ok::<_, Infallible>(self.respond(request).await) });
+        let connection =
+            hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+        let mut connection = std::pin::pin!(connection);
+        let mut closing = self.closing.subscribe();
+        tokio::select! {
+            biased;
+            result = connection.as_mut() => return result,
+            _ = closing.wait_for(|closing| *closing) => connection.as_mut().graceful_shutdown(),
+        }
+        connection.await
+    }
+
+    async fn respond(&self, request: Request<Incoming>) -> Response<Body> {
+        if let Some(page) = status::page(&self.router, request.uri().path()) {
+            return page;
+        }
+        let (started, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
+        let delay =
+            if matches!(method, Method::GET | Method::HEAD) { self.latency.get } else { self.latency.put };
+        // Half before and half after, so the operation takes effect in the middle, as it does far away.
+        lag(delay / 2).await;
+        let mut response =
+            self.s3.call(request.map(Body::from)).await.unwrap_or_else(|error| {
+                status::text(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:?}"))
+            });
+        lag(delay / 2).await;
+        if let Some(leader) = self.better_address(uri.path()) {
+            response.headers_mut().insert(LEADER_HEADER, leader);
+        }
+        METRICS.observe(&method, response.status(), started.elapsed());
+        response
+    }
+
+    /// Where requests like this one would not need forwarding, if not here.
+    fn better_address(&self, path: &str) -> Option<HeaderValue> {
+        let group = self.router.cached_group(path.strip_prefix(&self.bucket_path)?)?;
+        let leader = self.router.leader(group).filter(|leader| *leader != self.router.peers.me)?;
+        self.router.peers.address(leader)?.try_into().ok()
+    }
+}
+
+/// Sleeps for 70% of `mean` and an exponentially distributed rest, which gives the long tail that S3 has.
+async fn lag(mean: Duration) {
+    if !mean.is_zero() {
+        tokio::time::sleep(mean.mul_f64(0.7 - 0.3 * (1.0 - rand::random::<f64>()).ln())).await;
+    }
+}

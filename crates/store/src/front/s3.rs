@@ -1,0 +1,162 @@
+//! The S3 operations. s3s parses requests and checks their signatures.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::future::try_join_all;
+use http::StatusCode;
+use s3s::dto::{
+    DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETag,
+    GetObjectInput, GetObjectOutput, HeadBucketInput, HeadBucketOutput, HeadObjectInput, HeadObjectOutput,
+    ListObjectsV2Input, ListObjectsV2Output, PutObjectInput, PutObjectOutput, Timestamp,
+};
+use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+
+use super::upload::Uploads;
+use super::{download, listing};
+use crate::command::{Command, Meta, Operation, Refusal};
+use crate::layout::GroupId;
+use crate::router::Router;
+
+const MAX_KEYS_PER_DELETE: usize = 1000;
+
+pub struct Api {
+    router: Arc<Router>,
+    bucket: String,
+    uploads: Uploads,
+}
+
+impl From<Refusal> for S3Error {
+    fn from(refusal: Refusal) -> Self {
+        let (code, status) = match refusal {
+            Refusal::NotLeader(_) | Refusal::NoMajority => {
+                (S3ErrorCode::ServiceUnavailable, StatusCode::SERVICE_UNAVAILABLE)
+            }
+            Refusal::Full => (S3ErrorCode::Custom("StorageFull".into()), StatusCode::INSUFFICIENT_STORAGE),
+            Refusal::Unknown => (S3ErrorCode::InternalError, StatusCode::INTERNAL_SERVER_ERROR),
+        };
+        let mut error = S3Error::with_message(code, refusal.to_string());
+        error.set_status_code(status);
+        error
+    }
+}
+
+/// The suffix is the one S3 gives multipart uploads. It tells clients that this is not an MD5.
+pub fn etag(meta: &Meta) -> ETag {
+    ETag::Strong(format!("{:032x}-1", meta.etag))
+}
+
+pub fn parse_etag(etag: &ETag) -> Option<u128> {
+    u128::from_str_radix(etag.as_strong()?.strip_suffix("-1")?, 16).ok()
+}
+
+pub fn modified(meta: &Meta) -> Timestamp {
+    (SystemTime::UNIX_EPOCH + Duration::from_millis(meta.modified)).into()
+}
+
+impl Api {
+    pub fn new(router: Arc<Router>, bucket: String) -> Self {
+        Self { router, bucket, uploads: Uploads::default() }
+    }
+
+    fn check_bucket(&self, bucket: &str) -> S3Result<()> {
+        if bucket == self.bucket {
+            Ok(())
+        } else {
+            Err(s3_error!(NoSuchBucket, "there is no bucket {bucket:?}"))
+        }
+    }
+
+    async fn delete(&self, keys: impl Iterator<Item = &String>) -> S3Result<()> {
+        let mut by_group: BTreeMap<GroupId, Vec<String>> = BTreeMap::new();
+        for key in keys {
+            if let Some(group) = self.router.find_group(key).await? {
+                by_group.entry(group).or_default().push(key.clone());
+            }
+        }
+        let several = by_group.len() > 1;
+        let deletes = by_group.into_iter().map(|(group, keys)| {
+            self.router.execute(group, Operation::Write(Command::Delete { keys }.into()))
+        });
+        // A refusal promises that nothing happened, which is not so if another group went ahead.
+        try_join_all(deletes).await.map_err(|refusal| if several { Refusal::Unknown } else { refusal })?;
+        Ok(())
+    }
+}
+
+#[async_trait::async_trait]
+impl S3 for Api {
+    async fn put_object(&self, request: S3Request<PutObjectInput>) -> S3Result<S3Response<PutObjectOutput>> {
+        self.check_bucket(&request.input.bucket)?;
+        let meta = self.uploads.put(&self.router, request.input).await?;
+        Ok(S3Response::new(PutObjectOutput { e_tag: Some(etag(&meta)), ..Default::default() }))
+    }
+
+    async fn get_object(&self, request: S3Request<GetObjectInput>) -> S3Result<S3Response<GetObjectOutput>> {
+        self.check_bucket(&request.input.bucket)?;
+        download::get(&self.router, request.input).await.map(S3Response::new)
+    }
+
+    async fn head_object(
+        &self,
+        request: S3Request<HeadObjectInput>,
+    ) -> S3Result<S3Response<HeadObjectOutput>> {
+        let input = request.input;
+        self.check_bucket(&input.bucket)?;
+        let (_, object) =
+            download::find(&self.router, &input.key, &input.if_match, &input.if_none_match).await?;
+        Ok(S3Response::new(HeadObjectOutput {
+            content_length: Some(object.meta.size as i64),
+            e_tag: Some(etag(&object.meta)),
+            last_modified: Some(modified(&object.meta)),
+            ..Default::default()
+        }))
+    }
+
+    async fn head_bucket(
+        &self,
+        request: S3Request<HeadBucketInput>,
+    ) -> S3Result<S3Response<HeadBucketOutput>> {
+        self.check_bucket(&request.input.bucket).map(|()| S3Response::new(HeadBucketOutput::default()))
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> S3Result<S3Response<ListObjectsV2Output>> {
+        self.check_bucket(&request.input.bucket)?;
+        listing::list(&self.router, request.input).await.map(S3Response::new)
+    }
+
+    async fn delete_object(
+        &self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> S3Result<S3Response<DeleteObjectOutput>> {
+        self.check_bucket(&request.input.bucket)?;
+        if request.input.if_match.is_some() {
+            return Err(s3_error!(NotImplemented, "deletes cannot be conditional"));
+        }
+        self.delete([&request.input.key].into_iter()).await?;
+        Ok(S3Response::new(DeleteObjectOutput::default()))
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> S3Result<S3Response<DeleteObjectsOutput>> {
+        self.check_bucket(&request.input.bucket)?;
+        let objects = request.input.delete.objects;
+        if objects.len() > MAX_KEYS_PER_DELETE {
+            return Err(s3_error!(MalformedXML, "one request deletes at most {MAX_KEYS_PER_DELETE} keys"));
+        }
+        if objects.iter().any(|object| object.e_tag.is_some()) {
+            return Err(s3_error!(NotImplemented, "deletes cannot be conditional"));
+        }
+        self.delete(objects.iter().map(|object| &object.key).collect::<Vec<_>>().into_iter()).await?;
+        let deleted =
+            objects.into_iter().map(|object| DeletedObject { key: Some(object.key), ..Default::default() });
+        let deleted = (request.input.delete.quiet != Some(true)).then(|| deleted.collect());
+        Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
+    }
+}

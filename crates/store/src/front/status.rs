@@ -1,0 +1,39 @@
+//! The pages that need no signature. None of them shows a key or its contents.
+
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, Response, StatusCode};
+use s3s::Body;
+
+use crate::metrics::METRICS;
+use crate::router::Router;
+
+/// A bucket with one of these names could not be listed.
+pub const RESERVED_NAMES: [&str; 3] = ["health", "ready", "metrics"];
+
+pub fn text(status: StatusCode, text: String) -> Response<Body> {
+    let mut response = Response::new(Body::from(text));
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; charset=utf-8"));
+    response
+}
+
+pub fn page(router: &Router, path: &str) -> Option<Response<Body>> {
+    Some(match path {
+        "/health" => text(StatusCode::OK, "OK\n".into()),
+        "/ready" if router.is_ready() => text(StatusCode::OK, "OK\n".into()),
+        "/ready" => text(StatusCode::SERVICE_UNAVAILABLE, why_not_ready(router)),
+        "/metrics" => text(StatusCode::OK, METRICS.render(router)),
+        _ => return None,
+    })
+}
+
+fn why_not_ready(router: &Router) -> String {
+    let peers = &router.peers;
+    if peers.health(peers.me).is_some_and(|health| health.draining) {
+        return "draining\n".into();
+    }
+    let replicas = router.groups.values().flat_map(|group| &group.storage.replicas);
+    let down: std::collections::BTreeSet<_> = replicas.filter(|slot| !peers.is_up(**slot)).collect();
+    let down: Vec<String> = down.into_iter().filter_map(|slot| peers.address(*slot)).collect();
+    if down.is_empty() { "catching up\n".into() } else { format!("waiting for {}\n", down.join(", ")) }
+}

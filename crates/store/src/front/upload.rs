@@ -1,0 +1,133 @@
+//! Puts. A large body is replicated part by part while it arrives, and the last part carries the put
+//! itself, so the object appears at once and memory does not follow its size.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::{Bytes, BytesMut};
+use futures::StreamExt;
+use s3s::dto::{ETagCondition, PutObjectInput, StreamingBlob};
+use s3s::{S3Result, s3_error};
+use tokio::sync::Semaphore;
+use windlass_blob::s3::CHECKSUM_METADATA;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::s3::parse_etag;
+use crate::body::{Body, MAX_BODY};
+use crate::command::{Command, Condition, Meta, Operation, Outcome, Proposal, Refusal};
+use crate::metrics::METRICS;
+use crate::router::Router;
+
+/// S3's limit for one put.
+const MAX_OBJECT_BYTES: u64 = 5 << 30;
+
+/// Memory for bodies on their way in. Further puts wait, unread.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+
+/// A client that sends nothing for this long gives up its share of that memory.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct Uploads {
+    memory: Semaphore,
+}
+
+impl Default for Uploads {
+    fn default() -> Self {
+        Self { memory: Semaphore::new(MAX_BUFFERED_BYTES) }
+    }
+}
+
+/// Cuts a request body into parts.
+struct Parts {
+    stream: Option<StreamingBlob>,
+    unread: Bytes,
+    remaining: u64,
+    hash: Xxh3Default,
+}
+
+impl Parts {
+    async fn more(&mut self) -> S3Result<Option<Bytes>> {
+        let Some(stream) = &mut self.stream else { return Ok(None) };
+        let next = tokio::time::timeout(STALL_TIMEOUT, stream.next())
+            .await
+            .map_err(|_| s3_error!(RequestTimeout))?;
+        next.transpose().map_err(|error| s3_error!(IncompleteBody, "{error}"))
+    }
+
+    async fn next(&mut self) -> S3Result<Body> {
+        let len = self.remaining.min(MAX_BODY as u64) as usize;
+        // Always a copy: the log keeps the part for a while, and a slice would pin the connection's buffer.
+        let mut part = BytesMut::with_capacity(len);
+        while part.len() < len {
+            if self.unread.is_empty() {
+                self.unread = self.more().await?.ok_or_else(|| s3_error!(IncompleteBody))?;
+            }
+            part.extend_from_slice(&self.unread.split_to(self.unread.len().min(len - part.len())));
+        }
+        self.remaining -= len as u64;
+        // A signed payload is checked when its stream ends.
+        while self.remaining == 0
+            && let Some(extra) = self.more().await?
+        {
+            if !extra.is_empty() {
+                return Err(s3_error!(IncompleteBody, "the body is longer than Content-Length"));
+            }
+        }
+        self.hash.update(&part);
+        Ok(Body::new(part.freeze()))
+    }
+}
+
+fn condition(input: &PutObjectInput) -> S3Result<Condition> {
+    match (&input.if_none_match, &input.if_match) {
+        (None, None) => Ok(Condition::Always),
+        (Some(ETagCondition::Any), None) => Ok(Condition::Absent),
+        (None, Some(ETagCondition::Any)) => Ok(Condition::Present),
+        (None, Some(ETagCondition::ETag(etag))) => {
+            parse_etag(etag).map(Condition::Matches).ok_or_else(|| s3_error!(PreconditionFailed))
+        }
+        _ => Err(s3_error!(NotImplemented, "a put takes either If-None-Match: * or If-Match")),
+    }
+}
+
+impl Uploads {
+    pub async fn put(&self, router: &Router, input: PutObjectInput) -> S3Result<Meta> {
+        let condition = condition(&input)?;
+        let size = input
+            .content_length
+            .and_then(|len| u64::try_from(len).ok())
+            .ok_or_else(|| s3_error!(MissingContentLength))?;
+        if size > MAX_OBJECT_BYTES {
+            return Err(s3_error!(EntityTooLarge, "an object holds at most {MAX_OBJECT_BYTES} bytes"));
+        }
+        let _memory = self.memory.acquire_many(size.min(2 * MAX_BODY as u64) as u32).await;
+        let mut source =
+            Parts { stream: input.body, unread: Bytes::new(), remaining: size, hash: Xxh3Default::new() };
+        let mut body = source.next().await?;
+        let group = router.place(&input.key).await?;
+        let mut parts = Vec::new();
+        while source.remaining > 0 {
+            let stage = router.execute(group, Operation::Write(Proposal { command: Command::Stage, body }));
+            let (staged, next) = tokio::join!(stage, source.next());
+            let Outcome::Staged(part) = staged? else { return Err(Refusal::Unknown.into()) };
+            parts.push(part);
+            body = next?;
+        }
+        let modified = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let meta = Meta { etag: source.hash.digest128(), size, modified };
+        let claimed = input.metadata.as_ref().and_then(|metadata| metadata.get(CHECKSUM_METADATA));
+        if claimed.is_some_and(|claimed| u128::from_str_radix(claimed, 16) != Ok(meta.etag)) {
+            return Err(s3_error!(BadDigest, "the body does not match x-amz-meta-{CHECKSUM_METADATA}"));
+        }
+        let command = Command::Put { key: input.key, condition, meta, parts };
+        match router.execute(group, Operation::Write(Proposal { command, body })).await? {
+            Outcome::Done => {
+                METRICS.put_bytes.inc_by(size);
+                Ok(meta)
+            }
+            Outcome::Missing => Err(s3_error!(NoSuchKey)),
+            Outcome::ConditionFailed => Err(s3_error!(PreconditionFailed)),
+            Outcome::Expired => Err(s3_error!(RequestTimeout, "the upload took too long")),
+            _ => Err(Refusal::Unknown.into()),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! What a replica does as the leader: writes, linearizable reads, and handing the role over.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{sleep, timeout};
+
+use super::{Group, Raft};
+use crate::command::{Operation, Outcome, Proposal, Query, Refusal};
+use crate::layout::Slot;
+use crate::metrics::METRICS;
+use crate::peer::message::{Reply, Request, ToGroup};
+use crate::raft::{Ballot, Vote};
+
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A round asks one follower, and the other as well if the first has not agreed by then.
+const ASK_SECOND_AFTER: Duration = Duration::from_millis(10);
+
+/// The longest that writes are held up for a hand-over, at each of its two steps.
+const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// The latest finished round of asking a follower whether this replica still leads.
+#[derive(Default)]
+pub struct Round {
+    number: u64,
+    confirmed: Option<Ballot>,
+    /// The follower that answered, which is asked first next time.
+    witness: Option<Slot>,
+}
+
+impl Group {
+    pub async fn execute(&self, operation: Operation) -> Result<Outcome, Refusal> {
+        match operation {
+            Operation::Write(proposal) => self.write(proposal).await,
+            Operation::Read(query) => self.query(&query).await,
+        }
+    }
+
+    /// The ballot that this replica leads under, once it has applied an entry of that ballot. From then on
+    /// its state holds every write that was ever acknowledged, since only leaders acknowledge, after applying.
+    pub(super) fn leading(&self) -> Result<(&Raft, Ballot), Refusal> {
+        let Vote { leader_id: ballot, committed } = self.storage.vote();
+        let current = || self.storage.applied.lock().state.applied.leader_id == ballot;
+        match self.raft.get() {
+            Some(raft) if committed && ballot.node_id == self.peers.me && current() => Ok((raft, ballot)),
+            _ => Err(Refusal::NotLeader(self.leader())),
+        }
+    }
+
+    async fn write(&self, proposal: Proposal) -> Result<Outcome, Refusal> {
+        let _writing = self.writing.read().await;
+        let (raft, _) = self.leading()?;
+        if !self.peers.reach_majority(&self.storage.replicas) {
+            return Err(Refusal::NoMajority);
+        }
+        if !proposal.body.data().is_empty() && !self.peers.have_room(&self.storage.replicas) {
+            return Err(Refusal::Full);
+        }
+        // openraft gives the same error for an entry it never took and one it took and later dropped,
+        // which another replica may still commit. So every failure from here on is an unknown outcome.
+        tokio::select! {
+            biased;
+            written = raft.client_write(proposal) => written.map(|it| it.data).map_err(|_| Refusal::Unknown),
+            () = self.peers.lose_majority(&self.storage.replicas) => Err(Refusal::Unknown),
+            () = sleep(WRITE_TIMEOUT) => Err(Refusal::Unknown),
+        }
+    }
+
+    /// A later leader needs two of the three votes. If, after the query arrived, neither this replica nor
+    /// one other had voted past our ballot, there was no later leader. No clock is involved.
+    async fn query(&self, query: &Query) -> Result<Outcome, Refusal> {
+        let (_, ballot) = self.leading()?;
+        let begun_before = self.rounds_begun.load(Ordering::SeqCst);
+        let mut round = self.last_round.lock().await;
+        // All the queries that queued up behind one round share the next.
+        if round.number <= begun_before {
+            let number = self.rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
+            let witness = self.find_witness(ballot, round.witness).await;
+            *round = Round { number, confirmed: witness.map(|_| ballot), witness };
+            METRICS.read_rounds.inc();
+        }
+        if round.confirmed != Some(ballot) {
+            return Err(Refusal::NoMajority);
+        }
+        drop(round);
+        Ok(self.storage.applied.lock().state.query(query))
+    }
+
+    async fn find_witness(&self, ballot: Ballot, usual: Option<Slot>) -> Option<Slot> {
+        let Some(first) = usual.or_else(|| self.others().next()).filter(|slot| *slot != self.peers.me) else {
+            return Some(self.peers.me);
+        };
+        let ask = |slot: Slot| async move {
+            if slot != first && self.peers.is_up(first) {
+                sleep(ASK_SECOND_AFTER).await;
+            }
+            let reply = self.peers.call(slot, Request::Group(self.id, ToGroup::Confirm)).await;
+            matches!(reply, Ok(Reply::Standing { vote, .. }) if vote.leader_id <= ballot).then_some(slot)
+        };
+        let mut answers: FuturesUnordered<_> = self.others().map(ask).collect();
+        while let Some(answer) = answers.next().await {
+            if answer.is_some() {
+                return answer;
+            }
+        }
+        None
+    }
+
+    /// How far a follower's log is known to match, if this replica leads.
+    pub(super) fn matched(&self, follower: Slot) -> Option<u64> {
+        let metrics = self.raft.get()?.metrics();
+        let matched = metrics.borrow_watched().replication.as_ref()?.get(&follower).copied()?;
+        matched.map(|id| id.index)
+    }
+
+    /// Makes `successor` the leader. Writes wait meanwhile and then go there, so none fails.
+    pub(super) async fn hand_over(&self, successor: Slot) {
+        let Ok(_no_writes) = timeout(HAND_OVER_TIMEOUT, self.writing.write()).await else { return };
+        let Ok((raft, ballot)) = self.leading() else { return };
+        let handed = timeout(HAND_OVER_TIMEOUT, async {
+            while self.matched(successor) < Some(self.storage.log.lock().last().index) {
+                sleep(Duration::from_millis(1)).await;
+            }
+            if raft.trigger().transfer_leader(successor).await.is_ok() {
+                while self.storage.vote().leader_id == ballot {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            }
+        });
+        let done = handed.await.is_ok();
+        tracing::info!(group = %self.id, %successor, done, "handed the lead over");
+    }
+
+    /// Stops leading, if any other replica can take over.
+    pub async fn step_down(&self) {
+        let fit = self.others().filter(|slot| self.peers.can_lead(*slot));
+        if let Some(successor) = fit.max_by_key(|slot| self.matched(*slot)) {
+            self.hand_over(successor).await;
+        }
+    }
+
+    /// Leaves a checkpoint, so that the next start has little to replay.
+    pub async fn close(&self) -> std::io::Result<()> {
+        self.storage.checkpoint(Vec::new()).await
+    }
+}

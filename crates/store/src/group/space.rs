@@ -1,0 +1,243 @@
+//! A replica's background work on its files: repair, scrubbing, checkpoints and giving space back.
+//!
+//! Most of what is written is WAL that dies within minutes, so most files empty by themselves and are
+//! simply deleted. From a file that stays mostly empty, the rest is copied to a pack, where it lies with
+//! other long-lived chunks and is unlikely to move again.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+
+use super::Group;
+use super::storage::blocking;
+use crate::body::Body;
+use crate::codec::Encoder;
+use crate::command::{Chunk, ChunkId};
+use crate::disk::extent::{self, Extent};
+use crate::disk::{self, Appender, FileId, Position};
+use crate::metrics::METRICS;
+
+const TICK: Duration = Duration::from_millis(100);
+const RECLAIM_EVERY: Duration = Duration::from_secs(2);
+
+/// A file that is under half full is emptied once it has stopped shrinking for this long.
+const SETTLE: Duration = Duration::from_secs(30);
+
+/// Bounds on the chunks that are copied with one sync, and on how many are fetched at once.
+const BATCH_BYTES: usize = 16 << 20;
+const BATCH_CHUNKS: usize = 1024;
+const CONCURRENT_READS: usize = 16;
+
+/// Every chunk is read back at start and then this often, a step each tick: about 5 MB/s.
+const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
+const SCRUB_STEP_BYTES: usize = 512 << 10;
+/// Counted for each chunk beside its length, so that tiny chunks are paced too.
+const SCRUB_CHUNK_COST: usize = 8 << 10;
+
+/// A checkpoint rewrites every key, so it waits for this many bytes of log or garbage for each.
+const CHECKPOINT_BYTES_PER_KEY: u64 = 256;
+
+pub struct Space<'a> {
+    group: &'a Group,
+    packs: Arc<Mutex<Appender>>,
+    pack_tail: Position,
+    /// For each file, its live bytes and when that figure last changed.
+    shrinking: BTreeMap<FileId, (u64, Instant)>,
+    checkpointed: Position,
+    /// Whether chunks have been repaired since the last checkpoint.
+    repaired: bool,
+    repair_from: ChunkId,
+    scrub_from: ChunkId,
+    scrub_at: Instant,
+}
+
+/// Takes chunks until their cost reaches `bytes`.
+fn batch(chunks: impl Iterator<Item = Chunk>, bytes: usize, each: usize) -> Vec<Chunk> {
+    let mut total = 0;
+    let within = |chunk: &Chunk| {
+        let before = total;
+        total += chunk.len as usize + each;
+        before < bytes
+    };
+    chunks.take(BATCH_CHUNKS).take_while(within).collect()
+}
+
+impl<'a> Space<'a> {
+    pub fn new(group: &'a Group) -> Self {
+        Self {
+            group,
+            packs: Arc::new(Mutex::new(Appender::new(&group.storage.dir))),
+            pack_tail: Position::start_of(group.storage.first_pack),
+            shrinking: BTreeMap::new(),
+            checkpointed: group.storage.applied.lock().replay_from,
+            repaired: false,
+            repair_from: ChunkId::default(),
+            scrub_from: ChunkId::default(),
+            scrub_at: Instant::now(),
+        }
+    }
+
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        let mut reclaimed = Instant::now();
+        loop {
+            if !self.repair().await? {
+                tokio::time::sleep(TICK).await;
+                self.scrub().await;
+            }
+            if reclaimed.elapsed() >= RECLAIM_EVERY {
+                self.reclaim().await?;
+                reclaimed = Instant::now();
+            }
+        }
+    }
+
+    /// Fetches a batch of wanted chunks, and returns whether it got any.
+    async fn repair(&mut self) -> io::Result<bool> {
+        let wanted =
+            batch(self.group.storage.applied.lock().chunks.wanted_from(self.repair_from), BATCH_BYTES, 0);
+        let Some(last) = wanted.last().filter(|_| !self.group.peers.is_out_of_space()) else {
+            return Ok(false);
+        };
+        self.repair_from = ChunkId(last.id.0 + 1);
+        let copied = self.copy_to_pack(wanted).await?;
+        METRICS.repaired_chunks.inc_by(copied as u64);
+        self.repaired |= copied > 0;
+        Ok(copied > 0)
+    }
+
+    async fn scrub(&mut self) {
+        if Instant::now() < self.scrub_at {
+            return;
+        }
+        let storage = self.group.storage.clone();
+        let step = {
+            let applied = storage.applied.lock();
+            let extents = applied.chunks.extents().range(self.scrub_from..);
+            batch(
+                extents.map(|(id, extent)| Chunk { id: *id, len: extent.len }),
+                SCRUB_STEP_BYTES,
+                SCRUB_CHUNK_COST,
+            )
+        };
+        let Some(last) = step.last() else {
+            (self.scrub_from, self.scrub_at) = (ChunkId::default(), Instant::now() + SCRUB_EVERY);
+            return;
+        };
+        self.scrub_from = ChunkId(last.id.0 + 1);
+        // A failed read is what marks a chunk for repair.
+        blocking(move || {
+            step.iter().for_each(|chunk| drop(storage.read_blocking(chunk.id, 0..chunk.len as usize)))
+        })
+        .await;
+    }
+
+    /// Copies chunks from wherever they can be read, and returns how many could.
+    async fn copy_to_pack(&mut self, chunks: Vec<Chunk>) -> io::Result<usize> {
+        let group = self.group;
+        let read = |chunk: Chunk| async move {
+            Some((chunk.id, group.read(chunk.id, 0..chunk.len as usize).await?))
+        };
+        let bodies: Vec<Option<(ChunkId, Bytes)>> =
+            stream::iter(chunks).map(read).buffered(CONCURRENT_READS).collect().await;
+        let (mut at, packs) = (self.pack_tail.rolled(), self.packs.clone());
+        let placed: Vec<(ChunkId, Extent)> = blocking(move || {
+            let mut out = Encoder::default();
+            let mut placed = Vec::new();
+            for (id, data) in bodies.into_iter().flatten() {
+                let extent = Extent { at, len: data.len() as u32 };
+                extent::write(id, &Body::new(data), &mut out);
+                placed.push((id, extent));
+                at = extent.end();
+            }
+            if !placed.is_empty() {
+                let mut packs = packs.lock();
+                packs.append(at.file, &out.finish())?;
+                packs.sync()?;
+            }
+            io::Result::Ok(placed)
+        })
+        .await?;
+        let mut applied = group.storage.applied.lock();
+        for (id, extent) in &placed {
+            applied.chunks.relocate(*id, *extent);
+            self.pack_tail = extent.end();
+        }
+        Ok(placed.len())
+    }
+
+    async fn reclaim(&mut self) -> io::Result<()> {
+        let storage = &self.group.storage;
+        storage.applied.lock().chunks.forget_freed(Instant::now());
+        let dir = storage.dir.clone();
+        let mut files = blocking(move || disk::list(&dir)).await?;
+        files.retain(|(file, _)| *file != self.pack_tail.file);
+        let sparse = self.sparse(&files);
+        self.evacuate(&sparse).await?;
+
+        let (garbage, due) = {
+            let applied = storage.applied.lock();
+            let garbage: Vec<_> = files.iter().filter(|(file, _)| applied.is_garbage(*file)).collect();
+            let unreplayed = (self.checkpointed.file..applied.replay_from.file, self.checkpointed.offset);
+            let log_bytes: u64 =
+                files.iter().filter(|(file, _)| unreplayed.0.contains(file)).map(|(_, size)| size).sum();
+            let bytes =
+                log_bytes.saturating_sub(unreplayed.1) + garbage.iter().map(|(_, size)| size).sum::<u64>();
+            let price = if self.group.peers.should_not_lead() { 0 } else { CHECKPOINT_BYTES_PER_KEY };
+            let due = bytes > price * applied.state.object_count() as u64
+                || (self.repaired && applied.chunks.wanted_count() == 0);
+            (garbage.iter().map(|(file, _)| *file).collect(), due.then_some(applied.replay_from))
+        };
+        if let Some(position) = due {
+            storage.checkpoint(garbage).await?;
+            (self.checkpointed, self.repaired) = (position, false);
+        }
+        Ok(())
+    }
+
+    /// The files that are worth emptying by copying, up to a few batches' worth.
+    fn sparse(&mut self, files: &[(FileId, u64)]) -> Vec<FileId> {
+        let applied = self.group.storage.applied.lock();
+        let now = Instant::now();
+        let earlier = std::mem::take(&mut self.shrinking);
+        let mut budget = 4 * BATCH_BYTES as u64;
+        let mut sparse = Vec::new();
+        for &(file, size) in files.iter().filter(|(file, _)| applied.is_behind(*file)) {
+            let Some(&live) = applied.chunks.live_bytes().get(&file).filter(|live| **live < size / 2) else {
+                continue;
+            };
+            let since =
+                earlier.get(&file).filter(|(before, _)| *before == live).map_or(now, |(_, since)| *since);
+            self.shrinking.insert(file, (live, since));
+            if now - since >= SETTLE && live <= budget {
+                budget -= live;
+                sparse.push(file);
+            }
+        }
+        sparse
+    }
+
+    async fn evacuate(&mut self, files: &[FileId]) -> io::Result<()> {
+        if files.is_empty() {
+            return Ok(());
+        }
+        let (extents, files) = (self.group.storage.applied.lock().chunks.extents().clone(), files.to_vec());
+        let chunks: Vec<Chunk> = blocking(move || {
+            let inside = extents.iter().filter(|(_, extent)| files.contains(&extent.at.file));
+            inside.map(|(id, extent)| Chunk { id: *id, len: extent.len }).collect()
+        })
+        .await;
+        let mut rest = &chunks[..];
+        while !rest.is_empty() {
+            let next = batch(rest.iter().copied(), BATCH_BYTES, 0);
+            rest = &rest[next.len()..];
+            METRICS.moved_bytes.inc_by(next.iter().map(|chunk| u64::from(chunk.len)).sum());
+            self.copy_to_pack(next).await?;
+        }
+        Ok(())
+    }
+}

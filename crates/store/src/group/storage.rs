@@ -1,0 +1,196 @@
+//! One replica's log and state, shared by openraft and the group's own tasks.
+//!
+//! The log's recent entries are kept in memory with their bodies, and only those are ever replicated.
+//! A follower that needs older ones gets a snapshot, which holds keys alone, and then fetches the chunks
+//! it lacks. So catching up costs what is still live, not what was written meanwhile.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::body::Body;
+use crate::command::ChunkId;
+use crate::disk::chunks::Chunks;
+use crate::disk::extent::Extent;
+use crate::disk::record::Head;
+use crate::disk::replay::{Checkpoint, replay};
+use crate::disk::writer::LogWriter;
+use crate::disk::{self, FileId, Position, sealed};
+use crate::layout::Slot;
+use crate::metrics::METRICS;
+use crate::raft::{self, Entry, LogId, Vote};
+use crate::state::State;
+
+pub struct Log {
+    pub writer: LogWriter,
+    pub vote: Vote,
+    /// The entry just before `entries`.
+    pub purged: LogId,
+    pub entries: VecDeque<(Entry, Extent)>,
+}
+
+impl Log {
+    pub fn last(&self) -> LogId {
+        self.entries.back().map_or(self.purged, |(entry, _)| entry.log_id)
+    }
+
+    /// How many of the entries in memory come before `index`.
+    pub fn count_before(&self, index: u64) -> usize {
+        self.entries.len().min(index.saturating_sub(self.purged.index + 1) as usize)
+    }
+
+    pub fn append(&mut self, entry: Entry) {
+        let previous = self.last();
+        assert_eq!(entry.log_id.index, previous.index + 1, "the log has no gaps");
+        let proposal = raft::proposal(&entry);
+        let head = Head::Entry { previous, id: entry.log_id, command: proposal.map(|it| it.command.clone()) };
+        let extent = self.writer.push(&head, &proposal.map(|it| it.body.clone()).unwrap_or_default());
+        self.entries.push_back((entry, extent));
+    }
+}
+
+pub struct Applied {
+    pub state: State,
+    pub chunks: Chunks,
+    /// The end of the last entry that was applied from this replica's log.
+    pub replay_from: Position,
+}
+
+pub struct Storage {
+    pub dir: PathBuf,
+    pub replicas: Vec<Slot>,
+    pub log: Mutex<Log>,
+    pub applied: Mutex<Applied>,
+    /// The state that openraft takes for the latest snapshot.
+    pub snapshot: Mutex<State>,
+    /// Signalled whenever enough has been applied to make trimming the log worthwhile.
+    pub grown: Notify,
+    pub first_pack: FileId,
+    synced: watch::Receiver<Position>,
+    checkpointing: tokio::sync::Mutex<()>,
+}
+
+impl Storage {
+    pub fn open(dir: PathBuf, replicas: Vec<Slot>) -> anyhow::Result<Arc<Self>> {
+        disk::create_dir(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let replayed = replay(&dir)?;
+        match replayed.damage {
+            Some(damage) if replicas.len() == 1 => {
+                bail!("in {}, {damage}, and there is no other replica; restore a backup", dir.display())
+            }
+            Some(damage) => tracing::warn!("in {}, {damage}; the rest will come from a peer", dir.display()),
+            None => {}
+        }
+        let Checkpoint { vote, replay_from, state, extents } = replayed.base;
+        let (writer, synced) = LogWriter::start(&dir, replayed.next_log)?;
+        Ok(Arc::new(Self {
+            dir,
+            replicas,
+            log: Mutex::new(Log { writer, vote, purged: state.applied, entries: replayed.entries }),
+            snapshot: Mutex::new(state.clone()),
+            applied: Mutex::new(Applied { chunks: Chunks::new(&state, &extents), state, replay_from }),
+            grown: Notify::new(),
+            first_pack: replayed.next_pack,
+            synced,
+            checkpointing: tokio::sync::Mutex::new(()),
+        }))
+    }
+
+    pub fn vote(&self) -> Vote {
+        self.log.lock().vote
+    }
+
+    /// The new vote is visible to `vote` at once, and so before any other process can learn of it.
+    pub async fn save_vote(&self, vote: Vote) {
+        let end = {
+            let mut log = self.log.lock();
+            log.vote = vote;
+            let extent = log.writer.push(&Head::Vote(vote), &Body::default());
+            log.writer.submit(None);
+            extent.end()
+        };
+        self.synced(end).await;
+    }
+
+    pub async fn synced(&self, position: Position) {
+        if *self.synced.borrow() < position {
+            self.synced.clone().wait_for(|synced| *synced >= position).await.expect("the writer is running");
+        }
+    }
+
+    /// Reads part of a chunk from this replica's disk. Damage is noted for repair.
+    pub async fn read(self: &Arc<Self>, id: ChunkId, range: Range<usize>) -> Option<Bytes> {
+        let storage = self.clone();
+        blocking(move || storage.read_blocking(id, range)).await
+    }
+
+    pub fn read_blocking(&self, id: ChunkId, range: Range<usize>) -> Option<Bytes> {
+        let locate = || self.applied.lock().chunks.extents().get(&id).copied();
+        loop {
+            let extent =
+                locate().filter(|extent| range.start <= range.end && range.end <= extent.len as usize)?;
+            match extent.read(&self.dir, id, range.clone()) {
+                Ok(bytes) => return Some(bytes),
+                // The chunk was moved and its old file deleted while we read.
+                Err(_) if locate() != Some(extent) => {}
+                Err(error) => {
+                    if self.applied.lock().chunks.suspect(id, extent) {
+                        METRICS.damaged_chunks.inc();
+                        let path = extent.at.file.path(&self.dir);
+                        tracing::warn!(
+                            "cannot read {} at byte {}: {error}",
+                            path.display(),
+                            extent.at.offset
+                        );
+                    }
+                    return None;
+                }
+            }
+        }
+    }
+
+    /// Writes a checkpoint, then deletes those of `candidates` that it does not need.
+    pub async fn checkpoint(&self, mut candidates: Vec<FileId>) -> io::Result<()> {
+        let _one_at_a_time = self.checkpointing.lock().await;
+        let checkpoint = {
+            let applied = self.applied.lock();
+            candidates.retain(|file| applied.is_garbage(*file));
+            Checkpoint {
+                // Read after the position, so it covers every vote that lies before that.
+                vote: self.vote(),
+                replay_from: applied.replay_from,
+                state: applied.state.clone(),
+                extents: applied.chunks.extents().clone(),
+            }
+        };
+        let dir = self.dir.clone();
+        blocking(move || {
+            sealed::store(&Checkpoint::path(&dir), &checkpoint)?;
+            candidates.iter().try_for_each(|file| std::fs::remove_file(file.path(&dir)))
+        })
+        .await
+    }
+}
+
+impl Applied {
+    /// Whether only the chunks in a file, and not its log entries, are still of use.
+    pub fn is_behind(&self, file: FileId) -> bool {
+        matches!(file, FileId::Pack(_)) || file < self.replay_from.file
+    }
+
+    pub fn is_garbage(&self, file: FileId) -> bool {
+        self.is_behind(file) && !self.chunks.live_bytes().contains_key(&file)
+    }
+}
+
+/// Runs disk work off the serving thread.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.expect("disk work does not panic")
+}

@@ -1,0 +1,211 @@
+//! Greetings: each process sends every other its roster and health a few times a second. A missed reply
+//! only decides how soon calls give up; no promise rests on it.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::Peers;
+use super::message::{Health, Reply, Request};
+use crate::disk::sealed::{self, Loaded};
+use crate::layout::{Layout, Slot};
+use crate::roster::{Generation, Roster};
+use crate::tls::Tls;
+use crate::{Args, LEVEL, halt};
+
+const GREET_EVERY: Duration = Duration::from_millis(200);
+const GREETING_TIMEOUT: Duration = Duration::from_millis(700);
+
+impl Peers {
+    pub fn open(args: &Args, tls: Tls) -> anyhow::Result<Arc<Self>> {
+        let (layout, addresses) = Layout::parse(args.peers.as_deref().unwrap_or(&args.listen.to_string()))?;
+        let (me, replicated) = (Slot(args.index), addresses.len() > 1);
+        ensure!(me.index() < addresses.len(), "--index is {me}, but --peers ends at {}", addresses.len() - 1);
+        let secret = args.replica_secret.clone().filter(|secret| replicated && !secret.is_empty());
+        ensure!(
+            secret.is_some() || !replicated,
+            "--peers needs --replica-secret (WINDLASS_STORE_REPLICA_SECRET)"
+        );
+
+        let mut roster = Roster::new(layout, addresses.clone());
+        let path = args.dir.join("roster");
+        match sealed::load::<(Slot, Roster)>(&path)? {
+            Loaded::Intact((slot, _)) if slot != me => {
+                bail!("{} holds the data of --index {slot}", args.dir.display())
+            }
+            Loaded::Intact((_, stored)) => {
+                roster.merge(&stored).with_context(|| format!("cannot use {}", args.dir.display()))?
+            }
+            Loaded::Damaged => tracing::warn!("{} is damaged; joining as a new process", path.display()),
+            Loaded::Absent => {}
+        }
+        roster.check_level()?;
+        // The flag wins over the disk, so that a whole store can move. If the flag is out of date for a
+        // slot, that process tells us its address when it greets us.
+        roster.members.iter_mut().zip(addresses).for_each(|(member, address)| member.address = address);
+        Ok(Arc::new(Self {
+            me,
+            secret,
+            tls,
+            roster_path: path,
+            roster: Mutex::new(roster),
+            health: Mutex::new(Health { level: LEVEL, ..Health::default() }),
+            up: watch::Sender::default(),
+            news: watch::Sender::default(),
+            idle: Mutex::default(),
+            out_of_space: false.into(),
+            last_generation: 0.into(),
+        }))
+    }
+
+    /// Changes this process's health, and tells the others at once.
+    pub fn report(&self, change: impl FnOnce(&mut Health)) {
+        let mut health = self.health.lock();
+        let before = *health;
+        change(&mut health);
+        if *health != before {
+            self.news.send_replace(());
+        }
+    }
+
+    /// Puts are refused below `min_free`, and following stops at half of it. The gap lets puts that a
+    /// leader has already taken go through, so that they do not hold up the deletes behind them.
+    pub fn report_space(&self, free: u64, min_free: u64) {
+        self.out_of_space.store(free < min_free / 2, Ordering::Relaxed);
+        self.report(|health| health.low_on_space = free < min_free);
+    }
+
+    /// Greets every process, including those of rings that are added later.
+    pub async fn gossip(self: Arc<Self>) {
+        let mut news = self.news.subscribe();
+        let mut greeted = HashSet::from([self.me]);
+        loop {
+            for slot in self.roster().layout.slots().filter(|slot| greeted.insert(*slot)) {
+                tokio::spawn(self.clone().keep_greeting(slot));
+            }
+            _ = news.changed().await;
+        }
+    }
+
+    async fn keep_greeting(self: Arc<Self>, slot: Slot) {
+        let mut news = self.news.subscribe();
+        let mut last_problem = None;
+        loop {
+            let health = timeout(GREETING_TIMEOUT, self.greet(slot))
+                .await
+                .unwrap_or_else(|_| bail!("it does not answer"));
+            let problem = health.as_ref().err().map(|error| format!("{error:#}"));
+            if problem != last_problem {
+                let address = self.address(slot).unwrap_or_default();
+                match &problem {
+                    Some(problem) => {
+                        tracing::warn!("cannot reach store process {slot} at {address}: {problem}")
+                    }
+                    None => tracing::info!("reached store process {slot} at {address}"),
+                }
+                last_problem = problem;
+            }
+            self.up.send_if_modified(|up| match health {
+                Ok(health) => up.insert(slot, health) != Some(health),
+                Err(_) => up.remove(&slot).is_some(),
+            });
+            if last_problem.is_some() {
+                // Idle links to a machine that lost power look open until they are used.
+                self.idle.lock().remove(&slot);
+                sleep(GREET_EVERY / 10).await;
+            }
+            _ = timeout(GREET_EVERY, news.changed()).await;
+        }
+    }
+
+    async fn greet(&self, slot: Slot) -> anyhow::Result<Health> {
+        let greeting = Request::Greet(self.roster(), *self.health.lock());
+        let (generation, Reply::Greeted(roster, health)) = self.exchange(slot, greeting).await? else {
+            bail!("it declined our greeting");
+        };
+        self.learn(slot, generation, &roster)?;
+        ensure!(
+            generation == Generation(0) || generation == self.roster.lock().generation(slot),
+            "it has been replaced"
+        );
+        Ok(health)
+    }
+
+    pub(super) fn greeted(
+        &self,
+        from: Slot,
+        generation: Generation,
+        roster: &Roster,
+        health: Health,
+    ) -> Reply {
+        // If the rosters disagree, the greeter finds that out from our reply and reports it.
+        if self.learn(from, generation, roster).is_ok() && self.health(from) != Some(health) {
+            self.news.send_replace(());
+        }
+        Reply::Greeted(self.roster(), *self.health.lock())
+    }
+
+    fn learn(&self, from: Slot, generation: Generation, theirs: &Roster) -> anyhow::Result<()> {
+        let mut roster = self.roster.lock();
+        let mut merged = roster.clone();
+        merged.merge(theirs)?;
+        if let Some(sender) = theirs.members.get(from.index())
+            && from != self.me
+            && generation == merged.generation(from)
+        {
+            merged.members[from.index()].address.clone_from(&sender.address);
+        }
+        let own = roster.generation(self.me);
+        if own == Generation(0) {
+            self.last_generation.fetch_max(merged.generation(self.me).0, Ordering::Relaxed);
+        } else if merged.generation(self.me) > own {
+            halt(format_args!(
+                "another process has taken --index {}; to take it back, empty --dir first",
+                self.me
+            ));
+        }
+        merged.members[self.me.index()] = roster.members[self.me.index()].clone();
+        if merged != *roster {
+            self.adopt(&mut roster, merged);
+        }
+        Ok(())
+    }
+
+    /// Stores the roster before anything is done on the strength of it. It rarely changes.
+    fn adopt(&self, roster: &mut Roster, new: Roster) {
+        if let Err(error) = sealed::store(&self.roster_path, &(self.me, new.clone())) {
+            halt(format_args!("cannot write {}: {error}", self.roster_path.display()));
+        }
+        if let Err(error) = new.check_level() {
+            halt(format_args!("{error}"));
+        }
+        *roster = new;
+        self.news.send_replace(());
+    }
+
+    /// Gives a process on an empty disk its generation, once all that share a group with it have answered.
+    pub async fn join(&self) {
+        let layout = self.roster().layout;
+        let neighbours: Vec<Slot> =
+            layout.groups_on(self.me).flat_map(|group| layout.replicas(group)).collect();
+        while self.generation() == Generation(0) {
+            if neighbours.iter().all(|slot| self.is_up(*slot)) {
+                let mut roster = self.roster.lock();
+                let mut joined = roster.clone();
+                joined.store = joined.store.or((self.me == Slot(0)).then(rand::random));
+                joined.members[self.me.index()].generation =
+                    Generation(self.last_generation.load(Ordering::Relaxed) + 1);
+                if joined.store.is_some() {
+                    return self.adopt(&mut roster, joined);
+                }
+            }
+            sleep(GREET_EVERY / 10).await;
+        }
+    }
+}

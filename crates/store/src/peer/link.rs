@@ -1,0 +1,129 @@
+//! One connection between store processes: a handshake, then one request and its reply at a time.
+//!
+//! A process opens as many as it has requests in flight, so a heartbeat never waits behind a body, and
+//! no task stands between a caller and its socket. A frame is a length, a CRC-32 and the bytes.
+
+use std::io::{self, IoSlice};
+
+use bytes::{BufMut, Bytes};
+use futures::FutureExt;
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Sha256;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+
+use crate::codec::{Codec, decode, encode, encode_pieces};
+use crate::layout::Slot;
+
+/// What a store process sends first. No HTTP request begins with a zero byte, so both share a port.
+pub const PREAMBLE: [u8; 8] = *b"\0WLSTOR1";
+
+const MAX_HANDSHAKE_FRAME: usize = 256;
+
+/// A snapshot is one frame, of about 100 bytes a key.
+const MAX_FRAME: usize = 2 << 30;
+
+/// Memory for a frame is taken in steps of at most this, as its bytes arrive.
+const READ_STEP: usize = 8 << 20;
+
+pub trait Io: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Io for T {}
+
+pub type Stream = BufReader<Box<dyn Io>>;
+
+type Nonce = [u8; 16];
+type Proof = [u8; 32];
+
+pub struct Link(Stream);
+
+fn invalid(problem: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, problem.to_string())
+}
+
+/// Binds the secret to one direction of one connection between two given slots.
+fn mac(secret: &str, from: (Slot, Nonce), to: (Slot, Nonce), dialing: bool) -> Hmac<Sha256> {
+    let mac = Hmac::<Sha256>::new_from_slice(secret.as_bytes()).expect("HMAC takes any key");
+    mac.chain_update(encode(&((PREAMBLE, dialing), (from, to))))
+}
+
+fn check(mac: Hmac<Sha256>, proof: Proof) -> io::Result<()> {
+    mac.verify_slice(&proof).map_err(|_| invalid("it has a different --replica-secret"))
+}
+
+impl Link {
+    pub async fn dial(stream: Stream, secret: &str, me: Slot, expected: Slot) -> io::Result<Self> {
+        let mut link = Self(stream);
+        let ours = (me, rand::random::<Nonce>());
+        link.0.write_all(&PREAMBLE).await?;
+        link.send(&ours).await?;
+        let theirs: (Slot, Nonce) = link.receive_within(MAX_HANDSHAKE_FRAME).await?;
+        if theirs.0 != expected {
+            return Err(invalid(format!("it runs with --index {}", theirs.0)));
+        }
+        link.send::<Proof>(&mac(secret, ours, theirs, true).finalize().into_bytes().into()).await?;
+        let proof: Option<Proof> = link.receive_within(MAX_HANDSHAKE_FRAME).await?;
+        check(mac(secret, theirs, ours, false), proof.unwrap_or_default())?;
+        Ok(link)
+    }
+
+    /// Returns the link and the slot of the process that dialed.
+    pub async fn accept(stream: Stream, secret: &str, me: Slot) -> io::Result<(Self, Slot)> {
+        let mut link = Self(stream);
+        if link.0.read_u64().await?.to_be_bytes() != PREAMBLE {
+            return Err(invalid("it is not a store process"));
+        }
+        let theirs: (Slot, Nonce) = link.receive_within(MAX_HANDSHAKE_FRAME).await?;
+        let ours = (me, rand::random::<Nonce>());
+        link.send(&ours).await?;
+        // Ours comes second, so that a stranger gets nothing to try guesses against.
+        let checked = check(mac(secret, theirs, ours, true), link.receive_within(MAX_HANDSHAKE_FRAME).await?);
+        let proof: Proof = mac(secret, ours, theirs, false).finalize().into_bytes().into();
+        link.send(&checked.is_ok().then_some(proof)).await?;
+        checked.map(|()| (link, theirs.0))
+    }
+
+    /// Whether an idle link is still open. Catching this before a write is sent spares an unknown outcome.
+    pub fn is_open(&mut self) -> bool {
+        self.0.fill_buf().now_or_never().is_none()
+    }
+
+    pub async fn send<T: Codec>(&mut self, value: &T) -> io::Result<()> {
+        let pieces = encode_pieces(value);
+        let mut sum = crc32fast::Hasher::new();
+        pieces.iter().for_each(|piece| sum.update(piece));
+        let len = u32::try_from(pieces.iter().map(Bytes::len).sum::<usize>()).map_err(invalid)?;
+        let header = (u64::from(sum.finalize()) << 32 | u64::from(len)).to_le_bytes();
+        let mut slices = vec![IoSlice::new(&header)];
+        slices.extend(pieces.iter().map(|piece| IoSlice::new(piece)));
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            match self.0.write_vectored(rest).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(&mut rest, written),
+            }
+        }
+        self.0.flush().await
+    }
+
+    pub async fn receive<T: Codec>(&mut self) -> io::Result<T> {
+        self.receive_within(MAX_FRAME).await
+    }
+
+    async fn receive_within<T: Codec>(&mut self, limit: usize) -> io::Result<T> {
+        let (len, sum) = (self.0.read_u32_le().await? as usize, self.0.read_u32_le().await?);
+        if len > limit {
+            return Err(invalid("it does not speak the store's protocol; is TLS on at one end only?"));
+        }
+        let mut frame = Vec::new();
+        while frame.len() < len {
+            let missing = len - frame.len();
+            frame.reserve(missing.min(READ_STEP));
+            if self.0.read_buf(&mut (&mut frame).limit(missing)).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        if crc32fast::hash(&frame) != sum {
+            return Err(invalid("a frame was damaged on its way"));
+        }
+        decode(frame.into()).map_err(invalid)
+    }
+}

@@ -1,0 +1,100 @@
+//! What store processes say to each other. Each frame is the sender's generation and one of these.
+
+use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
+
+use crate::body::Body;
+use crate::codec::codec;
+use crate::command::{ChunkId, Operation, Outcome, Refusal};
+use crate::layout::{GroupId, Slot};
+use crate::raft::{LogId, Types, Vote};
+use crate::roster::Roster;
+use crate::state::State;
+
+/// How a process is doing, by its own account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Health {
+    /// The highest level that its binary supports.
+    pub level: u16,
+    pub caught_up: bool,
+    pub draining: bool,
+    pub low_on_space: bool,
+}
+codec!(struct Health { level, caught_up, draining, low_on_space });
+
+#[derive(Debug)]
+pub enum Request {
+    Greet(Roster, Health),
+    Group(GroupId, ToGroup),
+}
+codec!(enum Request { 1 => Greet(roster, health), 2 => Group(group, message) });
+
+#[derive(Debug)]
+pub enum ToGroup {
+    /// Asks for a replica's `Standing` even while it recovers.
+    Survey,
+    /// Asks for a replica's `Standing` as a voter.
+    Confirm,
+    Append(AppendEntriesRequest<Types>),
+    Vote {
+        request: VoteRequest<Types>,
+        trial: bool,
+    },
+    Snapshot {
+        vote: Vote,
+        state: State,
+    },
+    HandOver {
+        from: Vote,
+        to: Slot,
+        last: Option<LogId>,
+    },
+    Execute(Operation),
+    Fetch {
+        chunk: ChunkId,
+        start: u32,
+        end: u32,
+    },
+}
+codec!(enum ToGroup {
+    1 => Survey,
+    2 => Confirm,
+    3 => Append(request),
+    4 => Vote { request, trial },
+    5 => Snapshot { vote, state },
+    6 => HandOver { from, to, last },
+    7 => Execute(operation),
+    8 => Fetch { chunk, start, end },
+});
+
+#[derive(Debug)]
+pub enum Reply {
+    Greeted(Roster, Health),
+    /// Nothing was done.
+    Declined,
+    Done,
+    Standing {
+        vote: Vote,
+        last: LogId,
+    },
+    Matched(Option<LogId>),
+    Conflict {
+        id: LogId,
+        hint: Option<Vec<LogId>>,
+    },
+    Voted(VoteResponse<Types>),
+    Outcome(Outcome),
+    Refused(Refusal),
+    Chunk(Option<Body>),
+}
+codec!(enum Reply {
+    1 => Greeted(roster, health),
+    2 => Declined,
+    3 => Done,
+    4 => Standing { vote, last },
+    5 => Matched(id),
+    6 => Conflict { id, hint },
+    7 => Voted(response),
+    8 => Outcome(outcome),
+    9 => Refused(refusal),
+    10 => Chunk(body),
+});

@@ -1,0 +1,225 @@
+//! The other store processes: calling them, and knowing who they are and how they are doing.
+
+mod gossip;
+pub mod link;
+pub mod message;
+
+use std::collections::HashMap;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+
+use self::link::{Link, Stream};
+use self::message::{Health, Reply, Request, ToGroup};
+use crate::command::ChunkId;
+use crate::layout::{GroupId, Slot};
+use crate::roster::{Generation, Roster};
+use crate::tls::Tls;
+
+/// Ends a call to a process that greets us but does not answer. One that falls silent is noticed sooner.
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+const MAX_IDLE_LINKS: usize = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    #[error("{0}")]
+    NotSent(io::Error),
+    #[error("no reply: {0}")]
+    NoReply(io::Error),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Unfetched {
+    /// Every other replica answered that it has no good copy.
+    Nowhere,
+    Unreachable,
+}
+
+pub struct Peers {
+    pub me: Slot,
+    secret: Option<String>,
+    tls: Tls,
+    roster_path: PathBuf,
+    roster: Mutex<Roster>,
+    health: Mutex<Health>,
+    /// The health of each process that answered its latest greeting.
+    up: watch::Sender<HashMap<Slot, Health>>,
+    /// Wakes the greeters when there is news.
+    news: watch::Sender<()>,
+    idle: Mutex<HashMap<Slot, (String, Vec<Link>)>>,
+    out_of_space: AtomicBool,
+    /// While this process has no generation, the highest that others remember for its slot.
+    last_generation: AtomicU32,
+}
+
+impl Peers {
+    pub fn roster(&self) -> Roster {
+        self.roster.lock().clone()
+    }
+
+    pub fn replicas(&self, group: GroupId) -> Vec<Slot> {
+        self.roster.lock().layout.replicas(group)
+    }
+
+    pub fn address(&self, slot: Slot) -> Option<String> {
+        self.roster.lock().members.get(slot.index()).map(|member| member.address.clone())
+    }
+
+    fn generation(&self) -> Generation {
+        self.roster.lock().generation(self.me)
+    }
+
+    /// Whether both this process and the one in `slot` are the ones the roster names.
+    fn is_current(&self, slot: Slot, generation: Generation) -> bool {
+        let roster = self.roster.lock();
+        roster.generation(slot) == generation && generation.min(roster.generation(self.me)) > Generation(0)
+    }
+
+    pub fn health(&self, slot: Slot) -> Option<Health> {
+        if slot == self.me { Some(*self.health.lock()) } else { self.up.borrow().get(&slot).copied() }
+    }
+
+    pub fn is_up(&self, slot: Slot) -> bool {
+        self.health(slot).is_some()
+    }
+
+    pub fn is_ready(&self, slot: Slot) -> bool {
+        self.health(slot).is_some_and(|health| health.caught_up && !health.draining)
+    }
+
+    pub fn can_lead(&self, slot: Slot) -> bool {
+        self.health(slot).is_some_and(|health| !health.draining && !health.low_on_space)
+    }
+
+    pub fn should_not_lead(&self) -> bool {
+        !self.can_lead(self.me)
+    }
+
+    /// Whether this process and enough others to make a majority have room for a put.
+    pub fn have_room(&self, replicas: &[Slot]) -> bool {
+        let roomy = |slot: &Slot| self.health(*slot).is_some_and(|health| !health.low_on_space);
+        roomy(&self.me) && 2 * replicas.iter().filter(|slot| roomy(slot)).count() > replicas.len()
+    }
+
+    /// Whether this process has too little room left even to follow.
+    pub fn is_out_of_space(&self) -> bool {
+        self.out_of_space.load(Ordering::Relaxed)
+    }
+
+    pub fn reach_majority(&self, replicas: &[Slot]) -> bool {
+        self.is_majority(&self.up.borrow(), replicas)
+    }
+
+    pub async fn lose_majority(&self, replicas: &[Slot]) {
+        _ = self.up.subscribe().wait_for(|up| !self.is_majority(up, replicas)).await;
+    }
+
+    fn is_majority(&self, up: &HashMap<Slot, Health>, replicas: &[Slot]) -> bool {
+        2 * replicas.iter().filter(|slot| **slot == self.me || up.contains_key(slot)).count() > replicas.len()
+    }
+
+    /// Calls a process that is up, and gives up as soon as it no longer is.
+    pub async fn call(&self, slot: Slot, request: Request) -> Result<Reply, CallError> {
+        let down = || io::Error::other(format!("store process {slot} is down"));
+        if !self.is_up(slot) {
+            return Err(CallError::NotSent(down()));
+        }
+        let mut up = self.up.subscribe();
+        let (generation, reply) = tokio::select! {
+            biased;
+            reply = self.exchange(slot, request) => reply?,
+            () = async { _ = up.wait_for(|up| !up.contains_key(&slot)).await } => return Err(CallError::NoReply(down())),
+            () = tokio::time::sleep(CALL_TIMEOUT) => return Err(CallError::NoReply(io::ErrorKind::TimedOut.into())),
+        };
+        if self.is_current(slot, generation) { Ok(reply) } else { Err(CallError::NoReply(down())) }
+    }
+
+    async fn exchange(&self, slot: Slot, request: Request) -> Result<(Generation, Reply), CallError> {
+        let (address, mut link) = self.link_to(slot).await.map_err(CallError::NotSent)?;
+        // A frame that was not sent whole fails its checksum, so it has no effect.
+        link.send(&(self.generation(), request)).await.map_err(CallError::NotSent)?;
+        let reply = link.receive().await.map_err(CallError::NoReply)?;
+        if let Some((_, links)) = self.idle.lock().get_mut(&slot).filter(|(to, _)| *to == address)
+            && links.len() < MAX_IDLE_LINKS
+        {
+            links.push(link);
+        }
+        Ok(reply)
+    }
+
+    async fn link_to(&self, slot: Slot) -> io::Result<(String, Link)> {
+        let address = self.address(slot).ok_or(io::ErrorKind::NotFound)?;
+        {
+            let mut idle = self.idle.lock();
+            let (to, links) = idle.entry(slot).or_default();
+            if *to != address {
+                (*to, *links) = (address.clone(), Vec::new());
+            }
+            while let Some(mut link) = links.pop() {
+                if link.is_open() {
+                    return Ok((address, link));
+                }
+            }
+        }
+        // Boxed, since a TLS handshake would otherwise add kilobytes to the future of every call.
+        let link = Box::pin(async {
+            let stream = self.tls.connect(TcpStream::connect(&address).await?, &address).await?;
+            Link::dial(stream, self.secret()?, self.me, slot).await
+        });
+        let link = link.await?;
+        Ok((address, link))
+    }
+
+    fn secret(&self) -> io::Result<&str> {
+        self.secret.as_deref().ok_or_else(|| io::Error::other("this process has no replicas"))
+    }
+
+    pub async fn accept(&self, stream: Stream) -> io::Result<(Link, Slot)> {
+        Link::accept(stream, self.secret()?, self.me).await
+    }
+
+    /// Answers the requests on a link until it closes.
+    pub async fn serve<F: Future<Output = Reply>>(
+        &self,
+        (mut link, from): (Link, Slot),
+        answer: impl Fn(GroupId, ToGroup) -> F,
+    ) -> io::Result<()> {
+        loop {
+            let reply = match link.receive::<(Generation, Request)>().await? {
+                (generation, Request::Greet(roster, health)) => {
+                    self.greeted(from, generation, &roster, health)
+                }
+                (generation, _) if !self.is_current(from, generation) => Reply::Declined,
+                (_, Request::Group(group, message)) => answer(group, message).await,
+            };
+            link.send(&(self.generation(), reply)).await?;
+        }
+    }
+
+    /// Reads part of a chunk from another replica of `group`.
+    pub async fn fetch(
+        &self,
+        group: GroupId,
+        chunk: ChunkId,
+        range: Range<usize>,
+    ) -> Result<Bytes, Unfetched> {
+        let mut failure = Unfetched::Nowhere;
+        for slot in self.replicas(group).into_iter().filter(|slot| *slot != self.me) {
+            let fetch = ToGroup::Fetch { chunk, start: range.start as u32, end: range.end as u32 };
+            match self.call(slot, Request::Group(group, fetch)).await {
+                Ok(Reply::Chunk(Some(body))) => return Ok(body.data().clone()),
+                Ok(Reply::Chunk(None)) => {}
+                _ => failure = Unfetched::Unreachable,
+            }
+        }
+        Err(failure)
+    }
+}

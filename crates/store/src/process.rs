@@ -1,0 +1,105 @@
+//! The life of a store process: start, serve, drain.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::future::{join_all, try_join_all};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::front::{Front, RESERVED_NAMES};
+use crate::group::Group;
+use crate::metrics::METRICS;
+use crate::peer::Peers;
+use crate::router::Router;
+use crate::tls::Tls;
+use crate::{Args, disk};
+
+/// How long a draining process goes on forwarding, while clients and peers learn of the new leaders.
+const DRAIN_GRACE: Duration = Duration::from_millis(300);
+
+/// The longest wait for the requests in flight after that.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+const WATCH_EVERY: Duration = Duration::from_millis(50);
+
+pub async fn serve(args: Args) -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let _lock = prepare(&args)?;
+    let tls = Tls::load(&args)?;
+    let peers = Peers::open(&args, tls.clone())?;
+    let layout = peers.roster().layout;
+    let groups = layout.groups_on(peers.me).map(|id| Ok((id, Group::open(id, &args.dir, &peers)?)));
+    let router = Arc::new(Router::new(peers.clone(), groups.collect::<anyhow::Result<BTreeMap<_, _>>>()?));
+    let listener =
+        TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
+    tracing::info!("store process {} listens on {}", peers.me, args.listen);
+
+    let front = Front::new(&args, router.clone(), tls);
+    let listening = tokio::spawn(front.clone().listen(listener));
+    tokio::spawn(peers.clone().gossip());
+    let mut work = JoinSet::new();
+    work.spawn(watch(args, router.clone()));
+    work.spawn(run_groups(router.clone()));
+    tokio::select! {
+        Some(ended) = work.join_next() => return ended?,
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+
+    tracing::info!("draining");
+    peers.report(|health| health.draining = true);
+    join_all(router.groups.values().map(|group| group.step_down())).await;
+    sleep(DRAIN_GRACE).await;
+    listening.abort();
+    _ = timeout(CLOSE_TIMEOUT, front.close()).await;
+    try_join_all(router.groups.values().map(|group| group.close())).await?;
+    Ok(())
+}
+
+/// Checks the flags and locks the folder for as long as the returned file is open.
+fn prepare(args: &Args) -> anyhow::Result<File> {
+    ensure!(
+        !args.access_key.is_empty() && !args.secret_key.is_empty(),
+        "the access and secret keys must not be empty"
+    );
+    ensure!(
+        s3s::path::check_bucket_name(&args.bucket) && !RESERVED_NAMES.contains(&args.bucket.as_str()),
+        "{:?} cannot be the name of the bucket",
+        args.bucket
+    );
+    // Every client connection is a descriptor, and the usual soft limit is 1,024.
+    let hard = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: hard, maximum: hard });
+    let dir = args.dir.display();
+    disk::create_dir(&args.dir).with_context(|| format!("cannot create {dir}"))?;
+    let lock = File::create(args.dir.join("lock")).with_context(|| format!("cannot write in {dir}"))?;
+    lock.try_lock().with_context(|| format!("another store process is using {dir}"))?;
+    Ok(lock)
+}
+
+async fn run_groups(router: Arc<Router>) -> anyhow::Result<()> {
+    router.peers.join().await;
+    let mut groups: JoinSet<_> = router.groups.values().map(|group| group.clone().run()).collect();
+    groups.join_next().await.expect("every process holds a group")?
+}
+
+/// Keeps the health that this process reports up to date.
+async fn watch(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
+    loop {
+        let disk = rustix::fs::statvfs(&args.dir)
+            .with_context(|| format!("cannot examine {}", args.dir.display()))?;
+        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+        METRICS.free_bytes.set(free as i64);
+        router.peers.report_space(free, args.min_free.as_u64());
+        let caught_up = router.groups.values().all(|group| group.is_caught_up());
+        router.peers.report(|health| health.caught_up = caught_up);
+        sleep(WATCH_EVERY).await;
+    }
+}

@@ -1,0 +1,195 @@
+//! A group's replicated state: keys and the chunks they consist of, but no contents.
+//!
+//! This is a pure state machine. Its maps are persistent, so a snapshot is a constant-time clone.
+
+use std::ops::Bound;
+
+use imbl::OrdMap;
+
+use crate::codec::codec;
+use crate::command::{Chunk, ChunkId, Command, Condition, Meta, Object, Outcome, Proposal, Query};
+use crate::layout::GroupId;
+use crate::raft::{LogId, ORIGIN};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct State {
+    pub applied: LogId,
+    objects: OrdMap<String, Object>,
+    /// Lengths of the parts that wait for their put.
+    staged: OrdMap<ChunkId, u32>,
+    /// Where each directory lives. Only the catalog group has these, and they never change.
+    directories: OrdMap<String, GroupId>,
+    /// For each group with a directory, the index of the entry that gave it its newest.
+    last_placed: OrdMap<GroupId, u64>,
+}
+codec!(struct State { applied, objects, staged, directories, last_placed });
+
+impl Default for State {
+    fn default() -> Self {
+        Self {
+            applied: ORIGIN,
+            objects: OrdMap::new(),
+            staged: OrdMap::new(),
+            directories: OrdMap::new(),
+            last_placed: OrdMap::new(),
+        }
+    }
+}
+
+impl State {
+    /// Applies an entry, and adds to `freed` the chunks that nothing refers to any more.
+    pub fn apply(&mut self, id: LogId, proposal: Option<&Proposal>, freed: &mut Vec<ChunkId>) -> Outcome {
+        assert_eq!(id.index, self.applied.index + 1, "entries apply in order");
+        self.applied = id;
+        let Some(Proposal { command, body }) = proposal else { return Outcome::Done };
+        let own = Chunk { id: ChunkId(id.index), len: body.data().len() as u32 };
+        match command {
+            Command::Stage => {
+                self.staged.insert(own.id, own.len);
+                Outcome::Staged(own.id)
+            }
+            Command::Put { key, condition, meta, parts } => {
+                let staged = |id: &ChunkId| self.staged.remove(id).map(|len| Chunk { id: *id, len });
+                let chunks = parts.iter().filter_map(staged).chain((own.len > 0).then_some(own)).collect();
+                self.put(key, *condition, Object { meta: *meta, chunks }, freed)
+            }
+            Command::Delete { keys } => {
+                let removed = keys.iter().filter_map(|key| self.objects.remove(key));
+                freed.extend(removed.flat_map(|object| object.chunks).map(|chunk| chunk.id));
+                Outcome::Done
+            }
+            Command::Abandon { before } => {
+                while let Some(id) = self.oldest_staged().filter(|id| id < before) {
+                    self.staged.remove(&id);
+                    freed.push(id);
+                }
+                Outcome::Done
+            }
+            Command::Place { directory, candidates } => self.place(directory, candidates),
+        }
+    }
+
+    fn put(&mut self, key: &str, condition: Condition, object: Object, freed: &mut Vec<ChunkId>) -> Outcome {
+        let whole = object.chunks.iter().map(|chunk| u64::from(chunk.len)).sum::<u64>() == object.meta.size;
+        let outcome = match (condition, self.objects.get(key)) {
+            _ if !whole => Outcome::Expired,
+            (Condition::Present | Condition::Matches(_), None) => Outcome::Missing,
+            (Condition::Absent, Some(_)) => Outcome::ConditionFailed,
+            (Condition::Matches(etag), Some(old)) if old.meta.etag != etag => Outcome::ConditionFailed,
+            _ => Outcome::Done,
+        };
+        let dropped = match outcome {
+            Outcome::Done => self.objects.insert(key.to_owned(), object),
+            _ => Some(object),
+        };
+        freed.extend(dropped.iter().flat_map(|object| &object.chunks).map(|chunk| chunk.id));
+        outcome
+    }
+
+    /// Picks the candidate with the fewest directories of the same kind (`wal/`, `shard/`) among the
+    /// new one's neighbours in name order, so that each kind is spread evenly whatever the others do.
+    fn place(&mut self, directory: &str, candidates: &[GroupId]) -> Outcome {
+        if let Some(group) = self.directories.get(directory) {
+            return Outcome::Placed(*group);
+        }
+        let kind = directory.split_inclusive('/').next().unwrap_or_default();
+        let earlier = self.directories.range::<_, str>((Bound::Included(kind), Bound::Excluded(directory)));
+        let recent: Vec<GroupId> =
+            earlier.rev().take(candidates.len().saturating_sub(1)).map(|(_, group)| *group).collect();
+        let load = |group: &&GroupId| {
+            (recent.iter().filter(|used| used == group).count(), self.last_placed.get(*group).copied())
+        };
+        let Some(&group) = candidates.iter().min_by_key(load) else { return Outcome::Missing };
+        self.directories.insert(directory.to_owned(), group);
+        self.last_placed.insert(group, self.applied.index);
+        Outcome::Placed(group)
+    }
+
+    pub fn query(&self, query: &Query) -> Outcome {
+        match query {
+            Query::Object { key } => self.objects.get(key).cloned().map_or(Outcome::Missing, Outcome::Object),
+            Query::List { prefix, after, limit } => Outcome::Keys(self.list(prefix, after, *limit as usize)),
+            Query::Directory { directory } => {
+                self.directories.get(directory).copied().map_or(Outcome::Missing, Outcome::Placed)
+            }
+            Query::Groups => Outcome::Groups(self.last_placed.keys().copied().collect()),
+            Query::Position => Outcome::Position(self.applied.index),
+        }
+    }
+
+    fn list(&self, prefix: &str, after: &str, limit: usize) -> Vec<(String, Meta)> {
+        let start = if after >= prefix { Bound::Excluded(after) } else { Bound::Included(prefix) };
+        (self.objects.range::<_, str>((start, Bound::Unbounded)))
+            .take_while(|(key, _)| key.starts_with(prefix))
+            .take(limit)
+            .map(|(key, object)| (key.clone(), object.meta))
+            .collect()
+    }
+
+    /// Every chunk that a replica in this state must hold.
+    pub fn chunks(&self) -> impl Iterator<Item = Chunk> {
+        let staged = self.staged.iter().map(|(id, len)| Chunk { id: *id, len: *len });
+        self.objects.values().flat_map(|object| object.chunks.iter().copied()).chain(staged)
+    }
+
+    pub fn oldest_staged(&self) -> Option<ChunkId> {
+        self.staged.get_min().map(|(id, _)| *id)
+    }
+
+    pub fn object_count(&self) -> usize {
+        self.objects.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::body::Body;
+
+    fn apply(state: &mut State, command: Command, body: &'static [u8]) -> (Outcome, Vec<u64>) {
+        let id = LogId { index: state.applied.index + 1, ..ORIGIN };
+        let mut freed = Vec::new();
+        let outcome = state.apply(id, Some(&Proposal { command, body: Body::new(body.into()) }), &mut freed);
+        (outcome, freed.iter().map(|chunk| chunk.0).collect())
+    }
+
+    fn put(condition: Condition, size: u64, parts: &[u64]) -> Command {
+        let parts = parts.iter().copied().map(ChunkId).collect();
+        Command::Put { key: "k".into(), condition, meta: Meta { etag: 7, size, modified: 0 }, parts }
+    }
+
+    #[test]
+    fn a_chunk_is_freed_when_its_put_loses_is_replaced_or_never_comes() {
+        let state = &mut State::default();
+        apply(state, Command::Stage, b"ab");
+        assert_eq!(apply(state, put(Condition::Absent, 3, &[1]), b"c"), (Outcome::Done, vec![]));
+        apply(state, Command::Stage, b"de");
+        assert_eq!(
+            apply(state, put(Condition::Absent, 3, &[3]), b"f"),
+            (Outcome::ConditionFailed, vec![3, 4])
+        );
+        assert_eq!(apply(state, put(Condition::Matches(7), 1, &[]), b"g"), (Outcome::Done, vec![1, 2]));
+        apply(state, Command::Stage, b"hi");
+        assert_eq!(apply(state, Command::Abandon { before: ChunkId(7) }, b""), (Outcome::Done, vec![6]));
+        assert_eq!(apply(state, put(Condition::Always, 3, &[6]), b"j"), (Outcome::Expired, vec![8]));
+        assert_eq!(state.chunks().collect::<Vec<_>>(), [Chunk { id: ChunkId(5), len: 1 }]);
+    }
+
+    #[test]
+    fn each_kind_of_directory_is_spread_evenly_and_stays_put() {
+        let state = &mut State::default();
+        let mut place = |directory: String| {
+            apply(state, Command::Place { directory, candidates: (1..=3).map(GroupId).collect() }, b"").0
+        };
+        let mut wal = Vec::new();
+        for n in 0..6 {
+            wal.push(place(format!("wal/{n}/")));
+            place(format!("shard/{n}a/"));
+            place(format!("shard/{n}b/"));
+        }
+        for group in 1..=3 {
+            assert_eq!(wal.iter().filter(|outcome| **outcome == Outcome::Placed(GroupId(group))).count(), 2);
+        }
+        assert_eq!(place("wal/1/".into()), wal[1]);
+    }
+}

@@ -1,0 +1,225 @@
+//! Starts store processes on loopback, and breaks them.
+
+use std::fs::{self, File};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tempfile::TempDir;
+use windlass_base::Env;
+use windlass_blob::Bucket;
+use windlass_blob::s3::{S3, S3Args};
+
+pub const ACCESS_KEY: &str = "test-access";
+pub const SECRET_KEY: &str = "test-secret-key";
+
+/// How long anything that must happen may take, on a loaded machine.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Finds a free port below the range that outgoing connections take theirs from. The returned lock keeps
+/// other tests off it while its process is down.
+pub fn reserve_port() -> (u16, File) {
+    let dir = std::env::temp_dir().join("windlass-store-ports");
+    fs::create_dir_all(&dir).unwrap();
+    let free = (9100..10_000).find_map(|port| {
+        let lock = File::create(dir.join(port.to_string())).ok()?;
+        lock.try_lock().ok()?;
+        // Asked by connecting: a listener could be inherited for a moment by another test's child.
+        TcpStream::connect(("127.0.0.1", port)).is_err().then_some((port, lock))
+    });
+    free.expect("a free port")
+}
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds().await {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub struct Process {
+    pub index: usize,
+    pub port: u16,
+    pub dir: PathBuf,
+    pub flags: Vec<String>,
+    pub replica_secret: &'static str,
+    child: Option<Child>,
+    _port_lock: File,
+}
+
+pub struct Cluster {
+    pub processes: Vec<Process>,
+    pub peers: String,
+    pub ca: Option<PathBuf>,
+    pub root: TempDir,
+}
+
+impl Cluster {
+    /// Lays out a store without starting it.
+    pub fn new(size: usize) -> Self {
+        let mut cluster =
+            Self { processes: Vec::new(), peers: String::new(), ca: None, root: TempDir::new().unwrap() };
+        cluster.add_ring(size);
+        cluster
+    }
+
+    pub async fn running(size: usize) -> Self {
+        let mut cluster = Self::new(size);
+        cluster.start_all().await;
+        cluster
+    }
+
+    pub fn add_ring(&mut self, size: usize) {
+        let first = self.processes.len();
+        let added: Vec<usize> = (first..first + size).map(|index| self.add(index)).collect();
+        let ring: Vec<String> = added.into_iter().map(|at| self.address(at)).collect();
+        self.peers = format!("{}+{}", self.peers, ring.join(",")).trim_start_matches('+').to_owned();
+    }
+
+    /// Adds a process with a new port and folder for slot `index`, and returns its place in `processes`.
+    pub fn add(&mut self, index: usize) -> usize {
+        let ((port, lock), at) = (reserve_port(), self.processes.len());
+        let dir = self.root.path().join(format!("store-{at}"));
+        let replica_secret = "test-replica-secret";
+        self.processes.push(Process {
+            index,
+            port,
+            dir,
+            flags: Vec::new(),
+            replica_secret,
+            child: None,
+            _port_lock: lock,
+        });
+        at
+    }
+
+    pub fn address(&self, at: usize) -> String {
+        format!("127.0.0.1:{}", self.processes[at].port)
+    }
+
+    pub fn url(&self, at: usize) -> String {
+        format!("{}://{}", if self.ca.is_some() { "https" } else { "http" }, self.address(at))
+    }
+
+    pub fn start(&mut self, at: usize) {
+        let (address, process) = (self.address(at), &mut self.processes[at]);
+        let log = File::options().create(true).append(true).open(process.dir.with_extension("log")).unwrap();
+        let child = Command::new(env!("CARGO_BIN_EXE_windlass-store"))
+            .args(["--listen", &address, "--peers", &self.peers, "--index", &process.index.to_string()])
+            .args([
+                "--access-key",
+                ACCESS_KEY,
+                "--secret-key",
+                SECRET_KEY,
+                "--replica-secret",
+                process.replica_secret,
+            ])
+            .arg("--dir")
+            .arg(&process.dir)
+            .args(&process.flags)
+            .stderr(log)
+            .spawn();
+        assert!(process.child.replace(child.unwrap()).is_none(), "already running");
+    }
+
+    /// Starts whatever is not running, and waits until all are ready.
+    pub async fn start_all(&mut self) {
+        for at in 0..self.processes.len() {
+            if self.processes[at].child.is_none() {
+                self.start(at);
+            }
+        }
+        for at in 0..self.processes.len() {
+            self.ready(at).await;
+        }
+    }
+
+    pub async fn page(&self, at: usize, path: &str) -> Option<(u16, String)> {
+        let roots =
+            self.ca.iter().map(|path| reqwest::Certificate::from_pem(&fs::read(path).unwrap()).unwrap());
+        let client =
+            reqwest::Client::builder().no_proxy().tls_certs_only(roots).timeout(Duration::from_secs(5));
+        let response = client.build().unwrap().get(format!("{}{path}", self.url(at))).send().await.ok()?;
+        Some((response.status().as_u16(), response.text().await.ok()?))
+    }
+
+    pub async fn ready(&self, at: usize) {
+        let ready = async || matches!(self.page(at, "/ready").await, Some((200, _)));
+        eventually(&format!("process {at} is ready"), ready).await;
+    }
+
+    /// The sum of the series that begin with `windlass_store_` and then `name`.
+    pub async fn metric(&self, at: usize, name: &str) -> f64 {
+        let (_, text) = self.page(at, "/metrics").await.expect("metrics are served");
+        let series = text.lines().filter(|line| line.starts_with(&format!("windlass_store_{name}")));
+        series.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+    }
+
+    pub fn pid(&self, at: usize) -> u32 {
+        self.processes[at].child.as_ref().expect("running").id()
+    }
+
+    pub fn signal(&self, at: usize, signal: Signal) {
+        kill(Pid::from_raw(self.pid(at) as i32), signal).unwrap();
+    }
+
+    pub async fn exited(&mut self, at: usize) -> ExitStatus {
+        let child = self.processes[at].child.as_mut().expect("running");
+        eventually(&format!("process {at} exits"), async || child.try_wait().unwrap().is_some()).await;
+        self.processes[at].child.take().unwrap().wait().unwrap()
+    }
+
+    pub async fn kill(&mut self, at: usize) {
+        self.signal(at, Signal::SIGKILL);
+        assert_eq!(self.exited(at).await.code(), None, "process {at} had stopped by itself");
+    }
+
+    pub async fn stop(&mut self, at: usize) {
+        self.signal(at, Signal::SIGTERM);
+        assert!(self.exited(at).await.success(), "a drain exits with 0");
+    }
+
+    pub fn log(&self, at: usize) -> String {
+        fs::read_to_string(self.processes[at].dir.with_extension("log")).unwrap_or_default()
+    }
+
+    pub fn args(&self, processes: impl IntoIterator<Item = usize>) -> S3Args {
+        let urls = processes.into_iter().map(|at| self.url(at)).collect();
+        S3Args { ca: self.ca.clone(), ..S3Args::new(urls, ACCESS_KEY, SECRET_KEY) }
+    }
+
+    /// A client that makes one attempt at each request.
+    pub fn client(&self) -> Arc<S3> {
+        Arc::new(S3::new(&self.args(0..self.processes.len())).unwrap())
+    }
+
+    /// A client that retries.
+    pub fn bucket(&self) -> Bucket {
+        Bucket::new(&Env::seeded(0), self.client()).with_patience(PATIENCE)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for at in 0..self.processes.len() {
+            if let Some(mut child) = self.processes[at].child.take() {
+                _ = child.kill();
+                _ = child.wait();
+            }
+            if std::thread::panicking() {
+                eprintln!("--- process {at}\n{}", self.log(at));
+            }
+        }
+    }
+}
+
+/// Every file under `dir`, at any depth.
+pub fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
