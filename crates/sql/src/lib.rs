@@ -1,1 +1,44 @@
 //! SQL over the cluster.
+//!
+//! [`Engine::query`] takes a query from text to a stream of Arrow batches:
+//!
+//! 1. `parse` bounds its size, fills in parameters and refuses anything that is not a read.
+//! 2. If one scan answers it whole, `direct` builds that scan from the syntax tree, and a small result is
+//!    finished on the caller's thread.
+//! 3. Otherwise `general` has DataFusion plan and run it, on low-priority threads.
+//!
+//! Both routes ask `push` what shard owners can compute, and read tables through `fetch`. This crate knows
+//! nothing of where data is stored, and nothing that it builds crosses the network but a
+//! [`windlass_scan::Scan`].
+
+mod answer;
+mod direct;
+mod encode;
+mod engine;
+mod error;
+mod explain;
+mod fetch;
+mod functions;
+mod gapfill;
+mod general;
+mod limits;
+mod operator;
+mod params;
+mod parse;
+mod pool;
+mod push;
+mod running;
+mod session;
+mod source;
+mod system;
+mod table;
+
+pub use answer::{Answer, Body};
+pub use encode::{Encoder, Format};
+pub use engine::{Description, Engine, Request, Route};
+pub use error::{Error, Result};
+pub use limits::Limits;
+pub use params::Params;
+pub use parse::MAX_SQL_BYTES;
+pub use source::{Frames, SegmentInfo, Source, View};
+pub use table::{CATALOG, SCHEMA};

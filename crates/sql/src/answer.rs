@@ -1,0 +1,70 @@
+//! A query's result.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use windlass_base::Env;
+
+use crate::{Encoder, Format, Result};
+
+/// A batch of more values than this is encoded on the compute pool. This many take about half a millisecond.
+const INLINE_VALUES: usize = 10_000;
+/// A result is held back up to this size, so that it can be sent with its length, or fail with a status.
+const WHOLE_BYTES: usize = 256 << 10;
+
+pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// Rows that are computed as they are read. Dropping them cancels the query.
+pub struct Answer {
+    /// Every column is nullable, text is `Utf8`, and timestamps are in nanoseconds.
+    pub schema: SchemaRef,
+    /// The rows are complete only if this ends without an error.
+    pub batches: BoxStream<'static, Result<RecordBatch>>,
+    pub(crate) env: Env,
+}
+
+/// An encoded result.
+pub enum Body {
+    Whole(Bytes),
+    /// On an error the response must be broken off, so that the client cannot take it for complete.
+    Stream(BoxStream<'static, Result<Bytes>>),
+}
+
+impl Answer {
+    /// Encodes the rows. An error that comes early, as nearly all do, is returned here.
+    pub async fn encode(self, format: Format) -> Result<Body> {
+        let start = (Some(Encoder::new(format, self.schema)?), self.batches, self.env);
+        let mut chunks = Box::pin(stream::try_unfold(start, async |(encoder, mut batches, env)| {
+            let Some(mut encoder) = encoder else { return Ok(None) };
+            let (encoder, chunk) = match batches.try_next().await? {
+                None => (None, encoder.finish()),
+                Some(batch) => {
+                    let is_small = batch.num_rows() * batch.num_columns() <= INLINE_VALUES;
+                    let encode = move || (encoder.push(&batch), encoder);
+                    let (chunk, encoder) = if is_small { encode() } else { env.compute(encode).await };
+                    (Some(encoder), chunk)
+                }
+            };
+            Result::<_>::Ok(Some((chunk?, (encoder, batches, env))))
+        }));
+        let mut head = Vec::new();
+        while let Some(chunk) = chunks.try_next().await? {
+            if head.len() + chunk.len() > WHOLE_BYTES {
+                let all = stream::iter([Ok(head.into()), Ok(chunk)]).chain(chunks);
+                return Ok(Body::Stream(
+                    all.try_filter(|chunk| std::future::ready(!chunk.is_empty())).boxed(),
+                ));
+            }
+            head.extend_from_slice(&chunk);
+        }
+        Ok(Body::Whole(head.into()))
+    }
+
+    /// Reads all the rows into memory.
+    pub async fn collect(self) -> Result<RecordBatch> {
+        let batches: Vec<_> = self.batches.try_collect().await?;
+        Ok(arrow::compute::concat_batches(&self.schema, &batches)?)
+    }
+}

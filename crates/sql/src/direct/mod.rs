@@ -1,0 +1,134 @@
+//! The direct route, for queries that one scan answers whole.
+//!
+//! Nearly all queries from devices and dashboards have the form
+//!
+//! ```sql
+//! SELECT columns or aggregates FROM one_table WHERE conditions GROUP BY tags, bucket ORDER BY … LIMIT n
+//! ```
+//!
+//! For these, building and optimising plans costs many times more than the scan. So [`bind`] goes from the
+//! syntax tree straight to a scan, and all that is left to do here is to sort and cut its result. Whatever
+//! `bind` is unsure of, mistakes included, takes the general route.
+
+mod bind;
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::{SortColumn, SortOptions, concat_batches, lexsort_to_indices, take_record_batch};
+use arrow::datatypes::{Field, Schema, SchemaRef};
+pub(crate) use bind::{Simple, bind};
+use datafusion::execution::memory_pool::MemoryConsumer;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use windlass_scan::Output;
+
+use crate::Frames;
+use crate::Result;
+use crate::answer::Batches;
+use crate::fetch::Fetch;
+use crate::session::Session;
+
+/// Sorted rows are sent in batches of this many.
+const BATCH_ROWS: usize = 16_384;
+
+/// A query that is one scan, a sort and a limit.
+#[derive(Debug)]
+pub(crate) struct Direct {
+    pub fetch: Fetch,
+    /// The names of the result's columns. Further picks of `fetch` are only there to be sorted by.
+    names: Vec<String>,
+    /// Positions among the picks.
+    order: Vec<(usize, SortOptions)>,
+    skip: usize,
+    limit: Option<usize>,
+}
+
+impl Direct {
+    /// The result's columns, and those together with the extra sort keys.
+    pub fn schemas(&mut self) -> (SchemaRef, SchemaRef) {
+        let (kinds, shown) = (self.fetch.scan.output.kinds(), self.names.len());
+        let names = std::mem::take(&mut self.names).into_iter().chain(std::iter::repeat(String::new()));
+        let fields =
+            names.zip(&self.fetch.picks).map(|(name, pick)| Field::new(name, pick.data_type(&kinds), true));
+        let all = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        (
+            if shown == all.fields().len() {
+                all.clone()
+            } else {
+                Arc::new(Schema::new(&all.fields()[..shown]))
+            },
+            all,
+        )
+    }
+
+    pub fn run(self, (shown, all): (SchemaRef, SchemaRef), frames: Frames, session: Arc<Session>) -> Batches {
+        let Self { fetch, order, skip, limit, .. } = self;
+        let sorted = matches!(fetch.scan.output, Output::Top(_)) && fetch.ties_after.is_none();
+        let mut rows = fetch.batches(frames, all.clone(), session.clone());
+        if !order.is_empty() && !sorted {
+            let keep = limit.map(|limit| limit.saturating_add(skip));
+            rows = stream::once(sort(rows, all.clone(), order, keep, session)).try_flatten().boxed();
+        }
+        if shown.fields().len() < all.fields().len() {
+            let columns: Vec<usize> = (0..shown.fields().len()).collect();
+            rows = rows
+                .and_then(move |batch| future::ready(batch.project(&columns).map_err(Into::into)))
+                .boxed();
+        }
+        if skip > 0 || limit.is_some() { cut(rows, skip, limit.unwrap_or(usize::MAX)) } else { rows }
+    }
+}
+
+/// Sorts all the rows, or finds the first `keep`.
+async fn sort(
+    mut rows: Batches,
+    schema: SchemaRef,
+    order: Vec<(usize, SortOptions)>,
+    keep: Option<usize>,
+    session: Arc<Session>,
+) -> Result<Batches> {
+    let rank = |held: &mut Vec<RecordBatch>| -> Result<(RecordBatch, UInt32Array)> {
+        let all =
+            if held.len() == 1 { held.remove(0) } else { concat_batches(&schema, &std::mem::take(held))? };
+        let key = |&(index, options): &(usize, _)| SortColumn {
+            values: all.column(index).clone(),
+            options: Some(options),
+        };
+        let ranking = lexsort_to_indices(&order.iter().map(key).collect::<Vec<_>>(), keep)?;
+        Ok((all, ranking))
+    };
+    let memory = MemoryConsumer::new("ORDER BY").register(&session.memory);
+    let (mut held, mut count) = (Vec::new(), 0);
+    while let Some(batch) = rows.try_next().await? {
+        // Once as it arrives, and once joined to the others.
+        memory.try_grow(2 * batch.get_array_memory_size())?;
+        count += batch.num_rows();
+        held.push(batch);
+        if keep.is_some_and(|keep| count / 2 > keep.max(BATCH_ROWS)) {
+            let (all, ranking) = rank(&mut held)?;
+            held.push(take_record_batch(&all, &ranking)?);
+            count = ranking.len();
+            memory.try_resize(2 * held[0].get_array_memory_size())?;
+        }
+    }
+    let (all, ranking) = rank(&mut held)?;
+    let batches = (0..ranking.len()).step_by(BATCH_ROWS).map(move |start| {
+        let _held = &memory;
+        Ok(take_record_batch(&all, &ranking.slice(start, BATCH_ROWS.min(ranking.len() - start)))?)
+    });
+    Ok(stream::iter(batches).boxed())
+}
+
+/// `OFFSET skip LIMIT limit`. Stops reading once it has enough.
+fn cut(rows: Batches, skip: usize, limit: usize) -> Batches {
+    let next = async |(mut rows, skip, limit): (Batches, usize, usize)| {
+        let batch = if limit == 0 { None } else { rows.try_next().await? };
+        Ok(batch.map(|batch| {
+            let skipped = skip.min(batch.num_rows());
+            let taken = limit.min(batch.num_rows() - skipped);
+            let part = if taken == batch.num_rows() { batch } else { batch.slice(skipped, taken) };
+            (part, (rows, skip - skipped, limit - taken))
+        }))
+    };
+    stream::try_unfold((rows, skip, limit), next).boxed()
+}

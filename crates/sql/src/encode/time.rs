@@ -1,0 +1,68 @@
+//! Timestamps in JSON. Arrow's own formatter goes through the calendar and `fmt` for every value; rows of
+//! one result mostly share their day, so this one works the date out only when it changes.
+
+use arrow::array::{Array, AsArray};
+use arrow::datatypes::{DataType, FieldRef, TimeUnit, TimestampNanosecondType};
+use arrow::error::ArrowError;
+use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder};
+use chrono::DateTime;
+
+const SECOND: i64 = 1_000_000_000;
+const DAY: i64 = 86_400 * SECOND;
+
+#[derive(Debug)]
+pub(super) struct JsonTimes;
+
+impl EncoderFactory for JsonTimes {
+    fn make_default_encoder<'a>(
+        &self,
+        _field: &'a FieldRef,
+        array: &'a dyn Array,
+        _options: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        if array.data_type() != &DataType::Timestamp(TimeUnit::Nanosecond, None) {
+            return Ok(None);
+        }
+        let values = array.as_primitive::<TimestampNanosecondType>().values();
+        let times = Times { values, day: i64::MAX, date: String::new() };
+        Ok(Some(NullableEncoder::new(Box::new(times), array.nulls().cloned())))
+    }
+}
+
+struct Times<'a> {
+    values: &'a [i64],
+    day: i64,
+    date: String,
+}
+
+impl Encoder for Times<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let nanos = self.values[row];
+        if nanos.div_euclid(DAY) != self.day {
+            self.day = nanos.div_euclid(DAY);
+            self.date = format!("\"{}T", DateTime::from_timestamp_nanos(nanos).date_naive());
+        }
+        let (seconds, fraction) = (nanos.rem_euclid(DAY) / SECOND, nanos.rem_euclid(SECOND));
+        let mut clock = *b"00:00:00.000000000";
+        digits(&mut clock[0..2], seconds / 3600);
+        digits(&mut clock[3..5], seconds / 60 % 60);
+        digits(&mut clock[6..8], seconds % 60);
+        digits(&mut clock[9..], fraction);
+        let length = match fraction {
+            0 => 8,
+            _ if fraction % 1_000_000 == 0 => 12,
+            _ if fraction % 1_000 == 0 => 15,
+            _ => 18,
+        };
+        out.extend_from_slice(self.date.as_bytes());
+        out.extend_from_slice(&clock[..length]);
+        out.push(b'"');
+    }
+}
+
+fn digits(out: &mut [u8], mut value: i64) {
+    for digit in out.iter_mut().rev() {
+        *digit = b'0' + (value % 10) as u8;
+        value /= 10;
+    }
+}

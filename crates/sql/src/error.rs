@@ -1,0 +1,65 @@
+//! Why a query failed, sorted by what its sender should do next.
+
+use arrow::error::ArrowError;
+use datafusion::error::DataFusionError;
+
+/// A failed query. No variant leaves anything behind: queries only read.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Change the query: it is malformed, names something unknown, or needs more than a limit allows.
+    #[error("{0}")]
+    Invalid(String),
+    /// Change the database name.
+    #[error("database not found: {0}")]
+    DatabaseNotFound(String),
+    /// Send the same query again shortly, to this node or another.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Report a bug.
+    #[error("internal error: {0}")]
+    Internal(String),
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl Error {
+    /// The HTTP status that tells a client the same.
+    pub fn status(&self) -> u16 {
+        match self {
+            Self::Invalid(_) => 400,
+            Self::DatabaseNotFound(_) => 404,
+            Self::Internal(_) => 500,
+            Self::Unavailable(_) => 503,
+        }
+    }
+}
+
+impl From<DataFusionError> for Error {
+    fn from(error: DataFusionError) -> Self {
+        match error.find_root() {
+            DataFusionError::External(inner) => match inner.downcast_ref::<Error>() {
+                Some(ours) => ours.clone(),
+                None => Self::Invalid(inner.to_string()),
+            },
+            root @ (DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_)) => {
+                Self::Internal(root.strip_backtrace())
+            }
+            // DataFusion calls many mistakes in a query "internal", such as a function given the wrong
+            // types. Resending those cannot help, which is what 400 says.
+            root => Self::Invalid(root.strip_backtrace()),
+        }
+    }
+}
+
+impl From<ArrowError> for Error {
+    fn from(error: ArrowError) -> Self {
+        DataFusionError::from(error).into()
+    }
+}
+
+/// Carries our error through DataFusion's operators, to be recovered at the top.
+impl From<Error> for DataFusionError {
+    fn from(error: Error) -> Self {
+        Self::External(Box::new(error))
+    }
+}

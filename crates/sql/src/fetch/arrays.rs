@@ -1,0 +1,99 @@
+//! Frames as Arrow batches.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BooleanArray, Float64Array, Int64Array, PrimitiveArray, RecordBatch, RecordBatchOptions,
+    StringBuilder, StructArray, TimestampNanosecondArray,
+};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
+use arrow::datatypes::{
+    ArrowPrimitiveType, Float64Type, Int64Type, SchemaRef, TimestampNanosecondType, UInt64Type,
+};
+use windlass_base::ColumnKind;
+use windlass_scan::{Frame, Vector};
+
+use crate::Result;
+use crate::functions::Selector;
+use crate::push::Pick;
+use crate::table::TIME_TYPE;
+
+const BATCH_ROWS: usize = 16_384;
+/// A frame holds a repeated string once and a batch holds it for every row, so batches are cut by size too.
+const BATCH_BYTES: usize = 2 << 20;
+
+/// The rows of `frame`, with one column for each pick.
+pub(super) fn batches(
+    frame: Frame,
+    picks: Arc<[Pick]>,
+    schema: SchemaRef,
+) -> impl Iterator<Item = Result<RecordBatch>> {
+    let widest = |vector: &Vector| size_of::<u64>() + vector.texts.iter().map(str::len).max().unwrap_or(0);
+    let row_bytes = size_of::<i64>() + frame.vectors.iter().map(widest).sum::<usize>();
+    let step = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS);
+    (0..frame.len()).step_by(step).map(move |start| {
+        let rows = start..frame.len().min(start + step);
+        let columns = picks.iter().map(|&pick| column(&frame, pick, rows.clone())).collect();
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+    })
+}
+
+fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> ArrayRef {
+    match pick {
+        Pick::Time => Arc::new(TimestampNanosecondArray::from(frame.time[rows].to_vec())),
+        Pick::Vector(index) => values(&frame.vectors[index], rows),
+        Pick::Times(index) => words::<TimestampNanosecondType>(&frame.vectors[index], rows),
+        Pick::Count(index) => Arc::new(Int64Array::new(buffer(&frame.vectors[index], rows), None)),
+        Pick::Average { sum, count } => {
+            let (sums, counts) = (&frame.vectors[sum], &frame.vectors[count]);
+            let means =
+                rows.clone().map(|row| f64::from_bits(sums.words[row]) / counts.words[row].max(1) as f64);
+            Arc::new(Float64Array::new(means.collect(), nulls(sums, rows)))
+        }
+        Pick::Point(index) => {
+            let halves =
+                [Pick::Vector(index), Pick::Times(index + 1)].map(|half| column(frame, half, rows.clone()));
+            Arc::new(StructArray::new(
+                Selector::fields(halves[0].data_type(), &TIME_TYPE),
+                halves.into(),
+                None,
+            ))
+        }
+    }
+}
+
+fn values(vector: &Vector, rows: Range<usize>) -> ArrayRef {
+    match vector.kind {
+        ColumnKind::Float => words::<Float64Type>(vector, rows),
+        ColumnKind::Integer => words::<Int64Type>(vector, rows),
+        ColumnKind::Unsigned => words::<UInt64Type>(vector, rows),
+        ColumnKind::Boolean => {
+            let words = &vector.words[rows.clone()];
+            let flags = BooleanBuffer::collect_bool(words.len(), |row| words[row] != 0);
+            Arc::new(BooleanArray::new(flags, nulls(vector, rows)))
+        }
+        ColumnKind::Tag | ColumnKind::String => {
+            let typical = vector.texts.data.len().div_ceil(vector.texts.len().max(1));
+            let mut texts = StringBuilder::with_capacity(rows.len(), rows.len() * typical);
+            rows.for_each(|row| {
+                texts.append_option(vector.valid[row].then(|| vector.texts.get(vector.words[row])))
+            });
+            Arc::new(texts.finish())
+        }
+    }
+}
+
+fn words<T: ArrowPrimitiveType>(vector: &Vector, rows: Range<usize>) -> ArrayRef {
+    Arc::new(PrimitiveArray::<T>::new(buffer(vector, rows.clone()), nulls(vector, rows)))
+}
+
+fn buffer<T: arrow::datatypes::ArrowNativeType>(vector: &Vector, rows: Range<usize>) -> ScalarBuffer<T> {
+    Buffer::from_vec(vector.words[rows].to_vec()).into()
+}
+
+fn nulls(vector: &Vector, rows: Range<usize>) -> Option<NullBuffer> {
+    let valid = &vector.valid[rows];
+    valid.contains(&false).then(|| BooleanBuffer::collect_bool(valid.len(), |row| valid[row]).into())
+}

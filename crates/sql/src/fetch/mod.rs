@@ -1,0 +1,126 @@
+//! Running one scan and turning its frames into Arrow batches. Both routes read tables only through here.
+
+mod arrays;
+mod describe;
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use futures::{StreamExt, TryStreamExt, stream};
+use windlass_catalog::TableSchema;
+use windlass_scan::{Datum, Frame, Merger, Output, Scan, SortKey, Top};
+
+use crate::answer::Batches;
+use crate::push::{MAX_TOP_ROWS, Order, Pick, Wanted};
+use crate::session::Session;
+use crate::{Error, Frames, Result};
+
+/// Roughly what a merger holds for each group, and for each of the group's values.
+const GROUP_BYTES: usize = 96;
+const VALUE_BYTES: usize = 32;
+/// How many rows beyond a limit are asked for in the hope of getting all that tie with the last.
+const SPARE_ROWS: usize = 32;
+/// How much longer the list gets each time that was not enough.
+const WIDENING: u32 = 32;
+
+/// A scan, and how to read a result's columns out of its frames.
+#[derive(Clone, Debug)]
+pub(crate) struct Fetch {
+    pub table: Arc<TableSchema>,
+    pub scan: Scan,
+    pub picks: Vec<Pick>,
+    /// A top list must hold this many rows, and every row that ties with the last of them.
+    pub ties_after: Option<usize>,
+}
+
+impl Fetch {
+    pub fn new(table: Arc<TableSchema>, scan: Scan, wanted: Wanted, picks: Vec<Pick>) -> Self {
+        Self { table, scan: Scan { output: wanted.finish(), ..scan }, picks, ties_after: None }
+    }
+
+    /// Leaves out rows that cannot be among the first `limit` by `order`, of which there are `keys` in all.
+    /// Owners sort by one key, so with more the asking node needs every tie to apply the others.
+    pub fn first_rows(&mut self, order: Order, keys: usize, limit: usize) {
+        let Output::Rows(columns) = &mut self.scan.output else { return };
+        let ties_after = (keys > 1 && limit > 0).then_some(limit);
+        let limit = limit.saturating_add(ties_after.map_or(0, |_| SPARE_ROWS));
+        let key = match order.by {
+            _ if limit > MAX_TOP_ROWS => return,
+            Pick::Vector(index) => SortKey::Column { index: index as u32, nulls_first: order.nulls_first },
+            _ => SortKey::Time,
+        };
+        let columns = std::mem::take(columns);
+        self.scan.output =
+            Output::Top(Top { columns, key, descending: order.descending, limit: limit as u32 });
+        self.ties_after = ties_after;
+    }
+
+    /// The result, from the frames that `session` opened for this scan. A top list comes sorted.
+    pub fn batches(self, frames: Frames, schema: SchemaRef, session: Arc<Session>) -> Batches {
+        let picks: Arc<[Pick]> = self.picks.as_slice().into();
+        let frames = match self.scan.output {
+            Output::Rows(_) => frames,
+            _ => stream::once(self.complete(frames, session)).try_flatten().boxed(),
+        };
+        frames
+            .map_ok(move |frame| stream::iter(arrays::batches(frame, picks.clone(), schema.clone())))
+            .try_flatten()
+            .boxed()
+    }
+
+    /// Merges partial results, asking again for a top list that may have left out a tie.
+    async fn complete(mut self, mut frames: Frames, session: Arc<Session>) -> Result<Frames> {
+        loop {
+            let memory = MemoryConsumer::new("merging scan results").register(&session.memory);
+            let (mut merger, width) = (Merger::new(&self.scan.output), self.scan.output.kinds().len());
+            let mut widest_row = 0;
+            while let Some(frame) = frames.try_next().await? {
+                merger.push(&frame).map_err(|invalid| Error::Internal(invalid.to_string()))?;
+                widest_row = widest_row.max(frame.bytes() / frame.len().max(1));
+                memory.try_resize(merger.groups() * (GROUP_BYTES + width * VALUE_BYTES + widest_row))?;
+                tokio::task::coop::consume_budget().await;
+            }
+            let mut merged = merger.finish();
+            match &mut self.scan.output {
+                Output::Top(top)
+                    if self.ties_after.is_some_and(|limit| may_lack_ties(&merged, top, limit)) =>
+                {
+                    top.limit = top.limit.saturating_mul(WIDENING);
+                    if top.limit as usize > MAX_TOP_ROWS {
+                        self.scan.output = Output::Rows(std::mem::take(&mut top.columns));
+                        return session.scan_again(&self.scan).await;
+                    }
+                    frames = session.scan_again(&self.scan).await?;
+                    continue;
+                }
+                // Without GROUP BY, SQL gives one row even when there is nothing to aggregate.
+                Output::Aggregate { group_by, bucket: None, .. }
+                    if group_by.is_empty() && merged.is_empty() =>
+                {
+                    merged.time.push(0);
+                    merged.vectors.iter_mut().for_each(|vector| vector.push(Datum::Null));
+                }
+                _ => {}
+            }
+            let held = move |frame| {
+                let _memory = &memory;
+                Ok(frame)
+            };
+            return Ok(stream::iter([merged]).map(held).boxed());
+        }
+    }
+}
+
+/// Whether the list is full, and ends in a row that ties with the last of the first `limit`.
+fn may_lack_ties(list: &Frame, top: &Top, limit: usize) -> bool {
+    let key = |row: usize| match top.key {
+        SortKey::Time => Datum::Word(list.time[row] as u64),
+        SortKey::Column { index, .. } => match list.vectors[index as usize].get(row) {
+            // Owners rank -0.0 apart from 0.0, and SQL may not.
+            Datum::Word(word) if word == (-0f64).to_bits() => Datum::Word(0),
+            other => other,
+        },
+    };
+    list.len() == top.limit as usize && key(limit - 1) == key(list.len() - 1)
+}

@@ -1,0 +1,170 @@
+//! Adding the missing rows. The input is already aggregated, so it is held whole; the output, which can be
+//! far larger, is made a few series at a time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Float64Array, RecordBatch, TimestampNanosecondArray, UInt32Array,
+};
+use arrow::compute::kernels::zip::zip;
+use arrow::compute::{
+    SortColumn, cast, concat_batches, lexsort_to_indices, partition, take, take_record_batch,
+};
+use arrow::datatypes::{DataType, Float64Type, SchemaRef, TimestampNanosecondType};
+use datafusion::common::{Result, exec_err};
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::node::{Role, Spec};
+use crate::functions::Buckets;
+use crate::operator::Batches;
+
+/// Most buckets in one series. Grafana reads no more rows than this in all.
+const MAX_BUCKETS: usize = 1_000_000;
+/// Series are packed into batches of about this many rows.
+const BATCH_ROWS: usize = 8192;
+
+pub(super) async fn run(
+    spec: Arc<Spec>,
+    schema: SchemaRef,
+    mut input: SendableRecordBatchStream,
+    context: Arc<TaskContext>,
+) -> Result<Batches> {
+    let memory = MemoryConsumer::new("GapFill").register(context.memory_pool());
+    let mut batches = Vec::new();
+    while let Some(batch) = input.try_next().await? {
+        // Once as it arrives, and once sorted.
+        memory.try_grow(2 * batch.get_array_memory_size())?;
+        batches.push(batch);
+    }
+    let rows = concat_batches(&schema, &std::mem::take(&mut batches))?;
+    if rows.num_rows() == 0 {
+        return Ok(stream::empty().boxed());
+    }
+    let (filler, series) = Filler::new(spec, &rows)?;
+    memory.try_grow(filler.starts.len() * rows.num_columns() * size_of::<i64>())?;
+    let per_batch = BATCH_ROWS.div_ceil(filler.starts.len());
+    let batches = stream::iter(series).chunks(per_batch).map(move |series| {
+        let _held = &memory;
+        filler.fill(&series)
+    });
+    Ok(batches.boxed())
+}
+
+struct Filler {
+    spec: Arc<Spec>,
+    /// The input, sorted by series and then by bucket.
+    rows: RecordBatch,
+    times: TimestampNanosecondArray,
+    /// Every bucket of the output, ascending.
+    starts: Vec<i64>,
+}
+
+impl Filler {
+    /// Also returns the rows of each series.
+    fn new(spec: Arc<Spec>, rows: &RecordBatch) -> Result<(Self, Vec<Range<usize>>)> {
+        let with_role = |rows: &RecordBatch, role: Role| -> Vec<ArrayRef> {
+            let columns = rows.columns().iter().zip(&spec.roles);
+            columns.filter(|(_, has)| **has == role).map(|(column, _)| column.clone()).collect()
+        };
+        let order = [Role::Key, Role::Bucket].into_iter().flat_map(|role| with_role(rows, role));
+        let order: Vec<_> = order.map(|values| SortColumn { values, options: None }).collect();
+        let rows = take_record_batch(rows, &lexsort_to_indices(&order, None)?)?;
+        let keys = with_role(&rows, Role::Key);
+        let series = match keys.is_empty() {
+            true => std::iter::once(0..rows.num_rows()).collect(),
+            false => partition(&keys)?.ranges(),
+        };
+        let times = with_role(&rows, Role::Bucket)[0].as_primitive::<TimestampNanosecondType>().clone();
+        if times.null_count() > 0 {
+            return exec_err!("cannot fill gaps around rows whose time is NULL");
+        }
+        let starts = bucket_starts(&spec, times.values())?;
+        Ok((Self { spec, rows, times, starts }, series))
+    }
+
+    fn fill(&self, series: &[Range<usize>]) -> Result<RecordBatch> {
+        // For each output row, the input row that has its series and bucket.
+        let found = series.iter().flat_map(|rows| {
+            let mut rows = rows.clone().peekable();
+            self.starts
+                .iter()
+                .map(move |&start| Some(rows.next_if(|&row| self.times.value(row) == start)? as u32))
+        });
+        let found: UInt32Array = found.collect();
+        let column = |(input, role): (&ArrayRef, &Role)| -> Result<ArrayRef> {
+            Ok(match role {
+                Role::Key => {
+                    let first = series.iter().flat_map(|rows| self.starts.iter().map(|_| rows.start as u32));
+                    take(input, &UInt32Array::from_iter_values(first), None)?
+                }
+                Role::Bucket => {
+                    let starts = TimestampNanosecondArray::from(self.starts.repeat(series.len()));
+                    Arc::new(starts.with_data_type(input.data_type().clone()))
+                }
+                Role::Aggregate(empty) if empty.is_null() => take(input, &found, None)?,
+                Role::Aggregate(empty) => {
+                    let present: BooleanArray = found.iter().map(|row| Some(row.is_some())).collect();
+                    zip(&present, &take(input, &found, None)?, &empty.to_scalar()?)?
+                }
+                Role::Locf => carry_forward(&take(input, &found, None)?, self.starts.len())?,
+                Role::Interpolate => interpolate(&take(input, &found, None)?, &self.starts)?,
+            })
+        };
+        let columns = self.rows.columns().iter().zip(&self.spec.roles).map(column).collect::<Result<_>>()?;
+        Ok(RecordBatch::try_new(self.rows.schema(), columns)?)
+    }
+}
+
+/// The buckets between the bounds, together with any others that hold data.
+fn bucket_starts(spec: &Spec, seen: &[i64]) -> Result<Vec<i64>> {
+    let buckets = Buckets::new(&spec.width, spec.origin, spec.zone.as_deref())?;
+    let last = spec.to.or(seen.iter().copied().max());
+    let first = spec.from.and_then(|from| buckets.floor(from)).or(seen.iter().copied().min());
+    let all =
+        std::iter::successors(first, |&start| buckets.next(start)).take_while(|&start| Some(start) <= last);
+    let mut starts: Vec<i64> = all.take(MAX_BUCKETS + 1).collect();
+    if starts.len() > MAX_BUCKETS {
+        return exec_err!(
+            "gap filling would make over {MAX_BUCKETS} buckets: use a wider interval or a shorter range"
+        );
+    }
+    let others: Vec<i64> =
+        seen.iter().copied().filter(|start| starts.binary_search(start).is_err()).collect();
+    starts.extend(others);
+    starts.sort_unstable();
+    starts.dedup();
+    Ok(starts)
+}
+
+/// Replaces each NULL with the last value before it in its series, each of which is `length` rows.
+fn carry_forward(values: &ArrayRef, length: usize) -> Result<ArrayRef> {
+    let mut last = None;
+    let sources = (0..values.len()).map(|row| {
+        last = if values.is_valid(row) { Some(row as u32) } else { last.filter(|_| row % length != 0) };
+        last
+    });
+    Ok(take(values, &sources.collect::<UInt32Array>(), None)?)
+}
+
+/// Replaces each NULL that lies between two values of its series with the point on the line through them.
+fn interpolate(values: &ArrayRef, starts: &[i64]) -> Result<ArrayRef> {
+    let floats = cast(values, &DataType::Float64)?;
+    let mut line: Vec<Option<f64>> = floats.as_primitive::<Float64Type>().iter().collect();
+    for series in line.chunks_mut(starts.len()) {
+        let known: Vec<(usize, f64)> =
+            (0..).zip(&*series).filter_map(|(row, value)| Some((row, (*value)?))).collect();
+        for pair in known.windows(2) {
+            let [(left, low), (right, high)] = [pair[0], pair[1]];
+            let since_left = |row: usize| starts[row].abs_diff(starts[left]) as f64;
+            for (row, value) in (left + 1..).zip(&mut series[left + 1..right]) {
+                *value = Some(low + (high - low) * since_left(row) / since_left(right));
+            }
+        }
+    }
+    // Known values are copied, not converted back: a float cannot hold every integer.
+    let line = cast(&Float64Array::from(line), values.data_type())?;
+    Ok(zip(&arrow::compute::is_not_null(values)?, values, &line)?)
+}

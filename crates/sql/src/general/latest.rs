@@ -1,0 +1,74 @@
+//! "The latest row of each device", however it is written.
+//!
+//! The latest row of a group of series is the latest row of one of them. So under such a query the table can
+//! be replaced by the last row of each series, which owners find without reading history, and the rest of the
+//! plan is left as it is. Asking the owners for each column's last value by group would be wrong: where two
+//! series of a group tie, it could mix their rows.
+
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{Aggregate, BinaryExpr, Expr, Filter, LogicalPlan, Operator, SortExpr};
+
+use super::scans::Read;
+use crate::fetch::Fetch;
+use crate::push::Wanted;
+
+/// `DISTINCT ON (device) … ORDER BY device, time DESC`, which reaches here as `first_value` aggregates.
+pub(super) fn under_aggregate(aggregate: &Aggregate) -> Option<LogicalPlan> {
+    let read = Read::whole(&aggregate.input)?;
+    let wants_last = |call: &Expr| {
+        let Expr::AggregateFunction(call) = call.clone().unalias() else { return None };
+        let (name, params) = (call.func.name(), &call.params);
+        let plain = params.filter.is_none() && params.null_treatment.is_none();
+        let order: Vec<_> =
+            params.order_by.iter().filter(|key| !aggregate.group_expr.contains(&key.expr)).collect();
+        (plain && matches!(name, "first_value" | "last_value"))
+            .then(|| direction(&read, name, order.first()?))?
+    };
+    let last = wants_last(aggregate.aggr_expr.first()?)?;
+    if !aggregate.aggr_expr.iter().all(|call| wants_last(call) == Some(last)) {
+        return None;
+    }
+    end_rows(&read, &LogicalPlan::Aggregate(aggregate.clone()), &aggregate.group_expr, last)
+}
+
+/// `row_number() OVER (PARTITION BY device ORDER BY time DESC) = 1`.
+pub(super) fn under_row_number(filter: &Filter) -> Option<LogicalPlan> {
+    let mut below = &*filter.input;
+    let mut rank = split_conjunction(&filter.predicate).into_iter().find_map(kept_if_first)?;
+    while let (LogicalPlan::Projection(step), Expr::Column(column)) = (below, rank) {
+        rank = &step.expr[step.schema.maybe_index_of_column(column)?];
+        rank = if let Expr::Alias(alias) = rank { &alias.expr } else { rank };
+        below = &step.input;
+    }
+    let (LogicalPlan::Window(window), Expr::Column(column)) = (below, rank) else { return None };
+    let [only] = &window.window_expr[..] else { return None };
+    let Expr::WindowFunction(call) = only.clone().unalias() else { return None };
+    let is_the_window = window.schema.maybe_index_of_column(column)? == window.input.schema().fields().len();
+    if !is_the_window || !matches!(call.fun.name(), "row_number" | "rank" | "dense_rank") {
+        return None;
+    }
+    let read = Read::whole(&window.input)?;
+    let last = direction(&read, "first_value", call.params.order_by.first()?)?;
+    end_rows(&read, &LogicalPlan::Filter(filter.clone()), &call.params.partition_by, last)
+}
+
+/// The `x` of `x = 1`, `x <= 1` or `x < 2`.
+fn kept_if_first(term: &Expr) -> Option<&Expr> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = term else { return None };
+    let bound = u64::try_from(right.as_literal()?.clone()).ok()?;
+    matches!((op, bound), (Operator::Eq | Operator::LtEq, 1) | (Operator::Lt, 2)).then_some(left)
+}
+
+fn direction(read: &Read, function: &str, order: &SortExpr) -> Option<bool> {
+    read.source.pusher().picks_latest(function, &[order.with_expr(read.in_table(&order.expr)?)])
+}
+
+/// `plan` over the last or first row of each series, provided that `keys` never divide a series.
+fn end_rows(read: &Read, plan: &LogicalPlan, keys: &[Expr], last: bool) -> Option<LogicalPlan> {
+    let pusher = read.source.pusher();
+    keys.iter().try_for_each(|key| pusher.tag(&read.in_table(key)?).map(drop))?;
+    let mut wanted = Wanted::series(pusher);
+    let columns = read.table_scan.projected_schema.columns().into_iter().map(Expr::Column);
+    let picks = columns.map(|column| wanted.end_row(&column, last)).collect::<Option<_>>()?;
+    read.replace(plan, Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks))
+}

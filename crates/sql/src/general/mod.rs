@@ -1,0 +1,111 @@
+//! The general route: DataFusion plans and runs the query, over scans that do as much of it as they can.
+
+mod hints;
+mod latest;
+mod names;
+mod physical;
+mod plain;
+mod scans;
+
+use std::sync::Arc;
+
+use chrono::DateTime;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::execution::context::SQLOptions;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::optimizer::OptimizerContext;
+use datafusion::prelude::SessionConfig;
+use datafusion::sql::planner::SqlToRel;
+use datafusion::sql::sqlparser::ast::Statement;
+use futures::future::try_join_all;
+pub(crate) use names::Names;
+pub(crate) use physical::Physical;
+pub(crate) use plain::Plain;
+
+use crate::functions::{self, Buckets};
+use crate::parse::{Survey, read_only};
+use crate::push::Constants;
+use crate::session::Session;
+use crate::table::{CATALOG, SCHEMA, full_schema, named_schema};
+use crate::{Result, gapfill};
+
+/// The functions, rules and settings that all queries share.
+pub(crate) fn shared_state() -> SessionState {
+    // Owners already scan and aggregate in parallel. Partitions here would add tasks and channels to every
+    // short query, and let one long query take every core.
+    let mut config =
+        SessionConfig::new().with_target_partitions(1).with_default_catalog_and_schema(CATALOG, SCHEMA);
+    config.options_mut().sql_parser.map_string_types_to_utf8view = false;
+    // It is set aside for spilling, which is off: SQL never touches the node's files.
+    config.options_mut().execution.sort_spill_reservation_bytes = 0;
+    let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+    let runtime =
+        RuntimeEnvBuilder::new().with_disk_manager_builder(no_disk).build_arc().expect("it opens nothing");
+    let mut state = SessionStateBuilder::new()
+        .with_config(config)
+        .with_runtime_env(runtime)
+        .with_default_features()
+        .build();
+    for function in functions::scalar(&state) {
+        state.register_udf(function).expect("a session takes any function");
+    }
+    for function in functions::aggregate() {
+        state.register_udaf(function).expect("a session takes any function");
+    }
+    state
+}
+
+/// Loads the tables that `statement` names, and plans it.
+pub(crate) async fn plan(
+    statement: &Statement,
+    survey: &Survey,
+    session: &Arc<Session>,
+    push_down: bool,
+) -> Result<LogicalPlan> {
+    let tables = try_join_all(survey.tables.iter().map(|name| session.view.table(name))).await?;
+    let tables: Vec<_> = tables.into_iter().flatten().collect();
+    let (mut names, constants) = (Names::new(session), session.constants);
+    for table in &tables {
+        let schema = if survey.uses_every_column || !push_down {
+            full_schema(table)
+        } else {
+            named_schema(table, survey)
+        };
+        let source = scans::Source { table: table.clone(), schema, constants, push_down };
+        names.tables.insert(table.name.to_string(), Arc::new(source));
+    }
+    let plan = match SqlToRel::new(&names).sql_statement_to_plan(statement.clone()) {
+        Ok(plan) => plan,
+        Err(error) => return Err(hints::explain(error, survey, &tables, session).await),
+    };
+    // `SELECT … INTO` parses as a query.
+    let queries_only =
+        SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+    queries_only.verify_plan(&plan).map_err(|_| read_only())?;
+    check_bucket_widths(&plan, constants)?;
+
+    let state = &session.engine.state;
+    let plan = gapfill::rewrite(plan, constants)?;
+    let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})?;
+    let context = OptimizerContext::new_with_config_options(state.config_options().clone())
+        .with_query_execution_start_time(DateTime::from_timestamp_nanos(constants.now));
+    Ok(scans::rewrite(state.optimizer().optimize(plan, &context, |_, _| {})?)?)
+}
+
+/// Grafana sends a width of zero when zoomed far in. DataFusion objects only once there is a row to bin.
+fn check_bucket_widths(plan: &LogicalPlan, constants: Constants) -> Result<()> {
+    let check = |expr: &Expr| {
+        if let Expr::ScalarFunction(call) = expr
+            && matches!(call.name(), "date_bin" | "date_bin_wallclock")
+            && let Some(width) = call.args.first().and_then(|width| constants.interval(width))
+        {
+            Buckets::new(&width, 0, None)?;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|plan| plan.apply_expressions(|expr| expr.apply(check)))?;
+    Ok(())
+}

@@ -1,0 +1,105 @@
+//! What the names in a query mean. This is the planner's only window on the world: it shows functions and
+//! the tables that were loaded for it, and no files, variables or settings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::catalog::TableFunctionArgs;
+use datafusion::common::{Result, TableReference, plan_datafusion_err, plan_err};
+use datafusion::config::ConfigOptions;
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::provider_as_source;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner};
+use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
+
+use crate::push::Constants;
+use crate::session::Session;
+use crate::system;
+use crate::table::{CATALOG, SCHEMA};
+
+pub(crate) struct Names<'a> {
+    session: &'a Arc<Session>,
+    state: &'a SessionState,
+    pub now: i64,
+    pub(super) tables: BTreeMap<String, Arc<dyn TableSource>>,
+}
+
+impl<'a> Names<'a> {
+    pub fn new(session: &'a Arc<Session>) -> Self {
+        Self { session, state: &session.engine.state, now: session.constants.now, tables: BTreeMap::new() }
+    }
+}
+
+impl ContextProvider for Names<'_> {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        let found = match name.schema().unwrap_or(SCHEMA) {
+            _ if name.catalog().is_some_and(|catalog| catalog != CATALOG) => None,
+            SCHEMA => self.tables.get(name.table()).cloned(),
+            schema => system::table(schema, name.table(), self.session).map(provider_as_source),
+        };
+        found.ok_or_else(|| plan_datafusion_err!("table '{name}' not found"))
+    }
+
+    fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
+        let Some(function) = self.state.table_functions().get(name) else {
+            return plan_err!("table function '{name}' not found");
+        };
+        let fold = |arg: Expr| {
+            Constants { now: self.now }.value(&arg).map_or(arg, |value| Expr::Literal(value, None))
+        };
+        let args: Vec<Expr> = args.into_iter().map(fold).collect();
+        function
+            .create_table_provider_with_args(TableFunctionArgs::new(&args, self.state))
+            .map(provider_as_source)
+    }
+
+    fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Result<Arc<dyn TableSource>> {
+        Ok(provider_as_source(Arc::new(CteWorkTable::new(name, schema))))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        self.state.expr_planners()
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        self.state.scalar_functions().get(name).cloned()
+    }
+
+    fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
+        self.state.higher_order_functions().get(name).cloned()
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        self.state.aggregate_functions().get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        self.state.window_functions().get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        self.state.config_options()
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        self.state.scalar_functions().keys().cloned().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        self.state.higher_order_functions().keys().cloned().collect()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        self.state.aggregate_functions().keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        self.state.window_functions().keys().cloned().collect()
+    }
+}

@@ -1,0 +1,108 @@
+//! From a logical plan to running operators.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
+use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use super::scans::ScanNode;
+use crate::Frames;
+use crate::answer::Batches;
+use crate::fetch::Fetch;
+use crate::gapfill::GapFill;
+use crate::operator::Operator;
+use crate::session::Session;
+
+/// A plan that is ready to run.
+pub(crate) struct Physical {
+    pub plan: Arc<dyn ExecutionPlan>,
+    scans: Vec<Arc<PlannedScan>>,
+}
+
+struct PlannedScan {
+    fetch: Arc<Fetch>,
+    opened: Mutex<Option<Frames>>,
+}
+
+impl Physical {
+    pub async fn new(plan: &LogicalPlan, session: &Arc<Session>) -> Result<Self> {
+        let ours = Arc::new(OurNodes { session: session.clone(), scans: Mutex::default() });
+        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![ours.clone()]);
+        let plan = planner.create_physical_plan(plan, &session.engine.state).await?;
+        Ok(Self { plan, scans: std::mem::take(&mut ours.scans.lock()) })
+    }
+
+    /// Starts the query, or gives `None` if it must be planned again. Every scan is opened first, because
+    /// once a row has been sent it is too late for that.
+    pub async fn start(&self, session: &Session) -> crate::Result<Option<Batches>> {
+        let opened = try_join_all(self.scans.iter().map(|scan| session.view.scan(&scan.fetch.scan))).await?;
+        for (scan, frames) in self.scans.iter().zip(opened) {
+            let Some(frames) = frames else { return Ok(None) };
+            *scan.opened.lock() = Some(frames);
+        }
+        let state = &session.engine.state;
+        let runtime =
+            RuntimeEnv { memory_pool: session.memory.clone(), ..RuntimeEnv::clone(state.runtime_env()) };
+        let context = TaskContext::new(
+            None,
+            String::new(),
+            state.config().clone(),
+            Default::default(),
+            Default::default(),
+            Default::default(),
+            Default::default(),
+            Arc::new(runtime),
+        );
+        Ok(Some(execute_stream(self.plan.clone(), Arc::new(context))?.err_into().boxed()))
+    }
+}
+
+struct OurNodes {
+    session: Arc<Session>,
+    scans: Mutex<Vec<Arc<PlannedScan>>>,
+}
+
+impl OurNodes {
+    fn scan(&self, node: &ScanNode) -> Arc<dyn ExecutionPlan> {
+        let planned = Arc::new(PlannedScan { fetch: node.fetch.clone(), opened: Mutex::default() });
+        self.scans.lock().push(planned.clone());
+        let (session, schema) = (self.session.clone(), node.schema.inner().clone());
+        Operator::plan("Scan", node.fetch.clone(), schema.clone(), Vec::new(), move |_, _| {
+            let (opened, fetch) = (planned.opened.lock().take(), Fetch::clone(&planned.fetch));
+            let (session, schema) = (session.clone(), schema.clone());
+            let batches = async move {
+                let frames = match opened {
+                    Some(frames) => frames,
+                    None => session.scan_again(&fetch.scan).await?,
+                };
+                crate::Result::<_>::Ok(fetch.batches(frames, schema, session))
+            };
+            stream::once(batches).try_flatten().err_into().boxed()
+        })
+    }
+}
+
+#[async_trait]
+impl ExtensionPlanner for OurNodes {
+    async fn plan_extension(
+        &self,
+        _: &dyn PhysicalPlanner,
+        node: &dyn UserDefinedLogicalNode,
+        _: &[&LogicalPlan],
+        inputs: &[Arc<dyn ExecutionPlan>],
+        _: &dyn datafusion::catalog::Session,
+        _: &PhysicalPlanningContext,
+    ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+        let scan = node.as_any().downcast_ref::<ScanNode>().map(|node| self.scan(node));
+        Ok(scan.or_else(|| node.as_any().downcast_ref::<GapFill>().map(|node| node.physical(inputs))))
+    }
+}

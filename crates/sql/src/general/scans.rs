@@ -1,0 +1,233 @@
+//! The last step of logical planning: each read of a table, with as much of the plan above it as the shard
+//! owners can compute, becomes a [`ScanNode`].
+
+use std::cmp::Ordering;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchemaRef, Result, internal_datafusion_err};
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprSchemable, Extension, LogicalPlan, Sort, TableProviderFilterPushDown, TableScan,
+    TableSource, UserDefinedLogicalNodeCore,
+};
+use windlass_catalog::TableSchema;
+use windlass_scan::Scan;
+
+use super::latest;
+use crate::fetch::Fetch;
+use crate::push::{Constants, Order, Pusher, Wanted};
+
+/// One of the database's tables, as the planner sees it.
+pub(super) struct Source {
+    pub table: Arc<TableSchema>,
+    pub schema: SchemaRef,
+    pub constants: Constants,
+    /// False only for comparing answers: DataFusion then computes everything from whole rows.
+    pub push_down: bool,
+}
+
+impl Source {
+    pub fn pusher(&self) -> Pusher<'_> {
+        Pusher { table: &self.table, constants: self.constants }
+    }
+}
+
+impl TableSource for Source {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+        let support = |&filter| match self.push_down && self.pusher().filtered([filter]).is_some() {
+            true => TableProviderFilterPushDown::Exact,
+            false => TableProviderFilterPushDown::Unsupported,
+        };
+        Ok(filters.iter().map(support).collect())
+    }
+}
+
+pub(super) fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let rewritten = plan.transform_down_with_subqueries(|plan| {
+        let pushed = match &plan {
+            LogicalPlan::TableScan(scan) => match Read::of(&plan) {
+                Some(read) => {
+                    Some(read.rows().ok_or_else(|| internal_datafusion_err!("cannot scan {scan:?}"))?)
+                }
+                None => None,
+            },
+            LogicalPlan::Aggregate(aggregate) => {
+                latest::under_aggregate(aggregate).or_else(|| groups(aggregate))
+            }
+            LogicalPlan::Sort(sort) => top(sort),
+            LogicalPlan::Filter(filter) => latest::under_row_number(filter),
+            _ => None,
+        };
+        Ok(pushed.map_or(Transformed::no(plan), Transformed::yes))
+    });
+    Ok(rewritten?.data)
+}
+
+fn groups(aggregate: &Aggregate) -> Option<LogicalPlan> {
+    let read = Read::whole(&aggregate.input)?;
+    let in_table = |exprs: &[Expr]| exprs.iter().map(|expr| read.in_table(expr)).collect::<Option<Vec<_>>>();
+    let (keys, values) = (in_table(&aggregate.group_expr)?, in_table(&aggregate.aggr_expr)?);
+    let mut wanted = Wanted::groups(read.source.pusher(), &keys)?;
+    let picks = keys.iter().chain(&values).map(|expr| wanted.add(expr)).collect::<Option<_>>()?;
+    ScanNode::plan(Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks), &aggregate.schema)
+}
+
+/// The sort stays, and finds its few rows among those that the scan has left.
+fn top(sort: &Sort) -> Option<LogicalPlan> {
+    let (limit, first, read) = (sort.fetch?, sort.expr.first()?, Read::whole(&sort.input)?);
+    let key = read.source.pusher().stored(&read.in_table(&first.expr)?)?;
+    let mut fetch = read.fetch_rows()?;
+    let columns = read.table_scan.projected_schema.columns().into_iter().map(Expr::Column);
+    let by =
+        columns.zip(&fetch.picks).find(|(column, _)| read.source.pusher().stored(column) == Some(key))?.1;
+    fetch.first_rows(
+        Order { by: *by, descending: !first.asc, nulls_first: first.nulls_first },
+        sort.expr.len(),
+        limit,
+    );
+    read.replace(&LogicalPlan::Sort(sort.clone()), fetch)
+}
+
+/// A read of a table under steps that only compute and rename columns.
+pub(super) struct Read<'a> {
+    pub source: &'a Source,
+    pub table_scan: &'a TableScan,
+    top: &'a LogicalPlan,
+}
+
+impl<'a> Read<'a> {
+    fn of(top: &'a LogicalPlan) -> Option<Self> {
+        let mut plan = top;
+        loop {
+            plan = match plan {
+                LogicalPlan::Projection(step) => &step.input,
+                LogicalPlan::SubqueryAlias(step) => &step.input,
+                LogicalPlan::TableScan(table_scan) => {
+                    let source: &dyn std::any::Any = &*table_scan.source;
+                    return Some(Self { source: source.downcast_ref()?, table_scan, top });
+                }
+                _ => return None,
+            }
+        }
+    }
+
+    /// As [`Self::of`], if more of the plan may be pushed into it.
+    pub fn whole(top: &'a LogicalPlan) -> Option<Self> {
+        Self::of(top).filter(|read| read.source.push_down && read.table_scan.fetch.is_none())
+    }
+
+    /// `expr`, which is over the output of the steps, in terms of the table's columns.
+    pub fn in_table(&self, expr: &Expr) -> Option<Expr> {
+        let (mut expr, mut plan) = (expr.clone(), self.top);
+        while let [input] = plan.inputs()[..] {
+            let lower = |expr: Expr| {
+                let Expr::Column(column) = &expr else { return Ok(Transformed::no(expr)) };
+                let index = plan.schema().index_of_column(column)?;
+                Ok(Transformed::yes(match plan {
+                    LogicalPlan::Projection(step) => step.expr[index].clone().unalias(),
+                    _ => Expr::Column(input.schema().qualified_field(index).into()),
+                }))
+            };
+            (expr, plan) = (expr.transform_up(lower).ok()?.data, input);
+        }
+        expr.get_type(&self.table_scan.projected_schema).is_ok().then_some(expr)
+    }
+
+    pub fn scan(&self) -> Option<Scan> {
+        self.source.pusher().filtered(&self.table_scan.filters)
+    }
+
+    fn fetch_rows(&self) -> Option<Fetch> {
+        let (pusher, columns) = (self.source.pusher(), self.table_scan.projected_schema.columns());
+        let stored: Vec<_> =
+            columns.into_iter().map(|c| pusher.stored(&Expr::Column(c))).collect::<Option<_>>()?;
+        let (wanted, picks) = Wanted::rows_of(pusher, stored.into_iter());
+        Some(Fetch::new(self.source.table.clone(), self.scan()?, wanted, picks))
+    }
+
+    fn rows(&self) -> Option<LogicalPlan> {
+        ScanNode::plan(self.fetch_rows()?, &self.table_scan.projected_schema)
+    }
+
+    /// `plan`, which is a chain of steps that ends in this read, with `fetch` in place of the table.
+    pub fn replace(&self, plan: &LogicalPlan, fetch: Fetch) -> Option<LogicalPlan> {
+        let mut node = Some(ScanNode::plan(fetch, &self.table_scan.projected_schema)?);
+        let swap = |plan| match plan {
+            LogicalPlan::TableScan(_) => Ok(Transformed::yes(node.take().expect("a chain has one end"))),
+            other => Ok(Transformed::no(other)),
+        };
+        Some(plan.clone().transform_up(swap).ok()?.data)
+    }
+}
+
+/// A leaf of the plan that stands for one [`Fetch`].
+#[derive(Debug, Clone)]
+pub(super) struct ScanNode {
+    pub fetch: Arc<Fetch>,
+    pub schema: DFSchemaRef,
+}
+
+impl ScanNode {
+    /// Fails unless `fetch` gives the types that the plan above expects.
+    fn plan(fetch: Fetch, schema: &DFSchemaRef) -> Option<LogicalPlan> {
+        let kinds = fetch.scan.output.kinds();
+        let given = fetch.picks.iter().map(|pick| pick.data_type(&kinds));
+        let fits = given.eq(schema.fields().iter().map(|field| field.data_type().clone()));
+        let node = Arc::new(Self { fetch: Arc::new(fetch), schema: schema.clone() });
+        fits.then_some(LogicalPlan::Extension(Extension { node }))
+    }
+}
+
+// Nodes are made after optimisation, so nothing gains by finding two of them equal.
+impl PartialEq for ScanNode {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.fetch, &other.fetch)
+    }
+}
+
+impl Eq for ScanNode {}
+
+impl PartialOrd for ScanNode {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Arc::as_ptr(&self.fetch).partial_cmp(&Arc::as_ptr(&other.fetch))
+    }
+}
+
+impl Hash for ScanNode {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        Arc::as_ptr(&self.fetch).hash(state);
+    }
+}
+
+impl UserDefinedLogicalNodeCore for ScanNode {
+    fn name(&self) -> &str {
+        "Scan"
+    }
+
+    fn inputs(&self) -> Vec<&LogicalPlan> {
+        Vec::new()
+    }
+
+    fn schema(&self) -> &DFSchemaRef {
+        &self.schema
+    }
+
+    fn expressions(&self) -> Vec<Expr> {
+        Vec::new()
+    }
+
+    fn fmt_for_explain(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Scan: {}", self.fetch)
+    }
+
+    fn with_exprs_and_inputs(&self, _: Vec<Expr>, _: Vec<LogicalPlan>) -> Result<Self> {
+        Ok(self.clone())
+    }
+}

@@ -1,0 +1,100 @@
+//! The one physical operator that Windlass adds to DataFusion: a named step that yields a single stream.
+//! Scans, gap filling and system tables are all instances of it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties, execute_stream,
+};
+use futures::stream::BoxStream;
+
+pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
+type Run = dyn Fn(Vec<SendableRecordBatchStream>, Arc<TaskContext>) -> Batches + Send + Sync;
+
+#[derive(Clone)]
+pub(crate) struct Operator {
+    name: &'static str,
+    /// What `EXPLAIN` prints after the name.
+    detail: Arc<dyn fmt::Display + Send + Sync>,
+    inputs: Vec<Arc<dyn ExecutionPlan>>,
+    properties: Arc<PlanProperties>,
+    run: Arc<Run>,
+}
+
+impl Operator {
+    /// `run` is given one stream for each input. A recursive query calls it more than once.
+    pub fn plan(
+        name: &'static str,
+        detail: Arc<dyn fmt::Display + Send + Sync>,
+        schema: SchemaRef,
+        inputs: Vec<Arc<dyn ExecutionPlan>>,
+        run: impl Fn(Vec<SendableRecordBatchStream>, Arc<TaskContext>) -> Batches + Send + Sync + 'static,
+    ) -> Arc<dyn ExecutionPlan> {
+        let properties = PlanProperties::new(
+            EquivalenceProperties::new(schema),
+            Partitioning::UnknownPartitioning(1),
+            EmissionType::Incremental,
+            Boundedness::Bounded,
+        );
+        Arc::new(Self { name, detail, inputs, properties: Arc::new(properties), run: Arc::new(run) })
+    }
+}
+
+impl fmt::Debug for Operator {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}: {}", self.name, self.detail)
+    }
+}
+
+impl DisplayAs for Operator {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{self:?}")
+    }
+}
+
+impl ExecutionPlan for Operator {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        self.inputs.iter().collect()
+    }
+
+    fn benefits_from_input_partitioning(&self) -> Vec<bool> {
+        vec![false; self.inputs.len()]
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        inputs: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(Arc::new(Self { inputs, ..Self::clone(&self) }))
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn execute(&self, _partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let inputs = self.inputs.iter().map(|input| execute_stream(input.clone(), context.clone()));
+        let inputs = inputs.collect::<Result<_>>()?;
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(inputs, context))))
+    }
+}

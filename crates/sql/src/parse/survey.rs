@@ -1,0 +1,134 @@
+//! What a statement refers to, found before planning so that only those tables are loaded and only those
+//! columns are shown to the planner, whose cost grows with the width of a table.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, JoinConstraint, JoinOperator, ObjectName,
+    Query, Select, SelectItem, Statement, TableFactor, Visit, Visitor,
+};
+
+use crate::{Error, Result};
+
+/// Most table references in one statement, counting those in a `WITH` query each time it is used.
+const MAX_REFERENCES: usize = 256;
+
+#[derive(Debug, Default)]
+pub(crate) struct Survey {
+    /// The last part of each name in a `FROM`. Some may be `WITH` queries or system tables.
+    pub tables: BTreeSet<String>,
+    /// Every identifier, as the planner will read it.
+    pub words: BTreeSet<String>,
+    /// Whether the statement can use columns that it does not name.
+    pub uses_every_column: bool,
+    /// The references within each `WITH` query. Each is planned again wherever it is used, so a chain of them
+    /// can double the plan at every link.
+    weights: BTreeMap<String, usize>,
+    references: usize,
+    /// For each query being visited, the `WITH` name that it defines and the references before it.
+    open: Vec<(Option<String>, usize)>,
+    definitions: Vec<(usize, String)>,
+}
+
+/// An identifier as the planner reads it: lower case unless quoted.
+pub(crate) fn fold_case(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+impl Survey {
+    pub fn of(statement: &Statement) -> Result<Self> {
+        let mut survey = Self::default();
+        match statement.visit(&mut survey) {
+            ControlFlow::Continue(()) => Ok(survey),
+            ControlFlow::Break(()) => {
+                Err(Error::Invalid(format!("the query refers to tables more than {MAX_REFERENCES} times")))
+            }
+        }
+    }
+
+    fn refer(&mut self, times: usize) -> ControlFlow<()> {
+        self.references += times;
+        if self.references > MAX_REFERENCES { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+}
+
+impl Visitor for Survey {
+    type Break = ();
+
+    fn pre_visit_ident(&mut self, ident: &Ident) -> ControlFlow<()> {
+        self.words.insert(fold_case(ident));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<()> {
+        let Some(name) = name.0.last().and_then(|part| part.as_ident()).map(fold_case) else {
+            return ControlFlow::Continue(());
+        };
+        let weight = self.weights.get(&name).copied().unwrap_or(1);
+        self.tables.insert(name);
+        self.refer(weight)
+    }
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        let address = |query: &Query| std::ptr::from_ref(query).addr();
+        let defined = self.definitions.iter().find(|(at, _)| *at == address(query));
+        self.open.push((defined.map(|(_, name)| name.clone()), self.references));
+        for with in query.with.iter().flat_map(|with| &with.cte_tables) {
+            self.uses_every_column |=
+                !with.alias.columns.is_empty() && !query.with.as_ref().is_some_and(|w| w.recursive);
+            self.definitions.push((address(&with.query), fold_case(&with.alias.name)));
+        }
+        self.uses_every_column |= !query.pipe_operators.is_empty();
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        let Some((Some(name), before)) = self.open.pop() else { return ControlFlow::Continue(()) };
+        let weight = self.weights.entry(name).or_insert(1);
+        *weight = (self.references - before).max(*weight);
+        self.references = before;
+        self.refer(1)
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        let is_star =
+            |item: &SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
+        let mut joins = select.from.iter().flat_map(|from| &from.joins);
+        self.uses_every_column |= select.projection.is_empty()
+            || select.projection.iter().any(is_star)
+            || joins.any(|join| !names_its_columns(&join.join_operator));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
+        self.uses_every_column |= match table {
+            TableFactor::Table { alias, .. } => alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()),
+            TableFactor::Derived { .. } => false,
+            _ => true,
+        };
+        if matches!(table, TableFactor::Table { .. }) { ControlFlow::Continue(()) } else { self.refer(1) }
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if let Expr::Function(call) = expr
+            && let FunctionArguments::List(list) = &call.args
+        {
+            let is_row = |arg: &FunctionArg| {
+                matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)))
+            };
+            self.uses_every_column |= list.args.iter().any(is_row);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// False for `NATURAL` joins, and to be safe for the rare kinds of join.
+fn names_its_columns(join: &JoinOperator) -> bool {
+    use JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    match join {
+        Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on)
+        | CrossJoin(on) => *on != JoinConstraint::Natural,
+        _ => false,
+    }
+}

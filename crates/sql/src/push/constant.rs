@@ -1,0 +1,76 @@
+//! The values of expressions that do not depend on any row.
+
+use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
+use arrow::datatypes::{DataType, IntervalUnit};
+use chrono::DateTime;
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+
+use crate::table::TIME_TYPE;
+
+const DAY: i64 = 86_400_000_000_000;
+
+/// Evaluates constants for one query.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Constants {
+    /// What `now()` returns.
+    pub now: i64,
+}
+
+impl Constants {
+    pub fn value(self, expr: &Expr) -> Option<ScalarValue> {
+        match expr {
+            Expr::Literal(value, _) => Some(value.clone()),
+            _ if expr.any_column_refs() => None,
+            _ => {
+                let start = Some(DateTime::from_timestamp_nanos(self.now));
+                let context = SimplifyContext::builder().with_query_execution_start_time(start).build();
+                let simplifier = ExprSimplifier::new(context);
+                let coerced = simplifier.coerce(expr.clone(), &DFSchema::empty()).ok()?;
+                simplifier.simplify(coerced).ok()?.as_literal().cloned()
+            }
+        }
+    }
+
+    /// The instant that `expr` stands for when it is compared with a time.
+    pub fn time(self, expr: &Expr) -> Option<i64> {
+        self.plain_time(expr).or_else(|| match self.value(expr)? {
+            value if value.try_as_str().is_some() => string_to_timestamp_nanos(value.try_as_str()??).ok(),
+            ScalarValue::TimestampNanosecond(nanos, None) => nanos,
+            _ => None,
+        })
+    }
+
+    /// The forms that nearly every query uses, for which setting up the simplifier would cost more than
+    /// all the rest of planning.
+    fn plain_time(self, expr: &Expr) -> Option<i64> {
+        match expr {
+            Expr::Cast(cast) if *cast.field.data_type() == TIME_TYPE => match &*cast.expr {
+                Expr::Literal(text, _) => string_to_timestamp_nanos(text.try_as_str()??).ok(),
+                inner => self.plain_time(inner),
+            },
+            Expr::Alias(alias) => self.plain_time(&alias.expr),
+            Expr::ScalarFunction(call) if call.name() == "now" && call.args.is_empty() => Some(self.now),
+            Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Plus | Operator::Minus), right }) => {
+                let ScalarValue::IntervalMonthDayNano(Some(span)) = right.as_literal()? else { return None };
+                let nanos = i64::from(span.days).checked_mul(DAY)?.checked_add(span.nanoseconds)?;
+                let base = self.plain_time(left).filter(|_| span.months == 0)?;
+                if *op == Operator::Plus { base.checked_add(nanos) } else { base.checked_sub(nanos) }
+            }
+            _ => None,
+        }
+    }
+
+    /// An interval, which may be written as a string.
+    pub fn interval(self, expr: &Expr) -> Option<ScalarValue> {
+        match self.value(expr)? {
+            interval @ ScalarValue::IntervalMonthDayNano(_) => Some(interval),
+            other if other.try_as_str().is_some() || matches!(other.data_type(), DataType::Interval(_)) => {
+                other.cast_to(&DataType::Interval(IntervalUnit::MonthDayNano)).ok()
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! What the parts of one running query share.
+
+use std::sync::Arc;
+
+use datafusion::execution::memory_pool::MemoryPool;
+use tokio::time::Instant;
+use windlass_scan::Scan;
+
+use crate::engine::{Shared, unsettled};
+use crate::push::Constants;
+use crate::running::Ticket;
+use crate::{Frames, Request, Result, View};
+
+/// The query counts as running, and keeps its view of the data, until this is dropped.
+pub(crate) struct Session {
+    pub engine: Arc<Shared>,
+    pub request: Arc<Request>,
+    pub view: Box<dyn View>,
+    pub constants: Constants,
+    pub memory: Arc<dyn MemoryPool>,
+    pub deadline: Instant,
+    pub _ticket: Ticket,
+}
+
+impl Session {
+    /// Scans a table that this query has scanned before, and so cannot need a newer schema for.
+    pub async fn scan_again(&self, scan: &Scan) -> Result<Frames> {
+        self.view.scan(scan).await?.ok_or_else(unsettled)
+    }
+}

@@ -1,0 +1,148 @@
+//! The `system` schema: the cluster's nodes, and this database's shards, segments and running queries.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType::{Boolean, UInt64, Utf8};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Expr;
+use windlass_catalog::{Position, Shard};
+
+use super::{Definition, Rows, all_at_once};
+use crate::session::Session;
+use crate::table::TIME_TYPE;
+
+pub(super) static TABLES: [Definition; 4] = [
+    Definition {
+        schema: "system",
+        name: "nodes",
+        columns: &[
+            ("name", Utf8),
+            ("url", Utf8),
+            ("version", Utf8),
+            ("level", UInt64),
+            ("state", Utf8),
+            ("incarnation", UInt64),
+            ("joined", TIME_TYPE),
+            ("coordinator", Boolean),
+            ("shards", UInt64),
+        ],
+        rows: nodes,
+    },
+    Definition {
+        schema: "system",
+        name: "shards",
+        columns: &[
+            ("shard", UInt64),
+            ("owner", Utf8),
+            ("home", Utf8),
+            ("epoch", UInt64),
+            ("range_start", Utf8),
+            ("range_end", Utf8),
+        ],
+        rows: shards,
+    },
+    Definition {
+        schema: "system",
+        name: "segments",
+        columns: &[
+            ("shard", UInt64),
+            ("name", Utf8),
+            ("bytes", UInt64),
+            ("points", UInt64),
+            ("min_time", TIME_TYPE),
+            ("max_time", TIME_TYPE),
+        ],
+        rows: segments,
+    },
+    Definition {
+        schema: "system",
+        name: "queries",
+        columns: &[("id", UInt64), ("query_text", Utf8), ("started", TIME_TYPE), ("memory_bytes", UInt64)],
+        rows: queries,
+    },
+];
+
+fn time(nanos: i64) -> ScalarValue {
+    ScalarValue::TimestampNanosecond(Some(nanos), None)
+}
+
+fn number(value: impl Into<u64>) -> ScalarValue {
+    value.into().into()
+}
+
+fn nodes(session: Arc<Session>, _: &[Expr]) -> Rows {
+    all_at_once(async move {
+        let catalog = session.view.catalog();
+        let rows = catalog.members().map(|node| {
+            vec![
+                node.name.as_str().into(),
+                node.url.as_str().into(),
+                node.version.as_str().into(),
+                number(node.level.0),
+                node.state.as_str().into(),
+                number(node.incarnation.0),
+                time(node.joined_at),
+                (catalog.coordinator() == Some(node.incarnation)).into(),
+                number(catalog.shards_of(node.incarnation).count() as u64),
+            ]
+        });
+        Ok(rows.collect())
+    })
+}
+
+fn shards(session: Arc<Session>, _: &[Expr]) -> Rows {
+    all_at_once(async move {
+        let catalog = session.view.catalog();
+        let position =
+            |at: Option<Position>| ScalarValue::Utf8(at.map(|at| format!("{}:{:016x}", at.table.0, at.hash)));
+        let row = |shard: &Arc<Shard>| {
+            let owner = shard.owner.and_then(|owner| catalog.member(owner)).map(|node| node.name.as_str());
+            let (start, end) = (position(Some(shard.range.start)), position(shard.range.end));
+            vec![
+                number(shard.id.0),
+                owner.into(),
+                shard.home.as_str().into(),
+                number(shard.epoch.0),
+                start,
+                end,
+            ]
+        };
+        let database = catalog.database_named(&session.request.database);
+        Ok(database.iter().flat_map(|database| database.shards()).map(row).collect())
+    })
+}
+
+fn segments(session: Arc<Session>, _: &[Expr]) -> Rows {
+    all_at_once(async move {
+        let rows = session.view.segments().await?.into_iter().map(|segment| {
+            let (first, last) = (time(segment.time.min), time(segment.time.max));
+            vec![
+                number(segment.shard.0),
+                segment.name.into(),
+                number(segment.bytes),
+                number(segment.points),
+                first,
+                last,
+            ]
+        });
+        Ok(rows.collect())
+    })
+}
+
+/// A query's text can hold data, so it is shown only to those who can read the same database.
+fn queries(session: Arc<Session>, _: &[Expr]) -> Rows {
+    all_at_once(async move {
+        let running = session.engine.running.list().into_iter();
+        let rows = running.filter(|(_, query)| query.request.database == session.request.database).map(
+            |(id, query)| {
+                vec![
+                    number(id),
+                    query.request.sql.as_str().into(),
+                    time(query.started),
+                    number(query.memory.reserved() as u64),
+                ]
+            },
+        );
+        Ok(rows.collect())
+    })
+}

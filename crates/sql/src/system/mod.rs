@@ -1,0 +1,115 @@
+//! Tables that describe the database and the cluster. Their rows are made only when a query reads them.
+
+mod cluster;
+mod information_schema;
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use async_trait::async_trait;
+use datafusion::catalog::TableProvider;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::Result;
+use crate::operator::Operator;
+use crate::session::Session;
+
+/// Rows, a group at a time.
+type Rows = BoxStream<'static, Result<Vec<Vec<ScalarValue>>>>;
+
+struct Definition {
+    schema: &'static str,
+    name: &'static str,
+    columns: &'static [(&'static str, DataType)],
+    /// It is given the query's filters, and may use them to leave rows out.
+    rows: fn(Arc<Session>, &[Expr]) -> Rows,
+}
+
+fn definitions() -> impl Iterator<Item = &'static Definition> {
+    information_schema::TABLES.iter().chain(&cluster::TABLES)
+}
+
+fn all_at_once(rows: impl Future<Output = Result<Vec<Vec<ScalarValue>>>> + Send + 'static) -> Rows {
+    stream::once(rows).boxed()
+}
+
+pub(crate) fn table(schema: &str, name: &str, session: &Arc<Session>) -> Option<Arc<dyn TableProvider>> {
+    let definition = definitions().find(|table| (table.schema, table.name) == (schema, name))?;
+    Some(Arc::new(SystemTable { definition, session: session.clone() }))
+}
+
+struct SystemTable {
+    definition: &'static Definition,
+    session: Arc<Session>,
+}
+
+impl fmt::Debug for SystemTable {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}.{}", self.definition.schema, self.definition.name)
+    }
+}
+
+#[async_trait]
+impl TableProvider for SystemTable {
+    fn schema(&self) -> SchemaRef {
+        let fields = self
+            .definition
+            .columns
+            .iter()
+            .map(|(name, data_type)| Field::new(*name, data_type.clone(), true));
+        Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::View
+    }
+
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> datafusion::common::Result<Vec<TableProviderFilterPushDown>> {
+        Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
+    }
+
+    async fn scan(
+        &self,
+        _: &dyn datafusion::catalog::Session,
+        projection: Option<&[usize]>,
+        filters: &[Expr],
+        _limit: Option<usize>,
+    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+        let columns =
+            projection.map_or_else(|| (0..self.definition.columns.len()).collect(), <[usize]>::to_vec);
+        let schema = Arc::new(self.schema().project(&columns)?);
+        let (rows, session, filters) = (self.definition.rows, self.session.clone(), filters.to_vec());
+        Ok(Operator::plan(
+            "SystemTable",
+            Arc::new(format!("{self:?}")),
+            schema.clone(),
+            Vec::new(),
+            move |_, _| {
+                let (schema, columns) = (schema.clone(), columns.clone());
+                let groups =
+                    rows(session.clone(), &filters).try_filter(|rows| std::future::ready(!rows.is_empty()));
+                groups.map(move |rows| batch(&rows?, &schema, &columns)).boxed()
+            },
+        ))
+    }
+}
+
+fn batch(
+    rows: &[Vec<ScalarValue>],
+    schema: &SchemaRef,
+    columns: &[usize],
+) -> datafusion::common::Result<RecordBatch> {
+    let arrays =
+        columns.iter().map(|&column| ScalarValue::iter_to_array(rows.iter().map(|row| row[column].clone())));
+    let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), arrays.collect::<Result<_, _>>()?, &options)?)
+}
