@@ -41,4 +41,4 @@ pub use limits::Limits;
 pub use params::Params;
 pub use parse::MAX_SQL_BYTES;
 pub use source::{Frames, SegmentInfo, Source, View};
-pub use table::{CATALOG, SCHEMA};
+pub use table::{CATALOG, SCHEMA, full_schema};

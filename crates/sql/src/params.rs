@@ -1,5 +1,6 @@
 //! Values for a query's `$name` and `$1` placeholders.
 
+use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use serde_json::Value;
 
@@ -19,6 +20,20 @@ impl Params {
             Value::Array(list) => (1..).zip(list).map(|(n, value)| entry(format!("{n}"), value)).collect(),
             _ => Err(Error::Invalid("params must be a JSON object or array".into())),
         }
+    }
+
+    /// Reads the first row of `batch`. Each value can be had by its column's name or by its position.
+    pub fn from_row(batch: &RecordBatch) -> Result<Self> {
+        let (mut by_position, mut by_name) = (Vec::new(), Vec::new());
+        for (field, column) in
+            batch.schema_ref().fields().iter().zip(batch.columns()).filter(|_| batch.num_rows() > 0)
+        {
+            let value = ScalarValue::try_from_array(column, 0)?;
+            by_position.push(((by_position.len() + 1).to_string(), value.clone()));
+            by_name.push((field.name().trim_start_matches('$').to_owned(), value));
+        }
+        // Positions come first because some drivers name their columns 0, 1 and so on.
+        Ok(by_position.into_iter().chain(by_name).collect())
     }
 
     pub(crate) fn get(&self, name: &str) -> Result<&ScalarValue> {

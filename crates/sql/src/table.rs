@@ -39,7 +39,7 @@ fn field(name: &str, kind: Option<ColumnKind>) -> Field {
 }
 
 /// Every column of a table.
-pub(crate) fn full_schema(table: &TableSchema) -> SchemaRef {
+pub fn full_schema(table: &TableSchema) -> SchemaRef {
     let fields = all_columns(table).into_iter().map(|(name, column)| field(name, column.map(|c| c.kind)));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }

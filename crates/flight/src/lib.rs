@@ -1,0 +1,41 @@
+//! Queries over Arrow Flight, in both of the forms that clients speak.
+//!
+//! InfluxDB's client libraries send one `DoGet` whose ticket is JSON. Grafana, ADBC and JDBC speak Flight
+//! SQL: `GetFlightInfo`, perhaps after preparing a statement, and then `DoGet` with the ticket they were given.
+//!
+//! The server keeps nothing between calls. A ticket or a prepared statement's handle holds the whole query, so
+//! the calls for one query may reach different nodes, of different releases, across restarts.
+//!
+//! This crate does not check tokens: it is mounted behind the HTTP server's check.
+
+mod metadata;
+mod prepared;
+mod service;
+mod ticket;
+
+use std::sync::Arc;
+
+use arrow_flight::flight_service_server::FlightServiceServer;
+pub use service::Flight;
+use tonic::Status;
+use windlass_sql::{Engine, Error, Source};
+
+/// The gRPC service, for requests whose content type is `application/grpc`.
+pub fn service(engine: Engine, source: Arc<dyn Source>) -> FlightServiceServer<Flight> {
+    FlightServiceServer::new(Flight { engine, source })
+}
+
+fn status(error: Error) -> Status {
+    let message = error.to_string();
+    match error {
+        Error::Invalid(_) => Status::invalid_argument(message),
+        Error::DatabaseNotFound(_) => Status::not_found(message),
+        Error::Unavailable(_) => Status::unavailable(message),
+        Error::Internal(_) => Status::internal(message),
+    }
+}
+
+/// For bytes from a client that do not decode.
+fn malformed(error: impl std::fmt::Display) -> Status {
+    Status::invalid_argument(format!("malformed Flight request: {error}"))
+}

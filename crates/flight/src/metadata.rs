@@ -1,0 +1,93 @@
+//! Flight SQL's questions about the server and its tables, which database browsers ask.
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::{Schema, SchemaRef};
+use arrow_flight::error::FlightError;
+use arrow_flight::sql::metadata::SqlInfoDataBuilder;
+use arrow_flight::sql::{Command, CommandGetSqlInfo, CommandGetTables, SqlInfo, SqlSupportedTransaction};
+use serde_json::json;
+use tonic::Status;
+use tonic::metadata::MetadataMap;
+use windlass_sql::{CATALOG, Params, Request, SCHEMA};
+
+use crate::service::Flight;
+use crate::status;
+use crate::ticket::database;
+
+const TABLE: &str = "TABLE";
+
+/// The schema of the answer to `command`, if it is one of these questions.
+pub(crate) fn schema(command: Command) -> Result<SchemaRef, Status> {
+    Ok(match command {
+        Command::CommandGetTables(tables) => tables.into_builder().schema(),
+        other => fixed_answer(other)?.schema(),
+    })
+}
+
+impl Flight {
+    pub(crate) async fn metadata(
+        &self,
+        command: Command,
+        headers: &MetadataMap,
+    ) -> Result<RecordBatch, Status> {
+        match command {
+            Command::CommandGetTables(tables) => self.tables(tables, database(headers)?).await,
+            other => fixed_answer(other),
+        }
+    }
+
+    async fn tables(&self, command: CommandGetTables, database: String) -> Result<RecordBatch, Status> {
+        let pattern = command.table_name_filter_pattern.as_deref().unwrap_or("%");
+        let params = Params::from_json(&json!([SCHEMA, pattern])).map_err(status)?;
+        let sql =
+            "SELECT table_name FROM information_schema.tables WHERE table_schema = $1 AND table_name LIKE $2";
+        let names =
+            self.engine.query(&*self.source, Request { database: database.clone(), sql: sql.into(), params });
+        let names = names.await.map_err(status)?.collect().await.map_err(status)?;
+        let view = self.source.open(&database).await.map_err(status)?;
+        let mut builder = command.into_builder();
+        for name in names.column(0).as_string::<i32>().iter().flatten() {
+            let table = if builder.include_schema() { view.table(name).await.map_err(status)? } else { None };
+            let schema =
+                table.map_or_else(|| Schema::empty().into(), |table| windlass_sql::full_schema(&table));
+            builder.append(CATALOG, SCHEMA, name, TABLE, &schema)?;
+        }
+        Ok(builder.build()?)
+    }
+}
+
+fn fixed_answer(command: Command) -> Result<RecordBatch, Status> {
+    let answer = match command {
+        Command::CommandGetSqlInfo(wanted) => sql_info(wanted),
+        Command::CommandGetCatalogs(wanted) => {
+            let mut builder = wanted.into_builder();
+            builder.append(CATALOG);
+            builder.build()
+        }
+        Command::CommandGetDbSchemas(wanted) => {
+            let mut builder = wanted.into_builder();
+            builder.append(CATALOG, SCHEMA);
+            builder.build()
+        }
+        Command::CommandGetTableTypes(wanted) => {
+            let mut builder = wanted.into_builder();
+            builder.append(TABLE);
+            builder.build()
+        }
+        other => return Err(Status::unimplemented(format!("{} is not supported", other.type_url()))),
+    };
+    Ok(answer?)
+}
+
+fn sql_info(wanted: CommandGetSqlInfo) -> Result<RecordBatch, FlightError> {
+    let mut info = SqlInfoDataBuilder::new();
+    info.append(SqlInfo::FlightSqlServerName, "Windlass");
+    info.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
+    info.append(SqlInfo::FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
+    info.append(SqlInfo::FlightSqlServerReadOnly, true);
+    info.append(SqlInfo::FlightSqlServerSql, true);
+    info.append(SqlInfo::FlightSqlServerSubstrait, false);
+    info.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+    info.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
+    wanted.into_builder(&info.build()?).build()
+}

@@ -1,0 +1,159 @@
+//! The gRPC methods.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use arrow_flight::encode::FlightDataEncoderBuilder;
+use arrow_flight::error::FlightError;
+use arrow_flight::flight_service_server::FlightService;
+use arrow_flight::sql::{ActionCreatePreparedStatementRequest, Any, Command, ProstMessageExt};
+use arrow_flight::{
+    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo,
+    HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
+};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use prost::Message;
+use tonic::{Request, Response, Status, Streaming};
+use windlass_sql::{Engine, Source};
+
+use crate::prepared::{self, schema_bytes};
+use crate::ticket::QueryTicket;
+use crate::{malformed, metadata, status};
+
+const PREPARE: &str = "CreatePreparedStatement";
+const CLOSE: &str = "ClosePreparedStatement";
+/// Batches are cut to about this size, safely under the 4 MiB message that gRPC clients accept by default.
+const MESSAGE_BYTES: usize = 3 << 20;
+
+type Reply<T> = Result<Response<T>, Status>;
+type Many<T> = BoxStream<'static, Result<T, Status>>;
+
+/// The implementation behind [`crate::service`].
+pub struct Flight {
+    pub(crate) engine: Engine,
+    pub(crate) source: Arc<dyn Source>,
+}
+
+pub(crate) fn command(bytes: &[u8]) -> Result<Command, Status> {
+    Command::try_from(Any::decode(bytes).map_err(malformed)?).map_err(malformed)
+}
+
+/// The ticket for `command`, if it is a query.
+fn query_ticket(command: &Command) -> Option<Bytes> {
+    match command {
+        Command::CommandStatementQuery(statement) => Some(QueryTicket::new(statement.query.clone()).encode()),
+        Command::CommandPreparedStatementQuery(statement) => {
+            Some(statement.prepared_statement_handle.clone())
+        }
+        _ => None,
+    }
+}
+
+fn rows(
+    schema: SchemaRef,
+    batches: impl Stream<Item = Result<RecordBatch, Status>> + Send + 'static,
+) -> Many<FlightData> {
+    let encoder =
+        FlightDataEncoderBuilder::new().with_schema(schema).with_max_flight_data_size(MESSAGE_BYTES);
+    encoder.build(batches.map_err(FlightError::from)).err_into().boxed()
+}
+
+fn these<T: Send + 'static>(items: impl IntoIterator<Item = T, IntoIter: Send + 'static>) -> Reply<Many<T>> {
+    Ok(Response::new(stream::iter(items).map(Ok).boxed()))
+}
+
+#[async_trait]
+impl FlightService for Flight {
+    type HandshakeStream = Many<HandshakeResponse>;
+    type ListFlightsStream = Many<FlightInfo>;
+    type DoGetStream = Many<FlightData>;
+    type DoPutStream = Many<PutResult>;
+    type DoExchangeStream = Many<FlightData>;
+    type DoActionStream = Many<arrow_flight::Result>;
+    type ListActionsStream = Many<ActionType>;
+
+    async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
+        let (headers, _, Ticket { ticket }) = request.into_parts();
+        // A Flight SQL command begins with a newline, a length and a type URL, which JSON cannot.
+        if let Ok(command) = command(&ticket) {
+            let batch = self.metadata(command, &headers).await?;
+            return Ok(Response::new(rows(batch.schema(), stream::iter([Ok(batch)]))));
+        }
+        let request = QueryTicket::decode(&ticket)?.into_request(&headers)?;
+        let answer = self.engine.query(&*self.source, request).await.map_err(status)?;
+        Ok(Response::new(rows(answer.schema, answer.batches.map_err(status))))
+    }
+
+    /// A query's schema is left out, which the protocol allows. Giving it would mean planning twice, and
+    /// clients fail if it differs from the stream's, as it would whenever a column was added in between.
+    async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+        let descriptor = request.into_inner();
+        let (mut info, command) = (FlightInfo::new(), command(&descriptor.cmd)?);
+        let ticket = match query_ticket(&command) {
+            Some(ticket) => ticket,
+            None => {
+                info.schema = schema_bytes(&*metadata::schema(command)?)?;
+                descriptor.cmd.clone()
+            }
+        };
+        let endpoint = FlightEndpoint::new().with_ticket(Ticket { ticket });
+        Ok(Response::new(info.with_endpoint(endpoint).with_descriptor(descriptor)))
+    }
+
+    async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
+        let (headers, _, descriptor) = request.into_parts();
+        let command = command(&descriptor.cmd)?;
+        let schema = match query_ticket(&command) {
+            None => metadata::schema(command)?,
+            Some(ticket) => {
+                let request = QueryTicket::decode(&ticket)?.into_request(&headers)?;
+                self.engine.describe(&*self.source, request).await.map_err(status)?.schema
+            }
+        };
+        Ok(Response::new(SchemaResult { schema: schema_bytes(&schema)? }))
+    }
+
+    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+        these([prepared::bind(request.into_inner()).await?])
+    }
+
+    async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+        let (headers, _, action) = request.into_parts();
+        match action.r#type.as_str() {
+            PREPARE => {
+                let body = Any::decode(action.body).map_err(malformed)?.value;
+                let sql = ActionCreatePreparedStatementRequest::decode(body).map_err(malformed)?.query;
+                these([arrow_flight::Result::new(
+                    self.prepare(sql, &headers).await?.as_any().encode_to_vec(),
+                )])
+            }
+            CLOSE => these([]),
+            other => Err(Status::unimplemented(format!("the action {other} is not supported"))),
+        }
+    }
+
+    async fn list_actions(&self, _: Request<Empty>) -> Reply<Self::ListActionsStream> {
+        these([PREPARE, CLOSE].map(|name| ActionType { r#type: name.into(), description: String::new() }))
+    }
+
+    /// There are no sessions to set up: every call carries the token.
+    async fn handshake(&self, _: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
+        these([HandshakeResponse::default()])
+    }
+
+    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
+        these([])
+    }
+
+    async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Reply<PollInfo> {
+        Err(Status::unimplemented("use GetFlightInfo"))
+    }
+
+    async fn do_exchange(&self, _: Request<Streaming<FlightData>>) -> Reply<Self::DoExchangeStream> {
+        Err(Status::unimplemented("use DoGet"))
+    }
+}

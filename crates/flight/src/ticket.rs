@@ -1,0 +1,72 @@
+//! A query as the JSON that InfluxDB's clients send, which also serves as our own tickets and handles.
+
+use arrow::array::RecordBatch;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tonic::Status;
+use tonic::metadata::MetadataMap;
+use windlass_sql::{Params, Request};
+
+use crate::{malformed, status};
+
+/// The headers that can name the database.
+const DATABASE_HEADERS: [&str; 3] = ["database", "bucket", "bucket-name"];
+
+/// A node may be given a ticket made by the release before or after its own, so fields are only ever added.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub(crate) struct QueryTicket {
+    #[serde(alias = "bucket", alias = "namespace_name")]
+    pub database: Option<String>,
+    pub sql_query: String,
+    pub query_type: Option<String>,
+    #[serde(default)]
+    pub params: serde_json::Value,
+    /// A prepared statement's parameters: one row, as an Arrow stream in Base64.
+    pub bound: Option<String>,
+}
+
+impl QueryTicket {
+    pub fn new(sql_query: String) -> Self {
+        Self { sql_query, ..Self::default() }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Status> {
+        serde_json::from_slice(bytes).map_err(malformed)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        serde_json::to_vec(self).expect("strings and JSON values always serialise").into()
+    }
+
+    pub fn bind(&mut self, row: &RecordBatch) -> Result<(), Status> {
+        let mut writer = StreamWriter::try_new(Vec::new(), &row.schema()).map_err(malformed)?;
+        writer.write(row).map_err(malformed)?;
+        self.bound = Some(BASE64_STANDARD.encode(writer.into_inner().map_err(malformed)?));
+        Ok(())
+    }
+
+    pub fn into_request(self, headers: &MetadataMap) -> Result<Request, Status> {
+        if let Some(other) = self.query_type.filter(|language| !language.eq_ignore_ascii_case("sql")) {
+            return Err(Status::invalid_argument(format!("Flight takes queries in SQL, not {other}")));
+        }
+        let params = match self.bound {
+            None => Params::from_json(&self.params),
+            Some(bound) => {
+                let bytes = BASE64_STANDARD.decode(bound).map_err(malformed)?;
+                let row = StreamReader::try_new(&bytes[..], None).map_err(malformed)?.next();
+                Params::from_row(&row.ok_or_else(|| malformed("no parameters"))?.map_err(malformed)?)
+            }
+        };
+        let database = self.database.map_or_else(|| database(headers), Ok)?;
+        Ok(Request { database, sql: self.sql_query, params: params.map_err(status)? })
+    }
+}
+
+pub(crate) fn database(headers: &MetadataMap) -> Result<String, Status> {
+    let named = DATABASE_HEADERS.into_iter().find_map(|name| headers.get(name));
+    let named = named.ok_or_else(|| Status::invalid_argument("name the database in a `database` header"))?;
+    named.to_str().map(str::to_owned).map_err(malformed)
+}
