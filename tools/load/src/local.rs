@@ -8,7 +8,8 @@ use windlass_harness::{Cluster, Minio, Options, Role};
 
 use crate::client::{Nodes, send};
 
-const SETTLE_PATH: &str = "/api/node/compact";
+pub const FLUSH_PATH: &str = "/api/node/flush";
+pub const COMPACT_PATH: &str = "/api/node/compact";
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(1800);
 const REPLICAS: usize = 3;
 
@@ -84,7 +85,7 @@ impl ClusterArgs {
 /// Has every node flush and compact all that it owns.
 pub async fn settle(nodes: &Nodes) -> Result<()> {
     let requests =
-        (0..nodes.urls.len()).map(|node| send(nodes.post(node, SETTLE_PATH).timeout(SETTLE_TIMEOUT), 204));
+        (0..nodes.urls.len()).map(|node| send(nodes.post(node, COMPACT_PATH).timeout(SETTLE_TIMEOUT), 204));
     futures::future::try_join_all(requests).await.context("cannot flush and compact")?;
     Ok(())
 }

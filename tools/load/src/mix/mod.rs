@@ -24,6 +24,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use windlass_harness::Cluster;
 
@@ -137,7 +138,7 @@ impl MixArgs {
     }
 }
 
-pub(crate) fn unix_now() -> Duration {
+pub fn unix_now() -> Duration {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
 }
 
@@ -161,6 +162,8 @@ pub struct Run {
     /// The (device, sample) of every correction, entered before it is sent.
     corrections: Mutex<HashSet<(usize, i64)>>,
     tasks: TaskTracker,
+    /// Ends the schedules early.
+    stopped: CancellationToken,
 }
 
 impl Run {
@@ -168,7 +171,16 @@ impl Run {
         let fleet = Fleet::new(args.shape()?);
         let progress = fleet.senders.iter().map(|_| Mutex::default()).collect();
         let (recorder, corrections, tasks) = (Recorder::default(), Mutex::default(), TaskTracker::new());
-        Ok(Arc::new(Self { args, fleet, nodes, recorder, progress, corrections, tasks }))
+        Ok(Arc::new(Self {
+            args,
+            fleet,
+            nodes,
+            recorder,
+            progress,
+            corrections,
+            tasks,
+            stopped: CancellationToken::new(),
+        }))
     }
 
     /// Offers the load. `operator` starts after the warm-up; it may restart processes and call
@@ -186,10 +198,10 @@ impl Run {
         let _probes = AbortOnDropHandle::new(tokio::spawn(async move { run.nodes.watch_readiness().await }));
         let monitor = tokio::spawn(monitor::watch(self.clone(), cluster.clone(), start, end));
         for sender in self.own_senders() {
-            self.tasks.spawn(self.clone().send_on_schedule(sender, start, end));
+            self.schedule(self.clone().send_on_schedule(sender, start, end));
         }
-        self.tasks.spawn(self.clone().query_on_schedule(start, end));
-        self.tasks.spawn(self.clone().storm_on_schedule(start, end));
+        self.schedule(self.clone().query_on_schedule(start, end));
+        self.schedule(self.clone().storm_on_schedule(start, end));
 
         sleep_until(start + self.args.warm_up).await;
         self.enter(Phase::STEADY, None);
@@ -205,6 +217,15 @@ impl Run {
     /// cluster.
     pub fn enter(&self, phase: Phase, faulty: Option<usize>) {
         self.recorder.enter(phase, faulty);
+    }
+
+    /// Ends the load before its duration is up. Requests that have begun still finish.
+    pub fn stop(&self) {
+        self.stopped.cancel();
+    }
+
+    fn schedule(&self, schedule: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn(self.stopped.clone().run_until_cancelled_owned(schedule));
     }
 
     fn own_senders(&self) -> impl Iterator<Item = usize> + use<> {
@@ -242,7 +263,7 @@ impl Run {
                     if due.elapsed() > RETRY_LIMIT {
                         return Err(failure);
                     }
-                    sleep(RETRY_PAUSE).await;
+                    sleep(RETRY_PAUSE.max(due.elapsed() / 20)).await;
                 }
                 outcome => {
                     self.recorder.finish(ticket);

@@ -48,6 +48,9 @@ pub(super) async fn watch(
     let (mut counters, mut seconds) = (Counters::default(), Vec::new());
     for second in 0..=(end - start).as_secs() {
         sleep_until(start + Duration::from_secs(second)).await;
+        if run.stopped.is_cancelled() {
+            break;
+        }
         let (phase, tally) = run.recorder.take_second();
         let (cpu, memory, store_requests, gauges) = Default::default();
         let unix_time = unix_now().as_secs_f64();

@@ -33,6 +33,8 @@ pub enum PhaseKind {
     WarmUp,
     /// The latency gates do not apply.
     Fault,
+    /// Requests are expected to fail.
+    Outage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -195,7 +197,9 @@ impl Recorder {
         if ticket.faulty != Some(node) {
             let mut state = self.0.lock();
             state.count(ticket.phase, |tally| tally.failures += 1);
-            state.print(false, format_args!("failed {:?} at {why}", ticket.class));
+            if ticket.phase.kind != PhaseKind::Outage {
+                state.print(false, format_args!("failed {:?} at {why}", ticket.class));
+            }
         }
     }
 

@@ -1,0 +1,163 @@
+//! What a history is made of. One event is one line of `history.jsonl`.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::keys::Table;
+
+/// Microseconds since the Unix epoch, from one monotonic clock.
+pub type Time = u64;
+/// Unique in a run. A line writes its ID into both of its fields, `a` and `b`.
+pub type LineId = u64;
+pub type RequestId = u64;
+
+/// What is promised: P1 to P7, and the rules around them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Promise {
+    /// An acknowledged point is in every later query, once, where it was written.
+    P1,
+    /// One total order of catalog records.
+    P2,
+    /// No member is below the committed level, and what is above it is refused clearly.
+    P3,
+    /// A query's catalog is as new as its data's.
+    P4,
+    /// A write succeeds or fails cleanly, in time, with one of the four statuses.
+    P5,
+    /// A write sent after another was acknowledged wins for good.
+    P6,
+    /// No request to a ready node fails while nothing unplanned is going on.
+    P7,
+    /// 400 lists exactly the bad lines, and they leave nothing behind.
+    Status400,
+    /// After 503 no point of the request is ever seen.
+    Status503,
+    /// A line is saved whole or not at all.
+    WholeLines,
+    /// What a query has shown stays.
+    Durable,
+    /// Service returns by itself, and no process dies of its own accord.
+    Recovery,
+    /// A node to which nothing was done is not evicted.
+    Bystanders,
+    /// A node on the wrong or an emptied bucket does not serve.
+    Bucket,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Line {
+    pub id: LineId,
+    pub slot: u32,
+    /// Also writes its ID into a new column, `c<ID>`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub new_column: bool,
+    /// Can never be valid, and names a column or table `ghost_<ID>`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub bad: bool,
+}
+
+/// Which node a request went to and when.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub node: usize,
+    /// Whether the node was reporting ready.
+    pub ready: bool,
+    pub start: Time,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Status {
+        code: u16,
+        retry_after: bool,
+        bad_lines: Vec<usize>,
+        text: String,
+    },
+    /// The connection was refused, so the node never saw the request.
+    NotSent,
+    /// No answer came.
+    Lost(String),
+}
+
+/// One row of a result: its slot, `a`, `b`, and the IDs in its new columns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Row(pub u32, pub Option<LineId>, pub Option<LineId>, pub Vec<LineId>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    Rows(Vec<Row>),
+    /// The node says that there is no such table or database.
+    Unknown(String),
+    /// A row that no client could have written.
+    Garbled(String),
+    Failed(Answer),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub level: u64,
+    pub incarnation: u64,
+}
+
+/// One node's answer to `GET /api/cluster`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub sequence: u64,
+    pub digest: String,
+    pub committed_level: u64,
+    pub coordinator: Option<String>,
+    pub nodes: Vec<Member>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// Recorded before the first byte leaves. A resend is a new request with the same lines.
+    Sent {
+        request: RequestId,
+        call: Call,
+        database: u8,
+        lines: Vec<Line>,
+        all_or_nothing: bool,
+    },
+    Answered {
+        request: RequestId,
+        answer: Answer,
+    },
+    Read {
+        call: Call,
+        table: Table,
+        slots: Range<u32>,
+        outcome: Outcome,
+    },
+    Viewed {
+        node: usize,
+        view: View,
+    },
+    /// The names in a database's catalog that start with `ghost_`.
+    Ghosts {
+        database: u8,
+        ids: Vec<LineId>,
+    },
+    /// An unplanned fault begins. The `silenced` nodes cannot be expected to answer in time.
+    Fault {
+        what: String,
+        silenced: Vec<usize>,
+    },
+    /// All faults are healed and every node serves again.
+    Calm,
+    /// Something planned, for whoever reads the history.
+    Note(String),
+    /// A violation that the driver of the faults saw directly.
+    Broken {
+        promise: Promise,
+        what: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub at: Time,
+    pub event: Event,
+}

@@ -1,0 +1,298 @@
+//! What goes wrong, and what the cluster must do about it besides answering truthfully.
+
+mod bucket;
+mod catalog;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tokio::time::{Instant, sleep, sleep_until};
+use windlass_load::client::send;
+use windlass_load::data::Rng;
+use windlass_load::local::{COMPACT_PATH, FLUSH_PATH};
+use windlass_load::mix::{Phase, PhaseKind, Run};
+
+use self::catalog::Blow;
+use crate::event::{Event, Promise, View};
+use crate::rig::{Harm, Rig};
+use crate::workload::Workload;
+
+/// Far above the targets for recovery, which a benchmark measures. Beyond this the cluster is stuck.
+const SERVES_WITHIN: Duration = Duration::from_secs(45);
+const STALE_PAUSE: Duration = Duration::from_secs(90);
+/// After service is back, requests that were caught by the fault may still fail for this long.
+const AFTERMATH: Duration = Duration::from_secs(1);
+/// The default budget of a node.
+const MEMORY_LIMIT: u64 = 2 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    /// A planned restart of a node
+    Restart,
+    /// A planned restart of a store process
+    RestartStore,
+    /// SIGKILL to a node, which half the time loses its disk
+    Kill,
+    /// SIGSTOP to a node
+    Pause,
+    KillCoordinator,
+    PauseCoordinator,
+    /// Half the nodes, rounded up, lose their disks at once
+    KillHalf,
+    PauseHalf,
+    KillAll,
+    /// Nodes are killed or paused one after another, faster than takeovers finish
+    Chain,
+    /// A node reaches neither its peers nor the store
+    Isolate,
+    IsolateCoordinator,
+    /// A node reaches the store but not its peers
+    CutPeers,
+    CutCoordinatorPeers,
+    /// A node reaches its peers but not the store
+    CutStore,
+    /// A node cannot call its peers, but they can call it
+    OneWayOut,
+    /// Its peers cannot call a node, but it can call them
+    OneWayIn,
+    /// A node's calls to its peers are carried out, but the replies are lost
+    LosePeerReplies,
+    /// A node's requests to the store are carried out, but the replies are lost
+    LoseStoreReplies,
+    /// Two nodes cannot reach each other
+    CutLink,
+    /// Two halves, both of which reach the store
+    Split,
+    KillStore,
+    PauseStore,
+    /// A store process is cut from the others, and nodes still reach it
+    IsolateStore,
+    KillNodeAndStore,
+    PauseNodeAndStore,
+    PauseAllStores,
+    KillStoreMajority,
+    KillEverything,
+    /// A node is paused for 90 s amid writes, commits, a flush and queries, while the others compact
+    Stale,
+    StaleCoordinator,
+    /// The whole store is down for a minute
+    StoreGone,
+    /// No packet reaches the store for a minute
+    StoreUnreachable,
+    /// A node is restarted on another cluster's bucket
+    WrongBucket,
+    /// The store comes back empty under running nodes, and later with its data
+    EmptiedBucket,
+}
+
+impl Fault {
+    /// Whether the rig has what the fault needs.
+    pub fn is_possible(self, rig: &Rig) -> bool {
+        use Fault::*;
+        let blow = catalog::aim(self, rig, &rig.nodes, &mut Rng::new(0, 0)).unwrap_or_default();
+        let cuts = blow.harms.iter().any(|harm| matches!(harm, Harm::Cut(..)));
+        let one_store =
+            matches!(self, KillStore | PauseStore | IsolateStore | KillNodeAndStore | PauseNodeAndStore);
+        let our_store =
+            one_store || matches!(self, RestartStore | KillStoreMajority | KillEverything | EmptiedBucket);
+        (!cuts || rig.network.is_some()) && (!our_store || !rig.on_minio() && rig.stores.len() >= 3)
+    }
+
+    /// Whether it takes a minute or more.
+    pub fn is_long(self) -> bool {
+        matches!(self, Self::Stale | Self::StaleCoordinator | Self::StoreGone | Self::StoreUnreachable)
+    }
+
+    fn strikes_coordinator(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            KillCoordinator | PauseCoordinator | IsolateCoordinator | CutCoordinatorPeers | StaleCoordinator
+        )
+    }
+}
+
+/// Inflicts faults and watches the cluster get over them.
+pub struct Driver {
+    pub rig: Rig,
+    pub workload: Arc<Workload>,
+    pub mix: Arc<Run>,
+    pub rng: Rng,
+    /// Off on a machine so starved that nodes may be evicted for being slow.
+    pub timely: bool,
+}
+
+impl Driver {
+    /// Runs one fault from a calm cluster back to a calm one. An error means that the cluster is beyond help.
+    pub async fn strike(&mut self, fault: Fault) -> Result<()> {
+        let before = self.view().await?;
+        let mut nodes = self.rig.nodes.clone();
+        self.rng.shuffle(&mut nodes);
+        if fault.strikes_coordinator() {
+            nodes.sort_by_key(|node| Some(node) != before.coordinator.as_ref());
+        }
+        let store = self.rng.pick(&self.rig.stores).clone();
+        let victims = match (fault, catalog::aim(fault, &self.rig, &nodes, &mut self.rng)) {
+            (_, Some(blow)) => self.deal(fault, blow).await?,
+            (Fault::Restart, _) => return self.restart(&nodes[0]).await,
+            (Fault::RestartStore, _) => return self.restart(&store).await,
+            (Fault::Stale | Fault::StaleCoordinator, _) => self.stale(&nodes[0], async |_| Ok(())).await?,
+            (Fault::Chain, _) => self.chain(&nodes[1..]).await?,
+            (Fault::WrongBucket, _) => self.wrong_bucket(&nodes[0]).await?,
+            (Fault::EmptiedBucket, _) => self.emptied_bucket().await?,
+            (_, None) => unreachable!("{fault:?} has neither a blow nor a script"),
+        };
+        self.recover().await?;
+        let after = self.view().await?;
+        let bystanders = before.nodes.iter().filter(|member| !victims.contains(&member.name));
+        for member in bystanders.filter(|member| self.timely && !after.nodes.contains(member)) {
+            self.workload.history.broken(Promise::Bystanders, format!("{} was evicted", member.name));
+        }
+        Ok(())
+    }
+
+    /// A planned restart. It is no fault: no request to a ready node may fail.
+    pub async fn restart(&self, name: &str) -> Result<()> {
+        self.workload.history.note(format!("restart {name}"));
+        self.rig.cluster.restart(name).await
+    }
+
+    /// Returns the victims.
+    async fn deal(&mut self, fault: Fault, blow: Blow) -> Result<Vec<String>> {
+        // Half the faults end at a random moment of the failover, and half outlast it.
+        let outlasts = blow.survivable && self.rng.chance(0.5);
+        let lasts = blow
+            .lasts
+            .unwrap_or(Duration::from_secs(if blow.survivable { 4 } else { 8 }).mul_f64(self.rng.unit()));
+        self.inflict(&format!("{fault:?} {:?}", blow.victims), &blow.harms).await?;
+        if outlasts {
+            self.expect_survivors(&blow.victims).await;
+        }
+        sleep(lasts).await;
+        Ok(blow.victims)
+    }
+
+    /// Harms processes at a moment when the nodes among them are busy with everything at once.
+    pub async fn inflict(&mut self, what: &str, harms: &[Harm]) -> Result<()> {
+        let stopped = harms.iter().filter_map(|harm| match harm {
+            Harm::Kill(name) | Harm::Destroy(name) | Harm::Pause(name) => Some(name),
+            Harm::Cut(..) => None,
+        });
+        let stopped: Vec<&String> = stopped.collect();
+        let silenced: Vec<usize> = stopped.iter().filter_map(|name| self.rig.node_number(name)).collect();
+        let busy = match harms.first() {
+            Some(Harm::Cut(name, ..)) => self.rig.node_number(name),
+            _ => silenced.first().copied(),
+        };
+        self.begin(format!("{what}, stopping {stopped:?}"), silenced);
+        let busy = busy.unwrap_or(self.rng.below(self.rig.nodes.len()));
+        let chore = *self.rng.pick(&[FLUSH_PATH, COMPACT_PATH]);
+        self.ask(busy, chore);
+        self.workload.burst(busy);
+        sleep(Duration::from_millis(30).mul_f64(self.rng.unit().powi(2))).await;
+        self.rig.inflict(harms).await
+    }
+
+    pub fn begin(&self, what: String, silenced: Vec<usize>) {
+        self.mix.enter(Phase { kind: PhaseKind::Outage, name: "faults" }, None);
+        self.workload.history.record(Event::Fault { what, silenced });
+    }
+
+    /// Starts a flush or a compaction on a node, and does not wait for it.
+    fn ask(&self, node: usize, chore: &str) {
+        self.workload.tasks.spawn(send(self.workload.nodes.post(node, chore).timeout(SERVES_WITHIN), 204));
+    }
+
+    /// While the fault lasts, every node but the victims must serve; if all are victims, some node must.
+    pub async fn expect_survivors(&self, victims: &[String]) {
+        let (nodes, workload) = (&self.rig.nodes, &self.workload);
+        let others: Vec<usize> = (0..nodes.len()).filter(|&node| !victims.contains(&nodes[node])).collect();
+        let serving = async || match others.is_empty() {
+            true => self.serving(0..nodes.len()).await.contains(&true),
+            false => !self.serving(others.iter().copied()).await.contains(&false),
+        };
+        match Rig::until(SERVES_WITHIN, serving).await {
+            Some(took) => workload.history.note(format!("  the others serve after {took:.1?}")),
+            None => workload
+                .history
+                .broken(Promise::Recovery, format!("the others do not serve within {SERVES_WITHIN:?}")),
+        }
+    }
+
+    async fn serving(&self, nodes: impl Iterator<Item = usize>) -> Vec<bool> {
+        futures::future::join_all(nodes.map(|node| self.workload.serves(node))).await
+    }
+
+    /// Pauses a node until the cluster has long moved on. `meanwhile` runs once the others have taken over.
+    pub async fn stale(
+        &mut self,
+        victim: &str,
+        meanwhile: impl AsyncFnOnce(&mut Self) -> Result<()>,
+    ) -> Result<Vec<String>> {
+        let (victims, wake) = (vec![victim.to_owned()], Instant::now() + STALE_PAUSE);
+        self.inflict("Stale", &[Harm::Pause(victim.into())]).await?;
+        self.expect_survivors(&victims).await;
+        meanwhile(self).await?;
+        while Instant::now() < wake {
+            (0..self.rig.nodes.len())
+                .filter(|&node| self.rig.nodes[node] != victim)
+                .for_each(|node| self.ask(node, COMPACT_PATH));
+            sleep_until(wake.min(Instant::now() + STALE_PAUSE / 6)).await;
+        }
+        // These wait in its sockets, and race its discovery that it was evicted.
+        self.workload.burst(self.rig.node_number(victim).context("no such node")?);
+        sleep(Duration::from_millis(100)).await;
+        Ok(victims)
+    }
+
+    async fn chain(&mut self, victims: &[String]) -> Result<Vec<String>> {
+        for victim in victims {
+            let harm = self.rng.pick(&[Harm::Destroy as fn(_) -> _, Harm::Pause])(victim.clone());
+            let gap = Duration::from_millis(if matches!(harm, Harm::Pause(_)) { 3000 } else { 500 });
+            self.inflict("Chain", &[harm]).await?;
+            sleep(gap.mul_f64(self.rng.unit())).await;
+        }
+        Ok(victims.into())
+    }
+
+    /// Heals everything and demands that every node serves again.
+    pub async fn recover(&self) -> Result<()> {
+        let (history, start) = (&self.workload.history, Instant::now());
+        for process in self.rig.fallen() {
+            history.broken(
+                Promise::Recovery,
+                format!("{} ended by itself. {}", process.name, process.log_tail()),
+            );
+        }
+        for node in self.rig.nodes.iter().filter(|node| self.rig.cluster.usage(node).memory > MEMORY_LIMIT) {
+            history
+                .broken(Promise::P5, format!("{node} holds {} bytes", self.rig.cluster.usage(node).memory));
+        }
+        history.note("  heal");
+        self.rig.heal().await?;
+        let whole = async || {
+            let members = self.workload.view(0).await.map_or(0, |view| view.nodes.len());
+            members == self.rig.nodes.len() && !self.serving(0..self.rig.nodes.len()).await.contains(&false)
+        };
+        if Rig::until(SERVES_WITHIN, whole).await.is_none() {
+            bail!("not every node serves {SERVES_WITHIN:?} after the healing");
+        }
+        history.note(format!("  all serve after {:.1?}", start.elapsed()));
+        sleep(AFTERMATH).await;
+        self.mix.enter(Phase::STEADY, None);
+        history.record(Event::Calm);
+        Ok(())
+    }
+
+    /// The cluster as any node that answers sees it.
+    pub async fn view(&self) -> Result<View> {
+        let mut view = None;
+        let answered = async || {
+            view = self.workload.view(self.workload.nodes.pick()).await;
+            view.is_some()
+        };
+        Rig::until(SERVES_WITHIN, answered).await;
+        view.context("no node answers /api/cluster")
+    }
+}

@@ -1,0 +1,162 @@
+//! The promises as a pure function of the history.
+//!
+//! [`points`] judges what queries show, [`answers`] the statuses and their timing, and [`catalog`] what
+//! nodes say of the log. The tests doctor a sound history in one way for each rule.
+
+mod answers;
+mod catalog;
+mod points;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+
+use self::answers::Answers;
+use self::catalog::Catalog;
+use self::points::{Fate, Points};
+use crate::event::{Call, Entry, Event, Line, Outcome, Promise, RequestId, Time};
+use crate::history::clock;
+
+const EXAMPLES_PER_PROMISE: usize = 5;
+
+/// What the rules return: each broken promise, with the evidence.
+type Breaches = Vec<(Promise, String)>;
+
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub at: Time,
+    pub promise: Promise,
+    pub what: String,
+    /// The latest fault or planned step before it.
+    pub after: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} VIOLATION of {:?}: {} [after {}]", clock(self.at), self.promise, self.what, self.after)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Findings {
+    /// How much was checked, so that a run in which nothing happened cannot pass for a clean one.
+    pub counts: BTreeMap<String, u64>,
+    /// For each broken promise, how often and the first few cases.
+    pub violations: BTreeMap<Promise, (u64, Vec<Violation>)>,
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.counts.iter().try_for_each(|(what, count)| writeln!(f, "{count:>10} {what}"))?;
+        for (promise, (count, examples)) in &self.violations {
+            writeln!(f, "{count:>10} violations of {promise:?}, such as:")?;
+            examples.iter().try_for_each(|example| writeln!(f, "{example}"))?;
+        }
+        Ok(())
+    }
+}
+
+struct Request {
+    call: Call,
+    lines: Vec<Line>,
+    all_or_nothing: bool,
+}
+
+pub struct Judge {
+    open: HashMap<RequestId, Request>,
+    points: Points,
+    answers: Answers,
+    catalog: Catalog,
+    findings: Findings,
+    latest_step: String,
+}
+
+impl Judge {
+    /// With `timely` off, the rules that a starved machine would break are left out.
+    pub fn new(timely: bool) -> Self {
+        Self {
+            open: HashMap::new(),
+            points: Points::default(),
+            answers: Answers::new(timely),
+            catalog: Catalog::default(),
+            findings: Findings::default(),
+            latest_step: "the start".into(),
+        }
+    }
+
+    pub fn findings(&self) -> &Findings {
+        &self.findings
+    }
+
+    /// Takes the next entry and returns the violations that it reveals.
+    pub fn observe(&mut self, entry: &Entry) -> Vec<Violation> {
+        let mut violations = Vec::new();
+        for (promise, what) in self.apply(entry.at, &entry.event) {
+            let violation = Violation { at: entry.at, promise, what, after: self.latest_step.clone() };
+            let (count, examples) = self.findings.violations.entry(promise).or_default();
+            *count += 1;
+            if examples.len() < EXAMPLES_PER_PROMISE {
+                examples.push(violation.clone());
+            }
+            violations.push(violation);
+        }
+        violations
+    }
+
+    fn apply(&mut self, now: Time, event: &Event) -> Breaches {
+        let mut breaches = Breaches::new();
+        match event {
+            Event::Sent { request, call, database, lines, all_or_nothing } => {
+                lines.iter().for_each(|line| self.points.sent(*database, line, *request, call.start));
+                self.open.insert(
+                    *request,
+                    Request { call: *call, lines: lines.clone(), all_or_nothing: *all_or_nothing },
+                );
+            }
+            Event::Answered { request: id, answer } => {
+                let Some(request) = self.open.remove(id) else { return breaches };
+                self.count(format!("writes answered {}", answers::label(answer)), 1);
+                let fate = self.answers.write(now, *id, &request, answer, &mut breaches);
+                for line in &request.lines {
+                    let fate = if line.bad { Fate::Refused(Promise::Status400) } else { fate };
+                    self.points.answered(now, line.id, fate, &mut breaches);
+                }
+            }
+            Event::Read { call, table, slots, outcome } => {
+                match outcome {
+                    Outcome::Failed(answer) => {
+                        self.count(format!("queries failed with {}", answers::label(answer)), 1)
+                    }
+                    Outcome::Rows(rows) => self.count("rows checked".into(), rows.len() as u64),
+                    Outcome::Unknown(_) | Outcome::Garbled(_) => {}
+                }
+                self.count("queries".into(), 1);
+                self.answers.read(call, outcome, &mut breaches);
+                self.points.read(now, call, *table, slots.clone(), outcome, &mut breaches);
+            }
+            Event::Viewed { node, view } => {
+                let compared = self.catalog.viewed(*node, view, &mut breaches);
+                self.count("catalog digests compared between nodes".into(), compared.into());
+            }
+            Event::Ghosts { database, ids } => {
+                let left =
+                    |id| (Promise::Status400, format!("bad line {id} left schema in database {database}"));
+                breaches.extend(ids.iter().map(left));
+            }
+            Event::Fault { what, silenced } => {
+                self.count("faults".into(), 1);
+                self.answers.fault(silenced);
+                self.latest_step = what.clone();
+            }
+            Event::Calm => self.answers.calm(now),
+            Event::Note(_) => {}
+            Event::Broken { promise, what } => breaches.push((*promise, what.clone())),
+        }
+        breaches
+    }
+
+    fn count(&mut self, what: String, amount: u64) {
+        *self.findings.counts.entry(what).or_default() += amount;
+    }
+}

@@ -1,0 +1,250 @@
+//! Each rule can fail: a sound history is doctored in one way, and exactly one promise must break.
+
+use super::Judge;
+use crate::event::Promise::*;
+use crate::event::*;
+use crate::keys::Table;
+
+const SLOT: u32 = 7;
+
+struct Script {
+    judge: Judge,
+    now: Time,
+}
+
+fn status(code: u16) -> Answer {
+    Answer::Status { code, retry_after: code > 500, bad_lines: Vec::new(), text: String::new() }
+}
+
+fn listing(bad_lines: &[usize]) -> Answer {
+    Answer::Status { code: 400, retry_after: false, bad_lines: bad_lines.into(), text: String::new() }
+}
+
+fn line(id: LineId) -> Line {
+    Line { id, slot: SLOT, new_column: false, bad: false }
+}
+
+fn bad(id: LineId) -> Line {
+    Line { bad: true, ..line(id) }
+}
+
+fn shows(id: LineId) -> Outcome {
+    Outcome::Rows(vec![Row(SLOT, Some(id), Some(id), Vec::new())])
+}
+
+fn nothing() -> Outcome {
+    Outcome::Rows(Vec::new())
+}
+
+fn view(sequence: u64, digest: &str, committed_level: u64) -> View {
+    let nodes = vec![Member { name: "node1".into(), level: 20, incarnation: 2 }];
+    View { sequence, digest: digest.into(), committed_level, coordinator: None, nodes }
+}
+
+impl Script {
+    fn event(&mut self, event: Event) -> &mut Self {
+        self.now += 10;
+        // Through JSON, as a replay would read it.
+        let text = serde_json::to_string(&Entry { at: self.now, event }).unwrap();
+        self.judge.observe(&serde_json::from_str(&text).unwrap());
+        self
+    }
+
+    fn call(&self) -> Call {
+        Call { node: 0, ready: true, start: self.now + 1 }
+    }
+
+    fn send_as(&mut self, request: RequestId, lines: &[Line], all_or_nothing: bool) -> &mut Self {
+        self.event(Event::Sent {
+            request,
+            call: self.call(),
+            database: 0,
+            lines: lines.into(),
+            all_or_nothing,
+        })
+    }
+
+    fn send(&mut self, id: LineId) -> &mut Self {
+        self.send_as(id, &[line(id)], false)
+    }
+
+    fn answer(&mut self, request: RequestId, answer: Answer) -> &mut Self {
+        self.event(Event::Answered { request, answer })
+    }
+
+    fn write(&mut self, id: LineId, code: u16) -> &mut Self {
+        self.send(id).answer(id, status(code))
+    }
+
+    fn read_from(&mut self, call: Call, outcome: Outcome) -> &mut Self {
+        self.event(Event::Read { call, table: Table::of(0, SLOT), slots: 0..100, outcome })
+    }
+
+    fn read(&mut self, outcome: Outcome) -> &mut Self {
+        self.read_from(self.call(), outcome)
+    }
+
+    fn wait(&mut self, seconds: u64) -> &mut Self {
+        self.now += seconds * 1_000_000;
+        self
+    }
+
+    fn view(&mut self, node: usize, view: View) -> &mut Self {
+        self.event(Event::Viewed { node, view })
+    }
+}
+
+/// `script(_, false)` must be sound, and `script(_, true)` must break `promise` alone.
+#[track_caller]
+fn doctored(promise: Promise, script: impl Fn(&mut Script, bool) -> &mut Script) {
+    for doctor in [false, true] {
+        let mut history = Script { judge: Judge::new(true), now: 0 };
+        script(&mut history, doctor);
+        let findings = history.judge.findings();
+        let broken: Vec<Promise> = findings.violations.keys().copied().collect();
+        assert_eq!(broken, Vec::from_iter(doctor.then_some(promise)), "doctored: {doctor}\n{findings}");
+    }
+}
+
+fn pick<T>(doctor: bool, sound: T, doctored: T) -> T {
+    if doctor { doctored } else { sound }
+}
+
+#[test]
+fn an_acknowledged_point_must_be_there() {
+    doctored(P1, |s, d| s.write(1, 204).read(pick(d, shows(1), nothing())));
+    doctored(P1, |s, d| s.write(1, pick(d, 504, 204)).read(nothing()));
+    doctored(P1, |s, d| s.send_as(1, &[line(1), bad(2)], !d).answer(1, listing(&[2])).read(nothing()));
+}
+
+#[test]
+fn only_a_query_that_began_earlier_may_miss_a_point() {
+    doctored(P1, |s, d| {
+        let early = s.send(1).call();
+        let late = s.answer(1, status(204)).call();
+        s.read_from(pick(d, early, late), nothing())
+    });
+}
+
+#[test]
+fn a_point_must_be_where_it_was_written_and_only_once() {
+    let row = |slot| Row(slot, Some(1), Some(1), Vec::new());
+    doctored(P1, |s, d| s.write(1, 504).read(Outcome::Rows(vec![row(pick(d, SLOT, 8))])));
+    doctored(P1, |s, d| s.write(1, 204).read(Outcome::Rows(vec![row(SLOT); pick(d, 1, 2)])));
+    doctored(P1, |s, d| s.write(1, 504).read(shows(pick(d, 1, 99))));
+    doctored(P1, |s, d| s.read(pick(d, nothing(), Outcome::Garbled("wrong series".into()))));
+}
+
+#[test]
+fn equal_sequence_numbers_must_have_equal_digests() {
+    doctored(P2, |s, d| s.view(0, view(5, "aa", 20)).view(1, view(pick(d, 6, 5), "bb", 20)));
+}
+
+#[test]
+fn the_level_must_not_fall_nor_pass_a_member() {
+    doctored(P3, |s, d| s.view(0, view(5, "aa", pick(d, 20, 21))));
+    doctored(P3, |s, d| s.view(0, view(5, "aa", 19)).view(0, view(6, "bb", pick(d, 20, 18))));
+    doctored(P3, |s, d| s.view(0, view(6, "bb", 19)).view(1, view(5, "aa", pick(d, 18, 20))));
+}
+
+#[test]
+fn a_query_must_know_the_tables_and_columns_of_its_data() {
+    let with = |id, columns: &[LineId]| Outcome::Rows(vec![Row(SLOT, Some(id), Some(id), columns.into())]);
+    let wide = [Line { new_column: true, ..line(1) }];
+    doctored(P4, |s, d| s.write(1, pick(d, 504, 204)).read(Outcome::Unknown("no such table".into())));
+    doctored(P4, |s, d| s.send_as(1, &wide, false).read(with(1, pick(d, &[1], &[]))));
+    doctored(P4, |s, d| {
+        s.send_as(1, &wide, false).answer(1, status(204)).write(2, 204).read(with(2, pick(d, &[1], &[])))
+    });
+}
+
+#[test]
+fn a_failure_must_be_clean_and_in_time() {
+    let worded = |retry_after, text: &str| Answer::Status {
+        code: 503,
+        retry_after,
+        bad_lines: vec![],
+        text: text.into(),
+    };
+    doctored(P5, |s, d| s.write(1, pick(d, 503, 500)));
+    doctored(P5, |s, d| s.send(1).answer(1, worded(!d, "busy")));
+    doctored(P5, |s, d| s.send(1).answer(1, worded(true, pick(d, "busy", "a partial write"))));
+    doctored(P5, |s, d| s.send(1).wait(pick(d, 4, 6)).answer(1, status(504)));
+    doctored(P5, |s, d| s.read(Outcome::Failed(status(pick(d, 503, 500)))));
+    doctored(P5, |s, d| {
+        let pause = Event::Fault { what: "pause".into(), silenced: vec![pick(d, 0, 1)] };
+        s.send(1).event(pause).wait(90).event(Event::Calm).answer(1, status(504))
+    });
+}
+
+#[test]
+fn the_later_write_must_win() {
+    doctored(P6, |s, d| s.write(1, 204).write(2, 204).read(shows(pick(d, 2, 1))));
+    doctored(P6, |s, d| s.write(1, pick(d, 504, 204)).write(2, 204).read(shows(2)).read(shows(1)));
+    doctored(P6, |s, d| s.write(1, 204).write(2, 504).read(shows(pick(d, 1, 2))).read(shows(1)));
+}
+
+#[test]
+fn either_of_two_racing_writes_may_win_but_for_good() {
+    doctored(P6, |s, d| {
+        s.send(1)
+            .send(2)
+            .answer(1, status(204))
+            .answer(2, status(204))
+            .read(shows(1))
+            .read(shows(pick(d, 1, 2)))
+    });
+}
+
+#[test]
+fn a_resent_line_may_return_only_if_an_attempt_is_unaccounted_for() {
+    doctored(P6, |s, d| {
+        s.write(1, pick(d, 504, 503)).send_as(9, &[line(1)], false).answer(9, status(204));
+        s.write(2, 204).read(shows(1))
+    });
+}
+
+#[test]
+fn a_ready_node_must_not_fail_while_all_is_calm() {
+    let fault = || Event::Fault { what: "kill".into(), silenced: Vec::new() };
+    doctored(P7, |s, d| s.event(Event::Calm).write(1, pick(d, 204, 503)));
+    doctored(P7, |s, d| {
+        s.event(Event::Calm)
+            .send(1)
+            .event(pick(d, fault(), Event::Note("restart".into())))
+            .answer(1, Answer::NotSent)
+    });
+    doctored(P7, |s, d| {
+        let call = Call { ready: d, ..s.event(Event::Calm).call() };
+        s.read_from(call, Outcome::Failed(status(503)))
+    });
+}
+
+#[test]
+fn a_400_must_list_the_bad_lines_and_leave_nothing_of_them() {
+    let lines = [line(1), bad(2)];
+    doctored(Status400, |s, d| s.send_as(1, &lines, false).answer(1, listing(pick(d, &[2], &[1, 2]))));
+    doctored(Status400, |s, d| s.send_as(1, &lines, false).answer(1, pick(d, listing(&[2]), status(204))));
+    doctored(Status400, |s, d| s.write(1, pick(d, 204, 400)));
+    doctored(Status400, |s, d| s.send_as(1, &lines, false).answer(1, status(504)).read(shows(pick(d, 1, 2))));
+    doctored(Status400, |s, d| s.send_as(1, &lines, d).answer(1, listing(&[2])).read(shows(1)));
+    doctored(Status400, |s, d| s.event(Event::Ghosts { database: 0, ids: pick(d, vec![], vec![2]) }));
+}
+
+#[test]
+fn a_503_must_leave_no_point() {
+    doctored(Status503, |s, d| s.write(1, pick(d, 504, 503)).wait(100).read(shows(1)));
+    doctored(Status503, |s, d| s.send(1).read(shows(1)).answer(1, status(pick(d, 504, 503))));
+}
+
+#[test]
+fn a_line_must_be_whole() {
+    let row = |b| Outcome::Rows(vec![Row(SLOT, Some(1), b, Vec::new())]);
+    doctored(WholeLines, |s, d| s.write(1, 504).read(row(pick(d, Some(1), None))));
+    doctored(WholeLines, |s, d| s.write(1, 504).write(2, 504).read(row(Some(pick(d, 1, 2)))));
+}
+
+#[test]
+fn what_was_shown_must_stay() {
+    doctored(Durable, |s, d| s.write(1, 504).read(pick(d, nothing(), shows(1))).read(nothing()));
+}

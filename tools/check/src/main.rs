@@ -1,0 +1,62 @@
+//! The `windlass-check` command.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use windlass_check::judge::Judge;
+use windlass_check::network::{Network, enter_namespace};
+use windlass_check::recover::{self, RecoverArgs};
+use windlass_check::{CheckArgs, check, history};
+
+/// Checks Windlass's promises on real processes that fail under load. The exit status is 1 on a violation.
+#[derive(Parser)]
+#[command(version, args_conflicts_with_subcommands = true)]
+struct Cli {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    check: CheckArgs,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Measure how long clients wait when a process fails
+    Recover(Box<RecoverArgs>),
+    /// Judge a saved history again
+    Replay {
+        history: PathBuf,
+        /// The run was made with --untimed
+        #[arg(long)]
+        untimed: bool,
+    },
+}
+
+fn main() -> Result<ExitCode> {
+    let cli = Cli::parse();
+    let runtime = || tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
+    let (passed, text) = match cli.command {
+        None => {
+            let network = network()?;
+            let verdict = runtime()?.block_on(check(&cli.check, network))?;
+            (verdict.passed(), verdict.to_string())
+        }
+        Some(Command::Recover(args)) => {
+            let network = network()?;
+            let recovery = runtime()?.block_on(recover::measure(&args, network))?;
+            (recovery.passed(), recovery.to_string())
+        }
+        Some(Command::Replay { history, untimed }) => {
+            let findings = history::replay(&history, Judge::new(!untimed))?;
+            (findings.violations.is_empty(), findings.to_string())
+        }
+    };
+    println!("{text}");
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn network() -> Result<Option<Network>> {
+    windlass_load::local::raise_file_limit()?;
+    Ok(enter_namespace().inspect_err(|error| eprintln!("no partitions in this run: {error:#}")).ok())
+}
