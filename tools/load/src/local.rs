@@ -85,7 +85,7 @@ impl ClusterArgs {
 /// Has every node flush and compact all that it owns.
 pub async fn settle(nodes: &Nodes) -> Result<()> {
     let requests =
-        (0..nodes.urls.len()).map(|node| send(nodes.post(node, COMPACT_PATH).timeout(SETTLE_TIMEOUT), 204));
+        (0..nodes.urls.len()).map(|node| send(nodes.post(node, COMPACT_PATH).timeout(SETTLE_TIMEOUT), 200));
     futures::future::try_join_all(requests).await.context("cannot flush and compact")?;
     Ok(())
 }

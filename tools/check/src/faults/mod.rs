@@ -201,7 +201,7 @@ impl Driver {
 
     /// Starts a flush or a compaction on a node, and does not wait for it.
     fn ask(&self, node: usize, chore: &str) {
-        self.workload.tasks.spawn(send(self.workload.nodes.post(node, chore).timeout(SERVES_WITHIN), 204));
+        self.workload.tasks.spawn(send(self.workload.nodes.post(node, chore).timeout(SERVES_WITHIN), 200));
     }
 
     /// While the fault lasts, every node but the victims must serve; if all are victims, some node must.
