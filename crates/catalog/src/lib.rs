@@ -11,6 +11,7 @@
 //! This crate does no I/O and has no clock or randomness. `windlass-log` stores and moves its bytes.
 
 mod attachments;
+pub mod checkpoint;
 mod database;
 mod draft;
 mod entry;

@@ -144,6 +144,11 @@ impl PartState {
         }
     }
 
+    /// The table of this name, if this is a directory that lists one.
+    pub fn table_named(&self, name: &str) -> Option<TableId> {
+        if let Self::Directory(directory) = self { directory.get(name) } else { None }
+    }
+
     /// # Panics
     /// If this is a table.
     pub fn into_directory(self) -> Directory {

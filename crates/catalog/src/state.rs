@@ -109,6 +109,16 @@ impl Catalog {
         self.members.values()
     }
 
+    /// The members that joined after `after`, up to and including `through`.
+    pub fn members_between(
+        &self,
+        after: Incarnation,
+        through: Incarnation,
+    ) -> impl Iterator<Item = &Arc<Member>> {
+        let later = self.members.range(after.next()..).map(|(_, member)| member);
+        later.take_while(move |member| member.incarnation <= through)
+    }
+
     pub fn member(&self, incarnation: Incarnation) -> Option<&Arc<Member>> {
         self.members.get(&incarnation)
     }

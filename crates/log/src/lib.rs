@@ -1,1 +1,36 @@
-//! The catalog log on object storage.
+//! The catalog log on object storage, and one node's view of it.
+//!
+//! Entry N is a create-only object that is never deleted, so the store's conditional put is the only
+//! arbiter and a missing N+1 always means that N is the tail. Everything else here is about speed:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `replica` | applies entries in order, publishes snapshots, and halts |
+//! | `tail` | shares reads of the tail among callers, and through relays among nodes |
+//! | `outbox`, `route` | batch a node's intents and find who will commit them |
+//! | `coordinator` | judges everybody's intents and puts them as one entry |
+//! | `push` | spreads new entries through a tree |
+//! | `schemas` | loads and caches tables on demand |
+//! | `checkpoint` | writes, merges and deletes checkpoints |
+//!
+//! This crate knows no policy: whom to evict, where to place shards and when to raise the level are for
+//! its callers to decide.
+
+mod checkpoint;
+mod config;
+mod coordinator;
+mod error;
+mod handle;
+mod message;
+mod open;
+mod outbox;
+mod push;
+mod replica;
+mod route;
+mod schemas;
+pub mod stored;
+mod tail;
+
+pub use config::LogConfig;
+pub use error::{CommitError, Halt, LogError};
+pub use handle::Log;

@@ -1,0 +1,36 @@
+//! What differs between one node's log and another's.
+
+use windlass_base::{ClusterId, Level};
+use windlass_catalog::{Limits, SUPPORTED_LEVEL};
+
+/// Settings for [`crate::Log::open`].
+#[derive(Clone, Debug)]
+pub struct LogConfig {
+    /// The highest level this node supports, and the first level of a cluster that it founds.
+    pub level: Level,
+    /// The cluster that the bucket must hold, if the node knows.
+    pub cluster: Option<ClusterId>,
+    /// Whether to found a cluster in an empty bucket. Never done if `cluster` is set.
+    pub create: bool,
+    pub limits: Limits,
+    /// Memory for table schemas.
+    pub cache_bytes: usize,
+    /// The coordinator writes a checkpoint after this many entries, or sooner if they are large.
+    pub checkpoint_entries: usize,
+    /// In a cluster of more members than this, relays read the tail for the rest.
+    pub direct_readers: usize,
+}
+
+impl Default for LogConfig {
+    fn default() -> Self {
+        Self {
+            level: SUPPORTED_LEVEL,
+            cluster: None,
+            create: true,
+            limits: Limits::default(),
+            cache_bytes: 256 << 20,
+            checkpoint_entries: 128,
+            direct_readers: 8,
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! Judging everybody's intents and putting them as one entry.
+//!
+//! Every log runs this, and any may be asked to commit. Two doing so at once are slow but safe, since only
+//! one put of an entry can win.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
+use windlass_base::metrics::Counter;
+use windlass_base::{HashMap, Incarnation};
+use windlass_blob::Created;
+use windlass_catalog::{Author, Catalog, Draft, Entry, Part, PartState, Verdict};
+
+use crate::LogError;
+use crate::message::{Batch, Header, Reply, Role};
+use crate::outbox::Refusals;
+use crate::replica::{PATIENCE, Replica};
+use crate::stored::{decode_entry, entry_key};
+
+/// Further batches are sent back.
+const MAX_QUEUED_BATCHES: usize = 4096;
+/// An entry takes no further batch once it is this large.
+const ENTRY_BYTES: usize = 1 << 20;
+/// A batch that has waited this long has been sent again or given up.
+const BATCH_LIFETIME: Duration = Duration::from_secs(3);
+/// Every member applies every entry, so the least time between entries grows with their number.
+const PERIOD_PER_MEMBER: Duration = Duration::from_micros(200);
+const MIN_PERIOD: Duration = Duration::from_millis(4);
+const MAX_PERIOD: Duration = Duration::from_millis(40);
+/// How often a busy coordinator pauses for long enough that a challenger's put can land.
+const GAP_EVERY: Duration = Duration::from_secs(1);
+const MAX_GAP: Duration = Duration::from_millis(200);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+/// The batches that wait for an entry.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    queue: Mutex<Queue>,
+    wake: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    batches: VecDeque<Waiting>,
+    /// The highest batch number of each channel, and when it came.
+    numbers: HashMap<u64, (u64, Instant)>,
+}
+
+struct Waiting {
+    batch: Batch,
+    arrived: Instant,
+    /// Dropped unanswered to have the batch sent again.
+    answer: oneshot::Sender<Refusals>,
+}
+
+impl Queue {
+    fn admit(&mut self, waiting: Waiting) {
+        let (Header { channel, number, .. }, now) = (waiting.batch.header, waiting.arrived);
+        while self.batches.front().is_some_and(|oldest| now - oldest.arrived > BATCH_LIFETIME) {
+            self.batches.pop_front();
+        }
+        if self.numbers.len() > MAX_QUEUED_BATCHES {
+            self.numbers.retain(|_, (_, seen)| now - *seen < PATIENCE);
+        }
+        let highest = self.numbers.entry(channel).or_insert((0, now));
+        if number > highest.0 && self.batches.len() < MAX_QUEUED_BATCHES {
+            *highest = (number, now);
+            self.batches.push_back(waiting);
+        }
+    }
+}
+
+impl Replica {
+    /// Queues a batch and waits for its verdicts.
+    pub async fn take_batch(&self, batch: Batch) -> Reply {
+        let header = batch.header;
+        // In this order, since the entry that made us a member may not have reached us yet.
+        let caught_up = self.catch_up(header.have).await;
+        if caught_up.is_err() || header.to != self.me() {
+            return Reply::Gone;
+        }
+        // Loading here, side by side, keeps one cold table from holding up everybody's entry.
+        self.prefetch(&batch.intents).await;
+        let (answer, answered) = oneshot::channel();
+        self.inbox.queue.lock().admit(Waiting { batch, arrived: Instant::now(), answer });
+        self.inbox.wake.notify_one();
+        tokio::select! {
+            biased;
+            refusals = answered => match refusals {
+                Ok(refusals) => Reply::Judged { refusals, news: self.news(header.have) },
+                Err(_) => Reply::Again(self.news(header.have)),
+            },
+            _ = self.halted() => Reply::Again(self.news(header.have)),
+        }
+    }
+}
+
+/// Commits what arrives, one entry at a time.
+pub(crate) async fn commit_batches(replica: Arc<Replica>) {
+    let metrics = replica.env.metrics();
+    let mut committer = Committer {
+        replica: &replica,
+        batches: Vec::new(),
+        gap_at: Instant::now(),
+        next_entry: Instant::now(),
+        puts: metrics.counter("catalog_puts", "Catalog entries that this node tried to put"),
+        commits: metrics.counter("catalog_commits", "Catalog entries that this node put"),
+    };
+    loop {
+        while committer.batches.is_empty() && replica.inbox.queue.lock().batches.is_empty() {
+            replica.inbox.wake.notified().await;
+        }
+        if committer.next_entry > Instant::now() {
+            sleep_until(committer.next_entry).await;
+        }
+        if let Err(error) = committer.round().await {
+            tracing::debug!(%error, "could not commit a catalog entry");
+            replica.escalate(error);
+            sleep(replica.env.jitter(RETRY_AFTER)).await;
+        }
+    }
+}
+
+struct Committer<'a> {
+    replica: &'a Replica,
+    /// Taken from the inbox and not yet answered, oldest first.
+    batches: Vec<Waiting>,
+    gap_at: Instant,
+    next_entry: Instant,
+    puts: Counter,
+    commits: Counter,
+}
+
+/// The verdicts on the first few batches, and the entry that makes them true.
+struct Proposal {
+    verdicts: Vec<Refusals>,
+    entry: Option<Entry>,
+}
+
+impl Committer<'_> {
+    /// One try at one entry.
+    async fn round(&mut self) -> Result<(), LogError> {
+        let base = self.replica.live()?;
+        self.batches.extend(self.replica.inbox.queue.lock().batches.drain(..));
+        let coordinating = base.coordinator().is_some() && base.coordinator() == self.replica.me();
+        self.batches.retain(|Waiting { batch: Batch { header, .. }, arrived, .. }| {
+            let ours = header.term == base.term() && (coordinating || header.role != Role::Coordinator);
+            ours && arrived.elapsed() <= BATCH_LIFETIME
+        });
+        if self.batches.is_empty() {
+            return Ok(());
+        }
+        let Some(Proposal { verdicts, entry }) = self.propose(&base, coordinating).await? else {
+            return Ok(());
+        };
+        let stands = match entry {
+            Some(entry) => self.put(&base, entry).await?,
+            // With no put to prove it, only a read shows that the verdicts did not come from a stale state.
+            None => self.replica.fresh().await?.sequence() == base.sequence(),
+        };
+        if stands {
+            for (waiting, refusals) in self.batches.drain(..verdicts.len()).zip(verdicts) {
+                let _ = waiting.answer.send(refusals);
+            }
+        }
+        Ok(())
+    }
+
+    /// Drafts an entry, loading what it turns out to need. `None` if the log moved on meanwhile.
+    async fn propose(&self, base: &Catalog, coordinating: bool) -> Result<Option<Proposal>, LogError> {
+        // Held here, since the cache may be too small for them.
+        let mut held = HashMap::default();
+        loop {
+            let missing = match self.draft(base, coordinating, &held) {
+                Ok(proposal) => return Ok(Some(proposal)),
+                Err(missing) => missing,
+            };
+            let loads = missing
+                .into_iter()
+                .map(|part| async move { Ok::<_, LogError>((part, self.replica.load(part).await?)) });
+            held.extend(futures::future::try_join_all(loads).await?);
+            if self.replica.sequence() != base.sequence() {
+                return Ok(None);
+            }
+        }
+    }
+
+    fn draft(
+        &self,
+        base: &Catalog,
+        coordinating: bool,
+        held: &HashMap<Part, PartState>,
+    ) -> Result<Proposal, Vec<Part>> {
+        let replica = self.replica;
+        let mut loaded =
+            |part| held.get(&part).cloned().or_else(|| replica.schemas.lock().get_at(part, base.sequence()));
+        let mut draft = Draft::new(base, replica.config.limits, &mut loaded);
+        let (mut verdicts, mut missing, mut takes_role) = (Vec::new(), Vec::new(), coordinating);
+        for Waiting { batch: Batch { header, intents }, .. } in &self.batches {
+            takes_role |= header.role == Role::Successor;
+            let judge = |intent| match draft.admit(header.sender, intent) {
+                Verdict::Granted => None,
+                Verdict::Refused(refusal) => Some(refusal),
+                Verdict::Needs(part) => {
+                    missing.push(part);
+                    None
+                }
+            };
+            verdicts.push(intents.iter().map(judge).collect());
+            if draft.record_bytes() >= ENTRY_BYTES {
+                break;
+            }
+        }
+        if !missing.is_empty() {
+            missing.sort_unstable();
+            missing.dedup();
+            return Err(missing);
+        }
+        // A stand-in puts even an empty entry: that ends the term, and with it the copies of these batches
+        // that the silent coordinator may still hold.
+        let joined = || Some(draft.catalog().member_named(replica.name.get()?)?.incarnation);
+        let entry = replica.me().or_else(|| joined().filter(|_| draft.record_bytes() > 0));
+        let entry = entry.filter(|_| draft.record_bytes() > 0 || !coordinating).map(|incarnation| {
+            let (nonce, wall_time) = (replica.env.random(), replica.env.wall_nanos());
+            draft.seal(Author { incarnation, takes_role, nonce, wall_time })
+        });
+        Ok(Proposal { verdicts, entry })
+    }
+
+    /// Puts an entry, and applies whichever entry won. Returns whether it was this one.
+    async fn put(&mut self, base: &Catalog, entry: Entry) -> Result<bool, LogError> {
+        let (replica, began) = (self.replica, Instant::now());
+        let anchor = replica.anchor();
+        if anchor.0 != base.sequence() {
+            return Ok(false);
+        }
+        self.puts.inc();
+        let key = entry_key(entry.sequence);
+        let create = async { Ok(replica.bucket.create(&key, entry.object.clone()).await?) };
+        // A put into an emptied bucket wins too.
+        let (created, ()) = futures::try_join!(create, replica.check_anchor(anchor))?;
+        if let Created::Lost(rival) = created {
+            replica.accept(decode_entry(entry.sequence, rival.body)?)?;
+            replica.tail.request();
+            return Ok(false);
+        }
+        self.commits.inc();
+        // The entry stands even if it is our own eviction, or our tail read brought that just now.
+        let _ = replica.accept(entry.clone());
+        replica.push(&entry, Incarnation(0), Incarnation(u64::MAX));
+        self.pace(began, base.members().len());
+        Ok(true)
+    }
+
+    /// A challenger learns of an entry one get after it lands, so against back-to-back puts it is always late.
+    fn pace(&mut self, began: Instant, members: usize) {
+        let (now, period) = (Instant::now(), PERIOD_PER_MEMBER * members as u32);
+        if began > self.next_entry + MAX_GAP {
+            self.gap_at = began;
+        }
+        self.next_entry = began + period.clamp(MIN_PERIOD, MAX_PERIOD);
+        if now - self.gap_at >= GAP_EVERY {
+            self.next_entry = self.next_entry.max(now + ((now - began) * 3 / 2).min(MAX_GAP));
+            self.gap_at = now;
+        }
+    }
+}

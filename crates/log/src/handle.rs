@@ -1,0 +1,223 @@
+//! The log as the rest of a node sees it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::watch;
+use windlass_base::{DatabaseId, Env, Incarnation, Level, Sequence, TableId};
+use windlass_blob::Bucket;
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, Change, Departure, Directory, Intent, NodeInfo, Part, Refusal, TableSchema};
+use windlass_peer::{Network, Service};
+
+use crate::message::{Reply, Request};
+use crate::outbox::BATCH_INTENTS;
+use crate::replica::Replica;
+use crate::{CommitError, Halt, LogConfig, LogError, checkpoint, coordinator, open, outbox, tail};
+
+/// One incarnation's view of the catalog. Clones share it.
+///
+/// It runs until its `Env` is cancelled or it halts. Calls keep trying for several seconds, and may be
+/// dropped at any time.
+#[derive(Clone)]
+pub struct Log(Arc<Replica>);
+
+impl Log {
+    /// Reads the catalog up to its tail and starts following it. This needs no peer.
+    pub async fn open(
+        env: &Env,
+        bucket: Bucket,
+        network: Arc<dyn Network>,
+        config: LogConfig,
+    ) -> Result<Self, LogError> {
+        let replica = Arc::new(open::open(env, bucket, network, config).await?);
+        replica.spawn(tail::serve_readers(replica.clone()));
+        replica.spawn(tail::poll(replica.clone()));
+        replica.spawn(outbox::send_batches(replica.clone()));
+        replica.spawn(coordinator::commit_batches(replica.clone()));
+        replica.spawn(checkpoint::keep_tail_short(replica.clone()));
+        Ok(Self(replica))
+    }
+
+    /// Becomes a member, in place of any earlier one of this name. After an error it may be called again.
+    ///
+    /// # Panics
+    /// If this log has tried to join under another name.
+    pub async fn join(&self, name: &str, url: &str, version: &str) -> Result<Incarnation, CommitError> {
+        let replica = &self.0;
+        assert_eq!(replica.name.get_or_init(|| name.into()), name, "a log joins under one name");
+        self.serve_peers();
+        let peer_address = replica.network.address().to_string();
+        let node = NodeInfo { name: name.into(), url: url.into(), peer_address, version: version.into() };
+        let joined_at = replica.env.wall_nanos();
+        self.commit(Change::Join { node, level: replica.config.level, joined_at, nonce: replica.nonce })
+            .await?;
+        // Granted but not a member: a namesake joined in the same entry.
+        Ok(replica.me().ok_or_else(|| replica.stop(Halt::Departed(Departure::Replaced)))?)
+    }
+
+    /// This node's incarnation.
+    ///
+    /// # Panics
+    /// If it has not joined.
+    pub fn incarnation(&self) -> Incarnation {
+        self.0.me().expect("the log has joined")
+    }
+
+    /// The highest level that this node supports.
+    pub fn supported_level(&self) -> Level {
+        self.0.config.level
+    }
+
+    /// The newest catalog that this node has. Others may have newer ones.
+    pub fn current(&self) -> Arc<Catalog> {
+        self.0.current()
+    }
+
+    /// Follows [`Self::current`].
+    pub fn subscribe(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.0.every_entry.subscribe()
+    }
+
+    /// Follows [`Self::current`], but not through entries that only create tables and columns.
+    pub fn subscribe_topology(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.0.topology.subscribe()
+    }
+
+    /// A catalog with every entry that was committed before this future was first polled.
+    /// It is never one in which this incarnation has departed.
+    pub async fn fresh(&self) -> Result<Arc<Catalog>, LogError> {
+        self.0.fresh().await
+    }
+
+    /// A catalog at least as new as `sequence`, which some node must already have seen.
+    pub async fn catch_up(&self, sequence: Sequence) -> Result<Arc<Catalog>, LogError> {
+        self.0.catch_up(sequence).await
+    }
+
+    /// A table as of [`Self::current`] at some moment during the call.
+    ///
+    /// To stamp work with the sequence it was resolved at, take `current()` before and after the lookups, and
+    /// use the later one unless it is [`Catalog::invalidated_since`] the earlier.
+    pub async fn table(
+        &self,
+        database: DatabaseId,
+        name: &str,
+    ) -> Result<Option<Arc<TableSchema>>, LogError> {
+        self.0.load_table(database, name).await
+    }
+
+    /// Like [`Self::table`], by ID.
+    pub async fn table_by_id(
+        &self,
+        database: DatabaseId,
+        table: TableId,
+    ) -> Result<Option<Arc<TableSchema>>, LogError> {
+        Ok(self.0.load(Part::table(database, table)).await?.into_table())
+    }
+
+    /// What [`Self::table`] would give, if the table exists and is in memory.
+    pub fn cached_table(&self, database: DatabaseId, name: &str) -> Option<Arc<TableSchema>> {
+        self.0.schemas.lock().table(database, name).flatten()
+    }
+
+    /// What [`Self::table_by_id`] would give, if the table exists and is in memory.
+    pub fn cached_table_by_id(&self, database: DatabaseId, table: TableId) -> Option<Arc<TableSchema>> {
+        self.0.schemas.lock().table_by_id(database, table)
+    }
+
+    /// A database's tables, as of [`Self::current`] at some moment during the call.
+    pub async fn tables(&self, database: DatabaseId) -> Result<Directory, LogError> {
+        Ok(self.0.load(Part::directory(database)).await?.into_directory())
+    }
+
+    /// Has an intent granted, and returns a catalog that is at least that new.
+    ///
+    /// If the first answer is lost, the answer given is that of a second try, which a conditional change
+    /// fails because the first succeeded.
+    pub async fn commit(&self, intent: impl Into<Intent>) -> Result<Arc<Catalog>, CommitError> {
+        let intent = intent.into();
+        let me = self.0.me();
+        let leaving =
+            intent.changes.iter().any(|c| matches!(*c, Change::Leave { member } if Some(member) == me));
+        match self.commit_all(vec![intent]).await {
+            Ok(mut verdicts) => verdicts.pop().expect("one verdict for one intent")?,
+            Err(LogError::Halted(Halt::Departed(Departure::Left))) if leaving => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(self.current())
+    }
+
+    /// Has intents judged in order, each on its own. On return [`Self::current`] shows those granted.
+    pub async fn commit_all(&self, intents: Vec<Intent>) -> Result<Vec<Result<(), Refusal>>, LogError> {
+        // Nothing above the level is sent, since an older coordinator could not even read it.
+        let mut catalog = self.0.live()?;
+        if intents.iter().any(|intent| intent.check_level(&catalog).is_err()) {
+            catalog = self.fresh().await?;
+        }
+        let mut verdicts: Vec<_> = intents.iter().map(|intent| intent.check_level(&catalog)).collect();
+        let mut open = verdicts.iter_mut().zip(intents).filter(|(verdict, _)| verdict.is_ok());
+        loop {
+            let (verdicts, batch): (Vec<_>, Vec<_>) = open.by_ref().take(BATCH_INTENTS).unzip();
+            if batch.is_empty() {
+                break;
+            }
+            for (verdict, refusal) in verdicts.into_iter().zip(self.0.submit(batch).await?) {
+                *verdict = refusal.map_or(Ok(()), Err);
+            }
+        }
+        Ok(verdicts)
+    }
+
+    /// Says which members are thought dead, in place of those said before. Commits go round them at once.
+    pub fn suspect(&self, members: impl IntoIterator<Item = Incarnation>) {
+        let suspects = members.into_iter().filter(|&member| Some(member) != self.0.me()).collect();
+        self.0
+            .doubts
+            .send_if_modified(|doubts| std::mem::replace(&mut doubts.suspects, suspects) != doubts.suspects);
+    }
+
+    /// The coordinator or, if it is suspected, the member whose next commit would take its place.
+    pub fn acting_coordinator(&self) -> Option<Incarnation> {
+        self.0.doubts.borrow().candidates(&self.current()).next().map(|member| member.incarnation)
+    }
+
+    /// Why the log has halted, if it has.
+    pub fn halt(&self) -> Option<Halt> {
+        if let Err(LogError::Halted(halt)) = self.0.live() { Some(halt) } else { None }
+    }
+
+    /// Waits until the log halts. It has then applied nothing past the entry that caused it.
+    pub async fn stopped(&self) -> Halt {
+        self.0.halted().await
+    }
+
+    fn serve_peers(&self) {
+        // Weak, since the network would otherwise keep a log alive that keeps the network alive.
+        let (replica, for_log, for_tail) = (&self.0, Arc::downgrade(&self.0), Arc::downgrade(&self.0));
+        let log = move |request: Bytes| {
+            let replica = for_log.upgrade();
+            async move {
+                match (replica, Request::decode(&request)) {
+                    (Some(replica), Ok(Request::Commit(batch))) => {
+                        replica.take_batch(batch).await.encode().into()
+                    }
+                    (Some(replica), Ok(Request::Push { entry, through })) => {
+                        replica.pushed(entry, through).await;
+                        Bytes::new()
+                    }
+                    _ => Reply::Gone.encode().into(),
+                }
+            }
+        };
+        let tail = move |request: Bytes| {
+            let replica = for_tail.upgrade();
+            async move {
+                let Some(replica) = replica else { return Bytes::new() };
+                replica.relay(request).await
+            }
+        };
+        replica.network.serve(&replica.env, Service::Log, Arc::new(log));
+        replica.network.serve(&replica.env, Service::Tail, Arc::new(tail));
+    }
+}

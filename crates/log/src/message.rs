@@ -1,0 +1,77 @@
+//! What logs say to each other.
+
+use bytes::Bytes;
+use windlass_base::{Incarnation, Sequence};
+use windlass_catalog::{Intent, Refusal, wire_enum, wire_struct};
+
+/// A request to `Service::Log`.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Request {
+    /// Answered with a [`Reply`].
+    Commit(Batch),
+    /// A new entry, to be passed on to the members after the receiver, up to and including `through`.
+    Push { entry: Bytes, through: Incarnation },
+}
+
+/// Some of one node's intents.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Batch {
+    pub header: Header,
+    pub intents: Vec<Intent>,
+}
+
+/// Who a batch is from and for.
+///
+/// A batch that timed out is sent again, and the first copy may surface much later, when it would undo
+/// what was done since: recreate a dropped table, say, or end a hold. So a batch is good only for one
+/// member in one term, and only if no later batch from its sender got there first.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Header {
+    /// `None` for a joiner that commits for itself.
+    pub to: Option<Incarnation>,
+    pub term: Sequence,
+    pub role: Role,
+    /// `None` for a joiner.
+    pub sender: Option<Incarnation>,
+    /// Identifies the sending log, member or not.
+    pub channel: u64,
+    /// Counts up within a channel.
+    pub number: u64,
+    /// The last entry that the sender has.
+    pub have: Sequence,
+}
+
+/// In what capacity the receiver is asked to commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Coordinator,
+    /// The coordinator is silent: commit, and take its place.
+    Successor,
+    /// The sender reaches nobody, and commits for itself without taking the role.
+    Guest,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Reply {
+    /// For each intent, why it was refused, if it was.
+    Judged { refusals: Vec<Option<Refusal>>, news: News },
+    /// Catch up, and send it again to whoever should have it then.
+    Again(News),
+    /// That incarnation is not here.
+    Gone,
+}
+
+/// How far the log goes. `Service::Tail` takes the asker's sequence and answers `Option<News>`.
+#[derive(Debug, PartialEq)]
+pub(crate) struct News {
+    pub sequence: Sequence,
+    /// The entries that the asker lacks, if they are small. Otherwise a push is about to bring them.
+    pub entries: Vec<Bytes>,
+}
+
+wire_enum!(Request { 1 => Commit(batch), 2 => Push { entry, through } });
+wire_struct!(Batch { header, intents });
+wire_struct!(Header { to, term, role, sender, channel, number, have });
+wire_enum!(Role { 1 => Coordinator, 2 => Successor, 3 => Guest });
+wire_enum!(Reply { 1 => Judged { refusals, news }, 2 => Again(news), 3 => Gone });
+wire_struct!(News { sequence, entries });

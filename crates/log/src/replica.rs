@@ -1,0 +1,235 @@
+//! One node's copy of the catalog: entries go in, in order, and snapshots come out.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use windlass_base::metrics::Gauge;
+use windlass_base::{Env, Incarnation, SEAL_HEADER_BYTES, Sequence};
+use windlass_blob::Bucket;
+use windlass_catalog::checkpoint::Root;
+use windlass_catalog::{Catalog, Departure, Entry};
+use windlass_peer::Network;
+
+use crate::coordinator::Inbox;
+use crate::message::News;
+use crate::outbox::Outbox;
+use crate::route::Doubts;
+use crate::schemas::{Blocks, Schemas};
+use crate::stored::{entry_key, unreadable};
+use crate::tail::Tail;
+use crate::{Halt, LogConfig, LogError};
+
+/// How long a call keeps trying before it reports that the log is unavailable.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
+/// The most that a reply carries of the entries its asker lacks.
+const NEWS_BYTES: usize = 16 << 10;
+const NEWS_ENTRIES: usize = 16;
+
+/// What the tasks of one log share.
+pub(crate) struct Replica {
+    pub env: Env,
+    pub bucket: Bucket,
+    pub network: Arc<dyn Network>,
+    pub config: LogConfig,
+    /// Tells this log's join and batches from any other's.
+    pub nonce: u64,
+    /// Set when it starts to join, and `me` when it has applied its join.
+    pub name: OnceLock<String>,
+    pub me: OnceLock<Incarnation>,
+    pub schemas: Mutex<Schemas>,
+    pub blocks: Blocks,
+    pub tail: Tail,
+    pub outbox: Outbox,
+    pub inbox: Inbox,
+    pub doubts: watch::Sender<Doubts>,
+    pub every_entry: watch::Sender<Arc<Catalog>>,
+    pub topology: watch::Sender<Arc<Catalog>>,
+    halt: watch::Sender<Option<Halt>>,
+    current: ArcSwap<Catalog>,
+    /// Held while an entry is applied.
+    recent: Mutex<Recent>,
+    sequence_gauge: Gauge,
+}
+
+struct Recent {
+    /// The last few entries, which end at the current one.
+    objects: VecDeque<Bytes>,
+    /// When we last applied an entry that the coordinator put.
+    coordinated_at: Option<Instant>,
+}
+
+impl Replica {
+    /// Starts from a checkpoint, and the entry that it was made at.
+    pub fn new(
+        env: &Env,
+        bucket: Bucket,
+        network: Arc<dyn Network>,
+        config: LogConfig,
+        root: Arc<Root>,
+        last: Entry,
+    ) -> Self {
+        let catalog = root.catalog.clone();
+        let objects = VecDeque::from([last.object]);
+        Self {
+            env: env.clone(),
+            bucket,
+            network,
+            nonce: env.random(),
+            name: OnceLock::new(),
+            me: OnceLock::new(),
+            schemas: Mutex::new(Schemas::new(root, config.cache_bytes)),
+            blocks: Blocks::new(env, config.cache_bytes),
+            tail: Tail::new(env),
+            outbox: Outbox::default(),
+            inbox: Inbox::default(),
+            doubts: watch::Sender::default(),
+            every_entry: watch::Sender::new(catalog.clone()),
+            topology: watch::Sender::new(catalog.clone()),
+            halt: watch::Sender::default(),
+            current: ArcSwap::new(catalog),
+            recent: Mutex::new(Recent { objects, coordinated_at: None }),
+            sequence_gauge: env.metrics().gauge("catalog_sequence", "The last catalog entry applied"),
+            config,
+        }
+    }
+
+    pub fn current(&self) -> Arc<Catalog> {
+        self.current.load_full()
+    }
+
+    pub fn sequence(&self) -> Sequence {
+        self.current.load().sequence()
+    }
+
+    pub fn me(&self) -> Option<Incarnation> {
+        self.me.get().copied()
+    }
+
+    /// The current catalog, unless the log has halted.
+    pub fn live(&self) -> Result<Arc<Catalog>, LogError> {
+        // In this order, since a halt is published before the entry that causes it.
+        let catalog = self.current();
+        self.halt.borrow().clone().map_or(Ok(catalog), |halt| Err(halt.into()))
+    }
+
+    /// Applies a committed entry if it is the next one.
+    pub fn accept(&self, entry: Entry) -> Result<(), LogError> {
+        let mut recent = self.recent.lock();
+        let before = self.live()?;
+        if entry.sequence != before.sequence().next() {
+            return Ok(());
+        }
+        let applied = before.apply(&entry, self.config.level);
+        let after = applied.map_err(|error| self.stop(unreadable(&entry_key(entry.sequence), error)))?;
+        let after = Arc::new(after);
+        self.follow_membership(&after);
+        if recent.objects.len() == NEWS_ENTRIES {
+            recent.objects.pop_front();
+        }
+        recent.objects.push_back(entry.object.clone());
+        // What is replayed before joining may be any age.
+        if after.coordinator() == Some(entry.author.incarnation) && self.name.get().is_some() {
+            recent.coordinated_at = Some(Instant::now());
+        }
+        let changes = Schemas::index(entry);
+        // Under one lock, so that no schema is ever ahead of `current` or behind it.
+        let mut schemas = self.schemas.lock();
+        schemas.advance(after.clone(), changes);
+        self.current.store(after.clone());
+        drop(schemas);
+        self.sequence_gauge.set(after.sequence().0 as i64);
+        if after.topology_sequence() == after.sequence() {
+            self.topology.send_replace(after.clone());
+        }
+        self.every_entry.send_replace(after);
+        Ok(())
+    }
+
+    /// Notices our own join and our own departure.
+    fn follow_membership(&self, catalog: &Catalog) {
+        let Some(name) = self.name.get() else { return };
+        let member = catalog.member_named(name).filter(|member| member.nonce == self.nonce);
+        match (self.me(), member) {
+            (None, Some(member)) => drop(self.me.set(member.incarnation)),
+            (Some(me), None) => {
+                let last = catalog.roster().find(|entry| entry.incarnation == me);
+                let how = last.and_then(|entry| entry.departure).unwrap_or(Departure::Replaced);
+                self.stop(Halt::Departed(how));
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether an entry from the coordinator has arrived this recently.
+    pub fn coordinator_is_at_work(&self, within: Duration) -> bool {
+        self.recent.lock().coordinated_at.is_some_and(|at| at.elapsed() < within)
+    }
+
+    /// What to tell a node whose last entry is `have`.
+    pub fn news(&self, have: Sequence) -> News {
+        let recent = self.recent.lock();
+        let sequence = self.sequence();
+        let lacking = usize::try_from(sequence.0.saturating_sub(have.0)).unwrap_or(usize::MAX);
+        let entries = recent.objects.len().checked_sub(lacking).map(|first| recent.objects.range(first..));
+        let small = entries.filter(|entries| entries.clone().map(Bytes::len).sum::<usize>() <= NEWS_BYTES);
+        News { sequence, entries: small.into_iter().flatten().cloned().collect() }
+    }
+
+    /// Applies what another node passed on. Damage on the way is no reason to halt: the store has the entry.
+    pub fn accept_from_peer(&self, object: Bytes) -> Result<(), LogError> {
+        match Entry::decode(object) {
+            Ok(entry) if entry.cluster == self.current.load().cluster() => self.accept(entry),
+            _ => Ok(()),
+        }
+    }
+
+    /// The current sequence, with the bytes that its entry begins with. They include its checksum.
+    pub fn anchor(&self) -> (Sequence, Bytes) {
+        let recent = self.recent.lock();
+        (self.sequence(), recent.objects.back().expect("there is always one").slice(..SEAL_HEADER_BYTES))
+    }
+
+    /// Halts, unless it already has. Returns the first reason.
+    pub fn stop(&self, halt: Halt) -> LogError {
+        self.halt.send_if_modified(|first| first.is_none() && first.replace(halt).is_none());
+        self.live().expect_err("the log has halted")
+    }
+
+    /// Halts if an error says so.
+    pub fn escalate(&self, error: LogError) -> LogError {
+        if let LogError::Halted(halt) = error { self.stop(halt) } else { error }
+    }
+
+    pub async fn halted(&self) -> Halt {
+        let mut halt = self.halt.subscribe();
+        let found = halt.wait_for(Option::is_some).await.ok().and_then(|halt| halt.clone());
+        found.expect("the sender outlives this borrow")
+    }
+
+    /// Runs `work` until it ends, the log halts or patience runs out.
+    pub async fn patiently<T>(&self, work: impl Future<Output = Result<T, LogError>>) -> Result<T, LogError> {
+        tokio::select! {
+            biased;
+            result = timeout(PATIENCE, work) => result.unwrap_or_else(|_| Err(self.tail.last_failure())),
+            halt = self.halted() => Err(halt.into()),
+        }
+    }
+
+    /// Runs a task until the log halts.
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        let replica = self.clone();
+        self.env.spawn(async move {
+            tokio::select! {
+                biased;
+                () = task => {}
+                _ = replica.halted() => {}
+            }
+        });
+    }
+}

@@ -1,0 +1,294 @@
+//! Table schemas and directories, loaded when first asked for.
+//!
+//! Applying an entry decodes no schema. It keeps the entry in the tail, and notes its records against the
+//! parts that happen to be cached, to be applied when somebody next looks. So a node's work and memory
+//! follow the tables it serves, not the size of the catalog.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::unsync::{Cache, DefaultLifecycle};
+use tokio::sync::OnceCell;
+use windlass_base::metrics::Counter;
+use windlass_base::{DatabaseId, DecodeError, Env, Hasher, Sequence, TableId};
+use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
+use windlass_catalog::{Catalog, Change, Entry, Intent, Part, PartState, TableSchema};
+
+use crate::replica::Replica;
+use crate::stored::read_blocks;
+use crate::{Halt, LogError};
+
+/// Blocks get this fraction of the cache. They save requests only while neighbouring tables are loaded.
+const BLOCK_SHARE: usize = 16;
+/// How many of a batch's tables are loaded at once.
+const PREFETCH_WINDOW: usize = 64;
+
+/// An entry after the checkpoint.
+pub(crate) struct TailEntry {
+    pub entry: Entry,
+    /// Where each part's records are, sorted by part and then by position.
+    changes: Vec<(Part, Range<u32>)>,
+}
+
+impl TailEntry {
+    fn records(&self, range: &Range<u32>) -> &[u8] {
+        &self.entry.records[range.start as usize..range.end as usize]
+    }
+
+    fn records_of(&self, part: Part) -> impl Iterator<Item = &[u8]> {
+        let from = &self.changes[self.changes.partition_point(|(changed, _)| *changed < part)..];
+        from.iter().take_while(move |(changed, _)| *changed == part).map(|(_, range)| self.records(range))
+    }
+}
+
+/// A checkpoint, the entries since, and the parts decoded from the two.
+pub(crate) struct Schemas {
+    pub root: Arc<Root>,
+    /// The entries from the one after the root's to the catalog's.
+    pub tail: VecDeque<Arc<TailEntry>>,
+    pub tail_bytes: usize,
+    pub catalog: Arc<Catalog>,
+    cache: Cache<Part, Cached, BySize, Hasher>,
+}
+
+struct Cached {
+    state: PartState,
+    /// The records that `state` lacks, and the entry that the last of them is from.
+    pending: Vec<u8>,
+    changed: Sequence,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<Part, Cached> for BySize {
+    fn weight(&self, _: &Part, cached: &Cached) -> u64 {
+        (size_of::<Cached>() + cached.state.memory_bytes() + cached.pending.capacity()) as u64
+    }
+}
+
+impl Schemas {
+    pub fn new(root: Arc<Root>, cache_bytes: usize) -> Self {
+        let cache = sized_cache(cache_bytes - cache_bytes / BLOCK_SHARE);
+        Self { catalog: root.catalog.clone(), root, tail: VecDeque::new(), tail_bytes: 0, cache }
+    }
+
+    /// Prepares an entry that has been applied, before the lock is taken.
+    pub fn index(entry: Entry) -> Arc<TailEntry> {
+        let mut changes = Vec::new();
+        let each = |part, range: Range<usize>| changes.push((part, range.start as u32..range.end as u32));
+        entry.for_each_change(each).expect("the entry was applied");
+        changes.sort_unstable_by_key(|(part, range)| (*part, range.start));
+        Arc::new(TailEntry { entry, changes })
+    }
+
+    pub fn advance(&mut self, catalog: Arc<Catalog>, entry: Arc<TailEntry>) {
+        for (part, range) in &entry.changes {
+            if let Some(mut cached) = self.cache.peek_mut(part) {
+                cached.pending.extend_from_slice(entry.records(range));
+                cached.changed = catalog.sequence();
+            }
+        }
+        self.tail_bytes += entry.entry.records.len();
+        self.tail.push_back(entry);
+        self.catalog = catalog;
+    }
+
+    /// Moves to a newer checkpoint, which must not be ahead of the catalog.
+    pub fn rebase(&mut self, root: Arc<Root>) {
+        assert!(root.sequence() <= self.catalog.sequence(), "a checkpoint is ahead of the log");
+        if root.generation > self.root.generation {
+            while let Some(old) = self.tail.pop_front_if(|old| old.entry.sequence <= root.sequence()) {
+                self.tail_bytes -= old.entry.records.len();
+            }
+            self.root = root;
+        }
+    }
+
+    /// Looks at a part as of the current catalog, if that takes no I/O.
+    fn with<T>(&mut self, part: Part, look: impl FnOnce(&PartState) -> T) -> Option<T> {
+        if !part.may_exist_in(&self.catalog) {
+            return Some(look(&PartState::empty(part)));
+        }
+        let mut slot = self.cache.get_mut(&part)?;
+        let Cached { state, pending, changed } = &mut *slot;
+        if !pending.is_empty() && state.apply([&std::mem::take(pending)[..]], *changed).is_err() {
+            // Loading it again will meet the same record, and report it.
+            drop(slot);
+            self.cache.remove(&part);
+            return None;
+        }
+        Some(look(state))
+    }
+
+    /// A part as of `sequence`, if that is the current one and the part is cached.
+    pub fn get_at(&mut self, part: Part, sequence: Sequence) -> Option<PartState> {
+        (self.catalog.sequence() == sequence).then(|| self.with(part, PartState::clone))?
+    }
+
+    pub fn table_by_id(&mut self, database: DatabaseId, table: TableId) -> Option<Arc<TableSchema>> {
+        self.with(Part::table(database, table), PartState::clone)?.into_table()
+    }
+
+    /// The outer `None` means that loading is needed to tell.
+    pub fn table(&mut self, database: DatabaseId, name: &str) -> Option<Option<Arc<TableSchema>>> {
+        match self.with(Part::directory(database), |directory| directory.table_named(name))? {
+            Some(table) => self.table_by_id(database, table).map(Some),
+            None => Some(None),
+        }
+    }
+
+    /// Brings a part from the root up to date, and caches it.
+    fn install(&mut self, part: Part, mut state: PartState) -> Result<PartState, DecodeError> {
+        let changed = self.catalog.sequence();
+        state.apply(self.tail.iter().flat_map(|entry| entry.records_of(part)), changed)?;
+        self.cache.insert(part, Cached { state: state.clone(), pending: Vec::new(), changed });
+        Ok(state)
+    }
+}
+
+/// A block's run, pack, offset and size.
+type BlockKey = (RunId, u32, u32, u32);
+/// Shared by those who wait for one read. It holds `None` if the block's pack is gone.
+type BlockSlot = Arc<OnceCell<Option<Arc<Block>>>>;
+
+/// The checkpoint blocks read lately.
+pub(crate) struct Blocks {
+    cache: Mutex<Cache<BlockKey, BlockSlot, BySize, Hasher>>,
+    loads: Counter,
+}
+
+impl Weighter<BlockKey, BlockSlot> for BySize {
+    fn weight(&self, &(.., raw_bytes): &BlockKey, _: &BlockSlot) -> u64 {
+        u64::from(raw_bytes).max(1)
+    }
+}
+
+impl Blocks {
+    pub fn new(env: &Env, cache_bytes: usize) -> Self {
+        Self {
+            cache: Mutex::new(sized_cache(cache_bytes / BLOCK_SHARE)),
+            loads: env
+                .metrics()
+                .counter("catalog_schema_loads", "Tables and directories that were not cached"),
+        }
+    }
+
+    fn slot(&self, key: BlockKey) -> BlockSlot {
+        let mut cache = self.cache.lock();
+        cache.get(&key).cloned().unwrap_or_else(|| {
+            let slot = BlockSlot::default();
+            cache.insert(key, slot.clone());
+            slot
+        })
+    }
+}
+
+fn sized_cache<K: Eq + std::hash::Hash, V>(bytes: usize) -> Cache<K, V, BySize, Hasher>
+where
+    BySize: Weighter<K, V>,
+{
+    Cache::with(bytes as u64, BySize, Hasher::default(), DefaultLifecycle::default())
+}
+
+impl Replica {
+    /// A part as of the current catalog at some moment during the call.
+    pub async fn load(&self, part: Part) -> Result<PartState, LogError> {
+        loop {
+            let root = {
+                let mut schemas = self.schemas.lock();
+                match schemas.with(part, PartState::clone) {
+                    Some(state) => return Ok(state),
+                    None => schemas.root.clone(),
+                }
+            };
+            self.blocks.loads.inc();
+            let Some(state) = self.read_part(&root, part).await.map_err(|error| self.escalate(error))? else {
+                if self.refresh_root().await?.0.generation <= root.generation {
+                    return Err(self.stop(Halt::Damaged("a pack of the newest checkpoint is gone".into())));
+                }
+                continue;
+            };
+            let mut schemas = self.schemas.lock();
+            if let Some(state) = schemas.with(part, PartState::clone) {
+                return Ok(state);
+            }
+            // Otherwise the entries between the two roots have left the tail.
+            if schemas.root.sequence() == root.sequence() {
+                return schemas.install(part, state).map_err(|error| self.escalate(error.into()));
+            }
+        }
+    }
+
+    pub async fn load_table(
+        &self,
+        database: DatabaseId,
+        name: &str,
+    ) -> Result<Option<Arc<TableSchema>>, LogError> {
+        if let Some(known) = self.schemas.lock().table(database, name) {
+            return Ok(known);
+        }
+        loop {
+            let Some(table) = self.load(Part::directory(database)).await?.table_named(name) else {
+                return Ok(None);
+            };
+            // If it was dropped meanwhile, another table may have its name by now.
+            if let Some(schema) = self.load(Part::table(database, table)).await?.into_table() {
+                return Ok(Some(schema));
+            }
+            if self.current().may_hold_table(database, table) {
+                return Err(self.stop(Halt::Damaged(format!("table {database}.{table} has no schema"))));
+            }
+        }
+    }
+
+    /// Loads the tables that intents will be judged against. Failures show up again when they are.
+    pub async fn prefetch(&self, intents: &[Intent]) {
+        let catalog = self.current();
+        let cold: Vec<_> = (intents.iter().flat_map(|intent| &intent.changes))
+            .filter_map(|change| match change {
+                Change::EnsureTable { database, table, .. } => {
+                    Some((catalog.database_named(database)?.id, table))
+                }
+                _ => None,
+            })
+            .filter(|(database, table)| self.schemas.lock().table(*database, table).is_none())
+            .map(|(database, table)| self.load_table(database, table))
+            .collect();
+        futures::stream::iter(cold).buffer_unordered(PREFETCH_WINDOW).count().await;
+    }
+
+    /// A part as of a root. `None` if one of its packs is gone.
+    async fn read_part(&self, root: &Root, part: Part) -> Result<Option<PartState>, LogError> {
+        let runs = if part.may_exist_in(&root.catalog) { &root.runs[..] } else { &[] };
+        let places = runs.iter().filter_map(|run| Some((run.id, run.blocks_between(part, part).first()?)));
+        let reads: Vec<_> = places.map(|(run, place)| self.read_block(root, run, place)).collect();
+        let blocks: Option<Vec<_>> = try_join_all(reads).await?.into_iter().collect();
+        let Some(blocks) = blocks else { return Ok(None) };
+        let mut state = PartState::empty(part);
+        state.apply(blocks.iter().map(|block| block.records_of(part)), root.sequence())?;
+        Ok(Some(state))
+    }
+
+    async fn read_block(
+        &self,
+        root: &Root,
+        run: RunId,
+        place: &BlockRef,
+    ) -> Result<Option<Arc<Block>>, LogError> {
+        let read = || async {
+            let blocks = read_blocks(&self.bucket, root.catalog.cluster(), run, &[*place]).await?;
+            Ok(blocks.and_then(|mut blocks| blocks.pop()).map(Arc::new))
+        };
+        self.blocks
+            .slot((run, place.pack, place.offset, place.raw_bytes))
+            .get_or_try_init(read)
+            .await
+            .cloned()
+    }
+}

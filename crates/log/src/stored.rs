@@ -1,0 +1,97 @@
+//! Where the catalog's objects are, and how each is read.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use windlass_base::{ClusterId, Level, Sequence};
+use windlass_blob::{Bucket, Object, Version};
+use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
+use windlass_catalog::{Entry, ReplayError};
+
+use crate::{Halt, LogError};
+
+/// Everything the catalog stores is under this.
+pub const DIRECTORY: &str = "catalog/";
+/// The newest checkpoint's root. It changes only by compare-and-set.
+pub const ROOT_KEY: &str = "catalog/checkpoint/root";
+/// The packs of all checkpoints.
+pub const PACK_DIRECTORY: &str = "catalog/checkpoint/packs/";
+
+/// The key of an entry. Keys sort as sequences do.
+pub fn entry_key(sequence: Sequence) -> String {
+    format!("catalog/log/{:020}", sequence.0)
+}
+
+/// The key of one of a run's packs.
+pub fn pack_key(run: RunId, pack: u32) -> String {
+    format!("{PACK_DIRECTORY}{:012}-{:016x}-{pack}", run.generation, run.nonce)
+}
+
+/// The run that a key from [`pack_key`] belongs to.
+pub fn run_of_pack(key: &str) -> Option<RunId> {
+    let mut fields = key.strip_prefix(PACK_DIRECTORY)?.split('-');
+    let generation = fields.next()?.parse().ok()?;
+    Some(RunId { generation, nonce: u64::from_str_radix(fields.next()?, 16).ok()? })
+}
+
+/// Reads an entry, or finds that the log is not that long.
+pub async fn read_entry(bucket: &Bucket, sequence: Sequence) -> Result<Option<Entry>, LogError> {
+    let Some(object) = bucket.get(&entry_key(sequence)).await? else { return Ok(None) };
+    Ok(Some(decode_entry(sequence, object.body)?))
+}
+
+/// Decodes what is stored as the entry `sequence`.
+pub(crate) fn decode_entry(sequence: Sequence, object: Bytes) -> Result<Entry, Halt> {
+    let entry = Entry::decode(object);
+    let entry =
+        entry.and_then(|e| (e.sequence == sequence).then_some(e).ok_or(ReplayError::Forked(sequence)));
+    entry.map_err(|error| unreadable(&entry_key(sequence), error))
+}
+
+/// Reads the entries from `first` to the tail, with up to `window` requests in flight.
+pub fn read_entries(
+    bucket: &Bucket,
+    first: Sequence,
+    window: usize,
+) -> impl Stream<Item = Result<Entry, LogError>> + Send {
+    let reads =
+        stream::iter(first.0..).map(|sequence| read_entry(bucket, Sequence(sequence))).buffered(window);
+    reads.scan((), |(), read| std::future::ready(read.transpose()))
+}
+
+/// Reads the newest root, for a binary that supports the level `supported`.
+pub async fn read_root(bucket: &Bucket, supported: Level) -> Result<Option<(Arc<Root>, Version)>, LogError> {
+    let Some(Object { body, version }) = bucket.get(ROOT_KEY).await? else { return Ok(None) };
+    let root = Root::decode(&body, supported).map_err(|error| unreadable(ROOT_KEY, error))?;
+    Ok(Some((Arc::new(root), version)))
+}
+
+/// Reads neighbouring blocks of a run, with one request for each pack. `None` if a pack is gone, which it
+/// may be once a newer root has been stored.
+pub async fn read_blocks(
+    bucket: &Bucket,
+    cluster: ClusterId,
+    run: RunId,
+    places: &[BlockRef],
+) -> Result<Option<Vec<Block>>, LogError> {
+    let mut blocks = Vec::with_capacity(places.len());
+    for places in places.chunk_by(|a, b| a.pack == b.pack && a.range().end == b.range().start) {
+        let key = pack_key(run, places[0].pack);
+        let range = places[0].range().start..places[places.len() - 1].range().end;
+        let Some(mut bytes) = bucket.get_range(&key, range).await? else { return Ok(None) };
+        for place in places {
+            let stored = bytes.split_to(bytes.len().min(place.stored_bytes as usize));
+            blocks.push(Block::decode(cluster, place, &stored).map_err(|error| unreadable(&key, error))?);
+        }
+    }
+    Ok(Some(blocks))
+}
+
+/// Names the object in an error about its bytes.
+pub(crate) fn unreadable(key: &str, error: ReplayError) -> Halt {
+    match error.into() {
+        Halt::Damaged(why) => Halt::Damaged(format!("{key}: {why}")),
+        other => other,
+    }
+}
