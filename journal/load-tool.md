@@ -33,3 +33,6 @@ must be a whole line that was sent, and no older than the newest acknowledged on
 | Query ranges | Device and site: an hour, or six hours one time in four. Table-wide: ten minutes of one of the ten largest tables. |
 | The bill at 150 nodes | Each node's measured request rate times 150. That overstates it when few nodes carry the whole load. |
 | "Level over the run" | The last third's peak is at most 1.25 times the middle third's, in runs of four minutes or more. |
+
+**Checking the checker.** Before Windlass could answer a query, the tool ran against InfluxDB 3 Core 3.10 (scale 0.005,
+20 s, with a storm). All 440 query answers, 1.2 million audited points and every type race agreed with what it expected.

@@ -14,8 +14,8 @@ use crate::rig::Harm;
 
 /// Longer than a node waits before it takes a silent cluster for dead.
 const WATCH: Duration = Duration::from_secs(10);
-const STORE_FLAGS: [&str; 2] = ["--s3-url", "--s3-bucket"];
-const STORE_KEYS: [&str; 2] = ["WINDLASS_S3_ACCESS_KEY", "WINDLASS_S3_SECRET_KEY"];
+const STORE_FLAGS: [&str; 2] = ["--store", "--store-bucket"];
+const STORE_KEYS: [&str; 2] = ["WINDLASS_STORE_ACCESS_KEY", "WINDLASS_STORE_SECRET_KEY"];
 
 impl Driver {
     /// Restarts a node, with its disk, on the bucket of another cluster whose nodes are stopped.

@@ -61,7 +61,8 @@ impl Report {
         for (operation, count) in seconds.iter().flat_map(|second| &second.store_requests) {
             *requests.entry(operation.clone()).or_default() += count / length;
         }
-        let dollars = requests.iter().map(|(op, rate)| rate * price(op)).sum::<f64>() * SECONDS_PER_MONTH;
+        let dollars =
+            requests.iter().map(|(op, rate)| rate * price(op)).fold(0.0, |a, b| a + b) * SECONDS_PER_MONTH;
         // Only then does this process know how many points the cluster holds.
         let points = (run.args.parts == 1 && !run.args.skip_preload).then(|| run.recorder.points() as f64);
         let segment_bytes = seconds.last().and_then(|second| second.gauges.get(SEGMENT_BYTES));

@@ -52,7 +52,7 @@ impl FromStr for Peer {
             name: get("name").context("name= is missing")?.into(),
             url: get("url").context("url= is missing")?.into(),
             dialect,
-            token: get("token").unwrap_or_default().into(),
+            token: get("token").unwrap_or("none").into(),
             pid: get("pid").map(str::parse).transpose().context("pid= is not a number")?,
             dir: get("dir").map(PathBuf::from),
         })

@@ -1,0 +1,28 @@
+# The history checker
+
+## Judging as events arrive
+
+**Problem.** An hour at 100 writes and 50 queries a second is about 1.6 million lines and 10 million rows. A general
+linearizability search is too slow for that, and it is also the wrong model: an attempt that got 504 may apply at any
+later time, and even twice.
+
+**Choice.** Every line writes a unique value, so a row names its writer, and no search is needed. The judge keeps two
+times for each line: since when it is certain, and since when it is known to be overwritten. A query is held only to
+what was known before it began. The cost follows the rows returned, so the judge runs under the history's lock, and a
+violation is printed next to the fault that caused it instead of an hour later.
+
+Clients do not retry on their own. A retry would hide what a 503 left behind. They wait 150 s, not 5, so that what a
+paused node answers on waking is heard; lateness is judged from the recorded times. 15% of requests ignore readiness,
+because a node that is cut off is the likeliest to answer wrongly.
+
+## Making partitions
+
+| Option | Verdict |
+|---|---|
+| A TCP proxy in front of each process | A node advertises one address to all, so the proxy cannot tell callers apart. It also acknowledges bytes itself, which hides TCP's back-off and time-outs from the product. |
+| A namespace for each process | Real, but `up` lays clusters out on loopback, so the checker would test a layout of its own. |
+| **One namespace, a group ID for each process, nftables** | Chosen. The output hook marks a connection with its opener's group; the input hook drops by mark and port. |
+
+Dropping packets in one direction stalls a TCP connection both ways, so "one-way" is defined on connections: those that
+A opens to B fail and those that B opens to A work. A second kind drops only the reply packets that carry data. The
+request is then carried out and the caller never learns it, which is the "put that landed but reported failure".
