@@ -1,6 +1,31 @@
-//! The receiving side of a write.
+//! The receiving side of a write: from a body of line protocol to an answer.
+//!
+//! Any node takes any write. Its [`Receiver`] works in two steps.
+//!
+//! 1. **Resolve** (`resolve`): turn lines into rows of IDs. Lines that fit a cached layout (`cache`)
+//!    take one pass and no I/O. The rest wait while their tables are loaded and their new columns
+//!    are committed (`plan`).
+//! 2. **Deliver** (`deliver`): split the rows by shard and send them to the owners, following
+//!    moves, splits and failovers until each batch is saved.
+//!
+//! If something is dropped in between, the IDs are void and both steps run again.
+//!
+//! Neither step has a time-out or decides the answer. They retry until the receiver's patience
+//! ends, and leave behind a count of the batches that may have reached a WAL (`progress`). That
+//! count alone chooses between "not saved" and "unknown".
+//!
+//! This crate knows nothing of HTTP, of the WAL or of how the log commits.
 
+mod cache;
+mod deliver;
 mod outcome;
+mod plan;
+mod progress;
+mod receiver;
+mod refusals;
+mod resolve;
+mod tickets;
 
 pub use outcome::{MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, RefusedLine, WriteOptions};
+pub use receiver::{Receiver, ReceiverConfig};
 pub use windlass_line::Precision;

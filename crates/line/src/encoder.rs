@@ -30,6 +30,7 @@ pub struct Encoder {
     text: Vec<u8>,
     spelling: Vec<u8>,
     lessons: u32,
+    points: u64,
 }
 
 impl Encoder {
@@ -55,7 +56,13 @@ impl Encoder {
             return None;
         }
         out.push_fields(layout.table(), &self.key, time, &self.fields);
+        self.points += self.fields.len() as u64;
         Some(end)
+    }
+
+    /// How many field values it has encoded.
+    pub fn points(&self) -> u64 {
+        self.points
     }
 
     /// Builds the series key. Returns the last tag's slot and where the fields start.

@@ -1,0 +1,134 @@
+//! The layouts of recently written tables.
+//!
+//! A layout is never refreshed in the background. One that lacks a column makes the line wait while
+//! the table is loaded again, and one from before a drop in its database is ignored. So a storm of
+//! new columns costs nothing on nodes that are not sent those columns.
+
+use std::sync::Arc;
+
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{Equivalent, OptionsBuilder, Weighter};
+use windlass_base::{DatabaseId, HashMap, Hasher, Sequence};
+use windlass_catalog::{Database, TableSchema};
+use windlass_line::{Layout, Layouts};
+
+/// Fixed, so that what is evicted does not depend on the machine.
+const LOCK_SHARDS: usize = 32;
+const TYPICAL_LAYOUT_BYTES: usize = 2 << 10;
+const ENTRY_OVERHEAD_BYTES: usize = 200;
+
+pub(crate) struct LayoutCache {
+    entries: Cache<Key, Arc<Entry>, ByBytes, Hasher>,
+    seed: u64,
+}
+
+pub(crate) struct Entry {
+    pub layout: Layout,
+    table: Arc<str>,
+    /// Of the schema it was built from.
+    version: Sequence,
+    /// Its database's last invalidation at that time, or an earlier one.
+    era: Sequence,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Key(DatabaseId, Box<[u8]>);
+
+#[derive(Hash)]
+struct BorrowedKey<'a>(DatabaseId, &'a [u8]);
+
+impl Equivalent<Key> for BorrowedKey<'_> {
+    fn equivalent(&self, key: &Key) -> bool {
+        (self.0, self.1) == (key.0, &key.1)
+    }
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<Key, Arc<Entry>> for ByBytes {
+    fn weight(&self, key: &Key, entry: &Arc<Entry>) -> u64 {
+        (ENTRY_OVERHEAD_BYTES + 2 * key.1.len() + entry.layout.heap_bytes()) as u64
+    }
+}
+
+impl LayoutCache {
+    pub fn new(bytes: usize, seed: u64) -> Self {
+        let options = OptionsBuilder::new()
+            .shards(LOCK_SHARDS)
+            .estimated_items_capacity(bytes.div_ceil(TYPICAL_LAYOUT_BYTES).max(1))
+            .weight_capacity(bytes as u64)
+            .build()
+            .expect("the capacity is given");
+        Self {
+            entries: Cache::with_options(
+                options,
+                ByBytes,
+                Hasher::with_seed(seed),
+                DefaultLifecycle::default(),
+            ),
+            seed,
+        }
+    }
+
+    fn get(&self, database: &Database, table: &[u8]) -> Option<Arc<Entry>> {
+        self.entries.get(&BorrowedKey(database.id, table)).filter(|entry| entry.era >= database.invalidated)
+    }
+
+    /// The layout of `schema`, which was loaded no earlier than `database`.
+    pub fn arrange(&self, database: &Database, schema: &TableSchema) -> Arc<Entry> {
+        let name = schema.name.as_bytes();
+        let current =
+            |entry: &Arc<Entry>| entry.layout.table() == schema.id && entry.version >= schema.version;
+        self.get(database, name).filter(current).unwrap_or_else(|| {
+            let columns = schema.columns().map(|column| (column.name, column.id, column.kind));
+            let entry = Arc::new(Entry {
+                layout: Layout::new(schema.id, columns, self.seed),
+                table: schema.name.clone(),
+                version: schema.version,
+                era: database.invalidated,
+            });
+            self.entries.insert(Key(database.id, name.into()), entry.clone());
+            entry
+        })
+    }
+}
+
+/// The cache as one request sees it.
+pub(crate) struct Cached<'a> {
+    cache: &'a LayoutCache,
+    database: Option<&'a Database>,
+    /// Lines of one table tend to come together.
+    last: Option<Arc<Entry>>,
+}
+
+impl<'a> Cached<'a> {
+    pub fn new(cache: &'a LayoutCache, database: Option<&'a Database>) -> Self {
+        Self { cache, database, last: None }
+    }
+}
+
+impl Layouts for Cached<'_> {
+    fn get(&mut self, table: &[u8]) -> Option<&Layout> {
+        if self.last.as_ref().is_none_or(|last| last.table.as_bytes() != table) {
+            self.last = self.cache.get(self.database?, table);
+        }
+        self.last.as_ref().map(|entry| &entry.layout)
+    }
+}
+
+/// Layouts that one request loaded and holds on to, so that it finishes however small the cache is.
+#[derive(Default)]
+pub(crate) struct Pinned(HashMap<Box<[u8]>, Arc<Entry>>);
+
+impl Pinned {
+    pub fn insert(&mut self, entry: Arc<Entry>) {
+        self.0.insert(entry.table.as_bytes().into(), entry);
+    }
+}
+
+impl Layouts for Pinned {
+    fn get(&mut self, table: &[u8]) -> Option<&Layout> {
+        self.0.get(table).map(|entry| &entry.layout)
+    }
+}

@@ -1,0 +1,120 @@
+//! How far a write got, which decides what its failure means.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use windlass_base::Env;
+
+use crate::Outcome;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// What last stood in a write's way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Obstacle {
+    ReceiverOverloaded,
+    Departed,
+    Catalog,
+    Dropped,
+    NoOwner,
+    OwnerSilent,
+    OwnerOverloaded,
+    Store,
+}
+
+impl Obstacle {
+    fn describe(self) -> &'static str {
+        match self {
+            Self::ReceiverOverloaded => "this node has no memory free for more writes",
+            Self::Departed => "this node is no longer a member of the cluster",
+            Self::Catalog => "the catalog could not be read or changed in time",
+            Self::Dropped => "a table or database was dropped during the write",
+            Self::NoOwner => "a shard is moving and has no owner yet",
+            Self::OwnerSilent => "a shard's owner did not answer in time",
+            Self::OwnerOverloaded => "a shard's owner is overloaded",
+            Self::Store => "a shard's owner cannot reach the blob store",
+        }
+    }
+}
+
+/// Kept outside the work itself, so that it is right wherever the work is cut off.
+pub(crate) struct Progress {
+    deadline: Instant,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// Copies of batches that were sent, less those known not to have been taken.
+    exposed: usize,
+    added_schema: bool,
+    obstacle: Obstacle,
+    pause: Duration,
+}
+
+impl Progress {
+    pub fn new(patience: Duration) -> Self {
+        let state = State {
+            exposed: 0,
+            added_schema: false,
+            obstacle: Obstacle::ReceiverOverloaded,
+            pause: FIRST_PAUSE,
+        };
+        Self { deadline: Instant::now() + patience, state: Mutex::new(state) }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    /// Call this before sending, never after: the send may be the last thing that happens.
+    pub fn expose(&self, batches: usize) {
+        self.state.lock().exposed += batches;
+    }
+
+    /// Undoes [`Self::expose`] for copies that certainly reached no WAL.
+    pub fn withdraw(&self, batches: usize) {
+        self.state.lock().exposed -= batches;
+    }
+
+    pub fn is_exposed(&self) -> bool {
+        self.state.lock().exposed > 0
+    }
+
+    pub fn note_added_schema(&self) {
+        self.state.lock().added_schema = true;
+    }
+
+    pub fn has_added_schema(&self) -> bool {
+        self.state.lock().added_schema
+    }
+
+    pub fn note(&self, obstacle: Obstacle) {
+        self.state.lock().obstacle = obstacle;
+    }
+
+    /// How long to wait before the next attempt. It doubles up to a bound.
+    pub fn next_pause(&self, env: &Env) -> Duration {
+        let mut state = self.state.lock();
+        let pause = state.pause;
+        state.pause = LONGEST_PAUSE.min(pause * 2);
+        env.jitter(pause)
+    }
+
+    /// Fails for the last reason noted.
+    pub fn give_up(&self) -> Outcome {
+        let obstacle = self.state.lock().obstacle;
+        self.fail(obstacle)
+    }
+
+    /// The only source of 503 and 504.
+    pub fn fail(&self, obstacle: Obstacle) -> Outcome {
+        let reason = obstacle.describe();
+        if self.is_exposed() {
+            Outcome::Unknown(format!("{reason}; some lines may be saved, and sending them again is safe"))
+        } else {
+            Outcome::Unavailable(format!("{reason}; nothing was saved, so send it again"))
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! One write from start to finish.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::timeout_at;
+use windlass_base::metrics::Counter;
+use windlass_base::{Budget, Env};
+use windlass_catalog::check_database_name;
+use windlass_line::{Clock, first_line};
+use windlass_log::Log;
+use windlass_peer::Network;
+
+use crate::cache::LayoutCache;
+use crate::deliver::{Delivered, deliver};
+use crate::progress::{Obstacle, Progress};
+use crate::resolve::resolve;
+use crate::tickets::Tickets;
+use crate::{Outcome, WriteOptions};
+
+/// What a line may cost besides its text: a row's header, and its entry while it waits for schema.
+const LINE_OVERHEAD_BYTES: usize = 96;
+
+#[derive(Clone, Debug)]
+pub struct ReceiverConfig {
+    /// Memory for the layouts of recently written tables, at about 35 bytes a column.
+    pub layout_cache_bytes: usize,
+    /// Memory for the rows of writes in progress. A write that finds it spent gets 503.
+    pub rows_bytes: usize,
+    /// How long a write rides out moves, failovers and outages. Telegraf waits 5 seconds.
+    pub patience: Duration,
+}
+
+impl Default for ReceiverConfig {
+    fn default() -> Self {
+        Self { layout_cache_bytes: 192 << 20, rows_bytes: 256 << 20, patience: Duration::from_secs(4) }
+    }
+}
+
+/// Takes writes on behalf of one incarnation. Clones share everything.
+#[derive(Clone)]
+pub struct Receiver(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub env: Env,
+    pub network: Arc<dyn Network>,
+    pub log: Log,
+    pub layouts: LayoutCache,
+    pub tickets: Tickets,
+    pub counters: Counters,
+    memory: Budget,
+    patience: Duration,
+}
+
+pub(crate) struct Counters {
+    points: Counter,
+    refused_lines: Counter,
+    pub deferred_lines: Counter,
+    pub retries: Counter,
+}
+
+/// What the client sent.
+pub(crate) struct Request<'a> {
+    pub database: &'a str,
+    pub body: &'a [u8],
+    pub clock: Clock,
+    pub accept_partial: bool,
+}
+
+impl Receiver {
+    /// `log` must have joined the cluster. Writes in progress end when `env` is cancelled.
+    pub fn new(env: &Env, network: Arc<dyn Network>, log: Log, config: ReceiverConfig) -> Self {
+        let counter = |name, help| env.metrics().counter(name, help);
+        let counters = Counters {
+            points: counter("points_written", "Field values acknowledged to clients of this node"),
+            refused_lines: counter("write_refused_lines", "Lines refused as malformed or mistyped"),
+            deferred_lines: counter("write_deferred_lines", "Lines that waited for a table or a new column"),
+            retries: counter("write_retries", "Times that a write had to send batches again"),
+        };
+        Self(Arc::new(Shared {
+            env: env.clone(),
+            network,
+            log,
+            layouts: LayoutCache::new(config.layout_cache_bytes, env.random()),
+            tickets: Tickets::default(),
+            counters,
+            memory: Budget::new(config.rows_bytes),
+            patience: config.patience,
+        }))
+    }
+
+    /// Saves the lines of `body`, creating the database, tables and columns that they need.
+    ///
+    /// Dropping the future is safe, and means the same as [`Outcome::Unknown`].
+    pub async fn write(&self, database: &str, body: Bytes, options: WriteOptions) -> Outcome {
+        let shared = &*self.0;
+        if let Err(refusal) = check_database_name(database) {
+            return Outcome::Invalid(refusal.to_string());
+        }
+        if first_line(&body).is_none() {
+            return Outcome::Invalid("the body holds no points".into());
+        }
+        let progress = Progress::new(shared.patience);
+        // Capped, so that the largest request can still run when it is alone.
+        let cost = body.len() + LINE_OVERHEAD_BYTES * memchr::memchr_iter(b'\n', &body).count();
+        let Some(_memory) = shared.memory.try_reserve(cost.min(shared.memory.limit())) else {
+            return progress.fail(Obstacle::ReceiverOverloaded);
+        };
+        let clock = Clock { precision: options.precision, now: shared.env.wall_nanos() };
+        let request = Request { database, body: &body, clock, accept_partial: options.accept_partial };
+        match shared.env.run(timeout_at(progress.deadline(), shared.write(&request, &progress))).await {
+            Some(Ok(outcome)) => outcome,
+            Some(Err(_)) => progress.give_up(),
+            None => progress.fail(Obstacle::Departed),
+        }
+    }
+}
+
+impl Shared {
+    async fn write(&self, request: &Request<'_>, progress: &Progress) -> Outcome {
+        loop {
+            let resolved = resolve(self, request, progress).await;
+            // A line that went out before a drop and is refused after it may have left points behind.
+            // So may a request that must stand or fall whole, in the form of columns.
+            let left_behind =
+                progress.is_exposed() || (!request.accept_partial && progress.has_added_schema());
+            if left_behind && !resolved.refusals.is_empty() {
+                return progress.fail(Obstacle::Dropped);
+            }
+            if let Some(parcel) = resolved.parcel {
+                match deliver(self, parcel, progress).await {
+                    Delivered::Saved => self.counters.points.inc_by(resolved.points),
+                    Delivered::Stale => continue,
+                };
+            }
+            self.counters.refused_lines.inc_by(resolved.refusals.count() as u64);
+            return resolved.refusals.into_outcome(request.body);
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! From lines to rows.
+//!
+//! One pass encodes every line that fits a cached layout, and refuses the malformed ones. The rest
+//! are deferred and go round: load their tables, encode those that now fit, commit what the others
+//! need. Only deferred lines are read again, so one new column does not double a batch's cost. Their
+//! rows are then spliced back into line order, because the later of two lines for a point must win.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use tokio::task::yield_now;
+use tokio::time::sleep;
+use windlass_batch::{Row, Rows, RowsBuilder};
+use windlass_catalog::{Catalog, Database, Refusal};
+use windlass_line::{Encoder, Layouts, Line, first_line, next_line, skip_line};
+use windlass_log::LogError;
+
+use crate::cache::{Cached, Pinned};
+use crate::deliver::Parcel;
+use crate::plan::{Asks, Need, Plan};
+use crate::progress::{Obstacle, Progress};
+use crate::receiver::{Request, Shared};
+use crate::refusals::Refusals;
+
+/// Parsing stays on the request's thread, where the body is in cache, and lets other tasks run
+/// after this much text: about a fifth of a millisecond.
+const BYTES_PER_TURN: usize = 256 << 10;
+const DEFERRED_LINES_PER_TURN: usize = 64;
+const MAX_CONCURRENT_LOADS: usize = 64;
+/// Bounds the memory of one round's intents. Lines past it wait for the next round.
+const MAX_COLUMNS_PER_ROUND: usize = 200_000;
+
+pub(crate) struct Resolved {
+    /// The rows to save, if there are any.
+    pub parcel: Option<Parcel>,
+    pub points: u64,
+    pub refusals: Refusals,
+}
+
+/// Resolves a request, starting again whenever a drop voids the work so far. Never gives up.
+pub(crate) async fn resolve(shared: &Shared, request: &Request<'_>, progress: &Progress) -> Resolved {
+    loop {
+        match Resolution::new(shared, request, progress).run().await {
+            Ok(resolved) => return resolved,
+            Err(Dropped) => progress.note(Obstacle::Dropped),
+        }
+    }
+}
+
+/// IDs that were already used may have changed their meaning.
+struct Dropped;
+
+/// A well-formed line that did not fit a cached layout.
+struct Deferred {
+    start: usize,
+    /// How many rows the first pass had made before it.
+    place: usize,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Waiting,
+    /// Its row is at this offset among the late rows.
+    Encoded(usize),
+    Refused,
+}
+
+struct Resolution<'a> {
+    shared: &'a Shared,
+    request: &'a Request<'a>,
+    progress: &'a Progress,
+    /// Every ID in the rows means what it does in this snapshot or a later one.
+    catalog: Arc<Catalog>,
+    database: Option<Arc<Database>>,
+    /// Whether the log's tail has been read since this began.
+    read_tail: bool,
+    /// Set once the catalog refuses a line. Lines that counted on that one must then ask for
+    /// themselves, or a thousand alike would take a round each to fail.
+    ask_for_each: bool,
+    encoder: Encoder,
+    rows: RowsBuilder,
+    late_rows: RowsBuilder,
+    deferred: Vec<Deferred>,
+    refusals: Refusals,
+}
+
+impl<'a> Resolution<'a> {
+    fn new(shared: &'a Shared, request: &'a Request<'a>, progress: &'a Progress) -> Self {
+        let catalog = shared.log.current();
+        Self {
+            shared,
+            request,
+            progress,
+            database: catalog.database_named(request.database).cloned(),
+            catalog,
+            read_tail: false,
+            ask_for_each: false,
+            encoder: Encoder::default(),
+            rows: RowsBuilder::with_capacity(request.body.len() / 3 + 64),
+            late_rows: RowsBuilder::default(),
+            deferred: Vec::new(),
+            refusals: Refusals::default(),
+        }
+    }
+
+    async fn run(mut self) -> Result<Resolved, Dropped> {
+        self.first_pass().await;
+        while !self.is_void() && self.waiting().next().is_some() {
+            self.progress.note(Obstacle::Catalog);
+            if let Err(error) = self.round().await? {
+                tracing::debug!(%error, "a write is waiting for the catalog");
+                sleep(self.progress.next_pause(&self.shared.env)).await;
+            }
+        }
+        self.advance()?;
+        let void = self.is_void();
+        let rows = splice(self.rows.finish(), &self.late_rows.finish(), &self.deferred);
+        let database = self.database.filter(|_| !void && !rows.is_empty());
+        let parcel =
+            database.map(|database| Parcel { database: database.id, stamp: self.catalog.sequence(), rows });
+        Ok(Resolved { parcel, points: self.encoder.points(), refusals: self.refusals })
+    }
+
+    async fn first_pass(&mut self) {
+        let Request { body, clock, .. } = *self.request;
+        let mut layouts = Cached::new(&self.shared.layouts, self.database.as_deref());
+        let (mut next, mut turn_ends) = (first_line(body), BYTES_PER_TURN);
+        while let Some(start) = next {
+            let encoded = self.encoder.encode(body, start, clock, &mut layouts, &mut self.rows);
+            let end = encoded.unwrap_or_else(|| {
+                match Line::parse(body, start, clock) {
+                    Ok(_) => {
+                        self.deferred.push(Deferred { start, place: self.rows.len(), state: State::Waiting })
+                    }
+                    Err(error) => self.refusals.add(start, error),
+                }
+                skip_line(body, start)
+            });
+            if end > turn_ends {
+                turn_ends = end + BYTES_PER_TURN;
+                yield_now().await;
+            }
+            next = next_line(body, end);
+        }
+        if !self.deferred.is_empty() {
+            self.shared.counters.deferred_lines.inc_by(self.deferred.len() as u64);
+        }
+    }
+
+    /// Settles some of the waiting lines, or learns or commits something that lets the next round do so.
+    async fn round(&mut self) -> Result<Result<(), LogError>, Dropped> {
+        self.advance()?;
+        let mut layouts = match self.load().await {
+            Ok(layouts) => layouts,
+            Err(error) => return Ok(Err(error)),
+        };
+        // A table may have been loaded from beyond a drop, and must not be mixed with those from before.
+        self.advance()?;
+        let (asks, doubtful) = self.judge(&mut layouts).await;
+        Ok(if self.is_void() {
+            Ok(())
+        } else if doubtful {
+            self.read_tail().await
+        } else {
+            self.commit(asks).await
+        })
+    }
+
+    /// Moves to the newest snapshot, unless that changes the meaning of an ID.
+    fn advance(&mut self) -> Result<(), Dropped> {
+        let newest = self.shared.log.current();
+        match &self.database {
+            Some(database) if newest.invalidated_since(database.id, self.catalog.sequence()) => {
+                return Err(Dropped);
+            }
+            Some(_) => {}
+            None => self.database = newest.database_named(self.request.database).cloned(),
+        }
+        self.catalog = newest;
+        Ok(())
+    }
+
+    /// The present layouts of the waiting lines' tables.
+    async fn load(&self) -> Result<Pinned, LogError> {
+        let mut layouts = Pinned::default();
+        let Some(database) = &self.database else { return Ok(layouts) };
+        let body = self.request.body;
+        let names: BTreeSet<_> = self.waiting().filter_map(|line| Line::table(body, line.start)).collect();
+        let loads: Vec<_> = names.iter().map(|name| self.shared.log.table(database.id, name)).collect();
+        let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_LOADS);
+        while let Some(loaded) = loads.next().await {
+            if let Some(schema) = loaded? {
+                layouts.insert(self.shared.layouts.arrange(database, &schema));
+            }
+        }
+        Ok(layouts)
+    }
+
+    /// Encodes or refuses the waiting lines that it can. Returns what the others need, and whether
+    /// a line would be refused on the word of a catalog that may be out of date.
+    async fn judge(&mut self, layouts: &mut Pinned) -> (Asks<'a>, bool) {
+        let Request { database, body, clock, accept_partial } = *self.request;
+        let (mut plan, mut asks) = (Plan::default(), Asks::new(database, !accept_partial));
+        let mut columns_asked = 0;
+        let waiting = self.deferred.iter_mut().filter(|line| line.state == State::Waiting);
+        for (index, deferred) in waiting.enumerate() {
+            if index % DEFERRED_LINES_PER_TURN == DEFERRED_LINES_PER_TURN - 1 {
+                yield_now().await;
+            }
+            let offset = self.late_rows.byte_len();
+            if self.encoder.encode(body, deferred.start, clock, layouts, &mut self.late_rows).is_some() {
+                deferred.state = State::Encoded(offset);
+                continue;
+            }
+            if accept_partial && columns_asked > MAX_COLUMNS_PER_ROUND {
+                continue;
+            }
+            let line = Line::parse(body, deferred.start, clock).expect("the first pass parsed it");
+            let refusal = match plan.consider(&line, layouts.get(line.table.as_bytes())) {
+                Need::Conflict(_) if !self.read_tail => return (asks, true),
+                Need::Conflict(refusal) => refusal,
+                Need::Rival(refusal) if !accept_partial => refusal,
+                Need::Rival(_) | Need::Covered if !self.ask_for_each => continue,
+                Need::Rival(_) | Need::Covered | Need::Columns => {
+                    columns_asked += line.columns.len();
+                    asks.add(deferred.start, &line);
+                    continue;
+                }
+            };
+            self.refusals.add(deferred.start, refusal);
+            deferred.state = State::Refused;
+        }
+        (asks, false)
+    }
+
+    async fn commit(&mut self, asks: Asks<'_>) -> Result<(), LogError> {
+        let (starts, intents): (Vec<_>, Vec<_>) = asks.intents.into_iter().unzip();
+        let answers = self.shared.log.commit_all(intents).await?;
+        let mut behind = false;
+        for (start, answer) in starts.into_iter().zip(answers) {
+            match answer {
+                Ok(()) => self.progress.note_added_schema(),
+                Err(refusal @ (Refusal::Invalid(_) | Refusal::Limit(_))) => {
+                    let index = self.deferred.partition_point(|line| line.start < start);
+                    self.deferred[index].state = State::Refused;
+                    let scope = if self.request.accept_partial { "" } else { "from this line on: " };
+                    self.refusals.add(start, format_args!("{scope}{refusal}"));
+                    self.ask_for_each = true;
+                }
+                // Another request got there first. The next round sees its column and finds the lines it rules out.
+                Err(Refusal::ColumnConflict { .. }) => behind = true,
+                // Not the line's fault: this node has been evicted, say.
+                Err(refusal) => return Err(LogError::Unavailable(refusal.to_string())),
+            }
+        }
+        if behind { self.read_tail().await } else { Ok(()) }
+    }
+
+    async fn read_tail(&mut self) -> Result<(), LogError> {
+        self.shared.log.fresh().await?;
+        self.read_tail = true;
+        Ok(())
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = &Deferred> {
+        self.deferred.iter().filter(|line| line.state == State::Waiting)
+    }
+
+    /// Whether nothing at all is to be saved.
+    fn is_void(&self) -> bool {
+        !self.request.accept_partial && !self.refusals.is_empty()
+    }
+}
+
+/// Puts the rows of deferred lines in their places among the others.
+fn splice(early: Rows, late: &Rows, deferred: &[Deferred]) -> Rows {
+    if late.is_empty() {
+        return early;
+    }
+    let mut all = RowsBuilder::with_capacity(early.as_bytes().len() + late.as_bytes().len());
+    let (mut early_rows, mut copied) = (early.iter(), 0);
+    for line in deferred {
+        if let State::Encoded(offset) = line.state {
+            early_rows.by_ref().take(line.place - copied).for_each(|row| all.push_row(row));
+            copied = line.place;
+            all.push_row(Row::at(late.as_bytes(), offset));
+        }
+    }
+    early_rows.for_each(|row| all.push_row(row));
+    all.finish()
+}

@@ -1,0 +1,127 @@
+//! A receiver with a real catalog, and owners that answer as a test tells them to.
+
+mod delivery;
+mod schema;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use windlass_base::{Env, Sequence};
+use windlass_batch::{Batch, Verdict, WriteReply, WriteRequest};
+use windlass_blob::Bucket;
+use windlass_catalog::{Change, Limits};
+use windlass_ingest::{Outcome, Precision, Receiver, ReceiverConfig, WriteOptions};
+use windlass_log::{Log, LogConfig};
+use windlass_peer::{MemoryHub, Service};
+
+const MAX_COLUMNS: usize = 8;
+
+/// What the owners do with a message.
+#[derive(Clone, Copy)]
+enum Act {
+    Answer(Verdict),
+    /// The reply is lost.
+    Garble,
+    Hang,
+}
+
+#[derive(Default)]
+struct Owners {
+    /// Once this is empty, everything is saved.
+    script: VecDeque<Act>,
+    received: Vec<WriteRequest>,
+}
+
+struct Fixture {
+    hub: MemoryHub,
+    receiver_env: Env,
+    receiver: Receiver,
+    /// The coordinator, which is not the receiver's node.
+    admin: Log,
+    owners: Arc<Mutex<Owners>>,
+}
+
+impl Fixture {
+    async fn new() -> Self {
+        Self::with(ReceiverConfig::default()).await
+    }
+
+    async fn with(config: ReceiverConfig) -> Self {
+        let (env, hub, owners) = (Env::seeded(1), MemoryHub::default(), Arc::<Mutex<Owners>>::default());
+        let bucket = Bucket::in_memory(&env);
+        let limits = Limits { columns_per_table: MAX_COLUMNS, ..Limits::default() };
+        let start = async |name| {
+            let (network, owners) = (hub.network(name), owners.clone());
+            network.serve(&env, Service::Write, Arc::new(move |request| answer(owners.clone(), request)));
+            let config = LogConfig { limits, ..LogConfig::default() };
+            let log = Log::open(&env, bucket.clone(), network.clone(), config).await.unwrap();
+            log.join(name, "", "").await.unwrap();
+            (log, network)
+        };
+        let ((admin, _), (log, network)) = (start("admin").await, start("receiver").await);
+        let receiver_env = env.child();
+        let receiver = Receiver::new(&receiver_env, network, log, config);
+        Self { hub, receiver_env, receiver, admin, owners }
+    }
+
+    async fn write(&self, body: &str) -> Outcome {
+        self.write_with(body, true).await
+    }
+
+    async fn write_with(&self, body: &str, accept_partial: bool) -> Outcome {
+        let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial };
+        self.receiver.write("db", Bytes::copy_from_slice(body.as_bytes()), options).await
+    }
+
+    fn script(&self, acts: impl IntoIterator<Item = Act>) {
+        self.owners.lock().script = acts.into_iter().collect();
+    }
+
+    /// The batches that arrived since this was last called.
+    fn batches(&self) -> Vec<Batch> {
+        self.owners.lock().received.drain(..).flat_map(|request| request.batches).collect()
+    }
+
+    /// The times of the rows in [`Self::batches`].
+    fn times(&self) -> Vec<i64> {
+        self.batches().iter().flat_map(|batch| batch.rows.iter().map(|row| row.time())).collect()
+    }
+
+    async fn columns(&self, table: &str) -> Vec<String> {
+        let Some(database) = self.admin.fresh().await.unwrap().database_named("db").cloned() else {
+            return vec![];
+        };
+        let schema = self.admin.table(database.id, table).await.unwrap();
+        schema
+            .iter()
+            .flat_map(|schema| schema.columns())
+            .map(|it| format!("{} {}", it.name, it.kind))
+            .collect()
+    }
+
+    async fn drop_table(&self, table: &str) {
+        let database = self.admin.fresh().await.unwrap().database_named("db").unwrap().id;
+        let table = self.admin.table(database, table).await.unwrap().unwrap().id;
+        self.admin.commit(Change::DropTable { database, table }).await.unwrap();
+    }
+}
+
+async fn answer(owners: Arc<Mutex<Owners>>, request: Bytes) -> Bytes {
+    let request = WriteRequest::decode(&request).unwrap();
+    let count = request.batches.len();
+    owners.lock().received.push(request);
+    let act = owners.lock().script.pop_front();
+    match act.unwrap_or(Act::Answer(Verdict::Saved)) {
+        Act::Answer(verdict) => WriteReply { sequence: Sequence(0), verdicts: vec![verdict; count] }.encode(),
+        Act::Garble => Bytes::new(),
+        Act::Hang => std::future::pending().await,
+    }
+}
+
+#[track_caller]
+fn refused_numbers(outcome: Outcome) -> Vec<usize> {
+    let Outcome::Refused { lines, .. } = outcome else { panic!("{outcome:?}") };
+    lines.iter().map(|line| line.number).collect()
+}

@@ -1,0 +1,100 @@
+//! Schema on write, and refusals.
+
+use bytes::Bytes;
+use windlass_ingest::{
+    MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, Precision, ReceiverConfig, RefusedLine, WriteOptions,
+};
+
+use crate::{Fixture, refused_numbers};
+
+#[tokio::test(start_paused = true)]
+async fn lines_that_wait_for_schema_keep_their_order() {
+    let it = Fixture::new().await;
+    assert_eq!(it.write("m a=1 0").await, Outcome::Saved);
+    assert_eq!(
+        it.write("m a=1,b=1 1\nm a=2 2\nn a=t 3\nm a=2 4\nm,t=x c=1u 5\nm a=3 6").await,
+        Outcome::Saved
+    );
+    assert_eq!(it.times(), [0, 1, 2, 3, 4, 5, 6]);
+    assert_eq!(it.columns("m").await, ["a float", "b float", "t tag", "c unsigned"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_accepted_line_fixes_a_kind_and_a_refused_one_leaves_nothing() {
+    let it = Fixture::new().await;
+    let body = "m a=1 1\nm b=1i,a=1i 2\nm b=2 3\nbad c=1 x\nm,a=tag d=1 5";
+    assert_eq!(refused_numbers(it.write(body).await), [2, 4, 5]);
+    assert_eq!(it.times(), [1, 3]);
+    assert_eq!(it.columns("m").await, ["a float", "b float"]);
+    assert!(it.columns("bad").await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_give_true_numbers_and_bounded_text() {
+    let it = Fixture::new().await;
+    let outcome = it.write("# note\n\nm s=\"two\nlines\" 1\r\n  m s=1 2\r\n").await;
+    let reason = "column 's' of table 'm' is string, not float".into();
+    let lines = vec![RefusedLine { number: 5, text: "m s=1 2".into(), reason }];
+    assert_eq!(outcome, Outcome::Refused { lines, count: 1 });
+
+    // The mistyped line is found last and must still be listed first.
+    let body = format!("m s=1\n{}", format!("x{}\n", "é".repeat(500)).repeat(300));
+    let Outcome::Refused { lines, count } = it.write(&body).await else { panic!() };
+    assert_eq!((count, lines[1].text.len()), (301, MAX_QUOTED_BYTES - 1));
+    assert!(lines.iter().map(|line| line.number).eq(1..=MAX_REFUSALS_LISTED));
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_accept_partial_one_bad_line_stops_points_and_schema() {
+    let it = Fixture::new().await;
+    assert_eq!(it.write_with("m a=1 1", false).await, Outcome::Saved);
+    for bad in ["m a=", "m a=1i", "n b=1i"] {
+        assert_eq!(refused_numbers(it.write_with(&format!("n b=1 2\nm a=2 3\n{bad}"), false).await), [3]);
+    }
+    assert_eq!(
+        refused_numbers(it.write_with("n b=1 2\nm b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1 3", false).await),
+        [1]
+    );
+    assert_eq!(it.times(), [1]);
+    assert!(it.columns("n").await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_tail_is_read_before_a_line_is_refused() {
+    let it = Fixture::new().await;
+    assert_eq!(it.write("m a=1").await, Outcome::Saved);
+    it.hub.cut("admin", "receiver");
+    it.drop_table("m").await;
+    assert_eq!(it.write("m a=1i").await, Outcome::Saved);
+    assert_eq!(it.columns("m").await, ["a integer"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_lines_past_a_limit_are_all_refused_in_time() {
+    let it = Fixture::new().await;
+    let body = "m a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1 1\n".repeat(2_000) + "m a=1 2";
+    let Outcome::Refused { count, .. } = it.write(&body).await else { panic!() };
+    assert_eq!((count, it.times()), (2_000, vec![2]));
+    assert_eq!(it.columns("m").await, ["a float"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_finishes_however_small_the_memory() {
+    let it =
+        Fixture::with(ReceiverConfig { layout_cache_bytes: 1, rows_bytes: 1, ..Default::default() }).await;
+    let body: String = (0..300).map(|index| format!("m{index} a=1 {index}\n")).collect();
+    let (alone, second) = tokio::join!(biased; it.write(&body), it.write(&body));
+    assert!(matches!((alone, second), (Outcome::Saved, Outcome::Unavailable(_))));
+    assert_eq!(it.write(&body).await, Outcome::Saved);
+    assert!(it.times().into_iter().eq((0..300).chain(0..300)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_saves_nothing_creates_no_database() {
+    let it = Fixture::new().await;
+    let options = WriteOptions { precision: Precision::Auto, accept_partial: true };
+    assert!(matches!(it.receiver.write("_db", Bytes::from("m a=1"), options).await, Outcome::Invalid(_)));
+    assert!(matches!(it.write("# only a comment\n").await, Outcome::Invalid(_)));
+    assert_eq!(refused_numbers(it.write("m").await), [1]);
+    assert_eq!(it.admin.fresh().await.unwrap().databases().len(), 0);
+}

@@ -1,0 +1,145 @@
+//! Measures the encoder alone, on one core: `cargo run --release -p windlass-line --example parse_speed`.
+//!
+//! An argument picks the cases whose names contain it.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use windlass_base::{ColumnId, ColumnKind, HashMap, TableId};
+use windlass_batch::RowsBuilder;
+use windlass_line::{Clock, Encoder, Layout, Layouts, Line, Precision, first_line, next_line};
+use windlass_load::data::{Fleet, PeerData, Sender, Shape};
+
+const CLOCK: Clock = Clock { precision: Precision::Nanoseconds, now: 0 };
+const ORIGIN: i64 = 1_740_787_200;
+const RUNS: usize = 7;
+
+/// Request bodies, each with the number of its database.
+type Requests = Vec<(usize, Vec<u8>)>;
+type Case = (&'static str, fn() -> Requests);
+
+#[derive(Default)]
+struct Tables(HashMap<Vec<u8>, Layout>);
+
+impl Layouts for Tables {
+    fn get(&mut self, table: &[u8]) -> Option<&Layout> {
+        self.0.get(table)
+    }
+}
+
+fn main() {
+    let cases: [Case; 8] = [
+        ("mix", mix),
+        ("peers, 10 tables", || peers(10)),
+        ("peers, 80,000 tables", || peers(80_000)),
+        ("a third of fields omitted", || edit_fields(|fields, rng| fields.retain(|_| rng.random_bool(0.67)))),
+        ("fields shuffled", || edit_fields(|fields, rng| fields.shuffle(rng))),
+        ("escaped names", || edit_fields(|fields, _| fields.iter_mut().for_each(|f| f.insert_str(2, "\\ ")))),
+        ("all strings", || edit_fields(|fields, _| fields.iter_mut().for_each(quote))),
+        ("one line a request", || split_lines(peers(10))),
+    ];
+    let filter = std::env::args().nth(1).unwrap_or_default();
+    println!("{:28} {:>22} {:>16}", "", "M points/s: median, range", "bytes a point: text, row");
+    for (name, generate) in cases.into_iter().filter(|(name, _)| name.contains(&filter)) {
+        measure(name, &generate());
+    }
+}
+
+fn measure(name: &str, requests: &Requests) {
+    let mut databases = learn_schemas(requests);
+    let (mut points, mut row_bytes) = (0, 0);
+    let mut rates: [f64; RUNS] = std::array::from_fn(|_| {
+        (points, row_bytes) = (0, 0);
+        let started = Instant::now();
+        for (database, body) in requests {
+            let (mut encoder, mut rows) = (Encoder::default(), RowsBuilder::with_capacity(body.len() / 2));
+            let (tables, mut next) = (databases.get_mut(database).unwrap(), first_line(body));
+            while let Some(start) = next {
+                next = next_line(body, encoder.encode(body, start, CLOCK, tables, &mut rows).unwrap());
+            }
+            points += encoder.points();
+            row_bytes += std::hint::black_box(rows).byte_len();
+        }
+        points as f64 / started.elapsed().as_secs_f64() / 1e6
+    });
+    rates.sort_by(f64::total_cmp);
+    let text_bytes: usize = requests.iter().map(|(_, body)| body.len()).sum();
+    let [text, row] = [text_bytes, row_bytes].map(|bytes| bytes as f64 / points as f64);
+    let (low, median, high) = (rates[0], rates[RUNS / 2], rates[RUNS - 1]);
+    println!("{name:28} {median:8.0} {low:6.0} to {high:<6.0} {text:14.1} {row:6.1}");
+}
+
+/// Numbers columns in order of first appearance, as the catalog does.
+fn learn_schemas(requests: &Requests) -> BTreeMap<usize, Tables> {
+    let mut schemas: BTreeMap<_, HashMap<_, (usize, ColumnKind)>> = BTreeMap::new();
+    for (database, body) in requests {
+        let mut next = first_line(body);
+        while let Some(start) = next {
+            let line = Line::parse(body, start, CLOCK).unwrap();
+            let columns = schemas.entry((*database, line.table)).or_default();
+            for column in line.columns {
+                let id = columns.len();
+                columns.entry(column.name).or_insert((id, column.kind));
+            }
+            next = next_line(body, line.end);
+        }
+    }
+    let mut databases: BTreeMap<usize, Tables> = BTreeMap::new();
+    for ((database, table), columns) in schemas {
+        let mut columns: Vec<_> =
+            columns.iter().map(|(name, &(id, kind))| (&**name, ColumnId(id as u32), kind)).collect();
+        columns.sort_by_key(|column| column.1);
+        databases
+            .entry(database)
+            .or_default()
+            .0
+            .insert(table.as_bytes().into(), Layout::new(TableId(1), columns, 0));
+    }
+    databases
+}
+
+/// Ten seconds of the full Brightwater mix would not fit in memory, so this is one batch of each sender.
+fn mix() -> Requests {
+    let fleet = Fleet::new(Shape::brightwater(1, 1.0, ORIGIN));
+    let request = |sender: &Sender| {
+        let mut body = Vec::new();
+        fleet.write_batch(sender, sender.samples(1), &mut body);
+        (sender.database, body)
+    };
+    fleet.senders.iter().map(request).collect()
+}
+
+fn peers(tables: usize) -> Requests {
+    let data = PeerData::new(1, 60_000, tables, ORIGIN);
+    let request = |mut batch| {
+        let mut body = Vec::new();
+        data.write_next(&mut batch, &mut body);
+        (0, body)
+    };
+    data.batches().into_iter().map(request).collect()
+}
+
+fn edit_fields(edit: fn(&mut Vec<String>, &mut SmallRng)) -> Requests {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut edit_line = |line: &str| {
+        let parts: Vec<_> = line.split(' ').collect();
+        let mut fields = parts[1].split(',').map(str::to_owned).collect();
+        edit(&mut fields, &mut rng);
+        format!("{} {} {}\n", parts[0], fields.join(","), parts[2])
+    };
+    let mut edit_body =
+        |body| String::from_utf8(body).unwrap().lines().map(&mut edit_line).collect::<String>();
+    peers(10).into_iter().map(|(database, body)| (database, edit_body(body).into_bytes())).collect()
+}
+
+fn quote(field: &mut String) {
+    *field = field.replace('=', "=\"state ") + "\"";
+}
+
+fn split_lines(requests: Requests) -> Requests {
+    let lines = requests.iter().flat_map(|(_, body)| body.split_inclusive(|&byte| byte == b'\n'));
+    lines.map(|line| (0, line.to_vec())).collect()
+}
