@@ -1,1 +1,44 @@
-//! Shard ownership: WAL, manifests, flushes and compaction.
+//! The owner of shards: where writes are made durable, and where scans are answered.
+//!
+//! ```text
+//!  batch ─► write ─► wal::queue ─► wal::writer ─► tenure ─► flush ─► compact ─► sweep
+//!           ledger                 put, check     memtable  segment  segments   deletes
+//!                                      │             ▲  │
+//!                        takeover ─► wal::replay ────┘  └─► scan ─► pages
+//! ```
+//!
+//! A *tenure* is one shard under one epoch. The catalog log says which tenures a node has, and two
+//! fences keep a node that is wrong about that from doing harm:
+//!
+//! - A write is acknowledged only if the log, read after the write landed, still shows its tenure.
+//! - A shard's files change only by compare-and-set of its manifest, which a new owner claims first.
+//!
+//! Neither depends on a clock. Timers here only decide how soon things happen.
+//!
+//! This crate never looks inside a row or a segment, and never decides who owns what.
+
+mod cache;
+mod claim;
+mod compact;
+mod config;
+mod error;
+mod flush;
+mod janitor;
+mod layout;
+mod ledger;
+mod manifest;
+mod meter;
+mod metrics;
+mod owner;
+mod scan;
+mod shards;
+mod sweep;
+mod takeover;
+mod tenure;
+mod wal;
+mod write;
+
+pub use config::{Config, PutBudget};
+pub(crate) use error::Error;
+pub use shards::{CompactionFailed, ShardInfo, ShardLoad, Shards};
+pub use tenure::Phase;

@@ -1,0 +1,154 @@
+//! One scan of one tenure, page by page.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::Stream;
+use tokio::time::{sleep, timeout};
+use windlass_base::{Incarnation, Sequence};
+use windlass_catalog::{Catalog, Shard};
+use windlass_peer::{Address, Service};
+use windlass_scan::{Frame, Scan};
+
+use crate::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request};
+use crate::{Error, Reader};
+
+/// How long a reply may take: the owner's heartbeat, and time for a page to cross a slow network.
+pub(crate) const REPLY_PATIENCE: Duration = HEARTBEAT.saturating_add(Duration::from_secs(4));
+/// How often a page after the first is asked for. Its snapshot exists on one node only.
+const MAX_TRIES: u32 = 3;
+const RESEND_AFTER: Duration = Duration::from_millis(50);
+
+/// Why there is no page.
+pub(crate) enum Setback {
+    /// A new scan, perhaps of a new owner, may work.
+    Passing(String),
+    Final(Error),
+}
+
+/// A cursor at an owner. Dropping this closes it.
+pub(crate) struct Cursor {
+    reader: Reader,
+    owner: Incarnation,
+    address: Address,
+    id: CursorId,
+    next_page: u64,
+    /// Whether the owner may have it open.
+    open: bool,
+}
+
+impl Cursor {
+    /// Starts a scan and waits for its first page.
+    pub async fn open(
+        reader: &Reader,
+        query: QueryId,
+        catalog: &Catalog,
+        shard: &Shard,
+        planned_at: Sequence,
+        scan: &Scan,
+    ) -> Result<(Self, Page), Setback> {
+        let member = shard.owner.and_then(|owner| catalog.member(owner));
+        let member = member.ok_or_else(|| Setback::Passing("it has no owner".into()))?;
+        let (owner, address) = (member.incarnation, member.peer_address.as_str().into());
+        let id = CursorId(reader.env.random());
+        let mut cursor = Self { reader: reader.clone(), owner, address, id, next_page: 0, open: true };
+        let (asker, epoch, scan) = (reader.log.incarnation(), shard.epoch, scan.clone());
+        let open = Open { cursor: id, query, asker, shard: shard.id, epoch, planned_at, scan };
+        let reply = cursor.call(Request::Open(open).encode()).await?;
+        // An owner closes a cursor whose first reply is its last.
+        cursor.open = matches!(reply, Reply::Working | Reply::Page(Page { last: false, .. }));
+        cursor.next_page = 1;
+        let page = match cursor.interpret(reply).await? {
+            Some(page) => page,
+            None => cursor.next().await?,
+        };
+        Ok((cursor, page))
+    }
+
+    /// The frames from `first` on. Once one has been handed out, the scan cannot start again elsewhere.
+    pub fn frames(self, first: Page) -> impl Stream<Item = Result<Frame, Error>> + Send {
+        futures::stream::try_unfold((Some(self), Some(first)), |(mut cursor, mut first)| async move {
+            while let Some(open) = &mut cursor {
+                let page = match first.take() {
+                    Some(page) => page,
+                    None => open.next().await.map_err(|setback| match setback {
+                        Setback::Passing(reason) => Error::Unavailable(format!("a scan broke off: {reason}")),
+                        Setback::Final(error) => error,
+                    })?,
+                };
+                cursor.take_if(|_| page.last);
+                if let Some(frame) = page.frame {
+                    return Ok(Some((frame, (cursor, None))));
+                }
+            }
+            Ok(None)
+        })
+    }
+
+    async fn next(&mut self) -> Result<Page, Setback> {
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            match self.call(Request::Next { cursor: self.id, page: self.next_page }.encode()).await {
+                Ok(reply) => {
+                    (self.next_page, tries) = (self.next_page + 1, 0);
+                    if let Some(page) = self.interpret(reply).await? {
+                        return Ok(page);
+                    }
+                }
+                Err(Setback::Passing(_)) if tries < MAX_TRIES && !self.owner_has_departed() => {
+                    sleep(RESEND_AFTER).await;
+                }
+                Err(setback) => return Err(setback),
+            }
+        }
+    }
+
+    fn owner_has_departed(&self) -> bool {
+        self.reader.log.current().has_departed(self.owner)
+    }
+
+    async fn call(&self, request: Bytes) -> Result<Reply, Setback> {
+        let call = timeout(REPLY_PATIENCE, self.reader.network.call(&self.address, Service::Scan, request));
+        let mut topology = self.reader.log.subscribe_topology();
+        let departed = async { topology.wait_for(|catalog| catalog.has_departed(self.owner)).await.is_ok() };
+        let reply = tokio::select! {
+            biased;
+            reply = call => reply.map_err(|_| "its owner does not answer".to_owned()),
+            true = departed => Err("its owner has left the cluster".to_owned()),
+        };
+        let reply =
+            reply.and_then(|reply| reply.map_err(|error| error.to_string())).map_err(Setback::Passing)?;
+        Reply::decode(&reply).map_err(|error| Setback::Passing(error.to_string()))
+    }
+
+    /// `None` if the owner is still working.
+    async fn interpret(&self, reply: Reply) -> Result<Option<Page>, Setback> {
+        Err(match reply {
+            Reply::Page(page) => return Ok(Some(page)),
+            Reply::Working => return Ok(None),
+            Reply::Moved(sequence) => {
+                let _ = timeout(HEARTBEAT, self.reader.log.catch_up(sequence)).await;
+                Setback::Passing("it is being moved".into())
+            }
+            Reply::Busy => Setback::Passing("its owner is running too many scans".into()),
+            Reply::Gone => Setback::Passing("its owner no longer knows the scan".into()),
+            Reply::Retry(reason) => Setback::Passing(reason),
+            Reply::Segments(_) => Setback::Final(Error::Failed("an owner gave the wrong reply".into())),
+            Reply::Dropped => Setback::Final(Error::Dropped),
+            Reply::Failed(reason) => Setback::Final(Error::Failed(reason)),
+        })
+    }
+}
+
+impl Drop for Cursor {
+    fn drop(&mut self) {
+        if self.open {
+            let (network, address) = (self.reader.network.clone(), self.address.clone());
+            let close = Request::Close { cursor: self.id }.encode();
+            self.reader.env.spawn(async move {
+                let _ = timeout(REPLY_PATIENCE, network.call(&address, Service::Scan, close)).await;
+            });
+        }
+    }
+}

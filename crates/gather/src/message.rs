@@ -1,0 +1,226 @@
+//! What the asker of a scan and a shard's owner say to each other.
+//!
+//! [`Open`] names one tenure and a [`Scan`]. The owner pins a snapshot and replies with page 0, which for
+//! most scans is the last, so they take one round trip. Otherwise the asker pulls further pages by number
+//! and closes the cursor. A resent request gets the same page again, so none is lost or counted twice.
+//!
+//! An owner with no page ready after [`HEARTBEAT`] replies [`Reply::Working`], which uses up a page number.
+//! That is how an asker tells a long scan from a dead owner.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use windlass_base::{DecodeError, Epoch, Incarnation, Reader, Sequence, ShardId, Writer};
+use windlass_scan::{Frame, Scan, TimeRange};
+
+/// The longest that an owner keeps a request waiting.
+pub const HEARTBEAT: Duration = Duration::from_secs(1);
+
+/// Random, and shared by all the scans of one query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct QueryId(pub u64);
+
+/// Random, and chosen by the asker, so that it can cancel a scan that has not replied yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct CursorId(pub u64);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Request {
+    Open(Open),
+    Next {
+        cursor: CursorId,
+        page: u64,
+    },
+    Close {
+        cursor: CursorId,
+    },
+    /// Asks for [`Reply::Segments`].
+    Segments {
+        shard: ShardId,
+        epoch: Epoch,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Open {
+    pub cursor: CursorId,
+    pub query: QueryId,
+    pub asker: Incarnation,
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    /// The catalog that the scan was planned against. A snapshot with a higher stamp may make the query
+    /// plan again, so the owner keeps it a while for that query's next scan of the table.
+    pub planned_at: Sequence,
+    pub scan: Scan,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    Page(Page),
+    /// Ask for the next page.
+    Working,
+    /// The tenure is over, as the catalog at this sequence shows, or soon will.
+    Moved(Sequence),
+    /// The table was dropped, and some of its rows may be gone.
+    Dropped,
+    /// The owner has too many scans open.
+    Busy,
+    /// There is no such cursor, or no such page of it.
+    Gone,
+    /// The scan failed, and another may not.
+    Retry(String),
+    /// The scan failed for good.
+    Failed(String),
+    Segments(Vec<SegmentInfo>),
+}
+
+/// What operators are shown of one segment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SegmentInfo {
+    /// The shard that lists it. After a split, two do.
+    pub shard: ShardId,
+    /// Its key in the bucket.
+    pub key: String,
+    pub bytes: u64,
+    pub series: u64,
+    pub points: u64,
+    pub time: TimeRange,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Page {
+    /// Nothing in the snapshot was written under a later catalog than this.
+    pub stamp: Sequence,
+    pub frame: Option<Frame>,
+    pub last: bool,
+}
+
+impl Request {
+    pub fn encode(&self) -> Bytes {
+        let mut out = Vec::with_capacity(256);
+        match self {
+            Self::Open(open) => {
+                out.put_u8(1);
+                out.put_u64(open.cursor.0);
+                out.put_u64(open.query.0);
+                out.put_varint(open.asker);
+                out.put_varint(open.shard);
+                out.put_varint(open.epoch);
+                out.put_varint(open.planned_at);
+                open.scan.encode(&mut out);
+            }
+            Self::Next { cursor, page } => {
+                out.put_u8(2);
+                out.put_u64(cursor.0);
+                out.put_varint(*page);
+            }
+            Self::Close { cursor } => {
+                out.put_u8(3);
+                out.put_u64(cursor.0);
+            }
+            Self::Segments { shard, epoch } => {
+                out.put_u8(4);
+                out.put_varint(*shard);
+                out.put_varint(*epoch);
+            }
+        }
+        out.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let input = &mut Reader::new(bytes);
+        let request = match input.u8()? {
+            1 => Self::Open(Open {
+                cursor: CursorId(input.u64()?),
+                query: QueryId(input.u64()?),
+                asker: input.varint()?,
+                shard: input.varint()?,
+                epoch: input.varint()?,
+                planned_at: input.varint()?,
+                scan: Scan::decode(input)?,
+            }),
+            2 => Self::Next { cursor: CursorId(input.u64()?), page: input.varint()? },
+            3 => Self::Close { cursor: CursorId(input.u64()?) },
+            4 => Self::Segments { shard: input.varint()?, epoch: input.varint()? },
+            _ => return Err(DecodeError("unknown kind of scan request")),
+        };
+        input.finish().map(|()| request)
+    }
+}
+
+impl Reply {
+    pub fn encode(&self) -> Bytes {
+        let mut out = Vec::new();
+        match self {
+            Self::Page(page) => {
+                out.put_u8(1);
+                out.put_varint(page.stamp);
+                out.put_bool(page.last);
+                out.put_option(page.frame.as_ref(), |out, frame| frame.encode(out));
+            }
+            Self::Working => out.put_u8(2),
+            Self::Moved(sequence) => {
+                out.put_u8(3);
+                out.put_varint(*sequence);
+            }
+            Self::Dropped => out.put_u8(4),
+            Self::Busy => out.put_u8(5),
+            Self::Gone => out.put_u8(6),
+            Self::Retry(reason) => {
+                out.put_u8(7);
+                out.put_str(reason);
+            }
+            Self::Failed(reason) => {
+                out.put_u8(8);
+                out.put_str(reason);
+            }
+            Self::Segments(segments) => {
+                out.put_u8(9);
+                out.put_list(segments, |out, segment| segment.encode(out));
+            }
+        }
+        out.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let input = &mut Reader::new(bytes);
+        let reply = match input.u8()? {
+            1 => Self::Page(Page {
+                stamp: input.varint()?,
+                last: input.bool()?,
+                frame: input.option(Frame::decode)?,
+            }),
+            2 => Self::Working,
+            3 => Self::Moved(input.varint()?),
+            4 => Self::Dropped,
+            5 => Self::Busy,
+            6 => Self::Gone,
+            7 => Self::Retry(input.str()?.to_owned()),
+            8 => Self::Failed(input.str()?.to_owned()),
+            9 => Self::Segments(input.list(SegmentInfo::decode)?),
+            _ => return Err(DecodeError("unknown kind of scan reply")),
+        };
+        input.finish().map(|()| reply)
+    }
+}
+
+impl SegmentInfo {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.shard);
+        out.put_str(&self.key);
+        [self.bytes, self.series, self.points].into_iter().for_each(|number| out.put_varint(number));
+        out.put_i64(self.time.min);
+        out.put_i64(self.time.max);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self {
+            shard: input.varint()?,
+            key: input.str()?.to_owned(),
+            bytes: input.varint()?,
+            series: input.varint()?,
+            points: input.varint()?,
+            time: TimeRange { min: input.i64()?, max: input.i64()? },
+        })
+    }
+}

@@ -1,0 +1,200 @@
+//! One query's view of the catalog, and the fanning out of its scans.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+use windlass_base::{DatabaseId, Env, HashMap, Sequence, TableId};
+use windlass_catalog::{Catalog, Directory, Shard, TableSchema};
+use windlass_log::Log;
+use windlass_peer::{Network, Service};
+use windlass_scan::{Frame, Scan};
+
+use crate::Error;
+use crate::cursor::{Cursor, REPLY_PATIENCE, Setback};
+use crate::message::{Page, QueryId, Reply, Request, SegmentInfo};
+
+/// How long a scan keeps looking for a shard's owner after its first setback. A paused node's shards
+/// are served again in about three seconds.
+const FAILOVER_PATIENCE: Duration = Duration::from_secs(10);
+/// The pauses between tries. News of a move ends one early.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const MAX_PAUSE: Duration = Duration::from_millis(250);
+
+/// The frames of one scan, from all shards in no order. An error voids those before it. Dropping this
+/// cancels the scan.
+pub type Frames = BoxStream<'static, Result<Frame, Error>>;
+
+/// Begins queries. Clones are cheap.
+#[derive(Clone)]
+pub struct Reader {
+    pub(crate) env: Env,
+    pub(crate) network: Arc<dyn Network>,
+    pub(crate) log: Log,
+}
+
+/// What one query reads from. Clones share it.
+#[derive(Clone)]
+pub struct Query(Arc<State>);
+
+struct State {
+    id: QueryId,
+    reader: Reader,
+    catalog: Arc<Catalog>,
+    /// Each schema that the planner was given, and a sequence at which it was current.
+    tables: Mutex<HashMap<TableId, (Arc<TableSchema>, Sequence)>>,
+}
+
+impl Reader {
+    pub fn new(env: &Env, network: Arc<dyn Network>, log: Log) -> Self {
+        Self { env: env.clone(), network, log }
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    /// Begins a query that sees every write acknowledged before this call.
+    pub async fn begin(&self) -> Result<Query, Error> {
+        let catalog = self.log.fresh().await?;
+        let id = QueryId(self.env.random());
+        Ok(Query(Arc::new(State { id, reader: self.clone(), catalog, tables: Mutex::default() })))
+    }
+}
+
+impl Query {
+    /// The catalog as of the query's start.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.0.catalog
+    }
+
+    /// The names of a database's tables, at least as new as [`Self::catalog`].
+    pub async fn tables(&self, database: DatabaseId) -> Result<Directory, Error> {
+        Ok(self.0.reader.log.tables(database).await?)
+    }
+
+    /// A table's schema, at least as new as [`Self::catalog`]. It changes only with [`Error::Replan`].
+    pub async fn table(&self, database: DatabaseId, name: &str) -> Result<Option<Arc<TableSchema>>, Error> {
+        let log = &self.0.reader.log;
+        let as_of = log.current().sequence();
+        let Some(schema) = log.table(database, name).await? else { return Ok(None) };
+        Ok(Some(self.0.tables.lock().entry(schema.id).or_insert((schema, as_of)).0.clone()))
+    }
+
+    /// Returns once every shard of the table has pinned a snapshot and sent its first frame. Only this
+    /// call fails with [`Error::Replan`], never the stream. A series lies within one shard.
+    pub async fn scan(&self, database: DatabaseId, scan: Scan) -> Result<Frames, Error> {
+        let planned = self.0.tables.lock().get(&scan.table).cloned();
+        let planned_at = planned.as_ref().map_or(self.0.catalog.sequence(), |&(_, as_of)| as_of);
+        let shards = self.0.catalog.database(database).ok_or(Error::Dropped)?.shards_of_table(scan.table);
+        let opened = self.open_all(&self.0.catalog, shards.to_vec(), &scan, planned_at).await?;
+        let stamp = opened.iter().map(|(_, page)| page.stamp).fold(planned_at, Ord::max);
+        if stamp > planned_at {
+            self.0.reader.log.catch_up(stamp).await?;
+            if let Some((schema, _)) = planned {
+                self.confirm(&schema).await?;
+            }
+        }
+        let streams = opened.into_iter().map(|(cursor, first)| cursor.frames(first).boxed());
+        Ok(stream::select_all(streams).boxed())
+    }
+
+    /// The segments of a database, by shard and oldest first. Fails if one of its shards is on the move.
+    pub async fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentInfo>, Error> {
+        let State { catalog, reader, .. } = &*self.0;
+        let list = async |shard: &Shard| {
+            let address = catalog.member(shard.owner?)?.peer_address.as_str().into();
+            let request = Request::Segments { shard: shard.id, epoch: shard.epoch }.encode();
+            let reply = timeout(REPLY_PATIENCE, reader.network.call(&address, Service::Scan, request)).await;
+            match Reply::decode(&reply.ok()?.ok()?) {
+                Ok(Reply::Segments(segments)) => Some(segments),
+                _ => None,
+            }
+        };
+        let mut segments = Vec::new();
+        for shard in catalog.database(database).ok_or(Error::Dropped)?.shards() {
+            let unavailable = || Error::Unavailable(format!("shard {} has no owner that answers", shard.id));
+            segments.extend(list(shard).await.ok_or_else(unavailable)?);
+        }
+        Ok(segments)
+    }
+
+    /// Checks that the schema that was planned with is still the current one.
+    async fn confirm(&self, planned: &TableSchema) -> Result<(), Error> {
+        let log = &self.0.reader.log;
+        let as_of = log.current().sequence();
+        let current = log.table_by_id(planned.database, planned.id).await?.ok_or(Error::Dropped)?;
+        let unchanged = current.version == planned.version || *current == *planned;
+        let mut tables = self.0.tables.lock();
+        let view = tables.entry(planned.id).or_insert((current.clone(), as_of));
+        if view.1 <= as_of {
+            *view = (current, as_of);
+        }
+        if unchanged { Ok(()) } else { Err(Error::Replan) }
+    }
+
+    async fn open_all(
+        &self,
+        catalog: &Arc<Catalog>,
+        shards: Vec<Arc<Shard>>,
+        scan: &Scan,
+        planned_at: Sequence,
+    ) -> Result<Vec<(Cursor, Page)>, Error> {
+        let opens = shards.into_iter().map(|shard| self.open(catalog.clone(), shard, scan, planned_at));
+        Ok(try_join_all(opens).await?.into_iter().flatten().collect())
+    }
+
+    /// Gets the first page from whoever has a shard's rows now: its owner, the next, or its heirs' owners.
+    fn open<'a>(
+        &'a self,
+        mut catalog: Arc<Catalog>,
+        mut shard: Arc<Shard>,
+        scan: &'a Scan,
+        planned_at: Sequence,
+    ) -> futures::future::BoxFuture<'a, Result<Vec<(Cursor, Page)>, Error>> {
+        let reader = &self.0.reader;
+        let opening = async move {
+            let (mut pause, mut deadline) = (FIRST_PAUSE, None);
+            loop {
+                let reason = match Cursor::open(reader, self.0.id, &catalog, &shard, planned_at, scan).await {
+                    Ok(opened) => return Ok(vec![opened]),
+                    Err(Setback::Final(error)) => return Err(error),
+                    Err(Setback::Passing(reason)) => reason,
+                };
+                if Instant::now() >= *deadline.get_or_insert(Instant::now() + FAILOVER_PATIENCE) {
+                    return Err(Error::Unavailable(format!("shard {} cannot be read: {reason}", shard.id)));
+                }
+                if timeout(reader.env.jitter(pause), reassigned(&reader.log, &shard)).await.is_err() {
+                    // The entry that says so may not have been pushed here.
+                    let _ = timeout(MAX_PAUSE, reader.log.fresh()).await;
+                }
+                pause = MAX_PAUSE.min(pause * 2);
+                catalog = reader.log.current();
+                match catalog.shard(shard.id) {
+                    Some(current) => shard = current.clone(),
+                    None if catalog.is_shard_dropped(shard.id) => return Err(Error::Dropped),
+                    None => break,
+                }
+            }
+            let heirs = catalog.heirs_of(shard.id).filter(|heir| heir.range.hashes_of(scan.table).is_some());
+            let heirs = heirs.cloned().collect();
+            self.open_all(&catalog, heirs, scan, planned_at).await
+        };
+        opening.boxed()
+    }
+}
+
+/// Waits until this node's catalog shows the shard with another owner or epoch, or not at all.
+async fn reassigned(log: &Log, shard: &Shard) {
+    let differs = |catalog: &Arc<Catalog>| {
+        catalog.sequence().0 >= shard.epoch.0
+            && catalog.shard(shard.id).is_none_or(|now| (now.owner, now.epoch) != (shard.owner, shard.epoch))
+    };
+    if log.subscribe_topology().wait_for(differs).await.is_err() {
+        std::future::pending::<()>().await;
+    }
+}

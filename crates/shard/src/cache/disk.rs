@@ -1,0 +1,227 @@
+//! Copies of segments on the local disk.
+//!
+//! Each segment has one sparse file of pages, and each page begins with a checksum of its content, its
+//! position and the segment's name. A hole, a torn write and a flipped bit all fail that check and
+//! read as a miss. So there is no index to keep in step, nothing is ever synced, and a restart finds
+//! the cache warm. The kernel's page cache keeps the hot pages in memory.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use windlass_base::HashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const PAGE_BYTES: usize = 4096;
+const CHECKSUM_BYTES: usize = 8;
+/// How many bytes of a segment one page holds.
+pub(super) const PAGE_CONTENT: usize = PAGE_BYTES - CHECKSUM_BYTES;
+const PAGES_PER_WRITE: usize = 64;
+const EXTENSION: &str = "pages";
+
+/// A hash of the cluster and a segment's key.
+pub(super) type Name = u128;
+
+/// Every method may block.
+pub(super) struct Disk {
+    folder: PathBuf,
+    limit: u64,
+    usage: Mutex<Usage>,
+}
+
+/// The files, their sizes, and the order in which they were last used.
+#[derive(Default)]
+struct Usage {
+    files: HashMap<Name, (u64, u64)>,
+    by_use: BTreeMap<u64, Name>,
+    clock: u64,
+    bytes: u64,
+}
+
+impl Usage {
+    fn insert(&mut self, name: Name, bytes: u64) {
+        self.remove(name);
+        self.clock += 1;
+        self.files.insert(name, (self.clock, bytes));
+        self.by_use.insert(self.clock, name);
+        self.bytes += bytes;
+    }
+
+    fn remove(&mut self, name: Name) -> Option<u64> {
+        let (used, bytes) = self.files.remove(&name)?;
+        self.by_use.remove(&used);
+        self.bytes -= bytes;
+        Some(bytes)
+    }
+
+    fn touch(&mut self, name: Name) -> Option<()> {
+        self.remove(name).map(|bytes| self.insert(name, bytes))
+    }
+}
+
+impl Disk {
+    /// Adopts the files of an earlier run, and leaves any others in the folder alone.
+    pub fn open(folder: PathBuf, limit: u64) -> io::Result<Self> {
+        fs::create_dir_all(&folder)?;
+        let adopt = |entry: fs::DirEntry| {
+            let name = entry.file_name();
+            let (name, _) = name.to_str()?.split_once('.').filter(|&(_, ending)| ending == EXTENSION)?;
+            let metadata = entry.metadata().ok()?;
+            Some((metadata.mtime(), Name::from_str_radix(name, 16).ok()?, disk_bytes(&metadata)))
+        };
+        let mut found: Vec<_> = fs::read_dir(&folder)?.flatten().filter_map(adopt).collect();
+        found.sort_unstable();
+        let disk = Self { folder, limit, usage: Mutex::default() };
+        found.into_iter().for_each(|(_, name, bytes)| disk.account(name, bytes));
+        Ok(disk)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.usage.lock().bytes
+    }
+
+    pub fn open_file(&self, name: Name) -> Option<File> {
+        self.usage.lock().touch(name)?;
+        File::open(self.path(name)).ok()
+    }
+
+    /// Keeps `bytes`, which begin at a page and end at one or at the end of the segment.
+    pub fn write(&self, name: Name, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(self.path(name))?;
+        let mut buffer = Vec::with_capacity(PAGES_PER_WRITE * PAGE_BYTES);
+        let firsts = (offset / PAGE_CONTENT..).step_by(PAGES_PER_WRITE);
+        let written =
+            bytes.chunks(PAGES_PER_WRITE * PAGE_CONTENT).zip(firsts).try_for_each(|(part, first)| {
+                buffer.clear();
+                for (content, page) in part.chunks(PAGE_CONTENT).zip(first..) {
+                    buffer.extend_from_slice(&checksum(name, page, content));
+                    buffer.extend_from_slice(content);
+                }
+                file.write_all_at(&buffer, (first * PAGE_BYTES) as u64)
+            });
+        self.account(name, disk_bytes(&file.metadata()?));
+        written
+    }
+
+    pub fn remove(&self, name: Name) {
+        if self.usage.lock().remove(name).is_some() {
+            let _ = fs::remove_file(self.path(name));
+        }
+    }
+
+    /// Records a file's size, and evicts the least recently used files that no longer fit.
+    fn account(&self, name: Name, bytes: u64) {
+        self.usage.lock().insert(name, bytes);
+        let victim = || {
+            let usage = self.usage.lock();
+            usage.by_use.values().next().copied().filter(|_| usage.bytes > self.limit)
+        };
+        while let Some(name) = victim() {
+            self.remove(name);
+        }
+    }
+
+    fn path(&self, name: Name) -> PathBuf {
+        self.folder.join(format!("{name:032x}.{EXTENSION}"))
+    }
+}
+
+/// Whether a read may wait for the device, or must be served from the kernel's page cache.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Wait {
+    Yes,
+    No,
+}
+
+/// Reads a range of a segment of `size` bytes, if every page of it is there and intact.
+pub(super) fn read(file: &File, name: Name, size: usize, range: Range<usize>, wait: Wait) -> Option<Bytes> {
+    let pages = range.start / PAGE_CONTENT..range.end.div_ceil(PAGE_CONTENT);
+    let start = pages.start * PAGE_CONTENT;
+    let content = size.min(pages.end * PAGE_CONTENT) - start;
+    let mut buffer = vec![0; content + pages.len() * CHECKSUM_BYTES];
+    let offset = (pages.start * PAGE_BYTES) as u64;
+    match wait {
+        Wait::Yes => file.read_exact_at(&mut buffer, offset).ok()?,
+        Wait::No => read_resident(file, &mut buffer, offset)?,
+    }
+    for (index, page) in pages.enumerate() {
+        let at = index * PAGE_BYTES + CHECKSUM_BYTES;
+        let end = buffer.len().min(at + PAGE_CONTENT);
+        if buffer[at - CHECKSUM_BYTES..at] != checksum(name, page, &buffer[at..end]) {
+            return None;
+        }
+        buffer.copy_within(at..end, index * PAGE_CONTENT);
+    }
+    Some(Bytes::from(buffer).slice(range.start - start..range.end - start))
+}
+
+#[cfg(target_os = "linux")]
+fn read_resident(file: &File, buffer: &mut [u8], offset: u64) -> Option<()> {
+    use rustix::io::{ReadWriteFlags, preadv2};
+    let wanted = buffer.len();
+    let read = preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT);
+    (read == Ok(wanted)).then_some(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_resident(_: &File, _: &mut [u8], _: u64) -> Option<()> {
+    None
+}
+
+fn disk_bytes(metadata: &fs::Metadata) -> u64 {
+    (metadata.blocks() * 512).max(PAGE_BYTES as u64)
+}
+
+fn checksum(name: Name, page: usize, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    xxh3_64_with_seed(content, name as u64 ^ page as u64).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SIZE: usize = 300_000;
+
+    impl Disk {
+        fn read(&self, name: Name, size: usize, range: Range<usize>) -> Option<Bytes> {
+            read(&self.open_file(name)?, name, size, range, Wait::Yes)
+        }
+    }
+
+    fn segment() -> Vec<u8> {
+        (0..SIZE).map(|at| (at % 251) as u8).collect()
+    }
+
+    #[test]
+    fn pages_outlive_a_restart_but_holes_and_damage_are_misses() {
+        let (folder, segment) = (tempfile::tempdir().unwrap(), segment());
+        let open = || Disk::open(folder.path().into(), 1 << 30).unwrap();
+        open().write(1, 2 * PAGE_CONTENT, &segment[2 * PAGE_CONTENT..]).unwrap();
+        let disk = open();
+        for range in [9000..9001, 9000..SIZE, SIZE - 1..SIZE, 3 * PAGE_CONTENT..4 * PAGE_CONTENT] {
+            assert_eq!(disk.read(1, SIZE, range.clone()).unwrap(), segment[range]);
+        }
+        assert_eq!(disk.read(1, SIZE, 8000..9000), None);
+        let file = File::options().write(true).open(disk.path(1)).unwrap();
+        file.write_all_at(&[0xff], 5 * PAGE_BYTES as u64 + 100).unwrap();
+        assert_eq!(disk.read(1, SIZE, 9000..SIZE), None);
+        assert!(disk.read(1, SIZE, 9000..9001).is_some());
+    }
+
+    #[test]
+    fn the_least_recently_used_file_goes_first() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::open(folder.path().into(), 700_000).unwrap();
+        for name in 1..=3 {
+            disk.write(name, 0, &segment()).unwrap();
+            assert!(disk.read(1, SIZE, 0..1).is_some());
+        }
+        assert_eq!(disk.read(2, SIZE, 0..1), None);
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2);
+    }
+}

@@ -1,0 +1,240 @@
+//! Reading segments, through a cache on disk or in memory.
+//!
+//! Segments never change and their names never recur, so nothing here is ever stale. A node caches what
+//! it writes, and fetches what it lacks in aligned blocks.
+
+mod disk;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{OptionsBuilder, Weighter};
+use windlass_base::metrics::Counter;
+use windlass_base::{ClusterId, DatabaseId, DecodeError, Env, Hasher};
+use windlass_blob::Bucket;
+use windlass_segment::{RangeReader, Segment, SegmentError};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use self::disk::{Disk, Name, PAGE_CONTENT, Wait};
+use crate::Config;
+use crate::manifest::Listing;
+
+/// The unit of fetching, and of the cache in memory: about 128 kB.
+const BLOCK_BYTES: usize = 32 * PAGE_CONTENT;
+/// A disk read of up to this much is first tried on the calling thread, without waiting for the device.
+const MAX_INLINE_BYTES: usize = 256 << 10;
+/// A larger object that is read whole is being compacted, and would only push others out.
+const MAX_WHOLE_KEPT: usize = BLOCK_BYTES;
+const FETCHES_AT_ONCE: usize = 16;
+
+pub(crate) struct Cache {
+    bucket: Bucket,
+    cluster: ClusterId,
+    memory: quick_cache::sync::Cache<(Name, usize), Bytes, ByLength, Hasher>,
+    disk: Option<Arc<Disk>>,
+    read_bytes: Counter,
+    fetched_bytes: Counter,
+}
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<(Name, usize), Bytes> for ByLength {
+    fn weight(&self, _: &(Name, usize), block: &Bytes) -> u64 {
+        const OVERHEAD: u64 = 128;
+        block.len() as u64 + OVERHEAD
+    }
+}
+
+impl Cache {
+    pub fn new(env: &Env, bucket: Bucket, cluster: ClusterId, config: &Config) -> Self {
+        let disk = config.cache_dir.clone().and_then(|folder| {
+            Disk::open(folder.clone(), config.disk_cache_bytes)
+                .inspect_err(|error| tracing::warn!(?folder, %error, "running without a disk cache"))
+                .ok()
+        });
+        // The number of locks is fixed, since the default follows the machine and a seed must not.
+        let options = OptionsBuilder::new()
+            .shards(4)
+            .estimated_items_capacity(4 * config.memory_cache_bytes / BLOCK_BYTES + 256)
+            .weight_capacity(config.memory_cache_bytes as u64)
+            .build()
+            .expect("both capacities are given");
+        let lifecycle = DefaultLifecycle::default();
+        Self {
+            bucket,
+            cluster,
+            memory: quick_cache::sync::Cache::with_options(options, ByLength, Hasher::default(), lifecycle),
+            disk: disk.map(Arc::new),
+            read_bytes: env.metrics().counter("segment_read_bytes", "Bytes of segments read"),
+            fetched_bytes: env
+                .metrics()
+                .counter("segment_fetched_bytes", "Bytes of segments not in the cache"),
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.memory.weight() + self.disk.as_ref().map_or(0, |disk| disk.bytes())
+    }
+
+    fn name(&self, key: &str) -> Name {
+        xxh3_128_with_seed(key.as_bytes(), self.cluster.0 as u64)
+    }
+
+    /// Keeps whole blocks of a segment: on disk if that works, and otherwise in memory.
+    pub async fn insert(&self, key: &str, offset: usize, bytes: Bytes) {
+        let (name, copy) = (self.name(key), bytes.clone());
+        if self.on_disk(move |disk| disk.write(name, offset, &copy).ok()).await.flatten().is_none() {
+            for (block, index) in bytes.chunks(BLOCK_BYTES).zip(offset / BLOCK_BYTES..) {
+                // A slice would keep the whole buffer alive, at the weight of one block.
+                self.memory.insert((name, index), Bytes::copy_from_slice(block));
+            }
+        }
+    }
+
+    pub async fn remove(&self, key: &str) {
+        let name = self.name(key);
+        self.memory.retain(|&(of, _), _| of != name);
+        self.on_disk(move |disk| disk.remove(name)).await;
+    }
+
+    async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce(&Disk) -> T + Send + 'static) -> Option<T> {
+        let disk = self.disk.clone()?;
+        tokio::task::spawn_blocking(move || work(&disk)).await.ok()
+    }
+
+    fn read_memory(&self, name: Name, range: &Range<usize>) -> Option<Bytes> {
+        let mut parts = blocks(range).map(|index| {
+            let (block, start) = (self.memory.get(&(name, index))?, index * BLOCK_BYTES);
+            Some(block.slice(range.start.saturating_sub(start)..block.len().min(range.end - start)))
+        });
+        match parts.len() {
+            1 => parts.next()?,
+            _ => Some(parts.collect::<Option<Vec<_>>>()?.concat().into()),
+        }
+    }
+}
+
+fn blocks(range: &Range<usize>) -> Range<usize> {
+    range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES)
+}
+
+/// A segment that a manifest lists.
+pub(crate) struct StoredSegment {
+    pub listing: Listing,
+    pub key: String,
+    name: Name,
+    cache: Arc<Cache>,
+}
+
+/// The ranges of one read, each with its bytes once they are found.
+type Reads = Vec<(Range<usize>, Option<Bytes>)>;
+
+impl StoredSegment {
+    pub fn new(cache: Arc<Cache>, database: DatabaseId, listing: Listing) -> Self {
+        let key = listing.file().key(database);
+        Self { listing, name: cache.name(&key), key, cache }
+    }
+
+    pub fn for_engine(self: &Arc<Self>) -> Segment {
+        Segment { summary: self.listing.summary.clone(), reader: self.clone() }
+    }
+
+    /// After an error that cached bytes could have caused, makes the next try read the store.
+    pub async fn distrust(segments: &[Arc<Self>], error: &SegmentError) {
+        if matches!(error, SegmentError::Damaged(_) | SegmentError::Refused(_)) {
+            for segment in segments {
+                segment.cache.remove(&segment.key).await;
+            }
+        }
+    }
+
+    fn size(&self) -> usize {
+        self.listing.summary.bytes as usize
+    }
+
+    async fn read_disk(&self, reads: &mut Reads) {
+        let (name, size) = (self.name, self.size());
+        let fill = move |disk: &Disk, reads: &mut Reads, wait| {
+            let file = disk.open_file(name)?;
+            for (range, bytes) in reads.iter_mut().filter(|(_, bytes)| bytes.is_none()) {
+                *bytes = disk::read(&file, name, size, range.clone(), wait);
+            }
+            Some(())
+        };
+        let Some(disk) = &self.cache.disk else { return };
+        let small = (1..=MAX_INLINE_BYTES).contains(&missing(reads).map(Range::len).sum());
+        if small && fill(disk, reads, Wait::No).is_none() || missing(reads).next().is_none() {
+            return;
+        }
+        let mut copy = reads.clone();
+        let filled = self.cache.on_disk(move |disk| fill(disk, &mut copy, Wait::Yes).map(|()| copy)).await;
+        if let Some(filled) = filled.flatten() {
+            *reads = filled;
+        }
+    }
+
+    /// Fetches the blocks of all missing ranges, with one get for each run of adjacent blocks.
+    async fn read_store(&self, reads: &mut Reads) -> Result<(), SegmentError> {
+        let mut runs: Vec<_> = missing(reads).map(blocks).collect();
+        runs.sort_unstable_by_key(|run| run.start);
+        runs.dedup_by(|next, run| {
+            let joins = next.start <= run.end;
+            if joins {
+                run.end = run.end.max(next.end);
+            }
+            joins
+        });
+        let whole = reads.iter().any(|(range, _)| range.len() == self.size());
+        let keep = !whole || self.size() <= MAX_WHOLE_KEPT;
+        let fetches = stream::iter(runs).map(|run| self.fetch(run, keep)).buffered(FETCHES_AT_ONCE);
+        let fetched: Vec<_> = fetches.try_collect().await?;
+        for (range, bytes) in reads.iter_mut().filter(|(_, bytes)| bytes.is_none()) {
+            let (start, run) = &fetched[fetched.partition_point(|&(start, _)| start <= range.start) - 1];
+            *bytes = Some(run.slice(range.start - start..range.end - start));
+        }
+        Ok(())
+    }
+
+    async fn fetch(&self, blocks: Range<usize>, keep: bool) -> Result<(usize, Bytes), SegmentError> {
+        let (start, end) = (blocks.start * BLOCK_BYTES, self.size().min(blocks.end * BLOCK_BYTES));
+        let got = self.cache.bucket.get_range(&self.key, start as u64..end as u64).await;
+        let bytes =
+            got.map_err(|error| SegmentError::Unavailable(error.to_string()))?.ok_or(SegmentError::Gone)?;
+        if bytes.len() != end - start {
+            return Err(DecodeError("a segment is shorter than its manifest says").into());
+        }
+        self.cache.fetched_bytes.inc_by(bytes.len() as u64);
+        if keep {
+            self.cache.insert(&self.key, start, bytes.clone()).await;
+        }
+        Ok((start, bytes))
+    }
+}
+
+fn missing(reads: &Reads) -> impl Iterator<Item = &Range<usize>> {
+    reads.iter().filter(|(_, bytes)| bytes.is_none()).map(|(range, _)| range)
+}
+
+#[async_trait]
+impl RangeReader for StoredSegment {
+    async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError> {
+        let look_up = |range: &Range<u64>| {
+            let range = range.start as usize..range.end as usize;
+            let bytes =
+                if range.is_empty() { Some(Bytes::new()) } else { self.cache.read_memory(self.name, &range) };
+            (range, bytes)
+        };
+        let mut reads: Reads = ranges.iter().map(look_up).collect();
+        self.cache.read_bytes.inc_by(reads.iter().map(|(range, _)| range.len() as u64).sum());
+        self.read_disk(&mut reads).await;
+        if missing(&reads).next().is_some() {
+            self.read_store(&mut reads).await?;
+        }
+        Ok(reads.into_iter().map(|(_, bytes)| bytes.expect("the store fills every gap")).collect())
+    }
+}

@@ -1,0 +1,70 @@
+//! What an operator may tune.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The settings of one node's shards. No promise depends on any of them.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Bytes of rows that are not yet in a segment. Flushes start early at half of this, and writes are
+    /// refused at all of it.
+    pub unflushed_bytes: usize,
+    /// Bytes of decoded segment indexes.
+    pub index_cache_bytes: usize,
+    /// Bytes of segments kept in memory when there is no disk cache, or it cannot be written.
+    pub memory_cache_bytes: usize,
+    /// A folder for copies of segments. Nothing is lost with it.
+    pub cache_dir: Option<PathBuf>,
+    /// How much of the disk that folder may take.
+    pub disk_cache_bytes: u64,
+    /// How long a busy node gathers writes for one WAL object.
+    pub wal_linger: Duration,
+    /// How many WAL objects a second this node may put, in the long run.
+    pub wal_budget: PutBudget,
+    /// About how long a write stays unflushed. Each flush comes up to a quarter sooner or later.
+    pub flush_interval: Duration,
+    /// A shard that holds this many bytes of rows flushes early.
+    pub flush_bytes: usize,
+    /// How long a replaced segment stays in the store, for scans that run on a former owner.
+    pub deletion_delay: Duration,
+}
+
+/// A limit on WAL puts, which are most of the bill on a store that charges by the request.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PutBudget {
+    /// None on a store that has ever answered a put as fast as only a nearby one can, and
+    /// [`PutBudget::METERED`] puts a second on any other.
+    Automatic,
+    Unlimited,
+    PerSecond(f64),
+}
+
+impl PutBudget {
+    /// Costs $25 a month for each node on S3 Standard.
+    pub const METERED: f64 = 1.9;
+}
+
+impl Config {
+    /// The defaults for shards that may use `bytes` of memory in all. A quarter is left for the
+    /// working memory of flushes, compactions and scans.
+    pub fn with_memory(bytes: usize) -> Self {
+        Self {
+            unflushed_bytes: bytes / 2,
+            index_cache_bytes: bytes / 8,
+            memory_cache_bytes: bytes / 8,
+            cache_dir: None,
+            disk_cache_bytes: 8 << 30,
+            wal_linger: Duration::from_millis(40),
+            wal_budget: PutBudget::Automatic,
+            flush_interval: Duration::from_secs(60),
+            flush_bytes: 96 << 20,
+            deletion_delay: Duration::from_secs(30),
+        }
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self::with_memory(1 << 30)
+    }
+}

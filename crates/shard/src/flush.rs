@@ -1,0 +1,71 @@
+//! Turning a memtable into a segment, so that its memory and its WAL can go.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use crate::error::Fenced;
+use crate::manifest::{Manifest, Unflushed};
+use crate::owner::Owner;
+use crate::tenure::{Phase, Tenure};
+
+/// About how soon after a takeover the earlier tenures are flushed, which frees their WALs.
+const AFTER_TAKEOVER: Duration = Duration::from_secs(10);
+
+/// Flushes a serving tenure whenever it has had writes for long enough. An idle one sleeps here.
+pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>, inherited: bool) -> Result<(), Fenced> {
+    let interval = owner.config.flush_interval;
+    if inherited {
+        let delay = owner.env.jitter(AFTER_TAKEOVER.min(interval));
+        let _ = timeout(delay, tenure.urged.notified()).await;
+        flush(&owner, &tenure).await?;
+    }
+    loop {
+        tenure.written.notified().await;
+        // The jitter spreads out shards that began together.
+        let delay = interval / 2 + owner.env.jitter(interval / 2);
+        let _ = timeout(delay, tenure.urged.notified()).await;
+        if tenure.live_bytes() > 0 {
+            flush(&owner, &tenure).await?;
+        }
+    }
+}
+
+/// Moves the watermark to the end of the settled WAL, even if the shard has had no writes: its next
+/// owner then has nothing to look through. Must run to its end, or until the tenure's.
+pub(crate) async fn flush(owner: &Owner, tenure: &Tenure) -> Result<(), Fenced> {
+    tenure.reached(Phase::Serving).await?;
+    let _alone = tenure.flushing.lock().await;
+    let _turn = owner.flushes.acquire().await;
+    let (watermark, memtable) = {
+        let holds = owner.holds.lock();
+        let mut contents = tenure.contents.lock();
+        assert!(contents.frozen.is_none(), "an earlier flush was left half done");
+        contents.frozen = contents.live.take();
+        (holds.settled(), contents.frozen.as_ref().map(|frozen| frozen.memtable.snapshot()))
+    };
+    // An urge that came while this flush waited for its turn was about the memtable just frozen.
+    let _ = futures::FutureExt::now_or_never(tenure.urged.notified());
+    let mut listing = None;
+    if let Some(memtable) = memtable
+        && let Some(built) = owner.engine.flush(vec![memtable], tenure.keep(owner)).await
+    {
+        owner.metrics.flushed_bytes.inc_by(built.summary.bytes);
+        listing = Some(tenure.store(owner, built).await);
+    }
+    let change = |manifest: &mut Manifest| {
+        let mine = *manifest.tenures.last().expect("a claimed manifest ends with its owner's tenure");
+        manifest.tenures = vec![Unflushed { from: mine.from.max(watermark), ..mine }];
+        manifest.segments.extend(listing);
+    };
+    let mut flushed = None;
+    tenure.commit(owner, change, |contents| flushed = contents.frozen.take()).await?;
+    owner.holds.lock().flushed(tenure.id(), watermark);
+    tenure.flushed.notify_one();
+    // Freeing a hundred megabytes in small pieces would hold up acknowledgements.
+    if flushed.is_some() {
+        owner.env.compute(move || drop(flushed)).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,170 @@
+//! Deleting WAL objects, and the files of dropped databases.
+//!
+//! A WAL object goes once every tenure in it is *released*: flushed past that object, or left behind by
+//! the watermarks of all the shard's heirs, or dropped. Each node trims its own WAL, and the coordinator
+//! sees to those of departed nodes. Two janitors at once do no harm, nor does one with an old catalog.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+use windlass_base::{DatabaseId, Epoch, HashSet, Incarnation, Sequence, ShardId};
+use windlass_catalog::Catalog;
+
+use crate::layout::{Slot, WAL_ROOT, database_directory, parse_wal_key, wal_key};
+use crate::owner::Owner;
+use crate::wal::format::{self, Identity};
+use crate::{Error, sweep};
+
+/// How often a node looks at its own WAL, at most. That costs no request unless there is work.
+const TRIM_EVERY: Duration = Duration::from_secs(2);
+/// One look in this many also asks after tenures that have ended here, which takes a get for each.
+const TRIMS_PER_INQUIRY: u32 = 8;
+/// The coordinator looks this often even if nobody has left, for the late puts of nodes that had been paused.
+const PATROL_EVERY: Duration = Duration::from_secs(3600);
+/// Enough of a WAL object to hold its index, nearly always.
+const HEAD_BYTES: u64 = 4096;
+const READS_AT_ONCE: usize = 8;
+
+/// Deletes this incarnation's WAL from the front.
+pub(crate) async fn trim_own_wal(owner: Arc<Owner>) {
+    let mut deleted = Slot::FIRST;
+    for round in (0..TRIMS_PER_INQUIRY).cycle() {
+        sleep(TRIM_EVERY.min(owner.config.flush_interval)).await;
+        owner.refresh_gauges();
+        if round == 0
+            && let Err(error) = release_ended_tenures(&owner).await
+        {
+            tracing::warn!(%error, "cannot tell yet which WAL objects are still needed");
+        }
+        let floor = owner.holds.lock().floor();
+        sweep::delete(&owner, (deleted.0..floor.0).map(|slot| wal_key(owner.me, Slot(slot))).collect()).await;
+        deleted = floor;
+    }
+}
+
+async fn release_ended_tenures(owner: &Owner) -> Result<(), Error> {
+    let held: Vec<_> = owner.holds.lock().tenures().collect();
+    let catalog = owner.log.current();
+    for tenure in held.into_iter().filter(|&tenure| !owner.holds_in(&catalog, tenure)) {
+        if is_released(owner, &catalog, tenure).await? {
+            owner.holds.lock().release(tenure);
+        }
+    }
+    Ok(())
+}
+
+/// Whether no replay will read this tenure's batches again. The catalog must know of the tenure.
+async fn is_released(
+    owner: &Owner,
+    catalog: &Catalog,
+    (shard, epoch): (ShardId, Epoch),
+) -> Result<bool, Error> {
+    let heirs: Vec<_> = catalog.heirs_of(shard).cloned().collect();
+    for heir in &heirs {
+        let stored = owner.manifests(heir.database).read(heir.id).await?;
+        if !stored.is_some_and(|stored| stored.manifest.is_past(epoch)) {
+            return Ok(false);
+        }
+    }
+    Ok(!heirs.is_empty() || catalog.is_shard_dropped(shard))
+}
+
+/// While this node is the coordinator, cleans up after departures and drops.
+pub(crate) async fn patrol(owner: Arc<Owner>) {
+    let mut emptied = HashSet::default();
+    // The topology as of the last pass that left nothing, and when that was.
+    let mut clean: Option<(Sequence, Instant)> = None;
+    loop {
+        sleep(owner.env.jitter(owner.config.flush_interval / 2)).await;
+        let catalog = owner.log.current();
+        let topology = catalog.topology_sequence();
+        let rested = clean.is_some_and(|(as_of, at)| as_of == topology && at.elapsed() < PATROL_EVERY);
+        if catalog.coordinator() != Some(owner.me) || rested {
+            continue;
+        }
+        let pass = async {
+            let databases_done = empty_dropped_databases(&owner, &catalog, &mut emptied).await?;
+            Ok::<_, Error>(delete_departed_wals(&owner, &catalog).await? && databases_done)
+        };
+        match pass.await {
+            Ok(done) => clean = done.then(|| (topology, Instant::now())),
+            Err(error) => tracing::warn!(%error, "cannot clean up the bucket yet"),
+        }
+    }
+}
+
+/// A database counts as emptied once a pass finds nothing, since its owner's last flush may come late.
+async fn empty_dropped_databases(
+    owner: &Owner,
+    catalog: &Catalog,
+    emptied: &mut HashSet<DatabaseId>,
+) -> Result<bool, Error> {
+    let known = |&id: &DatabaseId| catalog.database(id).is_some() || catalog.is_database_dropped(id);
+    let all = (1..).map(DatabaseId).take_while(known);
+    let dropped: Vec<_> =
+        all.filter(|&id| catalog.is_database_dropped(id) && !emptied.contains(&id)).collect();
+    for &database in &dropped {
+        let listed = owner.bucket.list(&database_directory(database), None).await?;
+        if listed.is_empty() {
+            emptied.insert(database);
+        }
+        sweep::delete(owner, listed.into_iter().map(|listed| listed.key).collect()).await;
+    }
+    Ok(dropped.iter().all(|database| emptied.contains(database)))
+}
+
+/// Returns whether they are all gone.
+async fn delete_departed_wals(owner: &Owner, catalog: &Catalog) -> Result<bool, Error> {
+    let mut wals = BTreeMap::<Incarnation, Vec<Slot>>::new();
+    for listed in owner.bucket.list(WAL_ROOT, None).await? {
+        if let Some((incarnation, slot)) =
+            parse_wal_key(&listed.key).filter(|key| catalog.has_departed(key.0))
+        {
+            wals.entry(incarnation).or_default().push(slot);
+        }
+    }
+    let mut all_gone = true;
+    for (incarnation, slots) in wals {
+        if is_wal_released(owner, catalog, incarnation, &slots).await? {
+            sweep::delete(owner, slots.iter().map(|&slot| wal_key(incarnation, slot)).collect()).await;
+        } else {
+            all_gone = false;
+        }
+    }
+    Ok(all_gone)
+}
+
+async fn is_wal_released(
+    owner: &Owner,
+    catalog: &Catalog,
+    incarnation: Incarnation,
+    slots: &[Slot],
+) -> Result<bool, Error> {
+    let mut asked = HashSet::default();
+    // The newest objects are the likeliest to be needed, so a pass that must give up does so early.
+    let newest_first: Vec<_> = slots.iter().rev().copied().collect();
+    let read = |slot| read_index(owner, Identity { cluster: owner.cluster, incarnation, slot });
+    let mut indexes = stream::iter(newest_first).map(read).buffered(READS_AT_ONCE);
+    while let Some(index) = indexes.try_next().await? {
+        for tenure in index.iter().map(|entry| (entry.shard, entry.epoch)).collect::<Vec<_>>() {
+            if asked.insert(tenure) && !is_released(owner, catalog, tenure).await? {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
+async fn read_index(owner: &Owner, id: Identity) -> Result<Vec<format::Entry>, Error> {
+    let key = wal_key(id.incarnation, id.slot);
+    let mut head = owner.bucket.get_range(&key, 0..HEAD_BYTES).await?;
+    if let Some(length) = head.as_deref().map(format::head_length).transpose()?
+        && length as u64 > HEAD_BYTES
+    {
+        head = owner.bucket.get_range(&key, 0..length as u64).await?;
+    }
+    head.map_or(Ok(Vec::new()), |head| format::decode_index(id, &head))
+}

@@ -1,0 +1,68 @@
+//! The owner's memory of batch IDs.
+//!
+//! A copy of a batch can arrive long after the first was acknowledged and its points overwritten, or
+//! after it was refused and the client told that nothing was saved. So each ID is judged once, and
+//! every copy gets that verdict. An ID is forgotten only when copies of it can be recognised without
+//! it: it is below its receiver's low-water mark, or its receiver has left the cluster.
+
+use std::collections::BTreeMap;
+
+use futures::FutureExt;
+use futures::future::Shared;
+use tokio::sync::oneshot;
+use windlass_base::{HashMap, Incarnation};
+use windlass_batch::{BatchId, Verdict};
+
+/// Gives a batch its verdict.
+pub(crate) type Judge = oneshot::Sender<Verdict>;
+/// A verdict to come. It fails if the node stops first.
+pub(crate) type Awaited = Shared<oneshot::Receiver<Verdict>>;
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    receivers: HashMap<Incarnation, Account>,
+}
+
+/// The batches of one receiver.
+#[derive(Default)]
+pub(crate) struct Account {
+    low_water: BatchId,
+    verdicts: BTreeMap<BatchId, Awaited>,
+}
+
+/// Whether a batch has been seen before.
+pub(crate) enum Sighting {
+    First(Judge, Awaited),
+    Again(Awaited),
+    /// Its receiver no longer waits for it.
+    Forgotten,
+}
+
+impl Ledger {
+    pub fn account(&mut self, receiver: Incarnation, low_water: BatchId) -> &mut Account {
+        let account = self.receivers.entry(receiver).or_default();
+        account.low_water = account.low_water.max(low_water);
+        while let Some(done) = account.verdicts.first_entry().filter(|first| *first.key() < low_water) {
+            drop(done.remove());
+        }
+        account
+    }
+
+    /// The caller must ignore these receivers from now on.
+    pub fn forget(&mut self, has_departed: impl Fn(Incarnation) -> bool) {
+        self.receivers.retain(|&receiver, _| !has_departed(receiver));
+    }
+}
+
+impl Account {
+    pub fn sight(&mut self, id: BatchId) -> Sighting {
+        if id < self.low_water {
+            return Sighting::Forgotten;
+        }
+        if let Some(verdict) = self.verdicts.get(&id) {
+            return Sighting::Again(verdict.clone());
+        }
+        let (judge, verdict) = oneshot::channel();
+        Sighting::First(judge, self.verdicts.entry(id).or_insert(verdict.shared()).clone())
+    }
+}

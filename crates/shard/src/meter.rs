@@ -1,0 +1,97 @@
+//! How hot a shard is, and where to split it.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use windlass_base::Env;
+use windlass_batch::Rows;
+use windlass_catalog::Position;
+
+/// The rate forgets a burst in about this long. Agents send every 10 s, which must look steady.
+const RATE_MEMORY: Duration = Duration::from_secs(20);
+/// One row in about this many bytes is sampled, so the samples span the last 16 MiB or so.
+const SAMPLE_STRIDE: u64 = 32 << 10;
+const MAX_SAMPLES: usize = 512;
+const MIN_SAMPLES: usize = 16;
+/// A split falls between two tables if that leaves each side at least this share of the load.
+const FAIR_SHARE: f64 = 0.35;
+
+pub(crate) struct Meter {
+    rate: f64,
+    as_of: Instant,
+    samples: Vec<Position>,
+    bytes_to_sample: usize,
+}
+
+impl Meter {
+    pub fn new() -> Self {
+        Self { rate: 0.0, as_of: Instant::now(), samples: Vec::new(), bytes_to_sample: 0 }
+    }
+
+    /// Returns the number of points.
+    pub fn record(&mut self, env: &Env, now: Instant, rows: &Rows) -> usize {
+        let mut points = 0;
+        for row in rows.iter() {
+            points += row.points();
+            match self.bytes_to_sample.checked_sub(row.as_bytes().len()) {
+                Some(left) => self.bytes_to_sample = left,
+                None => self.sample(env, Position::new(row.table(), row.hash())),
+            }
+        }
+        self.rate = self.points_per_second(now) + points as f64 / RATE_MEMORY.as_secs_f64();
+        self.as_of = now;
+        points
+    }
+
+    fn sample(&mut self, env: &Env, position: Position) {
+        // A fixed stride would keep hitting the same devices of a batch that repeats.
+        self.bytes_to_sample = (env.random() % (2 * SAMPLE_STRIDE)) as usize;
+        if self.samples.len() == MAX_SAMPLES {
+            self.samples.swap_remove(env.random() as usize % MAX_SAMPLES);
+        }
+        self.samples.push(position);
+    }
+
+    pub fn points_per_second(&self, now: Instant) -> f64 {
+        self.rate * (-now.saturating_duration_since(self.as_of).div_duration_f64(RATE_MEMORY)).exp()
+    }
+
+    /// A position with about half of the recent load below it.
+    pub fn median(&self) -> Option<Position> {
+        if self.samples.len() < MIN_SAMPLES {
+            return None;
+        }
+        let mut samples = self.samples.clone();
+        samples.sort_unstable();
+        let middle = samples[samples.len() / 2];
+        let smaller_share = |at: Position| {
+            let below = samples.partition_point(|&sample| sample < at) as f64 / samples.len() as f64;
+            below.min(1.0 - below)
+        };
+        // Queries on a table that is not cut go to one owner.
+        [Position::new(middle.table, 0), Position::new(middle.table.next(), 0)]
+            .into_iter()
+            .max_by(|&a, &b| smaller_share(a).total_cmp(&smaller_share(b)))
+            .filter(|&boundary| smaller_share(boundary) >= FAIR_SHARE)
+            .or((smaller_share(middle) > 0.0).then_some(middle))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use windlass_base::TableId;
+
+    use super::*;
+
+    fn median_of(samples: impl Iterator<Item = (u32, u64)>) -> Option<Position> {
+        let samples = samples.map(|(table, hash)| Position::new(TableId(table), hash)).collect();
+        Meter { samples, ..Meter::new() }.median()
+    }
+
+    #[test]
+    fn only_a_dominant_table_is_cut_and_a_lone_series_never() {
+        assert_eq!(median_of((0..100).map(|n| (n as u32 / 12, n))), Some(Position::new(TableId(4), 0)));
+        assert_eq!(median_of((0..100).map(|n| (1 + n as u32 / 90, n))), Some(Position::new(TableId(1), 50)));
+        assert_eq!(median_of((0..100).map(|_| (1, 7))), None);
+    }
+}

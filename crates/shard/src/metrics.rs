@@ -1,0 +1,48 @@
+//! What a node's shards report. Nothing here has a series for each shard or table.
+
+use windlass_base::metrics::{Counter, Gauge, Histogram, Metrics};
+
+pub(crate) struct ShardMetrics {
+    pub points: Counter,
+    pub refused: Counter,
+    pub unknown: Counter,
+    pub wal_puts: Counter,
+    pub wal_bytes: Counter,
+    pub wal_seconds: Histogram,
+    pub replayed_bytes: Counter,
+    pub takeover_seconds: Histogram,
+    pub flushed_bytes: Counter,
+    pub compacted_bytes: Counter,
+    pub shards: Gauge,
+    pub unflushed_bytes: Gauge,
+    pub compaction_backlog: Gauge,
+    pub segments: Gauge,
+    pub segment_bytes: Gauge,
+    pub cache_bytes: Gauge,
+}
+
+impl ShardMetrics {
+    pub fn new(metrics: &Metrics) -> Self {
+        Self {
+            points: metrics.counter("shard_points", "Points saved in this node's shards"),
+            refused: metrics.counter("shard_refused_batches", "Batches refused before they reached the WAL"),
+            unknown: metrics
+                .counter("shard_fenced_batches", "Batches in the WAL that a move or drop overtook"),
+            wal_puts: metrics.counter("wal_objects", "WAL objects written"),
+            wal_bytes: metrics.counter("wal_bytes", "Bytes of WAL objects written"),
+            wal_seconds: metrics.seconds("wal_seconds", "Time to put a WAL object and check the fence"),
+            replayed_bytes: metrics.counter("wal_replayed_bytes", "Bytes replayed from earlier owners' WALs"),
+            takeover_seconds: metrics
+                .seconds("takeover_seconds", "Time from assignment to answering queries"),
+            flushed_bytes: metrics.counter("flushed_bytes", "Bytes of segments written by flushes"),
+            compacted_bytes: metrics.counter("compacted_bytes", "Bytes of segments written by compactions"),
+            shards: metrics.gauge("shards", "Shards that this node owns"),
+            unflushed_bytes: metrics.gauge("unflushed_bytes", "Bytes of writes that are in no segment yet"),
+            compaction_backlog: metrics.gauge("compaction_backlog", "Bytes of segments waiting to be merged"),
+            segments: metrics.gauge("segments", "Segments of this node's shards"),
+            segment_bytes: metrics.gauge("segment_bytes", "Bytes of the segments of this node's shards"),
+            cache_bytes: metrics
+                .gauge("segment_cache_bytes", "Bytes of segments cached on disk or in memory"),
+        }
+    }
+}

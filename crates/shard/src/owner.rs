@@ -1,0 +1,182 @@
+//! The state that one incarnation's shards share, and its following of the log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Semaphore;
+use windlass_base::{Budget, ClusterId, DatabaseId, Env, Epoch, Incarnation, Sequence, ShardId};
+use windlass_batch::Verdict;
+use windlass_blob::Bucket;
+use windlass_catalog::Catalog;
+use windlass_log::{Log, LogError};
+use windlass_segment::{Effort, Engine};
+
+use crate::cache::Cache;
+use crate::claim::Manifests;
+use crate::ledger::{Judge, Ledger};
+use crate::metrics::ShardMetrics;
+use crate::scan::Scans;
+use crate::tenure::Tenure;
+use crate::wal::{Holds, Queue};
+use crate::{Config, compact, takeover};
+
+const CLAIMS_AT_ONCE: usize = 128;
+/// A drain flushes hundreds of small shards, each waiting for two puts.
+const FLUSHES_AT_ONCE: usize = 64;
+/// With two, small shards do not wait behind one long merge. Each holds its inputs in memory.
+const COMPACTIONS_AT_ONCE: usize = 2;
+
+/// Locks are taken in the order `tenures`, `ledger`, `holds`, a tenure's `contents`.
+pub(crate) struct Owner {
+    pub env: Env,
+    pub bucket: Bucket,
+    pub log: Log,
+    pub config: Config,
+    pub cluster: ClusterId,
+    pub me: Incarnation,
+    pub engine: Engine,
+    pub cache: Arc<Cache>,
+    pub metrics: ShardMetrics,
+    pub unflushed: Budget,
+    pub ledger: Mutex<Ledger>,
+    pub queue: Queue,
+    pub holds: Mutex<Holds>,
+    pub scans: Scans,
+    pub claims: Semaphore,
+    pub flushes: Semaphore,
+    pub compactions: Semaphore,
+    tenures: RwLock<Tenures>,
+}
+
+#[derive(Default)]
+struct Tenures {
+    /// The catalog's topology that these reflect.
+    as_of: Sequence,
+    by_shard: BTreeMap<ShardId, Arc<Tenure>>,
+}
+
+impl Owner {
+    pub fn new(env: &Env, bucket: Bucket, log: Log, config: Config) -> Self {
+        let cluster = log.current().cluster();
+        Self {
+            env: env.clone(),
+            cluster,
+            me: log.incarnation(),
+            engine: Engine::new(env.clone(), cluster, config.index_cache_bytes),
+            cache: Arc::new(Cache::new(env, bucket.clone(), cluster, &config)),
+            metrics: ShardMetrics::new(env.metrics()),
+            unflushed: Budget::new(config.unflushed_bytes),
+            ledger: Mutex::default(),
+            queue: Queue::default(),
+            holds: Mutex::new(Holds::new()),
+            scans: Scans::default(),
+            claims: Semaphore::new(CLAIMS_AT_ONCE),
+            flushes: Semaphore::new(FLUSHES_AT_ONCE),
+            compactions: Semaphore::new(COMPACTIONS_AT_ONCE),
+            tenures: RwLock::default(),
+            bucket,
+            log,
+            config,
+        }
+    }
+
+    pub async fn follow_log(self: Arc<Self>) {
+        let mut topology = self.log.subscribe_topology();
+        loop {
+            self.reconcile();
+            if topology.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Begins and ends tenures to match the newest catalog that this node has.
+    pub fn reconcile(self: &Arc<Self>) {
+        let catalog = self.log.current();
+        if self.tenures.read().as_of >= catalog.topology_sequence() {
+            return;
+        }
+        let mut tenures = self.tenures.write();
+        if tenures.as_of >= catalog.topology_sequence() {
+            return;
+        }
+        tenures.as_of = catalog.topology_sequence();
+        let ended = tenures.by_shard.extract_if(.., |_, tenure| !self.holds_in(&catalog, tenure.id()));
+        ended.for_each(|(_, tenure)| tenure.end());
+        let assigned = catalog.shards_of(self.me).filter(|shard| !tenures.by_shard.contains_key(&shard.id));
+        let new: Vec<_> = assigned.map(|shard| Arc::new(Tenure::new(&self.env, shard.clone()))).collect();
+        tenures.by_shard.extend(new.iter().map(|tenure| (tenure.shard.id, tenure.clone())));
+        self.ledger.lock().forget(|receiver| catalog.has_departed(receiver));
+        if !new.is_empty() {
+            self.env.spawn(takeover::run(self.clone(), new));
+        }
+    }
+
+    /// Whether `catalog` gives this node that shard at exactly that epoch.
+    pub fn holds_in(&self, catalog: &Catalog, (shard, epoch): (ShardId, Epoch)) -> bool {
+        catalog.shard(shard).is_some_and(|shard| shard.is_held_by(self.me, epoch))
+    }
+
+    /// The tenure that a peer names, or `None` if it is over or was never this node's. A peer may have
+    /// heard of an assignment first.
+    pub async fn tenure(self: &Arc<Self>, id: (ShardId, Epoch)) -> Result<Option<Arc<Tenure>>, LogError> {
+        let find = || self.tenures.read().by_shard.get(&id.0).filter(|tenure| tenure.id() == id).cloned();
+        if let Some(tenure) = find() {
+            return Ok(Some(tenure));
+        }
+        self.log.catch_up(Sequence(id.1.0)).await?;
+        self.reconcile();
+        Ok(find())
+    }
+
+    pub fn tenures(&self) -> Vec<Arc<Tenure>> {
+        self.tenures.read().by_shard.values().cloned().collect()
+    }
+
+    pub fn manifests(&self, database: DatabaseId) -> Manifests<'_> {
+        Manifests { bucket: &self.bucket, cluster: self.cluster, database }
+    }
+
+    pub fn pronounce(&self, judge: Judge, verdict: Verdict) {
+        match verdict {
+            Verdict::Saved => {}
+            Verdict::Refused(_) => drop(self.metrics.refused.inc()),
+            Verdict::Unknown(_) => drop(self.metrics.unknown.inc()),
+        }
+        let _ = judge.send(verdict);
+    }
+
+    /// Flushes the largest memtable if those that are not being flushed take half of what is allowed.
+    pub fn relieve_memory(&self) {
+        let high_water = self.unflushed.limit() / 2;
+        if self.unflushed.used() < high_water {
+            return;
+        }
+        let tenures = self.tenures.read();
+        let sizes: Vec<_> = tenures.by_shard.values().map(|tenure| (tenure.live_bytes(), tenure)).collect();
+        if sizes.iter().map(|&(bytes, _)| bytes).sum::<usize>() >= high_water
+            && let Some((_, largest)) = sizes.iter().max_by_key(|&&(bytes, _)| bytes)
+        {
+            largest.urged.notify_one();
+        }
+    }
+
+    pub fn refresh_gauges(&self) {
+        let tenures = self.tenures();
+        let (mut count, mut bytes, mut backlog) = (0, 0, 0);
+        for segments in tenures.iter().map(|tenure| tenure.segments()) {
+            let size = |index: usize| segments[index].listing.summary.bytes;
+            count += segments.len();
+            bytes += (0..segments.len()).map(size).sum::<u64>();
+            let due = compact::plan(&segments, Effort::Routine).map(|plan| plan.inputs);
+            backlog += due.into_iter().flatten().map(size).sum::<u64>();
+        }
+        self.metrics.shards.set(tenures.len() as i64);
+        self.metrics.segments.set(count as i64);
+        self.metrics.segment_bytes.set(bytes as i64);
+        self.metrics.compaction_backlog.set(backlog as i64);
+        self.metrics.unflushed_bytes.set(self.unflushed.used() as i64);
+        self.metrics.cache_bytes.set(self.cache.bytes() as i64);
+    }
+}

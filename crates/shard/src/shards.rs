@@ -1,0 +1,183 @@
+//! The handle that the rest of a node holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use windlass_base::{DatabaseId, Env, Epoch, ShardId};
+use windlass_blob::Bucket;
+use windlass_catalog::Position;
+use windlass_gather::SegmentInfo;
+use windlass_log::Log;
+use windlass_peer::{Network, Service};
+use windlass_segment::Effort;
+
+use crate::owner::Owner;
+use crate::tenure::Tenure;
+use crate::{Config, Phase, compact, flush, janitor, scan, wal, write};
+
+/// The shards of one incarnation. Clones share them.
+#[derive(Clone)]
+pub struct Shards(Arc<Owner>);
+
+/// How much work a shard is.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ShardLoad {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    /// Averaged over the last 20 seconds or so, and starting from zero with each tenure.
+    pub points_per_second: f64,
+    pub unflushed_bytes: u64,
+    /// Where a split would halve the recent writes. `None` if there were few, or all to one series.
+    pub split_at: Option<Position>,
+}
+
+/// A row of the system table of shards.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ShardInfo {
+    pub database: DatabaseId,
+    pub phase: Phase,
+    pub load: ShardLoad,
+    pub segments: usize,
+    /// An inherited segment counts in full for each shard that lists it.
+    pub segment_bytes: u64,
+}
+
+/// Why [`Shards::compact_all`] stopped short.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("shard {shard} could not be compacted: {reason}")]
+pub struct CompactionFailed {
+    pub shard: ShardId,
+    pub reason: String,
+}
+
+impl Shards {
+    /// Owns whatever the log assigns to its incarnation, and serves writes and scans, until `env` is
+    /// cancelled. The log must have joined.
+    pub fn start(env: &Env, bucket: Bucket, network: Arc<dyn Network>, log: Log, config: Config) -> Self {
+        let owner = Arc::new(Owner::new(env, bucket, log, config));
+        env.spawn(owner.clone().follow_log());
+        env.spawn(wal::writer::run(owner.clone()));
+        env.spawn(janitor::trim_own_wal(owner.clone()));
+        env.spawn(janitor::patrol(owner.clone()));
+        env.spawn(scan::expire(owner.clone()));
+        // The network outlives an incarnation, and must not keep its memtables alive.
+        let (for_writes, for_scans) = (Arc::downgrade(&owner), Arc::downgrade(&owner));
+        let writes = move |message| {
+            let owner = for_writes.upgrade();
+            async move {
+                if let Some(owner) = owner {
+                    write::handle(&owner, message).await
+                } else {
+                    Default::default()
+                }
+            }
+        };
+        let scans = move |message| {
+            let owner = for_scans.upgrade();
+            async move {
+                if let Some(owner) = owner { scan::handle(&owner, message).await } else { Default::default() }
+            }
+        };
+        network.serve(env, Service::Write, Arc::new(writes));
+        network.serve(env, Service::Scan, Arc::new(scans));
+        Self(owner)
+    }
+
+    /// Whether every shard that is assigned to this node answers queries.
+    pub fn all_serving(&self) -> bool {
+        self.tenures().iter().all(|tenure| tenure.phase() == Phase::Serving)
+    }
+
+    /// Waits until each shard that is assigned now answers queries, or has moved on.
+    pub async fn serving(&self) {
+        for tenure in self.tenures() {
+            let _ = tenure.reached(Phase::Serving).await;
+        }
+    }
+
+    pub fn loads(&self) -> Vec<ShardLoad> {
+        self.tenures().iter().map(|tenure| load(tenure)).collect()
+    }
+
+    /// Flushes whichever of these shards this node owns, so that their next owner has next to nothing to
+    /// replay. Waits out a store outage. Dropping the call does not stop the flushes.
+    pub async fn flush(&self, shards: &[ShardId]) {
+        let mut tenures = self.tenures();
+        tenures.retain(|tenure| shards.contains(&tenure.shard.id));
+        self.flush_tenures(tenures).await;
+    }
+
+    /// [`Self::flush`] for every shard.
+    pub async fn flush_all(&self) {
+        self.flush_tenures(self.tenures()).await;
+    }
+
+    /// Flushes every shard, and merges its segments as far as they go.
+    pub async fn compact_all(&self) -> Result<(), CompactionFailed> {
+        self.flush_all().await;
+        let compactions = self.tenures().into_iter().map(|tenure| {
+            let (owner, shard) = (self.0.clone(), tenure.shard.id);
+            tenure.env.clone().spawn(async move {
+                let done = compact::compact(&owner, &tenure, Effort::Full).await;
+                done.map_err(|error| CompactionFailed { shard, reason: error.to_string() })
+            })
+        });
+        join_all(compactions).await.into_iter().flatten().collect()
+    }
+
+    /// Waits until no scan is running here. A scan goes on after its shard has moved, but not after the
+    /// node has left, so a drain waits for this in between, for as long as it cares to.
+    pub async fn scans_finished(&self) {
+        const POLL: Duration = Duration::from_millis(10);
+        while self.0.scans.open_count() > 0 {
+            sleep(POLL).await;
+        }
+    }
+
+    /// This node's shards, in ID order.
+    pub fn shard_infos(&self) -> Vec<ShardInfo> {
+        let info = |tenure: &Arc<Tenure>| {
+            let segments = tenure.segments();
+            ShardInfo {
+                database: tenure.shard.database,
+                phase: tenure.phase(),
+                load: load(tenure),
+                segments: segments.len(),
+                segment_bytes: segments.iter().map(|segment| segment.listing.summary.bytes).sum(),
+            }
+        };
+        self.tenures().iter().map(info).collect()
+    }
+
+    /// The segments of this node's shards, each shard's oldest first.
+    pub fn segment_infos(&self) -> Vec<SegmentInfo> {
+        self.tenures().iter().flat_map(|tenure| tenure.segment_infos()).collect()
+    }
+
+    fn tenures(&self) -> Vec<Arc<Tenure>> {
+        self.0.reconcile();
+        self.0.tenures()
+    }
+
+    async fn flush_tenures(&self, tenures: Vec<Arc<Tenure>>) {
+        let flushes = tenures.into_iter().map(|tenure| {
+            let owner = self.0.clone();
+            tenure.env.clone().spawn(async move { flush::flush(&owner, &tenure).await })
+        });
+        join_all(flushes).await;
+        self.0.refresh_gauges();
+    }
+}
+
+fn load(tenure: &Tenure) -> ShardLoad {
+    let contents = tenure.contents.lock();
+    ShardLoad {
+        shard: tenure.shard.id,
+        epoch: tenure.shard.epoch,
+        points_per_second: contents.meter.points_per_second(Instant::now()),
+        unflushed_bytes: contents.buffers().map(|buffer| buffer.memory.bytes() as u64).sum(),
+        split_at: contents.meter.median(),
+    }
+}

@@ -1,0 +1,113 @@
+//! Deleting segments.
+//!
+//! A segment is deleted only if no manifest lists it or ever can. That is known in three cases:
+//!
+//! - A compare-and-set that this node **won** removed it from the shard that wrote it.
+//! - Its epoch is below this node's claim and the claimed manifest does not list it. Its writer is
+//!   fenced. This collects what a crash left behind, before or after a compare-and-set.
+//! - Its shard was split, and every shard that descends from it has a manifest without it.
+//!
+//! A deletion that is missed costs only space, and the next takeover's sweep makes up for it.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+use windlass_base::{DatabaseId, HashSet, ShardId};
+
+use crate::Error;
+use crate::cache::StoredSegment;
+use crate::error::insist;
+use crate::layout::{FileId, shard_directory};
+use crate::manifest::Listing;
+use crate::owner::Owner;
+use crate::tenure::Tenure;
+
+const DELETES_AT_ONCE: usize = 8;
+
+/// Deletes the inputs of a committed compaction, once no scan reads them.
+pub(crate) async fn after_compaction(
+    owner: Arc<Owner>,
+    tenure: Arc<Tenure>,
+    inputs: Vec<Arc<StoredSegment>>,
+) {
+    let shard = tenure.shard.clone();
+    drop(tenure);
+    loop {
+        sleep(owner.config.deletion_delay.max(std::time::Duration::from_millis(1))).await;
+        if inputs.iter().all(|input| Arc::strong_count(input) == 1) {
+            break;
+        }
+    }
+    let (own, inherited): (Vec<_>, Vec<_>) =
+        inputs.iter().map(|input| input.listing.file()).partition(|file| file.shard == shard.id);
+    delete_segments(&owner, shard.database, own.into_iter()).await;
+    for &ancestor in &shard.ancestors {
+        if inherited.iter().any(|file| file.shard == ancestor) {
+            sweep_ancestor(&owner, shard.database, ancestor).await;
+        }
+    }
+}
+
+/// Deletes what earlier owners left unlisted.
+pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
+    let shard = &tenure.shard;
+    // What this tenure removes later is left to `after_compaction`, which waits for its scans.
+    let listed: HashSet<_> = tenure.segments().iter().map(|segment| segment.listing.file()).collect();
+    sleep(owner.config.deletion_delay + owner.env.jitter(owner.config.flush_interval)).await;
+    let stored = insist(&owner.env, "list segments", || list(&owner, shard.database, shard.id)).await;
+    let garbage = stored.into_iter().filter(|file| file.epoch < shard.epoch && !listed.contains(file));
+    delete_segments(&owner, shard.database, garbage).await;
+    for &ancestor in &shard.ancestors {
+        sweep_ancestor(&owner, shard.database, ancestor).await;
+    }
+}
+
+async fn sweep_ancestor(owner: &Owner, database: DatabaseId, ancestor: ShardId) {
+    let garbage = insist(&owner.env, "sweep a split shard", || released(owner, database, ancestor)).await;
+    if !garbage.is_empty() {
+        // Another heir may have let go of these only now, and its scans are not known here.
+        sleep(owner.config.deletion_delay).await;
+        delete_segments(owner, database, garbage.into_iter()).await;
+    }
+}
+
+/// The segments of a split shard that none of its heirs lists. An heir that has since been split itself
+/// has a sealed manifest, which lists all that its own heirs do.
+async fn released(owner: &Owner, database: DatabaseId, ancestor: ShardId) -> Result<Vec<FileId>, Error> {
+    let mut files = list(owner, database, ancestor).await?;
+    let heirs: Vec<_> = owner.log.current().heirs_of(ancestor).map(|heir| heir.id).collect();
+    for heir in heirs {
+        if files.is_empty() {
+            break;
+        }
+        let Some(stored) = owner.manifests(database).read(heir).await? else { return Ok(Vec::new()) };
+        let listed: HashSet<_> = stored.manifest.segments.iter().map(Listing::file).collect();
+        files.retain(|file| !listed.contains(file));
+    }
+    Ok(files)
+}
+
+async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, Error> {
+    let listed = owner.bucket.list(&shard_directory(database, shard), None).await?;
+    Ok(listed.iter().filter_map(|listed| FileId::parse(&listed.key)).collect())
+}
+
+pub(crate) async fn delete_segments(
+    owner: &Owner,
+    database: DatabaseId,
+    files: impl Iterator<Item = FileId>,
+) {
+    let keys: Vec<_> = files.map(|file| file.key(database)).collect();
+    for key in &keys {
+        owner.cache.remove(key).await;
+    }
+    delete(owner, keys).await;
+}
+
+pub(crate) async fn delete(owner: &Owner, keys: Vec<String>) {
+    let delete = |key: String| async move {
+        insist(&owner.env, "delete an object", || owner.bucket.delete(&key)).await
+    };
+    stream::iter(keys).for_each_concurrent(DELETES_AT_ONCE, delete).await;
+}

@@ -1,0 +1,78 @@
+//! Taking shards over. A crash, a planned move and a split all come here.
+//!
+//! 1. Claim the manifest. The old owner can flush no more, and this node takes writes.
+//! 2. Replay the earlier tenures' WALs into buffers that rank below the new writes.
+//! 3. Check that the tenure still lasts. A successor may have flushed and let the old WALs be deleted
+//!    while this node was reading them, and then the replay has missed acknowledged writes.
+//! 4. Answer queries and start to flush. A flush before the replay was done would move the watermark
+//!    past writes that are in no segment.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout_at};
+
+use crate::error::{Fenced, insist};
+use crate::manifest::Unflushed;
+use crate::owner::Owner;
+use crate::tenure::{Phase, Tenure};
+use crate::wal::replay;
+use crate::{compact, flush, sweep};
+
+/// How long a claimed shard waits for others' claims, so as to share their replay.
+const GATHER_CLAIMS: Duration = Duration::from_millis(300);
+
+/// Takes over shards that were assigned together, and so mostly come from one earlier owner.
+pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
+    let spawn_claim = |tenure: Arc<Tenure>| tenure.env.spawn(claim(owner.clone(), tenure.clone()));
+    let claims: FuturesUnordered<_> = tenures.into_iter().map(spawn_claim).collect();
+    let mut claims = claims.filter_map(|claimed| std::future::ready(claimed.ok().and_then(Result::ok)));
+    while let Some(first) = claims.next().await {
+        let (mut group, deadline) = (vec![first], Instant::now() + GATHER_CLAIMS);
+        while let Ok(Some(next)) = timeout_at(deadline, claims.next()).await {
+            group.push(next);
+        }
+        owner.env.spawn(recover(owner.clone(), group));
+    }
+}
+
+/// Returns the earlier tenures.
+async fn claim(owner: Arc<Owner>, tenure: Arc<Tenure>) -> Result<(Arc<Tenure>, Vec<Unflushed>), Fenced> {
+    let shard = &tenure.shard;
+    let from = owner.holds.lock().next();
+    let mine = Unflushed { shard: shard.id, epoch: shard.epoch, incarnation: owner.me, from };
+    let claim = || owner.manifests(shard.database).claim(shard, mine);
+    let stored = {
+        let _turn = owner.claims.acquire().await;
+        insist(&owner.env, &format!("claim shard {}", shard.id), claim).await
+    };
+    let stored = stored.inspect_err(|_| tenure.end())?;
+    let earlier = stored.manifest.tenures.iter().filter(|&&listed| listed != mine).copied().collect();
+    tenure.claimed(&owner, stored).await;
+    Ok((tenure, earlier))
+}
+
+async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>) {
+    let all_ended = futures::future::join_all(group.iter().map(|(tenure, _)| tenure.env.cancelled()));
+    tokio::select! {
+        biased;
+        _ = all_ended => return,
+        () = replay::run(&owner, &group) => {}
+    }
+    // The log is a stricter witness than the manifest: whoever claims or drops a shard does so after an
+    // entry that ends this tenure. And one read of it serves the whole group.
+    let catalog = insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await;
+    for (tenure, earlier) in group {
+        if owner.holds_in(&catalog, tenure.id()) {
+            tenure.advance(Phase::Serving);
+            owner.metrics.takeover_seconds.observe(tenure.began.elapsed().as_secs_f64());
+            tenure.env.spawn(flush::run(owner.clone(), tenure.clone(), !earlier.is_empty()));
+            tenure.env.spawn(compact::run(owner.clone(), tenure.clone()));
+            if !earlier.is_empty() {
+                tenure.env.spawn(sweep::after_takeover(owner.clone(), tenure.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! One incarnation's write-ahead log: numbered objects that each hold batches of all its shards.
+//!
+//! A batch waits in the [`Queue`], is given a slot with the others there, and is put. **Then** the
+//! catalog tail is read, and only a batch whose tenure still lasts is applied and acknowledged. That
+//! order is the whole fence: what was acknowledged landed before the shard was reassigned, so the next
+//! owner's listing finds it.
+//!
+//! Several puts run at once, but slots *settle* strictly in order and no put is ever given up. So the
+//! settled slots are a prefix with no gaps, which is what a flush's watermark needs.
+
+pub(crate) mod format;
+mod holds;
+mod pace;
+mod queue;
+pub(crate) mod replay;
+pub(crate) mod writer;
+
+pub(crate) use holds::Holds;
+pub(crate) use queue::{Queue, Waiting};

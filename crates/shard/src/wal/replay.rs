@@ -1,0 +1,72 @@
+//! Reading earlier owners' WALs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{StreamExt, future, stream};
+use windlass_base::{Epoch, HashMap, Incarnation, Sequence, ShardId};
+use windlass_batch::Rows;
+use windlass_segment::WriteOrder;
+
+use super::format::{self, Identity};
+use crate::Error;
+use crate::error::insist;
+use crate::layout::{Slot, parse_wal_key, wal_directory, wal_key};
+use crate::manifest::Unflushed;
+use crate::owner::Owner;
+use crate::tenure::{Tenure, memory_cost};
+
+/// How many objects of one WAL are fetched at once.
+const GETS_AT_ONCE: usize = 32;
+
+/// For each earlier tenure, who wants its batches and from which slot. Both children of a split may.
+type Wanted<'a> = HashMap<(ShardId, Epoch), Vec<(&'a Tenure, Slot)>>;
+
+/// Adds to each tenure what its predecessors left unflushed. However many shards a dead node had, each of
+/// its objects is read once.
+pub(crate) async fn run(owner: &Owner, tenures: &[(Arc<Tenure>, Vec<Unflushed>)]) {
+    let mut by_wal = BTreeMap::<Incarnation, Wanted<'_>>::new();
+    for (heir, earlier) in tenures {
+        for Unflushed { shard, epoch, incarnation, from } in earlier.iter().copied() {
+            by_wal.entry(incarnation).or_default().entry((shard, epoch)).or_default().push((heir, from));
+        }
+    }
+    future::join_all(by_wal.iter().map(|(&incarnation, wanted)| replay(owner, incarnation, wanted))).await;
+}
+
+async fn replay(owner: &Owner, incarnation: Incarnation, wanted: &Wanted<'_>) {
+    let first = wanted.values().flatten().map(|&(_, from)| from).min().unwrap_or(Slot::FIRST);
+    let (directory, before) =
+        (wal_directory(incarnation), wal_key(incarnation, Slot(first.0.saturating_sub(1))));
+    let listed = insist(&owner.env, "list a WAL", || owner.bucket.list(&directory, Some(&before))).await;
+    let slots: Vec<Slot> = listed.iter().filter_map(|listed| Some(parse_wal_key(&listed.key)?.1)).collect();
+    let replay_slot = |slot| async move {
+        let id = Identity { cluster: owner.cluster, incarnation, slot };
+        let what = format!("replay {}", wal_key(incarnation, slot));
+        for (heir, order, stamp, rows) in insist(&owner.env, &what, || read(owner, id, wanted)).await {
+            owner.metrics.replayed_bytes.inc_by(rows.as_bytes().len() as u64);
+            let memory = owner.unflushed.reserve_anyway(memory_cost(&rows));
+            heir.restore(order, stamp, rows, memory);
+        }
+    };
+    stream::iter(slots).for_each_concurrent(GETS_AT_ONCE, replay_slot).await;
+}
+
+/// A missing slot is passed over. Either its put has not landed, and then nothing in it can be
+/// acknowledged any more, or it was deleted, and then nobody needed it.
+async fn read<'a>(
+    owner: &Owner,
+    id: Identity,
+    wanted: &Wanted<'a>,
+) -> Result<Vec<(&'a Tenure, WriteOrder, Sequence, Rows)>, Error> {
+    let mut batches = Vec::new();
+    let Some(object) = owner.bucket.get(&wal_key(id.incarnation, id.slot)).await? else { return Ok(batches) };
+    for (entry, position) in format::decode_index(id, &object.body)?.into_iter().zip(0..) {
+        let order = WriteOrder { epoch: entry.epoch, slot: id.slot.0, position };
+        let heirs = wanted.get(&(entry.shard, entry.epoch)).into_iter().flatten();
+        for &(heir, _) in heirs.filter(|&&(_, from)| id.slot >= from) {
+            batches.push((heir, order, entry.stamp, entry.rows(&object.body)?));
+        }
+    }
+    Ok(batches)
+}

@@ -1,0 +1,136 @@
+//! The task that puts WAL objects, checks the fence and gives verdicts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use tokio::time::{Instant, sleep, sleep_until};
+use windlass_batch::{Cause, Verdict};
+use windlass_catalog::Catalog;
+use windlass_segment::WriteOrder;
+
+use super::Waiting;
+use super::format::{self, Identity};
+use super::pace::Pace;
+use crate::error::insist;
+use crate::layout::{Slot, wal_key};
+use crate::owner::Owner;
+
+/// How many objects may be between their put and their verdicts. During an outage these are the only
+/// writes whose fate is unknown.
+const MAX_IN_FLIGHT: usize = 8;
+/// No put begins while an earlier object has been unsettled this long: it would have to wait for that
+/// one, and a batch that has no slot can still be refused cleanly.
+const STALLED: Duration = Duration::from_millis(750);
+/// A batch that has waited this long behind a stalled WAL is refused.
+const MAX_QUEUED: Duration = Duration::from_secs(1);
+/// A put this slow is sent a second time, since every later write waits for it.
+const HEDGE_AFTER: Duration = Duration::from_millis(400);
+
+/// An object that has landed, and a catalog tail read since.
+struct Checked {
+    slot: Slot,
+    batches: Vec<Waiting>,
+    requests: usize,
+    put_took: Duration,
+    catalog: Arc<Catalog>,
+}
+
+pub(crate) async fn run(owner: Arc<Owner>) {
+    let mut pace = Pace::new(&owner.config, Instant::now());
+    let mut in_flight = FuturesOrdered::new();
+    let mut began = std::collections::VecDeque::new();
+    loop {
+        let now = Instant::now();
+        let blocked = began.len() >= MAX_IN_FLIGHT || began.front().is_some_and(|&at| now >= at + STALLED);
+        let wake = owner.queue.backlog().map(|backlog| match blocked {
+            true => backlog.since + MAX_QUEUED,
+            false => pace.due(now, backlog.requests, backlog.bytes),
+        });
+        if wake.is_some_and(|wake| wake <= now) {
+            if blocked {
+                for waiting in owner.queue.take(now - MAX_QUEUED).0 {
+                    owner.pronounce(waiting.judge, Verdict::Refused(Cause::Store));
+                }
+            } else if let Some(object) = begin(&owner, now) {
+                pace.began(now);
+                began.push_back(now);
+                in_flight.push_back(object);
+            }
+            continue;
+        }
+        tokio::select! {
+            biased;
+            Some(checked) = in_flight.next() => {
+                began.pop_front();
+                let alone = began.is_empty() && owner.queue.backlog().is_none();
+                pace.settled(checked.put_took, checked.requests, alone);
+                settle(&owner, checked);
+            }
+            () = owner.queue.arrived.notified() => {}
+            () = sleep_until(wake.unwrap_or(now)), if wake.is_some() => {}
+        }
+    }
+}
+
+/// Gives the queued batches a slot, and returns the work of putting and checking it.
+fn begin(owner: &Owner, now: Instant) -> Option<impl Future<Output = Checked>> {
+    let (mut batches, requests) = owner.queue.take(now);
+    for moved in batches.extract_if(.., |waiting| waiting.tenure.has_ended()) {
+        owner.pronounce(moved.judge, Verdict::Refused(Cause::Moved));
+    }
+    if batches.is_empty() {
+        return None;
+    }
+    let slot = owner.holds.lock().open(batches.iter().map(|waiting| waiting.tenure.id()));
+    let identity = Identity { cluster: owner.cluster, incarnation: owner.me, slot };
+    let object = format::encode(identity, batches.iter().map(|waiting| &waiting.batch));
+    owner.metrics.wal_puts.inc();
+    owner.metrics.wal_bytes.inc_by(object.len() as u64);
+    Some(async move {
+        put(owner, slot, object).await;
+        let put_took = now.elapsed();
+        let catalog = insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await;
+        owner.metrics.wal_seconds.observe(now.elapsed().as_secs_f64());
+        Checked { slot, batches, requests, put_took, catalog }
+    })
+}
+
+/// The put needs no condition: only this incarnation writes the key, and always with these bytes.
+async fn put(owner: &Owner, slot: Slot, object: Bytes) {
+    let key = wal_key(owner.me, slot);
+    let put = || insist(&owner.env, "write the WAL", || owner.bucket.put(&key, object.clone()));
+    let hedge = async {
+        sleep(HEDGE_AFTER).await;
+        put().await;
+    };
+    tokio::select! {
+        biased;
+        () = put() => {}
+        () = hedge => {}
+    }
+}
+
+fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {
+    // Held throughout, so that a flush never cuts a slot in two.
+    let mut holds = owner.holds.lock();
+    let mut verdicts = Vec::with_capacity(batches.len());
+    for (Waiting { batch, tenure, judge, memory }, position) in batches.into_iter().zip(0..) {
+        // Owning the shard again under a later epoch is not enough: an owner in between may have
+        // replayed this WAL before the put landed.
+        if !owner.holds_in(&catalog, tenure.id()) {
+            verdicts.push((judge, Verdict::Unknown(Cause::Moved)));
+            continue;
+        }
+        // A stale batch is applied all the same, as a replay would apply it.
+        let stale = catalog.invalidated_since(batch.database, batch.stamp);
+        verdicts.push((judge, if stale { Verdict::Unknown(Cause::Stale) } else { Verdict::Saved }));
+        tenure.apply(owner, WriteOrder { epoch: batch.epoch, slot: slot.0, position }, batch, memory);
+    }
+    holds.settle(slot);
+    drop(holds);
+    verdicts.into_iter().for_each(|(judge, verdict)| owner.pronounce(judge, verdict));
+    owner.relieve_memory();
+}

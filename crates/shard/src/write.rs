@@ -1,0 +1,96 @@
+//! Admitting batches: the owner's half of a write.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, timeout_at};
+use windlass_batch::{Batch, Cause, Verdict, WriteReply, WriteRequest};
+
+use crate::ledger::{Awaited, Judge, Sighting};
+use crate::owner::Owner;
+use crate::tenure::{Phase, memory_cost};
+use crate::wal::Waiting;
+
+/// How long a request waits for this node to learn of an assignment and claim the shard.
+const ADMISSION_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Answers a [`WriteRequest`]. A malformed one gets an empty reply, which no receiver takes for a verdict.
+///
+/// There is no time limit here. A verdict lets the receiver send the rows again under a new ID, so none
+/// may be given while the batch could still get a place in the order after that.
+pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
+    let request = match WriteRequest::decode(&message) {
+        Ok(request) => request,
+        Err(error) => {
+            tracing::warn!(%error, "a peer sent a write that cannot be read");
+            return Bytes::new();
+        }
+    };
+    drop(message);
+    let (new, awaited) = sort_out(owner, request);
+    let deadline = Instant::now() + ADMISSION_PATIENCE;
+    let mut admitted = Vec::with_capacity(new.len());
+    for (batch, judge) in new {
+        admitted.extend(admit(owner, batch, judge, deadline).await);
+    }
+    if !admitted.is_empty() {
+        owner.queue.push(admitted);
+    }
+    let mut verdicts = Vec::with_capacity(awaited.len());
+    for awaited in awaited {
+        verdicts.push(match awaited {
+            Some(verdict) => verdict.await.unwrap_or(Verdict::Unknown(Cause::Moved)),
+            None => Verdict::Unknown(Cause::Moved),
+        });
+    }
+    WriteReply { sequence: owner.log.current().sequence(), verdicts }.encode()
+}
+
+/// Returns the batches never seen before, and the verdict to come for each that is still wanted.
+fn sort_out(owner: &Owner, request: WriteRequest) -> (Vec<(Batch, Judge)>, Vec<Option<Awaited>>) {
+    let mut ledger = owner.ledger.lock();
+    // Asked under the lock, so that the catalog is at least as new as any that made the ledger forget.
+    if owner.log.current().has_departed(request.receiver) {
+        return (Vec::new(), vec![None; request.batches.len()]);
+    }
+    let account = ledger.account(request.receiver, request.low_water);
+    let mut new = Vec::with_capacity(request.batches.len());
+    let sight = |batch: Batch| match account.sight(batch.id) {
+        Sighting::First(judge, verdict) => {
+            new.push((batch, judge));
+            Some(verdict)
+        }
+        Sighting::Again(verdict) => Some(verdict),
+        Sighting::Forgotten => None,
+    };
+    let awaited = request.batches.into_iter().map(sight).collect();
+    (new, awaited)
+}
+
+/// Makes a batch ready for the queue, or refuses it.
+async fn admit(owner: &Arc<Owner>, batch: Batch, judge: Judge, deadline: Instant) -> Option<Waiting> {
+    let checks = async {
+        // A batch that was larger than the whole bound could otherwise never be saved.
+        let cost = memory_cost(&batch.rows).min(owner.unflushed.limit() / 2);
+        let Some(memory) = owner.unflushed.try_reserve(cost) else {
+            owner.relieve_memory();
+            return Err(Cause::Overloaded);
+        };
+        let tenure = owner.tenure((batch.shard, batch.epoch)).await.map_err(|_| Cause::Store)?;
+        let tenure = tenure.filter(|tenure| tenure.shard.database == batch.database).ok_or(Cause::Moved)?;
+        // Until the manifest names this tenure, a successor would not know to replay it.
+        tenure.reached(Phase::Replaying).await.map_err(|_| Cause::Moved)?;
+        if owner.log.current().invalidated_since(batch.database, batch.stamp) {
+            return Err(Cause::Stale);
+        }
+        Ok((tenure, memory))
+    };
+    match timeout_at(deadline, checks).await.unwrap_or(Err(Cause::Store)) {
+        Ok((tenure, memory)) => Some(Waiting { batch, tenure, judge, memory }),
+        Err(cause) => {
+            owner.pronounce(judge, Verdict::Refused(cause));
+            None
+        }
+    }
+}
