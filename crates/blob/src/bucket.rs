@@ -143,6 +143,22 @@ impl Bucket {
         listed.ok_or_else(|| StoreError::Refused(format!("{directory} cannot be listed: no such bucket")))
     }
 
+    /// Refuses a store that ignores the conditions of a put, as some S3 look-alikes silently do.
+    pub async fn test_conditions(&self) -> Result<(), StoreError> {
+        let key = format!("cluster/trial-{:016x}", self.shared.env.random());
+        self.put(&key, "first".into()).await?;
+        let (second, stale) = ("second".into(), Condition::Holds(Version(format!("\"{:032}\"", 0).into())));
+        let puts = tokio::try_join!(biased; self.put_if(&key, &second, Condition::Absent), self.put_if(&key, &second, stale));
+        let bucket = self.clone();
+        self.shared.env.spawn(async move { bucket.delete(&key).await });
+        match puts? {
+            (None, None) => Ok(()),
+            _ => Err(StoreError::Refused(
+                "it ignores If-None-Match or If-Match, and Windlass needs both".into(),
+            )),
+        }
+    }
+
     async fn settle(
         &self,
         key: &str,

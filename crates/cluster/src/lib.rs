@@ -1,1 +1,22 @@
-//! Membership, placement and the feature level.
+//! Membership, placement and the feature level: who should be in the cluster, and who should own what.
+//!
+//! All of this is policy. Each decision is an intent for the catalog log, and the log's order is what keeps
+//! data safe, so a wrong decision here costs time and nothing else.
+
+mod admission;
+mod config;
+mod detector;
+mod heartbeat;
+mod membership;
+mod placement;
+mod probe;
+mod steward;
+mod survey;
+mod upgrade;
+mod watched;
+
+pub use admission::Arrival;
+pub use config::ClusterConfig;
+pub use membership::Membership;
+pub use upgrade::{Outlook, UpgradeStatus};
+pub use watched::Watched;

@@ -1,0 +1,101 @@
+//! When a node may join.
+//!
+//! A node that is cut off from its peers can still reach the store, and so could join, be given shards and
+//! be evicted over and over. It therefore waits until the members answer it and can call it back, or until
+//! it is plain that none of them is alive.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tokio::time::sleep;
+use windlass_base::{Env, Incarnation};
+use windlass_catalog::{Catalog, Member};
+use windlass_log::Log;
+use windlass_peer::Network;
+
+use crate::Membership;
+use crate::heartbeat::Pulse;
+use crate::probe::Answer;
+
+/// How many members a starting node tries. One that has been evicted tries them all.
+const SAMPLE: usize = 5;
+
+/// Why a node is joining.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    Start,
+    AfterEviction,
+}
+
+/// Returns when the node called `name` may join, with the members that turned out to be dead. The detector
+/// will evict them.
+pub(crate) async fn await_admission(
+    env: &Env,
+    node: &Membership,
+    log: &Log,
+    name: &str,
+    arrival: Arrival,
+) -> Vec<Incarnation> {
+    let all_dead = async {
+        while node.heartbeat.watch(node.timing.dead_cluster_wait(), |_| true).await != Pulse::Still {
+            sleep(node.timing.probe_interval()).await;
+        }
+        tracing::warn!("no member shows any sign of life; joining without them");
+        log.current().members().map(|member| member.incarnation).collect()
+    };
+    tokio::select! {
+        biased;
+        gone = reach_members(env, node, log, name, arrival) => gone,
+        all = all_dead => all,
+    }
+}
+
+async fn reach_members(
+    env: &Env,
+    node: &Membership,
+    log: &Log,
+    name: &str,
+    arrival: Arrival,
+) -> Vec<Incarnation> {
+    let call_back = [node.network.address().clone()];
+    let mut reached = BTreeSet::<Incarnation>::new();
+    let mut catalog = log.current();
+    let mut attempt = 0u32;
+    loop {
+        attempt += 1;
+        let mut awaited = required(&catalog, name, arrival);
+        awaited.retain(|member| !reached.contains(&member.incarnation));
+        let answers = node.prober.roll_call(&awaited, &call_back, node.timing.witness_patience()).await;
+        let mut missing = Vec::new();
+        let mut gone: Vec<_> =
+            catalog.member_named(name).map(|earlier| earlier.incarnation).into_iter().collect();
+        for (member, answer) in awaited.iter().zip(answers) {
+            match answer {
+                Answer::Present(pong) if pong.reached[0] => drop(reached.insert(member.incarnation)),
+                Answer::Gone => {
+                    node.network.tip(member.peer_address.as_str().into());
+                    gone.push(member.incarnation);
+                }
+                Answer::Present(_) | Answer::Silent => missing.push(member.name.as_str()),
+            }
+        }
+        if missing.is_empty() {
+            return gone;
+        }
+        if attempt >= 8 && attempt.is_power_of_two() {
+            tracing::warn!(
+                ?missing,
+                address = %call_back[0],
+                "waiting to join: these members do not answer, or cannot reach this node's peer address"
+            );
+        }
+        sleep(env.jitter(node.timing.probe_interval() / 2 * attempt.min(10))).await;
+        catalog = log.fresh().await.unwrap_or(catalog);
+    }
+}
+
+/// An earlier run under the same name does not count: our join replaces it.
+fn required(catalog: &Catalog, name: &str, arrival: Arrival) -> Vec<Arc<Member>> {
+    let others = catalog.members().rev().filter(|member| member.name != name).cloned();
+    others.take(if arrival == Arrival::Start { SAMPLE } else { usize::MAX }).collect()
+}

@@ -1,0 +1,78 @@
+//! The settings of membership, placement and upgrades. None of them bears on correctness.
+
+use std::time::Duration;
+
+/// How a node behaves towards the rest of the cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct ClusterConfig {
+    /// How long a probe may go unanswered before its target is suspected. A silent node is evicted after
+    /// about twice this; one whose port is closed, at once.
+    pub failure_timeout: Duration,
+    /// How long every member must have run a new level before it is committed.
+    pub soak: Duration,
+    /// A shard that takes fewer points a second than this is never split.
+    pub split_above: u64,
+    /// How often load is surveyed, and shards are split and moved to even it out.
+    pub balance_interval: Duration,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self {
+            failure_timeout: Duration::from_millis(1200),
+            soak: Duration::from_secs(3600),
+            split_above: 50_000,
+            balance_interval: Duration::from_secs(5),
+        }
+    }
+}
+
+/// Every timer of failure detection, as a multiple of the failure timeout, so that they stay in order.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timing(pub Duration);
+
+impl Timing {
+    pub fn probe_interval(self) -> Duration {
+        self.0 / 6
+    }
+
+    pub fn suspect_after(self) -> Duration {
+        self.0
+    }
+
+    /// For the roll call that follows a suspicion, and again for a witness's attempt.
+    pub fn second_opinion(self) -> Duration {
+        self.0 / 3
+    }
+
+    /// For a ping that asks its receiver to try others.
+    pub fn witness_patience(self) -> Duration {
+        self.0 * 3 / 4
+    }
+
+    /// How long the store must be silent for a node to report itself blind.
+    pub fn blind_after(self) -> Duration {
+        self.0 / 2
+    }
+
+    /// How long a member may stay blind while the store answers its watcher. After an outage, every node
+    /// hears from the store again well within this.
+    pub fn blind_limit(self) -> Duration {
+        self.0 * 3 / 2
+    }
+
+    pub fn heartbeat_interval(self) -> Duration {
+        self.0 * 3 / 4
+    }
+
+    /// How long a minority waits for a majority, if there is one, to evict it.
+    pub fn minority_wait(self) -> Duration {
+        self.0 * 2
+    }
+
+    /// How long the heartbeat must stand still for an outsider to take the whole cluster for dead. It is
+    /// longer than any survivors need to evict a dead steward and take over the heartbeat.
+    pub fn dead_cluster_wait(self) -> Duration {
+        self.0 * 5
+    }
+}

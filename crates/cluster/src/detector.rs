@@ -1,0 +1,253 @@
+//! Deciding whom to evict.
+//!
+//! A wrong eviction costs time, never data. The aim here is that it does not cascade. A node probes the two
+//! members after it, and any to which a call has failed. When one is silent, it first asks whether the
+//! fault is its own, by calling the roll:
+//!
+//! | It reaches | Witnesses reach | It then |
+//! |---|---|---|
+//! | a majority | none of the silent | evicts them |
+//! | a majority | several of them | resigns, since its own links are bad |
+//! | a majority | one of them | evicts that one, after giving it time to resign |
+//! | no majority | (not asked) | resigns if the silent show signs of life, and otherwise evicts them all |
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+use windlass_base::{Env, HashMap, Incarnation};
+use windlass_catalog::{Catalog, Change, Member};
+use windlass_log::Log;
+use windlass_peer::Address;
+
+use crate::Membership;
+use crate::heartbeat::Pulse;
+use crate::probe::{Answer, MAX_ASKED};
+
+/// How many of the members after it, in the order of joining, a node probes.
+const NEIGHBOURS: usize = 2;
+/// How many members are asked to try a suspect.
+const WITNESSES: usize = 3;
+
+type Members = Vec<Arc<Member>>;
+
+pub(crate) struct Detector {
+    env: Env,
+    node: Arc<Membership>,
+    log: Log,
+    me: Incarnation,
+    /// Members that the store does not answer although it answers us, and since when.
+    blind: HashMap<Incarnation, Instant>,
+    /// Since when we have been unable to reach members that others can.
+    bad_links_since: Option<Instant>,
+}
+
+/// The other members, by how they answered.
+#[derive(Default)]
+struct Roll {
+    present: Members,
+    silent: Members,
+    gone: Members,
+}
+
+impl Roll {
+    /// Members proved dead do not count against us.
+    fn is_majority(&self) -> bool {
+        self.present.len() + 1 > self.silent.len()
+    }
+}
+
+impl Detector {
+    pub fn new(env: Env, node: Arc<Membership>, log: Log, me: Incarnation) -> Self {
+        Self { env, node, log, me, blind: HashMap::default(), bad_links_since: None }
+    }
+
+    pub async fn run(mut self) {
+        let timing = self.node.timing;
+        loop {
+            sleep(self.env.jitter(timing.probe_interval() * 2 / 3)).await;
+            if self.node.bucket.silence() > timing.probe_interval() {
+                // Without a request of its own, an idle node would stay blind after an outage.
+                let node = self.node.clone();
+                self.env.spawn(async move { node.heartbeat.store_answers().await });
+            }
+            let catalog = self.log.current();
+            let neighbours = self.neighbours(&catalog);
+            let tips = self.node.network.take_tips();
+            let tipped = self.others(&catalog).filter(|member| tips.contains(member.peer_address.as_str()));
+            let tipped: Members = tipped.filter(|member| !neighbours.contains(member)).cloned().collect();
+            let suspects = self.probe(&neighbours, &tipped).await;
+            if suspects.is_empty() {
+                self.bad_links_since = None;
+            } else {
+                self.investigate(&suspects).await;
+            }
+        }
+    }
+
+    fn others<'a>(&self, catalog: &'a Catalog) -> impl Iterator<Item = &'a Arc<Member>> + use<'a> {
+        let me = self.me;
+        let later = catalog.members().filter(move |member| member.incarnation > me);
+        later.chain(catalog.members().filter(move |member| member.incarnation < me))
+    }
+
+    fn neighbours(&self, catalog: &Catalog) -> Members {
+        self.others(catalog).take(NEIGHBOURS).cloned().collect()
+    }
+
+    /// One round of probes. Returns the members that failed it.
+    async fn probe(&mut self, neighbours: &Members, tipped: &Members) -> BTreeSet<Incarnation> {
+        let (node, timing) = (self.node.clone(), self.node.timing);
+        let probe = async |member: &Arc<Member>| {
+            let answer = node.prober.probe(member, &[], timing.suspect_after()).await;
+            if answer == Answer::Silent && !neighbours.contains(member) {
+                // Its own watchers go first, so that a death does not have the whole cluster calling the roll.
+                sleep(timing.blind_after()).await;
+            }
+            (member.clone(), answer)
+        };
+        let mut probes = FuturesUnordered::new();
+        for member in neighbours.iter().chain(tipped) {
+            probes.push(probe(member));
+        }
+        let (mut suspects, mut blind) = (BTreeSet::new(), Members::new());
+        while let Some((member, answer)) = probes.next().await {
+            match answer {
+                Answer::Present(pong) => blind.extend(pong.blind.then_some(member)),
+                Answer::Gone | Answer::Silent => drop(suspects.insert(member.incarnation)),
+            }
+        }
+        self.judge_blind(blind).await;
+        suspects
+    }
+
+    /// Evicts members that have long been unable to use a store that works for us.
+    async fn judge_blind(&mut self, blind: Members) {
+        let (asked, limit) = (Instant::now(), self.node.timing.blind_limit());
+        if blind.is_empty()
+            || !self.node.heartbeat.store_answers().await
+            || asked.elapsed() > self.node.timing.blind_after()
+        {
+            return self.blind.clear();
+        }
+        let since = |member: &Arc<Member>| self.blind.get(&member.incarnation).copied().unwrap_or(asked);
+        let overdue: Members = blind.iter().filter(|member| asked - since(member) > limit).cloned().collect();
+        self.blind = blind.iter().map(|member| (member.incarnation, since(member))).collect();
+        self.evict(&overdue, "the store does not answer it").await;
+    }
+
+    async fn investigate(&mut self, suspects: &BTreeSet<Incarnation>) {
+        let timing = self.node.timing;
+        // The suspect may simply have left. And with no store there is nothing to be done.
+        let Ok(Ok(catalog)) = timeout(timing.suspect_after(), self.log.fresh()).await else { return };
+        if suspects.iter().all(|suspect| catalog.member(*suspect).is_none()) {
+            return;
+        }
+        self.node.prober.take_callers();
+        let roll = self.call_roll(self.others(&catalog).cloned().collect(), timing.second_opinion()).await;
+        self.evict(&roll.gone, "a later run answers at its address").await;
+        // Those who missed only the roll call get a full probe in the next round.
+        roll.silent.iter().for_each(|member| self.node.network.tip(member.peer_address.as_str().into()));
+        if roll.is_majority() {
+            let suspected = |member: &&Arc<Member>| suspects.contains(&member.incarnation);
+            let accused = roll.silent.iter().filter(suspected).take(MAX_ASKED).cloned().collect();
+            self.judge_in_majority(accused, &roll.present).await;
+        } else {
+            self.judge_in_minority(roll).await;
+        }
+    }
+
+    async fn call_roll(&self, members: Members, patience: std::time::Duration) -> Roll {
+        let answers = self.node.prober.roll_call(&members, &[], patience).await;
+        let mut roll = Roll::default();
+        for (member, answer) in members.into_iter().zip(answers) {
+            match answer {
+                Answer::Present(_) => roll.present.push(member),
+                Answer::Silent => roll.silent.push(member),
+                Answer::Gone => roll.gone.push(member),
+            }
+        }
+        roll
+    }
+
+    async fn judge_in_majority(&mut self, accused: Members, present: &[Arc<Member>]) {
+        if accused.is_empty() {
+            return;
+        }
+        let timing = self.node.timing;
+        let ask: Vec<Address> = accused.iter().map(|member| member.peer_address.as_str().into()).collect();
+        let witnesses = &present[..present.len().min(WITNESSES)];
+        let answers = self.node.prober.roll_call(witnesses, &ask, timing.witness_patience()).await;
+        let reports: Vec<_> = answers.into_iter().filter_map(Answer::into_pong).collect();
+        if reports.is_empty() {
+            return;
+        }
+        let (mut alive, mut dead) = (Members::new(), Members::new());
+        for (index, member) in accused.into_iter().enumerate() {
+            if reports.iter().any(|pong| pong.reached[index]) { &mut alive } else { &mut dead }.push(member);
+        }
+        self.evict(&dead, "neither we nor witnesses can reach it").await;
+        if alive.is_empty() {
+            return;
+        }
+        let lasted = self.bad_links_since.get_or_insert_with(Instant::now).elapsed();
+        if alive.len() > 1 && lasted > timing.suspect_after() {
+            self.resign("it cannot reach several nodes that others can").await;
+        } else if lasted > timing.suspect_after() * 3 {
+            self.evict(&alive, "the link to it is broken").await;
+            self.bad_links_since = None;
+        }
+    }
+
+    /// Either we are cut off, and a majority is about to evict us, or the others are dead.
+    async fn judge_in_minority(&mut self, first: Roll) {
+        let timing = self.node.timing;
+        let was_silent = |who: Incarnation| first.silent.iter().any(|member| member.incarnation == who);
+        let again = async {
+            sleep(timing.minority_wait() - timing.suspect_after()).await;
+            self.call_roll([&first.present[..], &first.silent[..]].concat(), timing.suspect_after()).await
+        };
+        let watch = self.node.heartbeat.watch(timing.minority_wait(), was_silent);
+        let (pulse, mut roll) = futures::join!(watch, again);
+        roll.silent.retain(|member| was_silent(member.incarnation));
+        if pulse == Pulse::Unknown || roll.is_majority() {
+            return;
+        }
+        let callers = self.node.prober.take_callers();
+        if pulse == Pulse::Beating || roll.silent.iter().any(|member| callers.contains(&member.incarnation)) {
+            self.resign("it is cut off from nodes that are alive").await;
+        } else {
+            self.evict(&roll.silent, "it and half the cluster show no sign of life").await;
+        }
+    }
+
+    /// All in one intent, so that when two sides of a partition evict each other, one wins outright.
+    async fn evict(&self, members: &[Arc<Member>], reason: &str) {
+        if members.is_empty() {
+            return;
+        }
+        for member in members {
+            tracing::warn!(node = member.name, incarnation = %member.incarnation, reason, "evicting a node");
+        }
+        // If the coordinator is among them, there is no use in waiting for it.
+        self.log.suspect(members.iter().map(|member| member.incarnation));
+        self.commit(members.iter().map(|member| Change::Evict { member: member.incarnation }).collect())
+            .await;
+        self.log.suspect([]);
+    }
+
+    async fn resign(&self, reason: &str) {
+        tracing::warn!(reason, "this node gives up its membership");
+        self.commit(vec![Change::Evict { member: self.me }]).await;
+    }
+
+    /// A verdict goes stale, so it is not pressed for long: the next round decides afresh.
+    async fn commit(&self, changes: Vec<Change>) {
+        let outcome = timeout(self.node.timing.dead_cluster_wait(), self.log.commit(changes)).await;
+        if let Ok(Err(error)) = outcome {
+            tracing::info!(%error, "an eviction was not committed");
+        }
+    }
+}

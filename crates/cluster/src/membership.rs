@@ -1,0 +1,78 @@
+//! One node's part in the cluster, from admission to departure.
+
+use std::sync::Arc;
+
+use windlass_base::{ClusterId, Env, Incarnation};
+use windlass_blob::Bucket;
+use windlass_log::{CommitError, Log};
+use windlass_shard::Shards;
+
+use crate::admission::await_admission;
+use crate::config::Timing;
+use crate::detector::Detector;
+use crate::heartbeat::Heartbeat;
+use crate::probe::{Prober, Standing};
+use crate::steward::Steward;
+use crate::watched::Watched;
+use crate::{Arrival, ClusterConfig, survey};
+
+/// What a process knows of its peers. It outlives incarnations, since an outsider answers probes too.
+pub struct Membership {
+    pub(crate) config: ClusterConfig,
+    pub(crate) timing: Timing,
+    pub(crate) bucket: Bucket,
+    pub(crate) network: Arc<Watched>,
+    pub(crate) prober: Arc<Prober>,
+    pub(crate) heartbeat: Heartbeat,
+}
+
+impl Membership {
+    /// Starts answering probes.
+    pub fn start(
+        env: &Env,
+        bucket: Bucket,
+        network: Arc<Watched>,
+        cluster: ClusterId,
+        config: ClusterConfig,
+    ) -> Arc<Self> {
+        let timing = Timing(config.failure_timeout);
+        let prober = Prober::start(env, network.unwatched(), bucket.clone(), timing);
+        let heartbeat = Heartbeat::new(&bucket, cluster, timing);
+        Arc::new(Self { config, timing, bucket, network, prober, heartbeat })
+    }
+
+    /// Waits until this node and the members can reach each other, and then joins.
+    pub async fn join(
+        &self,
+        env: &Env,
+        log: &Log,
+        [name, url, version]: [&str; 3],
+        arrival: Arrival,
+    ) -> Result<Incarnation, CommitError> {
+        let dead = await_admission(env, self, log, name, arrival).await;
+        // Once sent, a join may land at any time. Until we know how it ended, we prove nobody's death.
+        self.prober.set_standing(Standing::Joining);
+        log.suspect(dead);
+        let joined = log.join(name, url, version).await;
+        log.suspect([]);
+        self.prober.set_standing(joined.as_ref().map_or(Standing::Outside, |me| Standing::Member(*me)));
+        joined
+    }
+
+    /// Watches peers, and acts as the steward when its turn comes, until `env` is cancelled.
+    pub fn serve(self: &Arc<Self>, env: &Env, log: &Log, me: Incarnation, shards: Shards) {
+        survey::serve(env, &*self.network, shards);
+        env.spawn(Detector::new(env.clone(), self.clone(), log.clone(), me).run());
+        env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), me).run());
+    }
+
+    /// Records that the incarnation has ended.
+    pub fn depart(&self) {
+        self.prober.set_standing(Standing::Outside);
+    }
+
+    /// Whether the store has been silent for so long that clients should try another node.
+    pub fn is_blind(&self) -> bool {
+        self.bucket.silence() > self.timing.minority_wait()
+    }
+}

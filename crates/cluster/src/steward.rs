@@ -1,0 +1,183 @@
+//! The duties of the oldest member: placing shards, raising the level and writing the heartbeat.
+//!
+//! The role needs no election, since it follows from the catalog. Two nodes that both believe they hold it
+//! do no harm: every move names the epoch it replaces, and the log refuses the second.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use windlass_base::{Env, HashMap, Incarnation, ShardId};
+use windlass_catalog::{Catalog, Change, MemberState};
+use windlass_log::Log;
+
+use crate::placement::{Loads, Planner};
+use crate::{Membership, Outlook, UpgradeStatus, survey};
+
+/// The pause before a move that could not be committed is planned again.
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// For this many balance intervals after the members change, a node that is away is expected back, and its
+/// shards are not given new homes.
+const ABSENCE_INTERVALS: u32 = 12;
+/// A new owner's report is believed only after this many balance intervals: its meter starts at zero, and
+/// many senders write only every ten seconds.
+const SETTLING_INTERVALS: u32 = 3;
+
+pub(crate) struct Steward {
+    env: Env,
+    node: Arc<Membership>,
+    log: Log,
+    me: Incarnation,
+    loads: Mutex<Loads>,
+}
+
+impl Steward {
+    pub fn new(env: Env, node: Arc<Membership>, log: Log, me: Incarnation) -> Self {
+        Self { env, node, log, me, loads: Mutex::default() }
+    }
+
+    /// Waits for the role and then keeps it, since nobody can become older than the oldest.
+    pub async fn run(self) {
+        let mut catalogs = self.log.subscribe_topology();
+        let is_oldest =
+            |catalog: &Arc<Catalog>| catalog.members().next().is_some_and(|m| m.incarnation == self.me);
+        if catalogs.wait_for(is_oldest).await.is_ok() {
+            futures::join!(self.beat(), self.rescue(), self.tidy(), self.raise());
+        }
+    }
+
+    async fn beat(&self) {
+        for count in 0.. {
+            futures::join!(
+                self.node.heartbeat.beat(self.me, count),
+                sleep(self.node.timing.heartbeat_interval())
+            );
+        }
+    }
+
+    /// Gives stranded shards an owner. Writes are waiting, so this waits for nothing else.
+    async fn rescue(&self) {
+        let mut catalogs = self.log.subscribe_topology();
+        loop {
+            let catalog = self.log.current();
+            let moves = Planner::new(&catalog, &self.loads.lock()).rescue();
+            if self.commit(moves, "giving shards a new owner").await {
+                topology_change(&mut catalogs, &catalog).await;
+            } else {
+                sleep(self.env.jitter(RETRY_PAUSE)).await;
+            }
+        }
+    }
+
+    /// Takes shards home, splits hot ones and evens out load.
+    async fn tidy(&self) {
+        let interval = self.node.config.balance_interval;
+        let mut catalogs = self.log.subscribe_topology();
+        let mut moved_at = HashMap::default();
+        let (mut members, mut members_since) = (Vec::new(), Instant::now());
+        let mut survey_due = Instant::now();
+        loop {
+            let catalog = self.log.current();
+            let homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
+            self.flush_and_commit(&catalog, homecoming, "taking shards home").await;
+
+            let now: Vec<_> = catalog.members().map(|member| member.incarnation).collect();
+            if now != members {
+                (members, members_since, survey_due) = (now, Instant::now(), Instant::now());
+            }
+            if survey_due <= Instant::now() {
+                survey_due = Instant::now() + interval;
+                self.survey(&mut moved_at).await;
+                self.even_out(members_since.elapsed() > interval * ABSENCE_INTERVALS).await;
+            }
+            let _ = tokio::time::timeout_at(survey_due, topology_change(&mut catalogs, &catalog)).await;
+        }
+    }
+
+    /// Asks every member for its loads. `moved_at` has each shard's owner, and since when we have seen it so.
+    async fn survey(&self, moved_at: &mut HashMap<ShardId, (Option<Incarnation>, Instant)>) {
+        let catalog = self.log.current();
+        let reports =
+            join_all(catalog.members().map(|member| survey::loads(&*self.node.network, member))).await;
+        let settling = self.node.config.balance_interval * SETTLING_INTERVALS;
+        let mut loads = self.loads.lock();
+        loads.retain(|shard, _| catalog.shard(*shard).is_some());
+        moved_at.retain(|shard, (owner, _)| catalog.shard(*shard).is_some_and(|shard| shard.owner == *owner));
+        for (id, mut load) in reports.into_iter().flatten() {
+            let Some(shard) = catalog.shard(id) else { continue };
+            let (_, since) = moved_at.entry(id).or_insert((shard.owner, Instant::now()));
+            if since.elapsed() < settling
+                && let Some(known) = loads.get(&id)
+            {
+                load.points_per_second = load.points_per_second.max(known.points_per_second);
+            }
+            loads.insert(id, load);
+        }
+    }
+
+    async fn even_out(&self, absences_are_lasting: bool) {
+        let catalog = self.log.current();
+        let is_home = |name| catalog.member_named(name).is_some_and(|home| home.state == MemberState::Active);
+        if !absences_are_lasting && !catalog.shards().all(|shard| is_home(&shard.home)) {
+            return;
+        }
+        let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.node.config.split_above);
+        if splits.is_empty() {
+            let moves = Planner::new(&catalog, &self.loads.lock()).balance();
+            self.flush_and_commit(&catalog, moves, "moving shards to even out load").await;
+        } else {
+            self.flush_and_commit(&catalog, splits, "splitting hot shards").await;
+        }
+    }
+
+    async fn flush_and_commit(&self, catalog: &Catalog, changes: Vec<Change>, purpose: &str) {
+        let mut leaving: BTreeMap<Incarnation, Vec<ShardId>> = BTreeMap::new();
+        for change in &changes {
+            if let Change::Assign { shard, .. } | Change::Split { shard, .. } = change
+                && let Some(owner) = catalog.shard(*shard).and_then(|shard| shard.owner)
+            {
+                leaving.entry(owner).or_default().push(*shard);
+            }
+        }
+        let owners = leaving.iter().filter_map(|(owner, shards)| Some((catalog.member(*owner)?, shards)));
+        join_all(owners.map(|(owner, shards)| survey::flush(&*self.node.network, owner, shards))).await;
+        self.commit(changes, purpose).await;
+    }
+
+    async fn raise(&self) {
+        loop {
+            let status = UpgradeStatus::of(&self.log.current(), self.node.config.soak);
+            if matches!(status.outlook, Outlook::RisesAt(due) if due <= self.env.wall_nanos()) {
+                let raise = Change::Raise { level: status.supported, despite_hold: false };
+                self.commit(vec![raise], "raising the feature level after its soak").await;
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    /// Whether there is nothing left to do about `changes`.
+    async fn commit(&self, changes: Vec<Change>, purpose: &str) -> bool {
+        let count = changes.len();
+        if count == 0 {
+            return true;
+        }
+        let outcome = timeout(self.node.timing.dead_cluster_wait(), self.log.commit(changes)).await;
+        match &outcome {
+            Ok(Ok(_)) => tracing::info!(count, "{purpose}"),
+            Ok(Err(error)) => tracing::info!(count, %error, "{purpose}: not committed"),
+            Err(_) => tracing::info!(count, "{purpose}: timed out"),
+        }
+        matches!(outcome, Ok(Ok(_)))
+    }
+}
+
+/// Waits for a change to members or shards after `seen`.
+async fn topology_change(catalogs: &mut watch::Receiver<Arc<Catalog>>, seen: &Catalog) {
+    if catalogs.wait_for(|catalog| catalog.topology_sequence() > seen.topology_sequence()).await.is_err() {
+        std::future::pending().await
+    }
+}

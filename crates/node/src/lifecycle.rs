@@ -1,0 +1,155 @@
+//! Joining, and joining again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::sleep;
+use windlass_base::Env;
+use windlass_blob::{Bucket, StoreError};
+use windlass_catalog::Departure;
+use windlass_cluster::{Arrival, Membership, Watched};
+use windlass_gather::Reader;
+use windlass_ingest::Receiver;
+use windlass_log::{CommitError, Halt, Log, LogError};
+use windlass_peer::Network;
+use windlass_shard::Shards;
+
+use crate::node::{Phase, State};
+use crate::{Fatal, NodeConfig, Session};
+
+/// The mean pause between two attempts to join.
+const REJOIN_PAUSE: Duration = Duration::from_millis(200);
+
+pub(crate) struct Lifecycle {
+    env: Env,
+    bucket: Bucket,
+    network: Arc<Watched>,
+    config: NodeConfig,
+    state: watch::Sender<State>,
+    /// There once the cluster's ID is known.
+    membership: Option<Arc<Membership>>,
+    arrival: Arrival,
+}
+
+impl Lifecycle {
+    pub fn new(
+        env: Env,
+        bucket: Bucket,
+        network: Arc<dyn Network>,
+        config: NodeConfig,
+        state: watch::Sender<State>,
+    ) -> Self {
+        let network = Arc::new(Watched::new(network));
+        Self { env, bucket, network, config, state, membership: None, arrival: Arrival::Start }
+    }
+
+    pub async fn run(mut self) {
+        let evictions = self.env.metrics().counter("evictions", "Times that this node was evicted");
+        while !self.state.borrow().draining {
+            let scope = self.env.child();
+            let Err(ended) = self.stay(&scope).await;
+            scope.cancel();
+            self.membership.iter().for_each(|membership| membership.depart());
+            self.set_phase(Phase::Outside);
+            match ended {
+                Ended::StoreAway(reason) => tracing::warn!(reason, "cannot join yet"),
+                Ended::Evicted => {
+                    tracing::warn!("this node was evicted; it has dropped all work and will join afresh");
+                    evictions.inc();
+                    self.arrival = Arrival::AfterEviction;
+                }
+                Ended::Left => return,
+                Ended::Fatal(reason) => return self.set_phase(Phase::Failed(Fatal(reason))),
+            }
+            sleep(self.env.jitter(REJOIN_PAUSE)).await;
+        }
+    }
+
+    /// Runs one incarnation in `scope`, and returns why it ended or never began.
+    async fn stay(&mut self, scope: &Env) -> Result<std::convert::Infallible, Ended> {
+        let network: Arc<dyn Network> = self.network.clone();
+        let open = Log::open(scope, self.bucket.clone(), network.clone(), self.config.log.clone());
+        let (trial, log) = tokio::join!(biased; self.bucket.test_conditions(), open);
+        trial?;
+        let log = log.map_err(CommitError::Log)?;
+        let membership = self.meet(&log);
+        let NodeConfig { name, url, version, .. } = &self.config;
+        let incarnation = tokio::select! {
+            biased;
+            halt = log.stopped() => return Err(halt.into()),
+            joined = membership.join(scope, &log, [name, url, version], self.arrival) => joined?,
+        };
+        let shards = Shards::start(
+            scope,
+            self.bucket.clone(),
+            network.clone(),
+            log.clone(),
+            self.config.shards.clone(),
+        );
+        membership.serve(scope, &log, incarnation, shards.clone());
+        let session = Session {
+            incarnation,
+            receiver: Receiver::new(scope, network.clone(), log.clone(), self.config.receiver.clone()),
+            reader: Reader::new(scope, network, log.clone()),
+            log: log.clone(),
+            shards,
+            soak: self.config.cluster.soak,
+        };
+        tracing::info!(name, %incarnation, level = %log.current().level(), "joined the cluster");
+        self.set_phase(Phase::Member(Arc::new(session), membership));
+        Err(log.stopped().await.into())
+    }
+
+    /// Ties this process to the cluster whose log it has opened. From now on an emptied bucket is an error,
+    /// not a new cluster.
+    fn meet(&mut self, log: &Log) -> Arc<Membership> {
+        let cluster = log.current().cluster();
+        self.config.log.cluster = Some(cluster);
+        self.network.identify(cluster, self.config.log.level);
+        let (bucket, network) = (self.bucket.clone(), self.network.clone());
+        let start = || Membership::start(&self.env, bucket, network, cluster, self.config.cluster);
+        self.membership.get_or_insert_with(start).clone()
+    }
+
+    fn set_phase(&self, phase: Phase) {
+        self.state.send_modify(|state| state.phase = phase);
+    }
+}
+
+/// Why an incarnation ended or never began, by what the node does next.
+enum Ended {
+    StoreAway(String),
+    Evicted,
+    Left,
+    Fatal(String),
+}
+
+impl From<Halt> for Ended {
+    fn from(halt: Halt) -> Self {
+        match halt {
+            Halt::Departed(Departure::Evicted) => Self::Evicted,
+            Halt::Departed(Departure::Left) => Self::Left,
+            _ => Self::Fatal(halt.to_string()),
+        }
+    }
+}
+
+impl From<CommitError> for Ended {
+    fn from(error: CommitError) -> Self {
+        match error {
+            CommitError::Log(LogError::Unavailable(reason)) => Self::StoreAway(reason),
+            CommitError::Log(LogError::Halted(halt)) => halt.into(),
+            CommitError::Refused(refusal) => Self::Fatal(refusal.to_string()),
+        }
+    }
+}
+
+impl From<StoreError> for Ended {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Unavailable(reason) => Self::StoreAway(reason),
+            StoreError::Refused(_) => Self::Fatal(error.to_string()),
+        }
+    }
+}

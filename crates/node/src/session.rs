@@ -1,0 +1,54 @@
+//! One stay in the cluster.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use windlass_base::Incarnation;
+use windlass_catalog::{Catalog, Change, MemberState};
+use windlass_gather::Reader;
+use windlass_ingest::Receiver;
+use windlass_log::Log;
+use windlass_shard::Shards;
+
+/// How long each step of a drain may take. Giving up loses nothing: it makes the drain a crash.
+const DRAIN_STEP: Duration = Duration::from_secs(10);
+
+/// The working parts of one incarnation. They all stop when it is evicted.
+pub struct Session {
+    pub incarnation: Incarnation,
+    pub log: Log,
+    pub receiver: Receiver,
+    pub reader: Reader,
+    pub shards: Shards,
+    /// How long every member must run a new level before it rises by itself.
+    pub soak: Duration,
+}
+
+impl Session {
+    /// Flushes, so that the next owners have little to replay, and has the steward move the shards away.
+    pub(crate) async fn hand_over(&self) {
+        let me = self.incarnation;
+        let _ = timeout(DRAIN_STEP, self.shards.flush_all()).await;
+        let moved = async {
+            self.log.commit(Change::Drain { member: me }).await.ok()?;
+            let is_done = |catalog: &Catalog| {
+                let nobody_is_left = catalog.members().all(|member| member.state == MemberState::Draining);
+                nobody_is_left || catalog.shards_of(me).next().is_none()
+            };
+            self.log.subscribe_topology().wait_for(|catalog| is_done(catalog)).await.ok().map(drop)
+        };
+        if !matches!(timeout(DRAIN_STEP, moved).await, Ok(Some(()))) {
+            tracing::warn!("the shards could not be handed over; their next owners will replay the WAL");
+        }
+    }
+
+    pub(crate) async fn leave(&self) {
+        let _ = timeout(DRAIN_STEP, self.shards.scans_finished()).await;
+        let leave = async {
+            // When the whole cluster stops, the last nodes still own shards.
+            self.shards.flush_all().await;
+            self.log.commit(Change::Leave { member: self.incarnation }).await
+        };
+        let _ = timeout(DRAIN_STEP, leave).await;
+    }
+}

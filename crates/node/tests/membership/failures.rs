@@ -1,0 +1,115 @@
+use windlass_ingest::Outcome;
+
+use crate::fleet::{Fleet, seconds};
+
+const ALL: [u64; 5] = [0, 1, 2, 3, 4];
+
+fn without(gone: u64) -> Vec<u64> {
+    ALL.into_iter().filter(|node| *node != gone).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_node_is_replaced_within_half_a_second_whatever_its_role() {
+    for victim in ALL {
+        let mut fleet = Fleet::of(5, 10).await;
+        fleet.kill(victim);
+        seconds(0.5).await;
+        fleet.assert_settled(&without(victim)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_cut_off_from_its_peers_evicts_nobody_and_stays_out_until_healed() {
+    for victim in ALL {
+        let fleet = Fleet::of(5, 10).await;
+        fleet.partition(&[victim], &without(victim));
+        seconds(2.8).await;
+        fleet.assert_settled(&without(victim)).await;
+        assert!(!fleet.processes[&victim].node.is_ready());
+        fleet.hub.heal();
+        seconds(5.0).await;
+        fleet.assert_settled(&ALL).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_one_way_partition_removes_only_the_node_it_afflicts() {
+    for (victim, outbound) in ALL.into_iter().flat_map(|victim| [(victim, true), (victim, false)]) {
+        let (fleet, rest) = (Fleet::of(5, 10).await, without(victim));
+        if outbound {
+            fleet.cut(&[victim], &rest)
+        } else {
+            fleet.cut(&rest, &[victim])
+        }
+        seconds(6.0).await;
+        fleet.assert_settled(&rest).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_broken_link_costs_one_of_its_ends() {
+    let fleet = Fleet::of(5, 10).await;
+    fleet.partition(&[1], &[2]);
+    seconds(12.0).await;
+    let members = fleet.members();
+    assert!(members == without(1) || members == without(2), "{members:?}");
+    fleet.assert_settled(&members).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_several_bad_links_goes_and_not_those_it_cannot_reach() {
+    let fleet = Fleet::of(7, 10).await;
+    fleet.partition(&[0], &[1, 3, 4]);
+    seconds(12.0).await;
+    fleet.assert_settled(&[1, 2, 3, 4, 5, 6]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_side_of_an_even_split_wins_outright() {
+    let fleet = Fleet::of(4, 10).await;
+    fleet.partition(&[0, 3], &[1, 2]);
+    seconds(6.0).await;
+    fleet.assert_settled(&[0, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_survivor_takes_over() {
+    let mut fleet = Fleet::of(5, 10).await;
+    without(3).into_iter().for_each(|node| fleet.kill(node));
+    seconds(3.5).await;
+    fleet.assert_settled(&[3]).await;
+    assert_eq!(fleet.write(3, 0, "t v=2 2".into()).await, Outcome::Saved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_node_takes_over_from_a_cluster_that_is_all_dead() {
+    let mut fleet = Fleet::of(3, 10).await;
+    (0..3).for_each(|node| fleet.kill(node));
+    fleet.start(9, |_| {});
+    seconds(12.0).await;
+    fleet.assert_settled(&[9]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_is_evicted_for_a_store_outage() {
+    let fleet = Fleet::of(5, 10).await;
+    let before = fleet.catalog().topology_sequence();
+    ALL.into_iter().for_each(|node| fleet.set_store(node, false));
+    seconds(60.0).await;
+    for node in ALL {
+        fleet.set_store(node, true);
+        seconds(0.3).await;
+    }
+    fleet.assert_settled(&ALL).await;
+    assert_eq!(fleet.catalog().topology_sequence(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_cut_off_from_the_store_alone_is_evicted() {
+    for victim in ALL {
+        let fleet = Fleet::of(5, 10).await;
+        fleet.set_store(victim, false);
+        seconds(8.0).await;
+        fleet.assert_settled(&without(victim)).await;
+    }
+}

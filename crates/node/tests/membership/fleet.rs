@@ -1,0 +1,157 @@
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::sync::watch;
+use windlass_base::Env;
+use windlass_blob::*;
+use windlass_catalog::Catalog;
+use windlass_ingest::{Outcome, Precision, WriteOptions};
+use windlass_node::{Node, NodeConfig};
+use windlass_peer::MemoryHub;
+
+/// One node's way to the store. Requests hang while it is closed.
+struct Link(Arc<MemoryBackend>, watch::Sender<bool>);
+
+impl Link {
+    async fn open(&self) -> &MemoryBackend {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        self.1.subscribe().wait_for(|open| *open).await.unwrap();
+        &self.0
+    }
+}
+
+#[async_trait]
+impl Backend for Link {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError> {
+        self.open().await.get(key, range).await
+    }
+
+    async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {
+        self.open().await.put(key, body, condition).await
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), BackendError> {
+        self.open().await.delete(key).await
+    }
+
+    async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError> {
+        self.open().await.list(directory, after).await
+    }
+}
+
+pub struct Process {
+    pub node: Node,
+    env: Env,
+    link: Arc<Link>,
+}
+
+/// Nodes named by their numbers.
+#[derive(Default)]
+pub struct Fleet {
+    pub hub: MemoryHub,
+    store: Arc<MemoryBackend>,
+    pub processes: BTreeMap<u64, Process>,
+    starts: u64,
+}
+
+pub async fn seconds(seconds: f64) {
+    tokio::time::sleep(Duration::from_secs_f64(seconds)).await;
+}
+
+impl Fleet {
+    /// `nodes` members and `databases` databases, at rest.
+    pub async fn of(nodes: u64, databases: u64) -> Self {
+        let mut fleet = Self::default();
+        for node in 0..nodes {
+            fleet.start(node, |_| {}).joined().await.unwrap();
+        }
+        for database in 0..databases {
+            assert_eq!(fleet.write(0, database, "t v=1 1".into()).await, Outcome::Saved);
+        }
+        seconds(1.0).await;
+        fleet
+    }
+
+    pub fn start(&mut self, number: u64, adjust: impl FnOnce(&mut NodeConfig)) -> Node {
+        self.starts += 1;
+        let (env, name) = (Env::seeded(self.starts), number.to_string());
+        let link = Arc::new(Link(self.store.clone(), watch::Sender::new(true)));
+        let mut config = NodeConfig::new(name.clone(), String::new(), "test".into(), 256 << 20);
+        adjust(&mut config);
+        let node = Node::start(&env, Bucket::new(&env, link.clone()), self.hub.network(&name), config);
+        self.processes.insert(number, Process { node: node.clone(), env, link });
+        node
+    }
+
+    pub fn kill(&mut self, number: u64) {
+        self.processes.remove(&number).unwrap().env.cancel();
+    }
+
+    pub async fn stop(&mut self, number: u64) {
+        self.processes[&number].node.hand_over().await;
+        self.processes[&number].node.leave().await;
+        self.kill(number);
+    }
+
+    pub fn set_store(&self, number: u64, open: bool) {
+        self.processes[&number].link.1.send_replace(open);
+    }
+
+    /// Cuts calls from each of `from` to each of `to`.
+    pub fn cut(&self, from: &[u64], to: &[u64]) {
+        for (from, to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
+            self.hub.cut(&from.to_string(), &to.to_string());
+        }
+    }
+
+    pub fn partition(&self, left: &[u64], right: &[u64]) {
+        self.cut(left, right);
+        self.cut(right, left);
+    }
+
+    pub async fn write(&self, number: u64, database: u64, lines: String) -> Outcome {
+        let session = self.processes[&number].node.session().unwrap();
+        session
+            .receiver
+            .write(
+                &format!("db{database}"),
+                lines.into(),
+                WriteOptions { precision: Precision::Auto, accept_partial: true },
+            )
+            .await
+    }
+
+    /// The newest catalog that any node has.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        let sessions = self.processes.values().filter_map(|process| process.node.session());
+        sessions.map(|session| session.log.current()).max_by_key(|catalog| catalog.sequence()).unwrap()
+    }
+
+    pub fn members(&self) -> Vec<u64> {
+        let mut names: Vec<u64> =
+            self.catalog().members().map(|member| member.name.parse().unwrap()).collect();
+        names.sort_unstable();
+        names
+    }
+
+    /// The owner's name for each shard.
+    pub fn owners(&self) -> Vec<u64> {
+        let catalog = self.catalog();
+        let name = |owner| catalog.member(owner).unwrap().name.parse().unwrap();
+        catalog.shards().map(|shard| name(shard.owner.expect("a shard has no owner"))).collect()
+    }
+
+    /// Checks that exactly `members` are in, that they own every shard, and that nobody comes or goes.
+    pub async fn assert_settled(&self, members: &[u64]) {
+        assert_eq!(self.members(), members);
+        assert!(self.owners().iter().all(|owner| members.contains(owner)));
+        let incarnations = || self.catalog().members().map(|member| member.incarnation).collect::<Vec<_>>();
+        let before = incarnations();
+        seconds(30.0).await;
+        assert_eq!(incarnations(), before);
+    }
+}

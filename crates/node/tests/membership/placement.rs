@@ -1,0 +1,45 @@
+use windlass_ingest::Outcome;
+
+use crate::fleet::{Fleet, seconds};
+
+#[tokio::test(start_paused = true)]
+async fn a_rolling_restart_leaves_placement_as_it_found_it() {
+    let mut fleet = Fleet::of(4, 13).await;
+    let before = fleet.owners();
+    for node in 0..4 {
+        fleet.stop(node).await;
+        assert!(!fleet.owners().contains(&node));
+        seconds(7.0).await;
+        fleet.start(node, |_| {}).joined().await.unwrap();
+        seconds(0.5).await;
+        assert_eq!(fleet.owners(), before);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_node_gets_its_share() {
+    let mut fleet = Fleet::of(2, 30).await;
+    fleet.start(2, |_| {}).joined().await.unwrap();
+    seconds(1.0).await;
+    let share = fleet.owners().into_iter().filter(|owner| *owner == 2).count();
+    assert!((7..=10).contains(&share), "{share}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_hot_table_spreads_over_every_node_and_then_stays_put() {
+    let mut fleet = Fleet::default();
+    for node in 0..3 {
+        fleet.start(node, |config| config.cluster.split_above = 50).joined().await.unwrap();
+    }
+    let mut settled = Vec::new();
+    for second in 0..180 {
+        let lines = (0..500).map(|device| format!("t,id={device} v=1 {second}\n")).collect();
+        assert_eq!(fleet.write(second % 3, 0, lines).await, Outcome::Saved);
+        seconds(1.0).await;
+        if second == 120 {
+            settled = fleet.owners();
+        }
+    }
+    assert!((0..3).all(|node| settled.contains(&node)), "{settled:?}");
+    assert_eq!(fleet.owners(), settled);
+}

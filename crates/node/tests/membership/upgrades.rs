@@ -1,0 +1,60 @@
+use std::time::Duration;
+
+use windlass_catalog::{BASE_LEVEL, Change, SUPPORTED_LEVEL};
+use windlass_cluster::{Outlook, UpgradeStatus};
+use windlass_node::NodeConfig;
+
+use crate::fleet::{Fleet, seconds};
+
+fn old(config: &mut NodeConfig) {
+    config.log.level = BASE_LEVEL;
+}
+
+fn new(config: &mut NodeConfig) {
+    config.cluster.soak = Duration::from_secs(20);
+}
+
+/// Three old nodes, of which the first `upgraded` have been restarted on the new binary.
+async fn fleet(upgraded: u64) -> Fleet {
+    let mut fleet = Fleet::default();
+    for node in 0..3 {
+        fleet.start(node, old).joined().await.unwrap();
+    }
+    for node in 0..upgraded {
+        fleet.stop(node).await;
+        fleet.start(node, new).joined().await.unwrap();
+    }
+    fleet
+}
+
+fn outlook(fleet: &Fleet) -> Outlook {
+    UpgradeStatus::of(&fleet.catalog(), Duration::from_secs(20)).outlook
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_level_rises_after_the_soak_and_then_turns_old_binaries_away() {
+    let mut fleet = fleet(3).await;
+    seconds(15.0).await;
+    assert!(matches!(outlook(&fleet), Outlook::RisesAt(_)));
+    seconds(10.0).await;
+    assert_eq!(fleet.catalog().level(), SUPPORTED_LEVEL);
+    let refusal = fleet.start(7, old).fatal().await.to_string();
+    assert!(refusal.contains(&BASE_LEVEL.to_string()) && refusal.contains(&SUPPORTED_LEVEL.to_string()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_or_one_old_member_keeps_the_level() {
+    let (held, mixed) = (fleet(3).await, fleet(2).await);
+    held.processes[&0].node.session().unwrap().log.commit(Change::Hold).await.unwrap();
+    seconds(60.0).await;
+    assert_eq!((outlook(&held), outlook(&mixed)), (Outlook::Held, Outlook::Mixed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_canary_that_outlived_the_fleet_waits_for_an_operator() {
+    let mut fleet = fleet(1).await;
+    (1..3).for_each(|node| fleet.kill(node));
+    seconds(60.0).await;
+    assert_eq!(outlook(&fleet), Outlook::AwaitingOperator { absent: vec!["1".into(), "2".into()] });
+    assert!(fleet.start(1, old).joined().await.is_ok());
+}
