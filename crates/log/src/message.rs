@@ -75,3 +75,41 @@ wire_struct!(Header { to, term, role, sender, channel, number, have });
 wire_enum!(Role { 1 => Coordinator, 2 => Successor, 3 => Guest });
 wire_enum!(Reply { 1 => Judged { refusals, news }, 2 => Again(news), 3 => Gone });
 wire_struct!(News { sequence, entries });
+
+#[cfg(test)]
+mod tests {
+    use windlass_catalog::Change;
+    use windlass_catalog::wire::Wire;
+
+    use super::*;
+
+    fn pinned<T: for<'a> Wire<'a> + PartialEq + std::fmt::Debug>(message: T, bytes: &[u8]) {
+        assert_eq!(message.encode(), bytes);
+        assert_eq!(T::decode(bytes), Ok(message));
+        for at in 0..bytes.len() {
+            assert!(T::decode(&bytes[..at]).is_err());
+            for value in 0..=u8::MAX {
+                let mut mutated = bytes.to_vec();
+                mutated[at] = value;
+                let _ = T::decode(&mutated);
+            }
+        }
+    }
+
+    #[test]
+    fn messages_keep_their_bytes_and_survive_mutation() {
+        for (role, tag) in [(Role::Coordinator, 1), (Role::Successor, 2), (Role::Guest, 3)] {
+            let (to, sender, term, have) = (Some(Incarnation(4)), None, Sequence(5), Sequence(8));
+            let header = Header { to, term, role, sender, channel: 6, number: 7, have };
+            let batch = Batch { header, intents: vec![Change::Hold.into()] };
+            pinned(Request::Commit(batch), &[1, 1, 4, 5, tag, 0, 6, 7, 8, 1, 1, 13]);
+        }
+        pinned(Request::Push { entry: "e".into(), through: Incarnation(9) }, &[2, 1, b'e', 9]);
+        let news = || News { sequence: Sequence(300), entries: vec!["e".into()] };
+        let judged = Reply::Judged { refusals: vec![None, Some(Refusal::Held)], news: news() };
+        pinned(judged, &[1, 2, 0, 1, 10, 0xac, 2, 1, 1, b'e']);
+        pinned(Reply::Again(news()), &[2, 0xac, 2, 1, 1, b'e']);
+        pinned(Reply::Gone, &[3]);
+        pinned(Some(news()), &[1, 0xac, 2, 1, 1, b'e']);
+    }
+}

@@ -10,7 +10,7 @@ use windlass_catalog::{Catalog, Entry, ReplayError};
 use windlass_peer::Network;
 
 use crate::replica::Replica;
-use crate::stored::{DIRECTORY, entry_key, read_entries, read_entry, read_root};
+use crate::stored::{DIRECTORY, entry_key, read_entries, read_entry, read_root, replay_whole};
 use crate::{Halt, LogConfig, LogError};
 
 /// Entries are small, so latency is all that limits a replay.
@@ -39,8 +39,12 @@ pub(crate) async fn open(
         return Err(ReplayError::from(SealError::WrongCluster { found: first.cluster, expected }).into());
     }
     let replica = Replica::new(env, bucket.clone(), network, config, root, first);
-    let tail = read_entries(&bucket, replica.sequence().next(), WINDOW);
-    tail.try_for_each(|entry| std::future::ready(replica.accept(entry))).await?;
+    let replay = async {
+        let tail = read_entries(&bucket, replica.sequence().next(), WINDOW);
+        tail.try_for_each(|entry| std::future::ready(replica.accept(entry))).await?;
+        Ok(replica.sequence())
+    };
+    replay_whole(&bucket, replica.sequence(), replay).await?;
     Ok(replica)
 }
 

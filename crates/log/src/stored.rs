@@ -13,6 +13,7 @@ use crate::{Halt, LogError};
 
 /// Everything the catalog stores is under this.
 pub const DIRECTORY: &str = "catalog/";
+const LOG_DIRECTORY: &str = "catalog/log/";
 /// The newest checkpoint's root. It changes only by compare-and-set.
 pub const ROOT_KEY: &str = "catalog/checkpoint/root";
 /// The packs of all checkpoints.
@@ -20,7 +21,7 @@ pub const PACK_DIRECTORY: &str = "catalog/checkpoint/packs/";
 
 /// The key of an entry. Keys sort as sequences do.
 pub fn entry_key(sequence: Sequence) -> String {
-    format!("catalog/log/{:020}", sequence.0)
+    format!("{LOG_DIRECTORY}{:020}", sequence.0)
 }
 
 /// The key of one of a run's packs.
@@ -58,6 +59,24 @@ pub fn read_entries(
     let reads =
         stream::iter(first.0..).map(|sequence| read_entry(bucket, Sequence(sequence))).buffered(window);
     reads.scan((), |(), read| std::future::ready(read.transpose()))
+}
+
+/// Runs `replay`, which reads on from `start` and says where the log ended, and fails if it ended only
+/// because an entry was deleted. A commit would fill that hole and fork the log.
+pub async fn replay_whole(
+    bucket: &Bucket,
+    start: Sequence,
+    replay: impl Future<Output = Result<Sequence, LogError>>,
+) -> Result<(), LogError> {
+    let list = async { Ok(bucket.list(LOG_DIRECTORY, Some(&entry_key(start))).await?.pop()) };
+    let (end, highest) = futures::try_join!(replay, list)?;
+    // The log may have grown since the replay ended, so look once more.
+    match highest {
+        Some(highest) if highest.key > entry_key(end) && read_entry(bucket, end.next()).await?.is_none() => {
+            Err(Halt::Damaged(format!("entry {} is missing, yet {} exists", end.next(), highest.key)).into())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Reads the newest root, for a binary that supports the level `supported`.

@@ -1,0 +1,7 @@
+//! The catalog as a state machine, with no I/O.
+
+mod history;
+mod model;
+mod mutation;
+mod pinned;
+mod rules;

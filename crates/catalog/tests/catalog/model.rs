@@ -1,0 +1,105 @@
+//! A catalog with every part in memory.
+
+use std::collections::BTreeMap;
+
+use windlass_base::{ClusterId, ColumnKind, Incarnation, Level};
+use windlass_catalog::checkpoint::Sections;
+use windlass_catalog::{
+    Author, Catalog, Change, Draft, Entry, Intent, Limits, NodeInfo, Part, PartState, Refusal, ReplayError,
+    SUPPORTED_LEVEL, Verdict,
+};
+
+pub const CLUSTER: ClusterId = ClusterId(0x0123_4567_89ab_cdef);
+
+#[derive(Clone)]
+pub struct Model {
+    pub catalog: Catalog,
+    pub parts: BTreeMap<Part, PartState>,
+    pub entries: Vec<Entry>,
+    pub limits: Limits,
+}
+
+impl Model {
+    pub fn empty() -> Self {
+        Self {
+            catalog: Catalog::empty(CLUSTER),
+            parts: BTreeMap::new(),
+            entries: Vec::new(),
+            limits: Limits::default(),
+        }
+    }
+
+    /// A new cluster at `level`, with these members.
+    pub fn new(level: Level, members: &[(&str, Level)]) -> Self {
+        let mut model = Self::empty();
+        model.apply(Entry::genesis(CLUSTER, level, 1)).unwrap();
+        for &(name, level) in members {
+            model.join(name, level).unwrap();
+        }
+        model
+    }
+
+    pub fn apply(&mut self, entry: Entry) -> Result<(), ReplayError> {
+        self.catalog = self.catalog.apply(&entry, SUPPORTED_LEVEL)?;
+        let mut sections = Sections::default();
+        sections.append_entry(&entry)?;
+        for (part, records) in sections.0 {
+            self.parts.entry(part).or_insert(PartState::empty(part)).apply([&records[..]], entry.sequence)?;
+        }
+        self.parts.retain(|part, _| part.may_exist_in(&self.catalog));
+        self.entries.push(entry);
+        Ok(())
+    }
+
+    pub fn join(&mut self, name: &str, level: Level) -> Result<(), Refusal> {
+        let node = NodeInfo {
+            name: name.into(),
+            url: format!("http://{name}"),
+            peer_address: format!("{name}:1"),
+            version: format!("v{level}"),
+        };
+        let nonce = self.catalog.sequence().0;
+        self.commit_as(None, vec![Change::Join { node, level, joined_at: nonce as i64 * 10, nonce }.into()])
+            .remove(0)
+    }
+
+    /// Commits one intent for the coordinator.
+    pub fn commit(&mut self, intent: impl Into<Intent>) -> Result<(), Refusal> {
+        self.commit_as(self.catalog.coordinator(), vec![intent.into()]).remove(0)
+    }
+
+    /// Commits intents in one entry, if they change anything.
+    pub fn commit_as(
+        &mut self,
+        sender: Option<Incarnation>,
+        intents: Vec<Intent>,
+    ) -> Vec<Result<(), Refusal>> {
+        let mut loaded = |part| Some(self.parts.get(&part).cloned().unwrap_or(PartState::empty(part)));
+        let mut draft = Draft::new(&self.catalog, self.limits, &mut loaded);
+        let judge = |intent| match draft.admit(sender, intent) {
+            Verdict::Granted => Ok(()),
+            Verdict::Refused(refusal) => Err(refusal),
+            Verdict::Needs(part) => panic!("{part:?} is loaded"),
+        };
+        let verdicts = intents.iter().map(judge).collect();
+        if draft.record_bytes() > 0 {
+            let incarnation = sender.or(self.catalog.coordinator()).unwrap_or(Incarnation(1));
+            let entry = draft.seal(Author { incarnation, takes_role: true, nonce: 7, wall_time: 8 });
+            self.apply(entry).unwrap();
+        }
+        verdicts
+    }
+
+    /// The names of a table's columns, if it exists.
+    pub fn columns(&self, database: &str, table: &str) -> Option<Vec<String>> {
+        let database = self.catalog.database_named(database)?.id;
+        let table = self.parts.get(&Part::directory(database))?.table_named(table)?;
+        let schema = self.parts[&Part::table(database, table)].clone().into_table()?;
+        Some(schema.columns().map(|column| column.name.to_owned()).collect())
+    }
+}
+
+pub fn ensure(database: &str, table: &str, columns: &[(&str, ColumnKind)]) -> Change {
+    let columns = columns.iter().map(|&(name, kind)| (name.into(), kind)).collect();
+    Change::EnsureTable { database: database.into(), table: table.into(), columns }
+}

@@ -1,0 +1,219 @@
+//! Checkpoints, and tables loaded on demand.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::sleep;
+use windlass_base::{ColumnKind, Env};
+use windlass_catalog::{BASE_LEVEL, Change, Intent, Record, RecordId, SUPPORTED_LEVEL, Scope};
+use windlass_log::stored::{PACK_DIRECTORY, read_root, run_of_pack};
+use windlass_log::{Log, LogConfig};
+
+use crate::fixture::{Cluster, GET, Node, column, table};
+
+const FUTURE_NOTE: RecordId = RecordId(900);
+
+fn eager() -> LogConfig {
+    LogConfig { checkpoint_entries: 3, ..LogConfig::default() }
+}
+
+fn note(scope: Scope, key: u64, body: Option<u64>) -> Change {
+    let text = |number: u64| Bytes::from(number.to_string());
+    let (key, tombstone, body) = (text(key), body.is_none(), body.map(text).unwrap_or_default());
+    Change::Attach(Record { id: FUTURE_NOTE, skip_safe: true, tombstone, scope, key, body })
+}
+
+/// `count` tables of `width` columns whose names do not compress away.
+fn wide_tables(env: &Env, prefix: &str, count: usize, width: usize) -> Vec<Intent> {
+    let table = |index| {
+        let columns = (0..width).map(|_| (format!("{:x}", env.random()), ColumnKind::Float)).collect();
+        Change::EnsureTable { database: "db".into(), table: format!("{prefix}{index}"), columns }.into()
+    };
+    (0..count).map(table).collect()
+}
+
+/// Everything that a log knows about tables.
+async fn contents(log: &Log) -> BTreeMap<String, impl PartialEq + std::fmt::Debug + use<>> {
+    let mut all = BTreeMap::new();
+    for database in log.fresh().await.unwrap().databases() {
+        for (name, id) in log.tables(database.id).await.unwrap().iter() {
+            let schema = log.table_by_id(database.id, id).await.unwrap().unwrap();
+            assert_eq!(log.table(database.id, name).await.unwrap().as_ref(), Some(&schema));
+            all.insert(format!("{}.{name}", database.name), schema);
+        }
+    }
+    all
+}
+
+/// A log that has replayed every entry and never seen a checkpoint.
+async fn replayed(cluster: &Cluster) -> Node {
+    cluster.store.delete_all("catalog/checkpoint/").await;
+    cluster.open("replayed", LogConfig::default()).await.unwrap()
+}
+
+async fn random_change(env: &Env, log: &Log) -> Change {
+    let pick = |bound: usize| env.random() as usize % bound;
+    let catalog = log.current();
+    let name = |prefix, bound| format!("{prefix}{}", pick(bound));
+    let ensure = || {
+        let columns = (0..pick(4)).map(|_| (name("c", 30), ColumnKind::ALL[pick(12) / 10])).collect();
+        Change::EnsureTable { database: name("db", 3), table: name("t", 6), columns }
+    };
+    let Some(database) = catalog.database_named(&name("db", 3)) else { return ensure() };
+    let Some(table) = log.table(database.id, &name("t", 6)).await.unwrap() else { return ensure() };
+    let (shard, owner) = (&database.shards()[pick(database.shards().len())], log.incarnation());
+    let scopes = [
+        Scope::Cluster,
+        Scope::Database(database.id),
+        Scope::Table(database.id, table.id),
+        Scope::Column(database.id, table.id, windlass_base::ColumnId(pick(3) as u32)),
+    ];
+    match pick(40) {
+        0 => Change::DropDatabase { database: database.id },
+        1..=3 => Change::DropTable { database: database.id, table: table.id },
+        4..=5 => Change::Assign { shard: shard.id, expected: shard.epoch, owner, home: Some(name("n", 3)) },
+        6..=8 => {
+            let at = windlass_catalog::Position::new(table.id, env.random());
+            Change::Split { shard: shard.id, expected: shard.epoch, at, owners: [owner; 2] }
+        }
+        9 => [Change::Hold, Change::Resume][pick(2)].clone(),
+        10 => Change::Raise { level: SUPPORTED_LEVEL, despite_hold: true },
+        11 => Change::Drain { member: owner },
+        12 => Change::Forget { name: name("n", 4) },
+        13..=22 => note(scopes[pick(4)], pick(2) as u64, (pick(3) > 0).then(|| env.random())),
+        _ => ensure(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_plus_tail_equals_full_replay_whichever_level_wrote_it() {
+    let mut raised = 0;
+    for seed in 0..40 {
+        // A cache of nothing makes every lookup go to the checkpoint.
+        let config = LogConfig { cache_bytes: [0, 4 << 10, 1 << 20][seed as usize % 3], ..eager() };
+        let cluster = Cluster::seeded(seed, config.clone());
+        let (env, mut nodes) = (&cluster.env, Vec::new());
+        for name in ["n0", "n1", "n2"] {
+            nodes.push(cluster.join_with(name, LogConfig { level: BASE_LEVEL, ..config.clone() }).await);
+        }
+        for step in 0..150 {
+            let index = env.random() as usize % nodes.len();
+            if env.random().is_multiple_of(10) {
+                if env.random().is_multiple_of(2) {
+                    let member = nodes[index].incarnation();
+                    nodes[(index + 1) % 3].commit(Change::Evict { member }).await.unwrap();
+                }
+                nodes[index].env.cancel();
+                let level = if step < 30 {
+                    nodes[(index + 1) % 3].fresh().await.unwrap().level()
+                } else {
+                    SUPPORTED_LEVEL
+                };
+                nodes[index] =
+                    cluster.join_with(&nodes[index].name, LogConfig { level, ..config.clone() }).await;
+            }
+            let mut changes = Vec::new();
+            for _ in 0..=env.random() % 3 {
+                changes.push(random_change(env, &nodes[index]).await);
+            }
+            nodes[index].commit_all(vec![changes.into()]).await.unwrap().pop();
+        }
+        assert!(read_root(&cluster.bucket(), SUPPORTED_LEVEL).await.unwrap().is_some());
+        nodes.push(cluster.open("cold", config).await.unwrap());
+        let mut views = Vec::new();
+        for node in &nodes {
+            views.push((contents(node).await, node.current(), node.current().digest()));
+        }
+        nodes.iter().for_each(|node| node.env.cancel());
+        let replayed = replayed(&cluster).await;
+        let expected = (contents(&replayed).await, replayed.current(), replayed.current().digest());
+        assert!(views.iter().all(|view| *view == expected), "seed {seed}");
+        raised += usize::from(expected.1.level() == SUPPORTED_LEVEL);
+    }
+    assert!((5..40).contains(&raised), "{raised} runs raised the level");
+}
+
+#[tokio::test(start_paused = true)]
+async fn merges_keep_runs_few_and_sweeps_delete_the_rest() {
+    let cluster = Cluster::new(eager());
+    let nodes = cluster.start(2).await;
+    let idle = cluster.open("idle", LogConfig { checkpoint_entries: usize::MAX, ..eager() }).await.unwrap();
+    for round in 0..120 {
+        nodes[1].commit_all(wide_tables(&cluster.env, &format!("r{round}_"), 10, 600)).await.unwrap();
+        nodes[1].commit(column("r0_0", &format!("c{round}"))).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    let (root, _) = read_root(&cluster.bucket(), SUPPORTED_LEVEL).await.unwrap().unwrap();
+    assert!(root.runs.len() <= 4 && root.runs[0].blocks.last().unwrap().pack > 0, "{}", root.runs.len());
+    let packs = cluster.store.keys(PACK_DIRECTORY).await;
+    let old_and_unlisted = |key: &&String| {
+        let id = run_of_pack(key).unwrap();
+        id.generation < root.generation / 2 && root.runs.iter().all(|run| run.id != id)
+    };
+    assert_eq!(packs.iter().find(old_and_unlisted), None);
+
+    let cold = contents(&cluster.open("cold", eager()).await.unwrap()).await;
+    assert_eq!(cold.len(), 1200);
+    assert!(cold == contents(&idle).await);
+    cluster.env.cancel();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_whose_packs_were_deleted_moves_to_the_newest_root() {
+    let cluster = Cluster::new(eager());
+    let writer = cluster.join("writer").await;
+    for index in 0..9 {
+        writer.commit(column("first", &format!("c{index}"))).await.unwrap();
+    }
+    let reader =
+        cluster.open("reader", LogConfig { checkpoint_entries: usize::MAX, ..eager() }).await.unwrap();
+    let packs = cluster.store.keys(PACK_DIRECTORY).await;
+    for index in 0..20 {
+        writer.commit(column("second", &format!("c{index}"))).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+    }
+    assert!(cluster.store.keys(PACK_DIRECTORY).await.iter().all(|key| !packs.contains(key)));
+    assert_eq!(table(&reader, "first").await.unwrap().column_count(), 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_costs_what_changed_and_a_cold_start_what_is_asked_for() {
+    let cluster = Cluster::new(eager());
+    let writer = cluster.join("writer").await;
+    for round in 0..10 {
+        writer.commit_all(wide_tables(&cluster.env, &format!("r{round}_"), 100, 200)).await.unwrap();
+    }
+    let trickle = async |prefix: &str| {
+        for index in 0..30 {
+            writer.commit(column("r3_7", &format!("{prefix}{index}"))).await.unwrap();
+        }
+    };
+    trickle("settle").await;
+    let written = cluster.store.pack_bytes.load(Relaxed);
+    trickle("measured").await;
+    assert!(written > 3 << 20 && cluster.store.pack_bytes.load(Relaxed) - written < 20 << 10);
+
+    let began = tokio::time::Instant::now();
+    let cold = cluster.open("cold", eager()).await.unwrap();
+    let database = cold.current().database_named("db").unwrap().id;
+    assert_eq!(cold.table(database, "r3_7").await.unwrap().unwrap().column_count(), 260);
+    assert!(began.elapsed() < 6 * GET, "{:?}", began.elapsed());
+    assert!(cold.cached_table(database, "r3_7").is_some() && cold.cached_table(database, "r3_8").is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_schema_keeps_its_version_until_it_changes() {
+    let cluster = Cluster::new(eager());
+    let node = cluster.join("n").await;
+    node.commit(column("t", "a")).await.unwrap();
+    let first = table(&node, "t").await.unwrap();
+    for index in 0..10 {
+        node.commit(column("other", &format!("c{index}"))).await.unwrap();
+    }
+    assert_eq!(table(&node, "t").await.unwrap().version, first.version);
+    let changed = node.commit(column("t", "b")).await.unwrap().sequence();
+    let second = node.cached_table(first.database, "t").unwrap();
+    assert_eq!((second.version, second.column_count(), first.column_count()), (changed, 2, 1));
+}

@@ -1,0 +1,192 @@
+//! Committing through the coordinator, and going round it.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use windlass_base::ColumnKind;
+use windlass_catalog::{Change, Departure, Refusal};
+use windlass_log::{CommitError, Halt, LogConfig, LogError};
+
+use crate::fixture::{Cluster, GET, Node, PUT, column, table, typed_column};
+
+/// Keeps a node adding columns back to back until it is stopped.
+fn storm(node: &Node) {
+    for writer in 0..8 {
+        let log = node.log.clone();
+        let prefix = format!("{}_{writer}", node.name);
+        node.env.spawn(async move {
+            sleep(Duration::from_millis(writer * 13)).await;
+            for index in 0.. {
+                if let Err(CommitError::Log(LogError::Halted(_))) =
+                    log.commit(column("storm", &format!("{prefix}_{index}"))).await
+                {
+                    return;
+                }
+            }
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn racing_writers_share_entries_and_agree_on_one_kind() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(20).await;
+    let (before, puts) = (nodes[0].current().sequence().0, cluster.store.entry_puts.load(Relaxed));
+    let kind = |index: usize| [ColumnKind::Float, ColumnKind::String][index % 2];
+    let races =
+        nodes.iter().enumerate().map(|(index, node)| node.commit(typed_column("t", "c", kind(index))));
+    let outcomes = join_all(races).await;
+
+    let winner = table(&nodes[7], "t").await.unwrap().column("c").unwrap().kind;
+    for (index, outcome) in outcomes.into_iter().enumerate() {
+        match outcome {
+            Ok(_) => assert_eq!(kind(index), winner),
+            Err(CommitError::Refused(Refusal::ColumnConflict { existing, wanted, .. })) => {
+                assert_eq!((existing, wanted), (winner, kind(index)));
+            }
+            Err(other) => panic!("{other}"),
+        }
+    }
+    assert_eq!(cluster.store.entry_puts.load(Relaxed) - puts, 1);
+    for node in &nodes {
+        let catalog = node.current();
+        assert_eq!((catalog.sequence().0, catalog.digest()), (before + 1, nodes[0].current().digest()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_nodes_starting_at_once_found_one_cluster() {
+    let cluster = Cluster::new(LogConfig::default());
+    let (names, began): (Vec<_>, _) = ((0..50).map(|index| format!("n{index}")).collect(), Instant::now());
+    let nodes = join_all(names.iter().map(|name| cluster.join(name))).await;
+    assert!(began.elapsed() < 12 * PUT, "{:?}", began.elapsed());
+    assert_eq!(nodes[49].fresh().await.unwrap().members().len(), 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_whose_reply_is_lost_is_recognised() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(2).await;
+    let shard = nodes[1].commit(column("t", "c")).await.unwrap().shards().next().unwrap().clone();
+    cluster.store.replies_to_lose.store(1, Relaxed);
+    let owner = nodes[1].incarnation();
+    let assign = Change::Assign { shard: shard.id, expected: shard.epoch, owner, home: None };
+    assert_eq!(nodes[1].commit(assign).await.unwrap().shard(shard.id).unwrap().owner, Some(owner));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspected_coordinator_is_replaced_in_one_put() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(3).await;
+    let (dead, heir) = (nodes[0].incarnation(), &nodes[2]);
+    let shard = heir.commit(column("t", "c")).await.unwrap().shards_of(dead).next().unwrap().clone();
+    nodes[0].env.cancel();
+    cluster.isolate(&nodes[0], &nodes);
+
+    heir.suspect([dead]);
+    let (owner, began) = (heir.incarnation(), Instant::now());
+    assert_eq!(heir.acting_coordinator(), Some(owner));
+    let assign = Change::Assign { shard: shard.id, expected: shard.epoch, owner, home: None };
+    let catalog = heir.commit(vec![Change::Evict { member: dead }, assign]).await.unwrap();
+    assert!(began.elapsed() < PUT + GET);
+    assert_eq!(catalog.coordinator(), Some(owner));
+    assert_eq!(catalog.shard(shard.id).unwrap().home, "n0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_or_silent_coordinator_is_replaced_unprompted() {
+    for silent in [false, true] {
+        let cluster = Cluster::new(LogConfig::default());
+        let nodes = cluster.start(5).await;
+        nodes.iter().for_each(storm);
+        sleep(Duration::from_secs(2)).await;
+        nodes[0].env.cancel();
+        if silent {
+            cluster.isolate(&nodes[0], &nodes);
+        }
+        let began = Instant::now();
+        let catalog = nodes[1].commit(column("t", "c")).await.unwrap();
+        assert!(began.elapsed() < Duration::from_millis(1500), "{:?}", began.elapsed());
+        assert_ne!(catalog.coordinator(), Some(nodes[0].incarnation()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_challenger_gets_past_a_busy_coordinator_that_is_cut_off() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(3).await;
+    storm(&nodes[0]);
+    cluster.isolate(&nodes[0], &nodes);
+    sleep(Duration::from_millis(1300)).await;
+    let began = Instant::now();
+    nodes[2].suspect([nodes[0].incarnation()]);
+    nodes[2].commit(Change::Evict { member: nodes[0].incarnation() }).await.unwrap();
+    assert!(began.elapsed() < Duration::from_millis(1500), "{:?}", began.elapsed());
+    assert_eq!(nodes[0].stopped().await, Halt::Departed(Departure::Evicted));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_commits_without_taking_the_role() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(5).await;
+    cluster.isolate(&nodes[4], &nodes);
+    let catalog = nodes[4].commit(column("t", "c")).await.unwrap();
+    assert_eq!(catalog.coordinator(), Some(nodes[0].incarnation()));
+    assert!(table(&nodes[1], "t").await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_outage_moves_no_role() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(3).await;
+    cluster.store.down.store(true, Relaxed);
+    let failed = nodes[1].commit(column("t", "c")).await.unwrap_err();
+    assert!(matches!(failed, CommitError::Log(LogError::Unavailable(_))), "{failed}");
+    cluster.store.down.store(false, Relaxed);
+    let catalog = nodes[1].commit(column("t", "c")).await.unwrap();
+    assert_eq!(catalog.coordinator(), Some(nodes[0].incarnation()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draining_coordinator_hands_over_and_leaves() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(3).await;
+    let member = nodes[0].incarnation();
+    let catalog = nodes[0].commit(Change::Drain { member }).await.unwrap();
+    assert_eq!(catalog.coordinator(), Some(nodes[2].incarnation()));
+    assert!(nodes[0].commit(Change::Leave { member }).await.unwrap().has_departed(member));
+    assert_eq!(nodes[0].halt(), Some(Halt::Departed(Departure::Left)));
+
+    for node in &nodes[1..] {
+        let member = node.incarnation();
+        node.commit(Change::Drain { member }).await.unwrap();
+        node.commit(Change::Leave { member }).await.unwrap();
+    }
+    assert_eq!(cluster.join("n0").await.current().members().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_died_whole_starts_again_without_time_outs() {
+    let cluster = Cluster::new(LogConfig::default());
+    cluster.start(6).await.iter().for_each(|node| node.env.cancel());
+    let (names, began): (Vec<_>, _) = ((0..6).map(|index| format!("n{index}")).collect(), Instant::now());
+    let nodes = join_all(names.iter().map(|name| cluster.join(name))).await;
+    assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+    assert!(nodes[0].fresh().await.unwrap().members().all(|member| member.incarnation.0 > 6));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_never_comes_from_a_stale_coordinator() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(3).await;
+    nodes[0].commit(column("t", "c")).await.unwrap();
+    let old = table(&nodes[2], "t").await.unwrap();
+    cluster.isolate(&nodes[2], &nodes);
+    nodes[2].suspect([nodes[0].incarnation()]);
+    nodes[2].commit(Change::DropTable { database: old.database, table: old.id }).await.unwrap();
+    cluster.hub.heal();
+    nodes[0].commit(typed_column("t", "c", ColumnKind::String)).await.unwrap();
+    assert_ne!(table(&nodes[1], "t").await.unwrap().id, old.id);
+}

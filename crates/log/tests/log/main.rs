@@ -1,0 +1,7 @@
+//! Whole logs over an in-memory bucket and network, on a paused clock.
+
+mod checkpoints;
+mod commits;
+mod fixture;
+mod levels;
+mod reads;
