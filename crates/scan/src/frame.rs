@@ -89,6 +89,16 @@ impl Frame {
         self.time.len() * 8 + self.vectors.iter().map(vector).sum::<usize>()
     }
 
+    /// Removes the rows and keeps the buffers.
+    pub fn clear(&mut self) {
+        self.time.clear();
+        for vector in &mut self.vectors {
+            vector.words.clear();
+            vector.valid.clear();
+            vector.texts.clear();
+        }
+    }
+
     /// Appends the given rows of `other`, which has the same kinds.
     pub fn extend_from(&mut self, other: &Self, rows: impl Iterator<Item = usize> + Clone) {
         self.time.extend(rows.clone().map(|row| other.time[row]));

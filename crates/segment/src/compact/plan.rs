@@ -1,0 +1,177 @@
+//! Which segments to merge, and where to cut the result.
+//!
+//! The unit is the *set*: the segments that one flush or one side of a compaction wrote. Sets of
+//! like size merge six at a time, so a point is rewritten about three times in its first hours and
+//! a scan meets a number of sets that is logarithmic in the history.
+//!
+//! A manifest's order is what makes a later write win, and a merge moves its inputs to one place in
+//! it. A set may move past another only if they share no time, and so no point. That freedom lets
+//! the thin sets of late data find each other across the large sets between them.
+
+use windlass_scan::TimeRange;
+
+use crate::Summary;
+
+/// A routine merge takes at least this many sets,
+const MIN_SETS: usize = 6;
+/// which together are this many times the largest. That bounds how often a point is rewritten.
+const MIN_GROWTH: u64 = 3;
+/// One segment of each input set is in memory at a time.
+const MAX_SETS: usize = 16;
+/// The most that one compaction reads.
+const MAX_INPUT_BYTES: u64 = 512 << 20;
+/// A series is never divided among segments, so few series must not make a huge one.
+const MAX_BYTES_PER_SERIES: u64 = 64 << 20;
+/// Late data is parted from no less than this much timely data. Below it, one file is cheaper.
+const MIN_TIMELY_BYTES: u64 = 8 << 20;
+/// Data is late if it is this many times thinner in time than what follows it.
+const LATE_THINNESS: f64 = 16.0;
+
+/// Segments to merge.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// Rising positions in the list; not always adjacent.
+    pub inputs: Vec<usize>,
+    /// The input whose place the outputs take.
+    pub anchor: usize,
+}
+
+/// How hard to compact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// While writes arrive: each point is rewritten a few times in all.
+    Routine,
+    /// Whatever can be merged, even a large set with a tiny one. Repeating it ends with no plan.
+    Full,
+}
+
+/// The segments of one set.
+pub(super) struct Set {
+    /// In the list that the set was found in.
+    pub positions: Vec<usize>,
+    id: u64,
+    bytes: u64,
+    series: u64,
+    time: TimeRange,
+    bulk: TimeRange,
+}
+
+/// The sets among `segments`, oldest first.
+pub(super) fn sets<'a>(segments: impl Iterator<Item = &'a Summary>) -> Vec<Set> {
+    let mut sets: Vec<Set> = Vec::new();
+    for (position, summary) in segments.enumerate() {
+        // The two sets of one compaction may be listed intermixed.
+        let found =
+            (sets.len().saturating_sub(2)..sets.len()).find(|&index| sets[index].id == summary.id.set);
+        let index = found.unwrap_or_else(|| {
+            let (id, none) = (summary.id.set, TimeRange::EMPTY);
+            sets.push(Set { positions: Vec::new(), id, bytes: 0, series: 0, time: none, bulk: none });
+            sets.len() - 1
+        });
+        let set = &mut sets[index];
+        set.positions.push(position);
+        (set.bytes, set.series) = (set.bytes + summary.bytes, set.series + summary.series);
+        (set.time, set.bulk) = (set.time.union(summary.time), set.bulk.union(summary.bulk));
+    }
+    sets
+}
+
+/// The next merge for a shard whose `segments` are listed oldest first, the cheapest first.
+pub fn plan_compaction(segments: &[&Summary], effort: Effort) -> Option<Plan> {
+    let sets = sets(segments.iter().copied());
+    let mut ceilings: Vec<u64> = sets.iter().map(|set| set.bytes.next_power_of_two()).collect();
+    ceilings.sort_unstable();
+    ceilings.dedup();
+    if effort == Effort::Full {
+        ceilings.reverse();
+    }
+    ceilings.into_iter().find_map(|ceiling| {
+        let mut merge = Merge::new();
+        for set in &sets {
+            if set.bytes > ceiling {
+                merge.pass(set);
+            } else if !merge.take(set) {
+                if let Some(plan) = merge.plan(effort) {
+                    return Some(plan);
+                }
+                merge = Merge::new();
+                merge.take(set);
+            }
+        }
+        merge.plan(effort)
+    })
+}
+
+/// A merge being gathered, from older sets to newer.
+struct Merge<'a> {
+    inputs: Vec<&'a Set>,
+    time: TimeRange,
+    /// The times of the sets passed over since the first input.
+    passed: TimeRange,
+    /// Whether a set that was passed over shares time with an input before it.
+    pinned: bool,
+    /// Whether every input may move to the place of the first, and of the last.
+    to_first: bool,
+    to_last: bool,
+}
+
+impl<'a> Merge<'a> {
+    fn new() -> Self {
+        let none = TimeRange::EMPTY;
+        Self { inputs: Vec::new(), time: none, passed: none, pinned: false, to_first: true, to_last: true }
+    }
+
+    fn pass(&mut self, set: &Set) {
+        if !self.inputs.is_empty() {
+            self.passed = self.passed.union(set.time);
+            self.pinned |= self.time.overlaps(set.time);
+        }
+    }
+
+    /// Adds `set` if order and size allow.
+    fn take(&mut self, set: &'a Set) -> bool {
+        let (to_first, to_last) = (self.to_first && !self.passed.overlaps(set.time), !self.pinned);
+        let all = || self.inputs.iter().copied().chain([set]);
+        let series = all().map(|set| set.series).max().unwrap_or(0);
+        let limit = MAX_INPUT_BYTES.min(series.saturating_mul(MAX_BYTES_PER_SERIES));
+        let fits = self.inputs.len() < MAX_SETS && all().map(|set| set.bytes).sum::<u64>() <= limit;
+        if !fits || !(to_first || to_last) {
+            return false;
+        }
+        (self.to_first, self.to_last, self.time) = (to_first, to_last, self.time.union(set.time));
+        self.inputs.push(set);
+        true
+    }
+
+    fn plan(&self, effort: Effort) -> Option<Plan> {
+        let sizes = || self.inputs.iter().map(|set| set.bytes);
+        let worthwhile = match effort {
+            Effort::Routine => {
+                self.inputs.len() >= MIN_SETS && sizes().sum::<u64>() >= MIN_GROWTH * sizes().max()?
+            }
+            Effort::Full => self.inputs.len() > 1 + usize::from(late_cut(&self.inputs).is_some()),
+        };
+        let mut inputs: Vec<_> = self.inputs.iter().flat_map(|set| &set.positions).copied().collect();
+        inputs.sort_unstable();
+        let anchor = if self.to_last { inputs.last() } else { inputs.first() };
+        worthwhile.then_some(Plan { anchor: *anchor?, inputs })
+    }
+}
+
+/// The time before which the rows of `sets` are better kept apart from the rest, if there is one.
+///
+/// Mixed with timely rows, late ones would make every set span the past month, and a scan of an
+/// old hour would open every set written since.
+pub(super) fn late_cut(sets: &[&Set]) -> Option<i64> {
+    let earliest = sets.iter().map(|set| set.time.min).min()?;
+    let latest = sets.iter().map(|set| set.bulk.max).max()?;
+    let total: u64 = sets.iter().map(|set| set.bytes).sum();
+    let parts_well = |&cut: &i64| {
+        let timely: u64 = sets.iter().filter(|set| set.bulk.min >= cut).map(|set| set.bytes).sum();
+        let (before, after) = (cut.abs_diff(earliest) as f64, latest.abs_diff(cut) as f64 + 1.0);
+        timely >= MIN_TIMELY_BYTES
+            && before > after
+            && (total - timely) as f64 / before * LATE_THINNESS < timely as f64 / after
+    };
+    sets.iter().map(|set| set.bulk.min).filter(parts_well).min()
+}

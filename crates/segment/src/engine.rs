@@ -1,0 +1,148 @@
+//! The entry point, and the cache of decoded indexes.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use windlass_base::{ClusterId, Env, Hasher, TableId};
+use windlass_scan::{Scan, TimeRange};
+
+use crate::compact::SEGMENT_BYTES;
+use crate::format::{Root, TableIndex};
+use crate::scan::SLICE_COST;
+use crate::{Built, Compaction, Execution, Segment, SegmentError, SegmentId, Snapshot, flush};
+
+/// An index larger than this is decoded on a compute thread.
+const INLINE_INDEX_BYTES: usize = 64 << 10;
+/// Few, since each takes an equal share of the budget and must have room for the largest index.
+const CACHE_SHARDS: usize = 2;
+const TYPICAL_INDEX_BYTES: usize = 8 << 10;
+
+/// For each table, the series hashes to keep; `None` drops the table.
+pub type Keep = Arc<dyn Fn(TableId) -> Option<RangeInclusive<u64>> + Send + Sync>;
+
+/// Flushes, compacts and scans. A node has one; clones share its cache.
+///
+/// Its methods hand anything heavy to [`Env::compute`] themselves.
+#[derive(Clone)]
+pub struct Engine {
+    pub(crate) env: Env,
+    pub(crate) sizes: Sizes,
+    cluster: ClusterId,
+    cache: Arc<Cache<(SegmentId, Option<TableId>), Decoded, ByHeapBytes, Hasher>>,
+}
+
+/// How work is divided. No answer depends on these; tests shrink them to reach every seam.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// The size at which a compaction starts another segment.
+    pub segment_bytes: usize,
+    /// The number of values, roughly, that a scan decodes as one job.
+    pub slice_cost: usize,
+}
+
+#[derive(Clone)]
+enum Decoded {
+    Root(Arc<Root>),
+    Table(Arc<TableIndex>),
+}
+
+#[derive(Clone)]
+struct ByHeapBytes;
+
+impl<K> Weighter<K, Decoded> for ByHeapBytes {
+    fn weight(&self, _: &K, decoded: &Decoded) -> u64 {
+        const ENTRY_BYTES: usize = 128;
+        let bytes = match decoded {
+            Decoded::Root(root) => root.heap_bytes(),
+            Decoded::Table(index) => index.heap_bytes(),
+        };
+        (ENTRY_BYTES + bytes) as u64
+    }
+}
+
+impl Engine {
+    /// `index_cache_bytes` bounds the decoded indexes that are kept between scans.
+    pub fn new(env: Env, cluster: ClusterId, index_cache_bytes: usize) -> Self {
+        let options = OptionsBuilder::new()
+            .shards(CACHE_SHARDS)
+            .weight_capacity(index_cache_bytes as u64)
+            .estimated_items_capacity((index_cache_bytes / TYPICAL_INDEX_BYTES).max(1))
+            .build()
+            .expect("both capacities are given");
+        let cache = Cache::with_options(options, ByHeapBytes, Hasher::default(), DefaultLifecycle::default());
+        let sizes = Sizes { segment_bytes: SEGMENT_BYTES, slice_cost: SLICE_COST };
+        Self { env, sizes, cluster, cache: Arc::new(cache) }
+    }
+
+    #[must_use]
+    pub fn with_sizes(self, sizes: Sizes) -> Self {
+        Self { sizes, ..self }
+    }
+
+    /// Writes `memtables` as one segment; `None` if nothing of them is kept.
+    pub async fn flush(&self, memtables: Vec<Snapshot>, keep: Keep) -> Option<Built> {
+        let (cluster, id) = (self.cluster, SegmentId { set: self.env.random(), part: 0 });
+        let stamp = memtables.iter().map(Snapshot::stamp).max()?;
+        self.env.compute(move || flush::write(&memtables, &keep).finish(cluster, id, stamp)).await
+    }
+
+    /// Runs `scan`, which passes [`Scan::validate`], over the series whose hashes lie in `hashes`.
+    ///
+    /// `segments` are oldest first, and the memtables' writes come after all of theirs.
+    pub fn scan(
+        &self,
+        scan: Scan,
+        hashes: RangeInclusive<u64>,
+        segments: Vec<Segment>,
+        memtables: Vec<Snapshot>,
+    ) -> Execution {
+        Execution::new(self.clone(), scan, hashes, segments, memtables)
+    }
+
+    /// Merges `segments`, which are oldest first. See [`crate::plan_compaction`] for which may be.
+    pub fn compact(&self, segments: Vec<Segment>, keep: Keep) -> Compaction {
+        Compaction::new(self.env.clone(), self.cluster, segments, keep, self.sizes.segment_bytes)
+    }
+
+    /// The index of `table` in `segment`, unless it has no rows in `time` there.
+    pub(crate) async fn index(
+        &self,
+        segment: &Segment,
+        table: TableId,
+        time: TimeRange,
+    ) -> Result<Option<Arc<TableIndex>>, SegmentError> {
+        let root = self.root(segment).await?;
+        let Some(entry) = root.find(table).filter(|entry| entry.time.overlaps(time)) else { return Ok(None) };
+        let key = (segment.summary.id, Some(table));
+        if let Some(Decoded::Table(index)) = self.cache.get(&key) {
+            return Ok(Some(index));
+        }
+        let (bytes, entry) = (segment.read_one(entry.index.clone()).await?, entry.clone());
+        let heavy = bytes.len() > INLINE_INDEX_BYTES;
+        let index = Arc::new(self.run(heavy, move || TableIndex::decode(&bytes, &entry)).await?);
+        self.cache.insert(key, Decoded::Table(index.clone()));
+        Ok(Some(index))
+    }
+
+    async fn root(&self, segment: &Segment) -> Result<Arc<Root>, SegmentError> {
+        let key = (segment.summary.id, None);
+        if let Some(Decoded::Root(root)) = self.cache.get(&key) {
+            return Ok(root);
+        }
+        let bytes = segment.read_one(Root::range(&segment.summary)).await?;
+        let root = Arc::new(Root::decode(&bytes, self.cluster, &segment.summary)?);
+        self.cache.insert(key, Decoded::Root(root.clone()));
+        Ok(root)
+    }
+
+    /// Runs `work` here if it is light, since a hop to another thread would cost as much.
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        heavy: bool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if heavy { self.env.compute(work).await } else { work() }
+    }
+}

@@ -1,0 +1,307 @@
+//! A table's index, decoded: its series, their chunks, and where each column's pages are.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use windlass_base::{ColumnId, ColumnKind, DecodeError, Reader};
+use windlass_batch::{MAX_KEY_BYTES, series_hash};
+use windlass_scan::TimeRange;
+
+use super::{MAX_CHUNK_ROWS, MAX_GROUP_CHUNKS, PageRuns, TableEntry, page, verified};
+use crate::codec::integers;
+use crate::tags::{Probes, pair_hashes};
+
+pub(super) const IRREGULAR: u32 = 1;
+pub(super) const HEAVY: u32 = 2;
+pub(super) const ROWS_SHIFT: u32 = 2;
+
+/// A table with no more series than this is searched without postings.
+const UNINDEXED_SERIES: usize = 8;
+/// What postings are taken to cost for each series, since the cache weighs an index before they exist.
+const POSTINGS_BYTES: usize = 40;
+
+/// Some consecutive rows of one series.
+#[derive(Clone, Copy, Debug)]
+pub struct Chunk {
+    pub time: TimeRange,
+    /// The rows, and more if they hold long strings.
+    pub weight: u32,
+    pub rows: u16,
+    /// False if the rows are evenly spaced, and so have no run of times.
+    pub irregular: bool,
+}
+
+/// One table in one segment. Series, chunks and groups are named by position.
+#[derive(Default)]
+pub struct TableIndex {
+    keys: Vec<u8>,
+    series: Vec<SeriesEntry>,
+    pub chunks: Vec<Chunk>,
+    /// For each chunk.
+    groups: Vec<u32>,
+    /// Each group's first chunk, and then the number of chunks.
+    group_starts: Vec<u32>,
+    pub times: ColumnPages,
+    pub columns: Vec<(ColumnId, ColumnKind, ColumnPages)>,
+    pages: Vec<Page>,
+    /// Where the pages start in the segment.
+    pub offset: u64,
+    /// The pages of a small table.
+    pub inline: Option<Box<[u8]>>,
+    /// Sorted hashes of (tag, value) pairs and the series for each. Built by the first lookup.
+    postings: OnceLock<(Vec<u32>, Vec<u32>)>,
+}
+
+struct SeriesEntry {
+    hash: u64,
+    key_end: u32,
+    chunk_end: u32,
+}
+
+/// One column's pages, by rising group.
+#[derive(Clone, Copy, Default)]
+pub struct ColumnPages {
+    start: u32,
+    end: u32,
+}
+
+struct Page {
+    group: u32,
+    /// The next page starts here.
+    end: u32,
+}
+
+impl TableIndex {
+    /// `bytes` are those at `entry.index`.
+    pub fn decode(bytes: &[u8], entry: &TableEntry) -> Result<Self, DecodeError> {
+        let mut index = Self { offset: entry.pages.start, ..Self::default() };
+        let (mut reader, mut page_bytes) =
+            (Reader::new(verified(bytes)?), entry.pages.end - entry.pages.start);
+        if page_bytes == 0 {
+            let (body, size) = reader.rest().split_last_chunk().ok_or(DecodeError("an index is empty"))?;
+            (reader, page_bytes) = (Reader::new(body), u16::from_le_bytes(*size).into());
+            index.inline = Some(reader.raw(page_bytes as usize)?.into());
+        }
+        index.read_series(&mut reader)?;
+        index.read_groups(&mut reader)?;
+        index.times = index.read_pages(&mut reader)?;
+        index.read_columns(&mut reader)?;
+        reader.finish()?;
+        if index.pages.last().map_or(0, |page| page.end.into()) != page_bytes {
+            return Err(DecodeError("an index does not describe its pages"));
+        }
+        index.keys.shrink_to_fit();
+        index.chunks.shrink_to_fit();
+        index.pages.shrink_to_fit();
+        Ok(index)
+    }
+
+    fn read_series(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        let (count, mut key, mut start_time) = (reader.count()?, 0..0, 0);
+        self.series.reserve_exact(count);
+        for _ in 0..count {
+            let (shared, start) = (usize::from(reader.u8()?).min(key.len()), self.keys.len());
+            self.keys.extend_from_within(key.start..key.start + shared);
+            self.keys.extend_from_slice(reader.bytes()?);
+            let previous = std::mem::replace(&mut key, start..self.keys.len());
+            let in_order = self.series.is_empty() || self.keys[previous] < self.keys[key.clone()];
+            let key_end = u32::try_from(key.end).ok().filter(|_| in_order && key.len() <= MAX_KEY_BYTES);
+            for _ in 0..reader.count()? {
+                let chunk = Chunk::decode(reader, start_time)?;
+                start_time = chunk.time.min;
+                self.chunks.push(chunk);
+            }
+            self.series.push(SeriesEntry {
+                hash: series_hash(&self.keys[key.clone()]),
+                key_end: key_end.ok_or(DecodeError("series keys are out of order"))?,
+                chunk_end: self.chunks.len() as u32,
+            });
+        }
+        Ok(())
+    }
+
+    fn read_groups(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        let sizes = reader.bytes()?;
+        if sizes.iter().any(|&size| !(1..=MAX_GROUP_CHUNKS).contains(&size.into()))
+            || sizes.iter().map(|&size| usize::from(size)).sum::<usize>() != self.chunks.len()
+        {
+            return Err(DecodeError("groups do not add up to the chunks"));
+        }
+        self.groups.reserve_exact(self.chunks.len());
+        self.group_starts.push(0);
+        for (group, &size) in (0..).zip(sizes) {
+            self.groups.extend(std::iter::repeat_n(group, size.into()));
+            self.group_starts.push(self.groups.len() as u32);
+        }
+        Ok(())
+    }
+
+    fn read_columns(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        let count = reader.count()?;
+        self.columns.reserve_exact(count);
+        for _ in 0..count {
+            let (header, previous): (u64, _) = (reader.varint()?, self.columns.last().map(|column| column.0));
+            let id = ColumnId::try_from(previous.map_or(0, u64::from) + (header >> 3)).ok();
+            let id = id.filter(|&id| Some(id) > previous).ok_or(DecodeError("columns are out of order"))?;
+            let column = (id, ColumnKind::from_code(header as u8 & 7)?, self.read_pages(reader)?);
+            self.columns.push(column);
+        }
+        Ok(())
+    }
+
+    fn read_pages(&mut self, reader: &mut Reader<'_>) -> Result<ColumnPages, DecodeError> {
+        let (start, mut groups) = (self.pages.len() as u32, 0..self.group_count());
+        for _ in 0..reader.count()? {
+            let (size, group) = page::sized(reader, &mut groups)?;
+            let end = self.pages.last().map_or(0, |page| page.end as usize) + size;
+            let end = u32::try_from(end).map_err(|_| DecodeError("a page is too large"))?;
+            self.pages.push(Page { group: group as u32, end });
+        }
+        Ok(ColumnPages { start, end: self.pages.len() as u32 })
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.keys.len()
+            + self.series.len() * (size_of::<SeriesEntry>() + POSTINGS_BYTES)
+            + self.chunks.len() * (size_of::<Chunk>() + size_of::<u32>())
+            + size_of_val(&self.columns[..])
+            + size_of_val(&self.pages[..])
+            + self.inline.as_ref().map_or(0, |pages| pages.len())
+    }
+
+    pub fn series_count(&self) -> usize {
+        self.series.len()
+    }
+
+    #[inline]
+    pub fn key(&self, series: usize) -> &[u8] {
+        let start = series.checked_sub(1).map_or(0, |previous| self.series[previous].key_end);
+        &self.keys[start as usize..self.series[series].key_end as usize]
+    }
+
+    #[inline]
+    pub fn hash(&self, series: usize) -> u64 {
+        self.series[series].hash
+    }
+
+    #[inline]
+    pub fn chunks_of(&self, series: usize) -> Range<usize> {
+        let start = series.checked_sub(1).map_or(0, |previous| self.series[previous].chunk_end);
+        start as usize..self.series[series].chunk_end as usize
+    }
+
+    pub fn group_count(&self) -> usize {
+        self.group_starts.len() - 1
+    }
+
+    #[inline]
+    pub fn group_of(&self, chunk: usize) -> usize {
+        self.groups[chunk] as usize
+    }
+
+    #[inline]
+    pub fn chunks_in(&self, group: usize) -> Range<usize> {
+        self.group_starts[group] as usize..self.group_starts[group + 1] as usize
+    }
+
+    /// The pages of a field. There are none if it has no values here, or none of that kind.
+    pub fn column(&self, id: ColumnId, kind: ColumnKind) -> ColumnPages {
+        let found =
+            self.columns.binary_search_by_key(&id, |column| column.0).ok().map(|index| &self.columns[index]);
+        found.filter(|column| column.1 == kind).map_or_else(ColumnPages::default, |column| column.2)
+    }
+
+    /// Each of a column's pages: its group, and its bytes counted from the table's first page.
+    pub fn pages(&self, column: ColumnPages) -> impl Iterator<Item = (usize, Range<usize>)> {
+        (column.start as usize..column.end as usize)
+            .map(|page| (self.pages[page].group as usize, self.page_bytes(page)))
+    }
+
+    /// The bytes of a column's page for one group, counted from the table's first page.
+    #[inline]
+    pub fn page(&self, column: ColumnPages, group: usize) -> Option<Range<usize>> {
+        let pages = &self.pages[column.start as usize..column.end as usize];
+        let position = match pages.len() == self.group_count() {
+            true => group,
+            false => pages.binary_search_by_key(&group, |page| page.group as usize).ok()?,
+        };
+        Some(self.page_bytes(column.start as usize + position))
+    }
+
+    fn page_bytes(&self, page: usize) -> Range<usize> {
+        page.checked_sub(1).map_or(0, |previous| self.pages[previous].end as usize)
+            ..self.pages[page].end as usize
+    }
+
+    /// Checks the bytes of one of `group`'s pages.
+    pub fn open_page<'a>(&self, group: usize, page: &'a [u8]) -> Result<PageRuns<'a>, DecodeError> {
+        Ok(PageRuns::new(if self.inline.is_some() { page } else { verified(page)? }, self.chunks_in(group)))
+    }
+
+    /// The rising positions of the series that `probes` leave possible; `None` means all.
+    pub fn candidates(&self, probes: &Probes) -> Option<Vec<u32>> {
+        if probes.is_empty() || self.series.len() <= UNINDEXED_SERIES {
+            return None;
+        }
+        let (pairs, series) = self.postings.get_or_init(|| {
+            let entries = |series: usize| {
+                pair_hashes(self.key(series)).map(move |pair| u64::from(pair) << 32 | series as u64)
+            };
+            let mut entries: Vec<_> = (0..self.series.len()).flat_map(entries).collect();
+            entries.sort_unstable();
+            entries.iter().map(|&entry| ((entry >> 32) as u32, entry as u32)).unzip()
+        });
+        probes.candidates(|pair| {
+            let start = pairs.partition_point(|&held| held < pair);
+            &series[start..][..pairs[start..].iter().take_while(|&&held| held == pair).count()]
+        })
+    }
+
+    /// How many series [`Self::candidates`] would have to look at.
+    pub fn lookup_cost(&self, probes: &Probes) -> usize {
+        if probes.is_empty() || self.postings.get().is_none() { self.series.len() } else { 1 }
+    }
+}
+
+impl Chunk {
+    fn decode(reader: &mut Reader<'_>, previous_start: i64) -> Result<Self, DecodeError> {
+        let header: u32 = reader.varint()?;
+        let (rows, irregular) = (header >> ROWS_SHIFT, header & IRREGULAR != 0);
+        let min = previous_start.wrapping_add(reader.signed()?);
+        let span: u64 = if rows > 1 { reader.varint()? } else { 0 };
+        let weight = rows.saturating_add(if header & HEAVY != 0 { reader.varint()? } else { 0 });
+        let steps = u64::from(rows.max(2) - 1);
+        let sound = (1..=MAX_CHUNK_ROWS).contains(&(rows as usize))
+            && span >= u64::from(rows - 1)
+            && (irregular || span.is_multiple_of(steps));
+        let max =
+            min.checked_add_unsigned(span).filter(|_| sound).ok_or(DecodeError("a chunk is malformed"))?;
+        Ok(Self { time: TimeRange { min, max }, weight, rows: rows as u16, irregular })
+    }
+
+    /// The average time between rows, which is exact unless they are irregular.
+    #[inline]
+    pub fn interval(&self) -> u64 {
+        self.time.max.abs_diff(self.time.min) / u64::from(self.rows.max(2) - 1)
+    }
+
+    /// Appends the rows' times. `run` is the chunk's run in the column of times, if it has one.
+    #[inline]
+    pub fn times(&self, run: Option<&[u8]>, out: &mut Vec<i64>) -> Result<(), DecodeError> {
+        if !self.irregular {
+            let interval = self.interval();
+            out.extend(
+                (0..u64::from(self.rows)).map(|row| self.time.min.wrapping_add_unsigned(row * interval)),
+            );
+            return Ok(());
+        }
+        let (start, mut offsets) = (out.len(), Vec::new());
+        integers::decode(&mut Reader::new(run.unwrap_or_default()), self.rows.into(), &mut offsets)?;
+        out.extend(offsets.iter().map(|&offset| self.time.min.wrapping_add_unsigned(offset)));
+        let times = &out[start..];
+        let sound = times.is_sorted_by(|a, b| a < b)
+            && (times[0], times[times.len() - 1]) == (self.time.min, self.time.max);
+        sound.then_some(()).ok_or(DecodeError("a chunk's times do not match its index"))
+    }
+}

@@ -1,0 +1,48 @@
+//! The layout of a segment, which `docs/storage-format.md` gives byte by byte.
+//!
+//! ```text
+//! segment   table | table | ... | root
+//! table     pages of column a | pages of column b | ... | index
+//! ```
+//!
+//! A table's series are sorted by key and cut by time into *chunks* of up to 1,024 rows. Consecutive
+//! chunks form a *group*, and a *page* holds one column's runs for one group. Pages lie column by
+//! column, so one field of many series is one range of bytes, and one field of one series is a few
+//! kilobytes. A column has no page, and a page no run, where there is no value.
+//!
+//! A small table's pages count as part of its index: one read and one checksum fetch all of it.
+
+mod chunking;
+mod index;
+mod page;
+mod root;
+mod table_writer;
+mod writer;
+
+pub(crate) use index::{Chunk, TableIndex};
+use page::PageRuns;
+pub(crate) use root::{Root, TableEntry};
+use windlass_base::DecodeError;
+pub(crate) use writer::SegmentWriter;
+
+/// The most rows in a chunk. Readers refuse more.
+pub(crate) const MAX_CHUNK_ROWS: usize = 1024;
+/// The most chunks in a group. Readers refuse more.
+const MAX_GROUP_CHUNKS: usize = 64;
+const CHECKSUM_BYTES: usize = 4;
+/// Strings weigh one row for each so many bytes.
+pub(crate) const TEXT_BYTES_PER_ROW: usize = 256;
+
+/// Appends the checksum of `bytes[start..]`.
+fn put_checksum(bytes: &mut Vec<u8>, start: usize) {
+    let checksum = crc32fast::hash(&bytes[start..]);
+    bytes.extend_from_slice(&checksum.to_le_bytes());
+}
+
+/// The bytes before a trailing checksum, if it matches.
+fn verified(bytes: &[u8]) -> Result<&[u8], DecodeError> {
+    match bytes.split_last_chunk::<CHECKSUM_BYTES>() {
+        Some((body, checksum)) if crc32fast::hash(body) == u32::from_le_bytes(*checksum) => Ok(body),
+        _ => Err(DecodeError("a checksum does not match")),
+    }
+}

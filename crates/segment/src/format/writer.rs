@@ -1,0 +1,174 @@
+//! Writing a segment, a series at a time in the order of tables and keys.
+
+use std::ops::Range;
+
+use windlass_base::{ClusterId, ColumnId, ColumnKind, Sequence, TableId};
+use windlass_batch::series_hash;
+use windlass_scan::TimeRange;
+
+use super::chunking::for_each_chunk;
+use super::table_writer::TableWriter;
+use super::{Chunk, MAX_CHUNK_ROWS, Root, TEXT_BYTES_PER_ROW, TableEntry};
+use crate::cells::Sheet;
+use crate::codec::{integers, run};
+use crate::{Built, SegmentId, Summary};
+
+/// Chunks with long strings have fewer rows, so that decoding one takes about this much memory.
+const CHUNK_TEXT_BYTES: usize = 1 << 20;
+
+/// The segment being written.
+#[derive(Default)]
+pub struct SegmentWriter {
+    out: Vec<u8>,
+    entries: Vec<TableEntry>,
+    table_id: TableId,
+    table: TableWriter,
+    runs: run::Encoder,
+    integers: integers::Encoder,
+    offsets: Vec<u64>,
+    run: Vec<u8>,
+    /// Each chunk's times and rows.
+    spans: Vec<(TimeRange, u16)>,
+    hashes: Option<(u64, u64)>,
+    series: u64,
+    points: u64,
+}
+
+impl SegmentWriter {
+    /// About the size so far.
+    pub fn bytes(&self) -> usize {
+        self.out.len() + self.table.bytes()
+    }
+
+    /// Writes some `rows` of a settled sheet. `times` has an entry for each of the sheet's rows.
+    pub fn write(&mut self, table: TableId, key: &[u8], times: &[i64], sheet: &Sheet, rows: Range<usize>) {
+        let text_bytes: usize = sheet.columns().iter().map(|(_, cells)| cells.texts.data.len()).sum();
+        let max_rows = (CHUNK_TEXT_BYTES * times.len() / text_bytes.max(1)).clamp(1, MAX_CHUNK_ROWS);
+        for_each_chunk(&times[rows.clone()], max_rows, |part| {
+            let rows = rows.start + part.start..rows.start + part.end;
+            let weight = rows.len().max(text_bytes * rows.len() / times.len() / TEXT_BYTES_PER_ROW);
+            self.start_encoded_chunk(table, key, &times[rows.clone()], weight);
+            for (column, cells) in sheet.columns() {
+                let position = |row: usize| cells.rows.partition_point(|&held| (held as usize) < row);
+                let part = if rows.len() == times.len() {
+                    0..cells.rows.len()
+                } else {
+                    position(rows.start)..position(rows.end)
+                };
+                if !part.is_empty() {
+                    self.points += part.len() as u64;
+                    self.run.clear();
+                    self.runs.encode(cells, part, rows.start as u32..rows.end as u32, &mut self.run);
+                    self.table.put_run(*column, cells.kind, &self.run);
+                }
+            }
+        });
+    }
+
+    fn start_encoded_chunk(&mut self, table: TableId, key: &[u8], times: &[i64], weight: usize) {
+        let time = TimeRange { min: times[0], max: times[times.len() - 1] };
+        let irregular =
+            times.windows(3).any(|three| three[1].abs_diff(three[0]) != three[2].abs_diff(three[1]));
+        self.start_chunk(
+            table,
+            key,
+            Chunk { time, weight: weight as u32, rows: times.len() as u16, irregular },
+        );
+        if irregular {
+            self.offsets.clear();
+            self.offsets.extend(times.iter().map(|at| at.abs_diff(time.min)));
+            self.run.clear();
+            self.integers.encode(&self.offsets, &mut self.run);
+            self.table.put_times(&self.run);
+        }
+    }
+
+    /// Starts a chunk whose runs are copied from another segment without being decoded.
+    pub fn start_copy(&mut self, (table, key): (TableId, &[u8]), chunk: Chunk, times: Option<&[u8]>) {
+        self.start_chunk(table, key, chunk);
+        if let Some(run) = times {
+            self.table.put_times(run);
+        }
+    }
+
+    /// Adds a run to the chunk being copied.
+    pub fn copy_run(&mut self, column: ColumnId, kind: ColumnKind, run: &[u8], points: usize) {
+        self.points += points as u64;
+        self.table.put_run(column, kind, run);
+    }
+
+    /// Whether this series sorts after all that were written.
+    pub fn precedes(&self, series: (TableId, &[u8])) -> bool {
+        self.series == 0 || (self.table_id, self.table.last_key()) < series
+    }
+
+    fn start_chunk(&mut self, table: TableId, key: &[u8], chunk: Chunk) {
+        if table != self.table_id {
+            assert!(table > self.table_id, "tables are written in order");
+            self.finish_table();
+            self.table_id = table;
+        }
+        if self.table.start_chunk(key, chunk) {
+            let hash = series_hash(key);
+            self.hashes =
+                Some(self.hashes.map_or((hash, hash), |(low, high)| (low.min(hash), high.max(hash))));
+            self.series += 1;
+        }
+        self.spans.push((chunk.time, chunk.rows));
+    }
+
+    fn finish_table(&mut self) {
+        let start = self.out.len() as u64;
+        if let Some((page_bytes, time)) = self.table.finish(&mut self.out) {
+            let (pages, end) = (start..start + page_bytes as u64, self.out.len() as u64);
+            assert!(end - start <= u32::MAX.into(), "a table's part of a segment is under 4 GiB");
+            self.entries.push(TableEntry { table: self.table_id, index: pages.end..end, pages, time });
+        }
+    }
+
+    /// `None` if nothing was written.
+    pub fn finish(mut self, cluster: ClusterId, id: SegmentId, stamp: Sequence) -> Option<Built> {
+        self.finish_table();
+        let (low, high) = self.hashes?;
+        let tables = self.entries[0].table..=self.table_id;
+        let time = self.entries.iter().fold(TimeRange::EMPTY, |time, entry| time.union(entry.time));
+        let root = Root { tables: self.entries }.encode(cluster, id);
+        self.out.extend_from_slice(&root);
+        self.out.shrink_to_fit();
+        let summary = Summary {
+            id,
+            bytes: self.out.len() as u64,
+            root_bytes: root.len() as u32,
+            tables,
+            hashes: low..=high,
+            time,
+            bulk: bulk(&mut self.spans),
+            series: self.series,
+            points: self.points,
+            stamp,
+        };
+        Some(Built { bytes: self.out.into(), summary })
+    }
+}
+
+/// The times of the chunks near the middle four fifths of the rows.
+fn bulk(spans: &mut [(TimeRange, u16)]) -> TimeRange {
+    let tenth = spans.iter().map(|span| usize::from(span.1)).sum::<usize>() / 10;
+    let mut past_a_tenth = |key: fn(TimeRange) -> i64| {
+        spans.sort_unstable_by_key(|span| key(span.0));
+        let mut rows = 0;
+        let found = spans.iter().find(|span| {
+            rows += usize::from(span.1);
+            rows > tenth
+        });
+        key(found.expect("a segment has rows").0)
+    };
+    let (min, max) = (past_a_tenth(|time| time.min), !past_a_tenth(|time| !time.max));
+    let margin = max.abs_diff(min);
+    let near =
+        TimeRange { min: min.saturating_sub_unsigned(margin), max: max.saturating_add_unsigned(margin) };
+    spans
+        .iter()
+        .filter(|span| near.covers(span.0))
+        .fold(TimeRange { min, max }, |bulk, span| bulk.union(span.0))
+}

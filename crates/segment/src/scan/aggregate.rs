@@ -1,0 +1,203 @@
+//! The sink that aggregates: it reduces each bucket's rows to one state and hands that to [`Groups`].
+
+use std::ops::Range;
+
+use windlass_base::{ColumnId, ColumnKind, DecodeError};
+use windlass_scan::{
+    Aggregate, Column, Datum, Frame, Function, Groups, Slot, TagGroup, TimeBucket, TimeRange,
+};
+
+use super::view::{StoredChunk, View};
+use super::walk::Sink;
+use crate::cells::Cells;
+use crate::codec::run::{self, Statistics};
+use crate::tags::tag;
+
+pub struct AggregateSink<'a> {
+    group_by: &'a [ColumnId],
+    bucket: Option<TimeBucket>,
+    aggregates: &'a [Aggregate],
+    groups: Groups,
+    /// Of the current series, once it is known to have rows.
+    tag_group: Option<TagGroup>,
+    /// The rows in view, by bucket.
+    spans: Vec<(Slot, Range<usize>)>,
+    /// A chunk's state for each aggregate.
+    glanced: Vec<Option<u64>>,
+}
+
+impl<'a> AggregateSink<'a> {
+    pub fn new(group_by: &'a [ColumnId], bucket: Option<TimeBucket>, aggregates: &'a [Aggregate]) -> Self {
+        let groups = Groups::new(group_by.len(), aggregates);
+        Self { group_by, bucket, aggregates, groups, tag_group: None, spans: Vec::new(), glanced: Vec::new() }
+    }
+
+    #[inline]
+    fn bucket_of(&self, time: i64) -> TimeRange {
+        self.bucket.map_or(TimeRange::ALL, |bucket| bucket.containing(time))
+    }
+
+    #[inline]
+    fn slot(&mut self, key: &[u8], bucket: TimeRange) -> Slot {
+        let tags = || self.groups.tag_group(self.group_by.iter().map(|&column| tag(key, column)));
+        let group = *self.tag_group.get_or_insert_with(tags);
+        self.groups.slot(group, if self.bucket.is_some() { bucket.min } else { 0 })
+    }
+
+    fn find_spans(&mut self, view: &View<'_>) {
+        let (times, mut start) = (view.times(), 0);
+        self.spans.clear();
+        while let Some(&time) = times.get(start) {
+            let bucket = self.bucket_of(time);
+            let rows = match times[times.len() - 1] <= bucket.max {
+                true => times.len() - start,
+                false => times[start..].iter().take_while(|&&time| time <= bucket.max).count(),
+            };
+            let slot = self.slot(view.key, bucket);
+            self.spans.push((slot, start..start + rows));
+            start += rows;
+        }
+    }
+
+    /// Updates one aggregate in every span, with the state that `reduce` makes of the span's rows
+    /// and of the positions of their values in `cells`.
+    #[inline]
+    fn update<'c>(
+        &mut self,
+        index: usize,
+        cells: &Cells,
+        reduce: impl Fn(Range<usize>, Range<usize>) -> (Datum<'c>, i64),
+    ) {
+        let (dense, mut start) = (self.spans.last().is_some_and(|span| span.1.end == cells.rows.len()), 0);
+        for (slot, rows) in &self.spans {
+            let values = if dense {
+                rows.len()
+            } else {
+                cells.rows[start..].iter().take_while(|&&row| (row as usize) < rows.end).count()
+            };
+            let (value, time) = reduce(rows.clone(), start..start + values);
+            self.groups.update(*slot, index, value, time);
+            start += values;
+        }
+    }
+
+    fn take_column(&mut self, index: usize, function: Function, cells: &Cells, times: &[i64]) {
+        let plain = |word: Option<u64>| (word.map_or(Datum::Null, Datum::Word), 0);
+        let words = |values: Range<usize>| Some(&cells.words[values]).filter(|words| !words.is_empty());
+        let timed = |value: Option<usize>| {
+            value.map_or((Datum::Null, 0), |at| (cells.datum(at), times[cells.rows[at] as usize]))
+        };
+        let of_row = |row: usize| (cells.at_row(row as u32), times[row]);
+        let order = |&a: &usize, &b: &usize| cells.datum(a).compare(cells.datum(b), cells.kind);
+        match function {
+            Function::Count => self.update(index, cells, |_, values| plain(Some(values.len() as u64))),
+            Function::FloatSum if cells.kind != ColumnKind::Float => {
+                self.update(index, cells, |_, values| {
+                    plain(words(values).map(|words| float_sum(cells.kind, words)))
+                });
+            }
+            Function::Sum | Function::FloatSum => {
+                self.update(index, cells, |_, values| {
+                    plain(words(values).map(|words| run::sum(cells.kind, words)))
+                });
+            }
+            Function::Min | Function::Max if !cells.is_text() => {
+                let end = |(least, greatest)| if function == Function::Min { least } else { greatest };
+                self.update(index, cells, |_, values| {
+                    plain(words(values).map(|words| end(run::bounds(cells.kind, words))))
+                });
+            }
+            // Of equal values, `min_by` gives the first and so the earliest.
+            Function::Min | Function::MinAt => {
+                self.update(index, cells, |_, values| timed(values.min_by(order)))
+            }
+            Function::Max | Function::MaxAt => {
+                self.update(index, cells, |_, values| timed(values.min_by(|a, b| order(b, a))))
+            }
+            Function::First => self.update(index, cells, |_, mut values| timed(values.next())),
+            Function::Last => self.update(index, cells, |_, mut values| timed(values.next_back())),
+            Function::FirstRow => self.update(index, cells, |rows, _| of_row(rows.start)),
+            Function::LastRow => self.update(index, cells, |rows, _| of_row(rows.end - 1)),
+        }
+    }
+}
+
+impl Sink for AggregateSink<'_> {
+    fn start_series(&mut self) {
+        self.tag_group = None;
+    }
+
+    fn glance(&mut self, view: &mut View<'_>, at: StoredChunk, whole: bool) -> Result<bool, DecodeError> {
+        let chunk = view.chunk(at);
+        let bucket = self.bucket_of(chunk.time.min);
+        if !whole || chunk.time.max > bucket.max {
+            return Ok(false);
+        }
+        self.glanced.clear();
+        for (aggregate, input) in self.aggregates.iter().zip(&view.query.inputs) {
+            let state = match (*aggregate, *input) {
+                (Aggregate::Of(function, column), Some(input)) => {
+                    from_statistics(function, column, view.statistics(at, input)?)
+                }
+                (Aggregate::MinTime, _) => Some(Some(chunk.time.min as u64)),
+                (Aggregate::MaxTime, _) => Some(Some(chunk.time.max as u64)),
+                _ => Some(Some(chunk.rows.into())),
+            };
+            let Some(state) = state else { return Ok(false) };
+            self.glanced.push(state);
+        }
+        let slot = self.slot(view.key, bucket);
+        for (index, state) in self.glanced.iter().enumerate() {
+            self.groups.update(slot, index, state.map_or(Datum::Null, Datum::Word), 0);
+        }
+        Ok(true)
+    }
+
+    fn take(&mut self, view: &mut View<'_>) -> Result<(), DecodeError> {
+        self.find_spans(view);
+        for (index, (aggregate, input)) in self.aggregates.iter().zip(&view.query.inputs).enumerate() {
+            if let (Aggregate::Of(function, _), Some(column)) = (*aggregate, *input) {
+                view.load(column)?;
+                self.take_column(index, function, view.cells(column), view.times());
+                continue;
+            }
+            for (slot, rows) in &self.spans {
+                let word = match aggregate {
+                    Aggregate::MinTime => view.times()[rows.start] as u64,
+                    Aggregate::MaxTime => view.times()[rows.end - 1] as u64,
+                    _ => rows.len() as u64,
+                };
+                self.groups.update(*slot, index, Datum::Word(word), 0);
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Frame {
+        self.groups.finish()
+    }
+}
+
+/// A whole run's state, which may be NULL, if its statistics give it.
+fn from_statistics(function: Function, column: Column, statistics: Statistics) -> Option<Option<u64>> {
+    match function {
+        _ if column.kind == ColumnKind::Tag => None,
+        Function::FirstRow | Function::LastRow => None,
+        Function::Count => Some(Some(statistics.count as u64)),
+        _ if statistics.count == 0 => Some(None),
+        _ if column.kind == ColumnKind::String => None,
+        Function::Min => statistics.bounds.map(|bounds| Some(bounds.0)),
+        Function::Max => statistics.bounds.map(|bounds| Some(bounds.1)),
+        Function::Sum => statistics.sum.map(Some),
+        Function::FloatSum if column.kind == ColumnKind::Float => statistics.sum.map(Some),
+        _ => None,
+    }
+}
+
+/// The sum of integers as the bits of a float.
+fn float_sum(kind: ColumnKind, words: &[u64]) -> u64 {
+    let widen = |&word: &u64| if kind == ColumnKind::Integer { i128::from(word as i64) } else { word.into() };
+    let sum: i128 = words.iter().map(widen).sum();
+    // The narrow conversion is one instruction; the wide one is a call.
+    i64::try_from(sum).map_or_else(|_| sum as f64, |sum| sum as f64).to_bits()
+}

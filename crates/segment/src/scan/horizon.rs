@@ -1,0 +1,104 @@
+//! Guessing how far back the newest rows reach, or how far forward the oldest.
+//!
+//! Indexes and memtables know when rows are without any page being read. A scan for the newest N
+//! rows takes from them the time of the Nth, runs as an ordinary scan from there on, and never
+//! opens a segment that ends before it. If filters or overwrites leave fewer than N, it goes on
+//! with a larger guess. A wrong guess costs time, never a row.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use windlass_scan::TimeRange;
+
+use super::source::{Source, chunks_in};
+
+/// The times of the best rows seen so far.
+pub struct Horizon {
+    time: TimeRange,
+    descending: bool,
+    rows: usize,
+    /// As [`Horizon::merit`] gives them, the worst on top.
+    best: BinaryHeap<Reverse<i64>>,
+}
+
+impl Horizon {
+    /// For the first `rows` rows in `time`.
+    pub fn new(time: TimeRange, descending: bool, rows: usize) -> Self {
+        Self { time, descending, rows, best: BinaryHeap::new() }
+    }
+
+    /// Higher for a time that comes sooner in the result. Its own inverse.
+    fn merit(&self, time: i64) -> i64 {
+        if self.descending { time } else { !time }
+    }
+
+    /// Sorts ranges so that the most promising comes first.
+    pub fn promise(&self, time: TimeRange) -> Reverse<i64> {
+        Reverse(self.merit(time.min).max(self.merit(time.max)))
+    }
+
+    /// False if this time is no better than `rows` others.
+    fn offer(&mut self, time: i64) -> bool {
+        let merit = self.merit(time);
+        if self.best.len() >= self.rows && self.best.peek().is_some_and(|worst| worst.0 >= merit) {
+            return false;
+        }
+        if self.time.contains(time) {
+            self.best.push(Reverse(merit));
+            if self.best.len() > self.rows {
+                self.best.pop();
+            }
+        }
+        true
+    }
+
+    pub fn observe(&mut self, source: &Source) {
+        match source {
+            Source::Memory { snapshot, series } => {
+                for series in series {
+                    if series.time.overlaps(self.near()) {
+                        snapshot.times(series).rev().for_each(|time| _ = self.offer(time));
+                    }
+                }
+            }
+            Source::Stored { index, series, .. } => {
+                let time = self.time;
+                for (_, chunk) in series.iter().flat_map(|&series| chunks_in(index, series as usize, time)) {
+                    // Irregular rows are taken to be evenly spaced too.
+                    let offsets = (0..u64::from(chunk.rows)).map(|row| row * chunk.interval());
+                    let (TimeRange { min, max }, descending) = (chunk.time, self.descending);
+                    let time = |offset| {
+                        if descending {
+                            max.wrapping_sub_unsigned(offset)
+                        } else {
+                            min.wrapping_add_unsigned(offset)
+                        }
+                    };
+                    offsets.map(time).all(|time| self.offer(time));
+                }
+            }
+        }
+    }
+
+    fn edge(&self) -> Option<i64> {
+        self.best.peek().filter(|_| self.best.len() >= self.rows).map(|worst| self.merit(worst.0))
+    }
+
+    /// The time that is thought to hold the rows. It only shrinks as more is observed.
+    pub fn near(&self) -> TimeRange {
+        match self.edge() {
+            Some(min) if self.descending => TimeRange { min, ..self.time },
+            Some(max) => TimeRange { max, ..self.time },
+            None => self.time,
+        }
+    }
+
+    /// The time beyond [`Self::near`].
+    pub fn far(&self) -> TimeRange {
+        let beyond = |edge: i64| match self.descending {
+            true => Some(TimeRange { max: edge.checked_sub(1)?, ..self.time }),
+            false => Some(TimeRange { min: edge.checked_add(1)?, ..self.time }),
+        };
+        self.edge().and_then(beyond).unwrap_or(TimeRange::EMPTY)
+    }
+}

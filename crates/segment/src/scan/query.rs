@@ -1,0 +1,64 @@
+//! A scan, prepared for running.
+
+use std::ops::RangeInclusive;
+
+use windlass_base::{ColumnId, HashMap, TableId};
+use windlass_scan::{Aggregate, Column, Output, Predicate, Scan, SortKey, Top};
+
+use crate::tags::TagFilter;
+
+/// What every part of an execution shares.
+pub struct Query {
+    pub table: TableId,
+    pub hashes: RangeInclusive<u64>,
+    pub tags: TagFilter,
+    /// The filters that must look at each row.
+    pub filters: Vec<Predicate>,
+    pub output: Output,
+    /// Every column that is read, once.
+    pub columns: Vec<Column>,
+    /// For each of the output's columns or aggregates, the position in `columns` of what it reads.
+    pub inputs: Vec<Option<usize>>,
+    positions: HashMap<(ColumnId, u8), usize>,
+}
+
+impl Query {
+    pub fn new(scan: Scan, hashes: RangeInclusive<u64>) -> Self {
+        let Scan { table, mut filters, output, .. } = scan;
+        let tags = TagFilter::extract(&mut filters);
+        let (mut columns, mut positions) = (Vec::new(), HashMap::default());
+        let mut position = |column: Column| {
+            *positions.entry((column.id, column.kind.code())).or_insert_with(|| {
+                columns.push(column);
+                columns.len() - 1
+            })
+        };
+        let inputs =
+            match &output {
+                Output::Rows(columns) | Output::Top(Top { columns, .. }) => {
+                    columns.iter().map(|&c| Some(position(c))).collect()
+                }
+                Output::Aggregate { aggregates, .. } => aggregates
+                    .iter()
+                    .map(|aggregate| {
+                        if let Aggregate::Of(_, column) = aggregate { Some(position(*column)) } else { None }
+                    })
+                    .collect(),
+            };
+        filters.iter().for_each(|filter| filter.for_each_column(&mut |column| _ = position(column)));
+        Self { table, hashes, tags, filters, output, columns, inputs, positions }
+    }
+
+    /// The position in `columns` of one that a filter tests.
+    pub fn position(&self, column: Column) -> usize {
+        self.positions[&(column.id, column.kind.code())]
+    }
+
+    /// The output, if it is the newest or oldest rows.
+    pub fn top_by_time(&self) -> Option<&Top> {
+        match &self.output {
+            Output::Top(top) if top.key == SortKey::Time => Some(top),
+            _ => None,
+        }
+    }
+}

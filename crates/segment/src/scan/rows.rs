@@ -1,0 +1,117 @@
+//! The sinks whose result is rows.
+
+use windlass_base::{ColumnKind, DecodeError};
+use windlass_scan::{Datum, Frame, Leaders, SortKey, Top, Vector};
+
+use super::query::Query;
+use super::view::{StoredChunk, View};
+use super::walk::Sink;
+use crate::cells::Cells;
+
+/// Keeps every row.
+pub struct RowsSink(Frame);
+
+impl RowsSink {
+    pub fn new(query: &Query) -> Self {
+        Self(Frame::new(query.output.kinds()))
+    }
+}
+
+impl Sink for RowsSink {
+    fn take(&mut self, view: &mut View<'_>) -> Result<(), DecodeError> {
+        self.0.time.extend_from_slice(view.times());
+        for (vector, &column) in self.0.vectors.iter_mut().zip(view.query.inputs.iter().flatten()) {
+            view.load(column)?;
+            append(vector, view.cells(column), view.times().len());
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Frame {
+        self.0
+    }
+}
+
+fn append(vector: &mut Vector, cells: &Cells, rows: usize) {
+    let start = vector.words.len();
+    vector.valid.resize(start + rows, cells.rows.len() == rows);
+    if cells.rows.len() == rows {
+        vector.words.extend_from_slice(&cells.words);
+    } else {
+        vector.words.resize(start + rows, 0);
+        for (&row, &word) in cells.rows.iter().zip(&cells.words) {
+            (vector.words[start + row as usize], vector.valid[start + row as usize]) = (word, true);
+        }
+    }
+    if cells.is_text() {
+        // Only the strings that are still in use are copied, each once.
+        let mut copies = vec![None; cells.texts.len()];
+        for &row in &cells.rows {
+            let word = &mut vector.words[start + row as usize];
+            *word = *copies[*word as usize].get_or_insert_with(|| vector.texts.push(cells.texts.get(*word)));
+        }
+    }
+}
+
+/// Keeps the first rows in some order. Other columns are decoded only for rows whose key qualifies.
+pub struct TopSink {
+    leaders: Leaders,
+    limit: usize,
+    /// The position among the query's columns of the sort key, unless that is the time.
+    key: Option<usize>,
+    rows: RowsSink,
+}
+
+impl TopSink {
+    pub fn new(query: &Query, top: &Top) -> Self {
+        let key = match top.key {
+            SortKey::Time => None,
+            SortKey::Column { index, .. } => query.inputs[index as usize],
+        };
+        Self { leaders: Leaders::new(top), limit: top.limit as usize, key, rows: RowsSink::new(query) }
+    }
+}
+
+impl Sink for TopSink {
+    fn glance(&mut self, view: &mut View<'_>, at: StoredChunk, _: bool) -> Result<bool, DecodeError> {
+        let (chunk, admits) = (view.chunk(at), |word: u64| self.leaders.admits(Datum::Word(word)));
+        let Some(key) = self.key else {
+            return Ok(!admits(chunk.time.min as u64) && !admits(chunk.time.max as u64));
+        };
+        if matches!(view.query.columns[key].kind, ColumnKind::Tag | ColumnKind::String) {
+            return Ok(false);
+        }
+        let statistics = view.statistics(at, key)?;
+        let some_value =
+            statistics.count > 0 && statistics.bounds.is_none_or(|(min, max)| admits(min) || admits(max));
+        let some_null = statistics.count < chunk.rows.into() && self.leaders.admits(Datum::Null);
+        Ok(!some_value && !some_null)
+    }
+
+    fn take(&mut self, view: &mut View<'_>) -> Result<(), DecodeError> {
+        self.key.map(|key| view.load(key)).transpose()?;
+        let key_of = |row: u32| match self.key {
+            Some(key) => view.cells(key).at_row(row),
+            None => Datum::Word(view.times()[row as usize] as u64),
+        };
+        let mut admitted: Vec<u32> =
+            (0..view.times().len() as u32).filter(|&row| self.leaders.admits(key_of(row))).collect();
+        if admitted.is_empty() {
+            return Ok(());
+        }
+        if admitted.len() > self.limit {
+            admitted.select_nth_unstable_by(self.limit, |&a, &b| self.leaders.order(key_of(a), key_of(b)));
+        }
+        let mut keep = vec![false; view.times().len()];
+        admitted.iter().take(self.limit).for_each(|&row| keep[row as usize] = true);
+        view.retain(&keep);
+        self.rows.take(view)?;
+        self.leaders.push(&self.rows.0);
+        self.rows.0.clear();
+        Ok(())
+    }
+
+    fn finish(self) -> Frame {
+        self.leaders.finish()
+    }
+}

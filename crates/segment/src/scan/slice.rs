@@ -1,0 +1,102 @@
+//! Dividing a scan into jobs of bounded cost.
+//!
+//! A slice is a range of series keys and a range of time, across all sources. Two writes of one
+//! point agree on both, so they always meet in one slice, and slices can run in any order.
+
+use std::ops::Range;
+
+use windlass_scan::TimeRange;
+
+use super::source::Source;
+
+/// Each source reports its cost this many times for each slice's worth of it.
+const MARKS_PER_SLICE: usize = 8;
+
+/// One job.
+#[derive(Clone)]
+pub struct Slice {
+    /// For each source that takes part, in write order: its position, and those of its series.
+    pub parts: Vec<(usize, Range<usize>)>,
+    pub time: TimeRange,
+    pub cost: usize,
+}
+
+/// Slices of about `limit` that cover `sources` in `time`, for a scan of `columns` columns.
+pub fn cut(sources: &[Source], time: TimeRange, columns: usize, limit: usize) -> Vec<Slice> {
+    let mut marks = marks(sources, time, columns, limit);
+    let total: usize = marks.iter().map(|mark| mark.1).sum();
+    // Even slices finish together.
+    let share = total.div_ceil(total.div_ceil(limit).max(1));
+    if total > limit {
+        marks.sort_by_key(|mark| mark.0);
+    }
+    let (mut slices, mut starts, mut cost) = (Vec::new(), vec![0; sources.len()], 0);
+    for (index, &(key, mark_cost)) in marks.iter().enumerate() {
+        cost += mark_cost;
+        let next = marks.get(index + 1);
+        if next.is_some_and(|next| total <= limit || cost < share || next.0 == key) {
+            continue;
+        }
+        let parts = sources.iter().zip(&mut starts).enumerate().map(|(position, (source, start))| {
+            let end = if next.is_some() { end_of(source, *start, key) } else { source.len() };
+            (position, std::mem::replace(start, end)..end)
+        });
+        let slice = Slice {
+            parts: parts.filter(|part| !part.1.is_empty()).collect(),
+            time,
+            cost: std::mem::take(&mut cost),
+        };
+        if slice.cost > 2 * limit {
+            cut_by_time(sources, &slice, columns, limit, &mut slices);
+        } else {
+            slices.push(slice);
+        }
+    }
+    slices
+}
+
+/// Series keys, each with the cost in its source of the series since the mark before.
+fn marks(sources: &[Source], time: TimeRange, columns: usize, limit: usize) -> Vec<(&[u8], usize)> {
+    let (mut marks, step) = (Vec::new(), limit / MARKS_PER_SLICE / sources.len().max(1));
+    for source in sources {
+        let mut cost = 0;
+        for position in 0..source.len() {
+            cost += source.cost(position, time, columns);
+            if cost > step || position + 1 == source.len() {
+                marks.push((source.key(position), std::mem::take(&mut cost)));
+            }
+        }
+    }
+    marks
+}
+
+/// The position of the first series after `key`, which is `start` or later.
+fn end_of(source: &Source, mut start: usize, key: &[u8]) -> usize {
+    let mut end = source.len();
+    while start < end {
+        let middle = start.midpoint(end);
+        if source.key(middle) <= key { start = middle + 1 } else { end = middle }
+    }
+    start
+}
+
+/// For a series whose history is too long for one job.
+fn cut_by_time(sources: &[Source], slice: &Slice, columns: usize, limit: usize, out: &mut Vec<Slice>) {
+    let mut marks = Vec::new();
+    for (source, positions) in slice.parts.iter().cloned() {
+        for position in positions {
+            sources[source]
+                .costs_by_time(position, slice.time, columns, |time, cost| marks.push((time, cost)));
+        }
+    }
+    marks.sort_unstable();
+    let (mut min, mut cost) = (slice.time.min, 0);
+    for (time, mark_cost) in marks {
+        if cost >= limit && time > min {
+            out.push(Slice { parts: slice.parts.clone(), time: TimeRange { min, max: time - 1 }, cost });
+            (min, cost) = (time, 0);
+        }
+        cost += mark_cost;
+    }
+    out.push(Slice { parts: slice.parts.clone(), time: TimeRange { min, max: slice.time.max }, cost });
+}

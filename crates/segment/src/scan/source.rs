@@ -1,0 +1,134 @@
+//! The series of one segment or memtable that a scan has to look at.
+
+use std::sync::Arc;
+
+use windlass_scan::TimeRange;
+
+use super::query::Query;
+use crate::format::{Chunk, TableIndex};
+use crate::memtable::Series;
+use crate::{Segment, Snapshot};
+
+/// Costs are in decoded values. Starting on a run costs about this many,
+const RUN_COST: usize = 16;
+/// and reaching a memtable's row, which is a cache miss, this many.
+const MEMORY_ROW_COST: usize = 8;
+/// A memtable's rows are described to the slicer in lots of this many.
+const MEMORY_ROWS_PER_MARK: usize = 64;
+
+/// Where a table's rows may be.
+#[derive(Clone)]
+pub enum Origin {
+    Stored(Segment, Arc<TableIndex>),
+    Memory(Snapshot),
+}
+
+/// Series in key order. The tag filter has passed most, but is checked again as each is read.
+pub enum Source {
+    Stored { segment: Segment, index: Arc<TableIndex>, series: Vec<u32> },
+    Memory { snapshot: Snapshot, series: Vec<Arc<Series>> },
+}
+
+impl Origin {
+    /// About how many series [`Self::select`] will look at.
+    pub fn selection_cost(&self, query: &Query) -> usize {
+        match self {
+            Self::Stored(_, index) => index.lookup_cost(&query.tags.probes),
+            Self::Memory(snapshot) if query.tags.probes.is_empty() => snapshot.series_count(query.table),
+            Self::Memory(_) => 1,
+        }
+    }
+
+    pub fn select(self, query: &Query, time: TimeRange) -> Source {
+        match self {
+            Self::Stored(segment, index) => {
+                let candidates = index.candidates(&query.tags.probes);
+                let filtered = candidates.is_some() && query.tags.is_one_lookup();
+                let mut series = candidates.unwrap_or_else(|| (0..index.series_count() as u32).collect());
+                series.retain(|&series| {
+                    let series = series as usize;
+                    query.hashes.contains(&index.hash(series))
+                        && chunks_in(&index, series, time).next().is_some()
+                        && (filtered || query.tags.accepts(index.key(series)))
+                });
+                Source::Stored { segment, index, series }
+            }
+            Self::Memory(snapshot) => {
+                let mut series = snapshot.series(query.table, &query.tags.probes);
+                series.retain(|s| {
+                    query.hashes.contains(&s.hash) && s.time.overlaps(time) && query.tags.accepts(&s.key)
+                });
+                Source::Memory { snapshot, series }
+            }
+        }
+    }
+}
+
+/// The chunks of a series that reach into `time`, with their positions.
+#[inline]
+pub fn chunks_in(
+    index: &TableIndex,
+    series: usize,
+    time: TimeRange,
+) -> impl Iterator<Item = (usize, &Chunk)> {
+    let positions = index.chunks_of(series);
+    positions.clone().zip(&index.chunks[positions]).filter(move |(_, chunk)| chunk.time.overlaps(time))
+}
+
+impl Source {
+    /// The number of series.
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Stored { series, .. } => series.len(),
+            Self::Memory { series, .. } => series.len(),
+        }
+    }
+
+    #[inline]
+    pub fn key(&self, position: usize) -> &[u8] {
+        match self {
+            Self::Stored { index, series, .. } => index.key(series[position] as usize),
+            Self::Memory { series, .. } => &series[position].key,
+        }
+    }
+
+    /// The cost of reading `columns` columns of one series, or more.
+    #[inline]
+    pub fn cost(&self, position: usize, time: TimeRange, columns: usize) -> usize {
+        if let Self::Memory { snapshot, series } = self {
+            let times = snapshot.times(&series[position]);
+            let rows = if time.covers(series[position].time) {
+                times.len()
+            } else {
+                times.filter(|&at| time.contains(at)).count()
+            };
+            return RUN_COST + rows * (MEMORY_ROW_COST + columns);
+        }
+        let mut total = 0;
+        self.costs_by_time(position, time, columns, |_, cost| total += cost);
+        total
+    }
+
+    /// Calls `mark` with the costs that make up [`Self::cost`], and the time at which each starts.
+    #[inline]
+    pub fn costs_by_time(
+        &self,
+        position: usize,
+        time: TimeRange,
+        columns: usize,
+        mut mark: impl FnMut(i64, usize),
+    ) {
+        match self {
+            Self::Stored { index, series, .. } => {
+                chunks_in(index, series[position] as usize, time).for_each(|(_, chunk)| {
+                    mark(chunk.time.min, (chunk.weight as usize + RUN_COST) * columns.max(1))
+                })
+            }
+            Self::Memory { snapshot, series } => snapshot
+                .times(&series[position])
+                .filter(|&at| time.contains(at))
+                .step_by(MEMORY_ROWS_PER_MARK)
+                .for_each(|at| mark(at, MEMORY_ROWS_PER_MARK * (MEMORY_ROW_COST + columns))),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! A stretch of one series with overwrites applied, decoded a column at a time as it is asked for.
+
+use windlass_base::{ColumnKind, DecodeError};
+use windlass_scan::{Datum, TimeRange};
+
+use super::pages::Pages;
+use super::query::Query;
+use crate::cells::{Cells, DROPPED};
+use crate::codec::run::{Run, Statistics};
+use crate::format::Chunk;
+use crate::memtable::Written;
+use crate::tags::tag;
+use crate::timeline::{Piece, Timeline};
+
+/// Where a piece is. Sorts in write order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    Stored(StoredChunk),
+    /// A range of [`View::written`].
+    Memory {
+        start: u32,
+        end: u32,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StoredChunk {
+    /// The position in [`View::pages`].
+    pub part: u32,
+    pub chunk: u32,
+    /// See [`Pages::slot_of`].
+    pub slot: u32,
+}
+
+/// Columns are named by position in [`Query::columns`].
+pub struct View<'a> {
+    pub query: &'a Query,
+    /// For each segment of the slice, oldest first.
+    pub pages: Vec<Pages>,
+    pub key: &'a [u8],
+    /// The series' rows in all memtables, sorted.
+    pub written: Vec<Written<'a>>,
+    places: Vec<Place>,
+    timeline: Timeline,
+    /// For each of the timeline's rows, its row now. Empty if all are kept.
+    kept_rows: Vec<u32>,
+    columns: Vec<Cells>,
+    loaded: Vec<bool>,
+}
+
+impl<'a> View<'a> {
+    pub fn new(query: &'a Query, pages: Vec<Pages>) -> Self {
+        Self {
+            query,
+            pages,
+            key: &[],
+            written: Vec::new(),
+            places: Vec::new(),
+            timeline: Timeline::default(),
+            kept_rows: Vec::new(),
+            columns: query.columns.iter().map(|column| Cells::new(column.kind)).collect(),
+            loaded: vec![false; query.columns.len()],
+        }
+    }
+
+    #[inline]
+    pub fn chunk(&self, at: StoredChunk) -> Chunk {
+        self.pages[at.part as usize].chunk(at.chunk as usize)
+    }
+
+    /// What a chunk's run says about itself, whether or not the chunk is in view.
+    #[inline]
+    pub fn statistics(&mut self, at: StoredChunk, column: usize) -> Result<Statistics, DecodeError> {
+        let rows = self.chunk(at).rows.into();
+        let bytes = self.pages[at.part as usize].run(column, at.slot, at.chunk as usize)?;
+        bytes.map_or(Ok(Statistics::default()), |bytes| Run { bytes, rows }.statistics())
+    }
+
+    /// Brings into view the rows in `stretch` of `pieces`, which are in write order.
+    pub fn show(&mut self, stretch: TimeRange, pieces: &[Piece<Place>]) -> Result<(), DecodeError> {
+        self.places.clear();
+        self.kept_rows.clear();
+        self.loaded.fill(false);
+        self.timeline.clear();
+        for piece in pieces {
+            self.places.push(piece.place);
+            self.timeline.add(stretch, |times| match piece.place {
+                Place::Stored(at) => self.pages[at.part as usize].times(at.slot, at.chunk as usize, times),
+                Place::Memory { start, end } => {
+                    times.extend(self.written[start as usize..end as usize].iter().map(|row| row.time));
+                    Ok(())
+                }
+            })?;
+        }
+        self.timeline.merge();
+        Ok(())
+    }
+
+    /// Rising.
+    #[inline]
+    pub fn times(&self) -> &[i64] {
+        &self.timeline.times
+    }
+
+    /// A column that has been loaded.
+    #[inline]
+    pub fn cells(&self, column: usize) -> &Cells {
+        &self.columns[column]
+    }
+
+    /// Decodes a column, unless that has been done.
+    #[inline]
+    pub fn load(&mut self, column: usize) -> Result<(), DecodeError> {
+        if std::mem::replace(&mut self.loaded[column], true) { Ok(()) } else { self.decode(column) }
+    }
+
+    fn decode(&mut self, column: usize) -> Result<(), DecodeError> {
+        let (cells, id) = (&mut self.columns[column], self.query.columns[column].id);
+        cells.clear();
+        if cells.kind == ColumnKind::Tag {
+            if let Datum::Text(value) = tag(self.key, id) {
+                cells.rows.extend(0..self.timeline.times.len() as u32);
+                cells.words.resize(cells.rows.len(), cells.texts.push(value));
+            }
+            return Ok(());
+        }
+        for (piece, &place) in self.places.iter().enumerate() {
+            let (inside, from) = (self.timeline.inside(piece), cells.rows.len());
+            match place {
+                _ if inside.is_empty() => continue,
+                Place::Stored(at) => {
+                    let pages = &mut self.pages[at.part as usize];
+                    let rows = pages.chunk(at.chunk as usize).rows.into();
+                    let Some(bytes) = pages.run(column, at.slot, at.chunk as usize)? else { continue };
+                    Run { bytes, rows }.decode(cells)?;
+                }
+                Place::Memory { start, .. } => {
+                    for row in inside {
+                        if let Some(value) = self.written[(start + row) as usize].row().get(id) {
+                            cells.push(row, value);
+                        }
+                    }
+                }
+            }
+            self.timeline.place(piece, cells, from);
+        }
+        if self.timeline.is_interleaved() {
+            cells.settle();
+        }
+        if !self.kept_rows.is_empty() {
+            cells.renumber(0, |row| self.kept_rows[row as usize]);
+        }
+        Ok(())
+    }
+
+    /// Leaves in view only the rows for which `keep` is true.
+    pub fn retain(&mut self, keep: &[bool]) {
+        if !keep.contains(&false) {
+            return;
+        }
+        let mut flags = keep.iter();
+        self.timeline.times.retain(|_| flags.next() == Some(&true));
+        if self.timeline.times.is_empty() {
+            return;
+        }
+        let mut kept = 0;
+        let number = |&keep: &bool| {
+            kept += u32::from(keep);
+            if keep { kept - 1 } else { DROPPED }
+        };
+        let new_rows: Vec<u32> = keep.iter().map(number).collect();
+        for (cells, _) in self.columns.iter_mut().zip(&self.loaded).filter(|(_, loaded)| **loaded) {
+            cells.renumber(0, |row| new_rows[row as usize]);
+        }
+        if self.kept_rows.is_empty() {
+            self.kept_rows = new_rows;
+        } else {
+            self.kept_rows
+                .iter_mut()
+                .filter(|row| **row != DROPPED)
+                .for_each(|row| *row = new_rows[*row as usize]);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Running one slice: each series in key order, from all the sources that have it.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use windlass_base::DecodeError;
+use windlass_scan::{Frame, Output, TimeRange};
+
+use super::aggregate::AggregateSink;
+use super::filter;
+use super::pages::Pages;
+use super::query::Query;
+use super::rows::{RowsSink, TopSink};
+use super::slice::Slice;
+use super::source::{Source, chunks_in};
+use super::view::{Place, StoredChunk, View};
+use crate::format::MAX_CHUNK_ROWS;
+use crate::memtable::Written;
+use crate::timeline::{Piece, for_each_by_time, for_each_stretch};
+
+/// What makes a frame of the rows that pass.
+pub trait Sink {
+    /// Called before anything of a new series is offered.
+    fn start_series(&mut self) {}
+
+    /// Offers a chunk that overlaps no other piece. True if its index entry and statistics were
+    /// enough to deal with it. `whole` says that each of its rows is known to pass.
+    fn glance(
+        &mut self,
+        _view: &mut View<'_>,
+        _chunk: StoredChunk,
+        _whole: bool,
+    ) -> Result<bool, DecodeError> {
+        Ok(false)
+    }
+
+    /// Takes the rows in view, of which there is at least one.
+    fn take(&mut self, view: &mut View<'_>) -> Result<(), DecodeError>;
+
+    fn finish(self) -> Frame;
+}
+
+/// `pages` has an entry for each of the slice's segments.
+pub fn run(
+    query: &Query,
+    sources: &[Source],
+    slice: &Slice,
+    pages: Vec<Pages>,
+) -> Result<Frame, DecodeError> {
+    let parts = slice.parts.iter().map(|(source, series)| (&sources[*source], series.clone())).collect();
+    let walk = Walk {
+        view: View::new(query, pages),
+        time: slice.time,
+        parts,
+        pieces: Vec::new(),
+        waiting: Vec::new(),
+    };
+    match &query.output {
+        Output::Rows(_) => walk.run(RowsSink::new(query)),
+        Output::Top(top) => walk.run(TopSink::new(query, top)),
+        Output::Aggregate { group_by, bucket, aggregates } => {
+            walk.run(AggregateSink::new(group_by, *bucket, aggregates))
+        }
+    }
+}
+
+struct Walk<'a> {
+    view: View<'a>,
+    time: TimeRange,
+    /// Each source, segments first, and its series that are still to be read.
+    parts: Vec<(&'a Source, Range<usize>)>,
+    pieces: Vec<Piece<Place>>,
+    waiting: Vec<Piece<Place>>,
+}
+
+impl<'a> Walk<'a> {
+    fn run(mut self, mut sink: impl Sink) -> Result<Frame, DecodeError> {
+        let mut holders = Vec::new();
+        while let Some(key) = self.least_key(&mut holders) {
+            if self.view.query.tags.accepts(key) {
+                self.view.key = key;
+                self.gather(&holders);
+                sink.start_series();
+                self.offer(&mut sink)?;
+            }
+            holders.iter().for_each(|&part| self.parts[part].1.start += 1);
+        }
+        Ok(sink.finish())
+    }
+
+    /// The next series. Sets `holders` to the parts that have it.
+    fn least_key(&self, holders: &mut Vec<usize>) -> Option<&'a [u8]> {
+        let mut least = None;
+        for (part, &(source, ref series)) in
+            self.parts.iter().enumerate().filter(|(_, part)| !part.1.is_empty())
+        {
+            let key = source.key(series.start);
+            match least.map_or(Ordering::Less, |least| key.cmp(least)) {
+                Ordering::Less => {
+                    least = Some(key);
+                    holders.clear();
+                }
+                Ordering::Equal => {}
+                Ordering::Greater => continue,
+            }
+            holders.push(part);
+        }
+        least
+    }
+
+    /// Lists the pieces of the next series.
+    fn gather(&mut self, holders: &[usize]) {
+        let View { pages, written, .. } = &mut self.view;
+        self.pieces.clear();
+        written.clear();
+        for &part in holders {
+            match &self.parts[part] {
+                (Source::Stored { index, series, .. }, next) => {
+                    self.pieces.extend(chunks_in(index, series[next.start] as usize, self.time).map(
+                        |(position, chunk)| {
+                            let at = StoredChunk {
+                                part: part as u32,
+                                chunk: position as u32,
+                                slot: pages[part].slot_of(position),
+                            };
+                            Piece {
+                                time: chunk.time.intersect(self.time),
+                                weight: chunk.weight,
+                                place: Place::Stored(at),
+                            }
+                        },
+                    ));
+                }
+                &(Source::Memory { snapshot, series }, ref next) => {
+                    snapshot.rows(&series[next.start], self.time, written)
+                }
+            }
+        }
+        Written::sort(written);
+        for (start, rows) in (0..).step_by(MAX_CHUNK_ROWS).zip(written.chunks(MAX_CHUNK_ROWS)) {
+            let (time, weight) =
+                (TimeRange { min: rows[0].time, max: rows[rows.len() - 1].time }, rows.len() as u32);
+            self.pieces.push(Piece { time, weight, place: Place::Memory { start, end: start + weight } });
+        }
+    }
+
+    fn offer(&mut self, sink: &mut impl Sink) -> Result<(), DecodeError> {
+        let Self { view, time, pieces, waiting, .. } = self;
+        let filters = &view.query.filters;
+        for_each_by_time(pieces, |piece, alone| {
+            if let Place::Stored(chunk) = piece.place
+                && alone
+            {
+                let whole = filters.is_empty() && time.covers(view.chunk(chunk).time);
+                if !filter::may_pass(view, chunk, filters)? || sink.glance(view, chunk, whole)? {
+                    return Ok(());
+                }
+            }
+            waiting.push(piece);
+            Ok(())
+        })?;
+        for_each_stretch(waiting, |stretch, pieces| {
+            view.show(stretch.intersect(*time), pieces)?;
+            filter::apply(view)?;
+            if view.times().is_empty() { Ok(()) } else { sink.take(view) }
+        })
+    }
+}

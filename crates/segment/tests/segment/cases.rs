@@ -1,0 +1,171 @@
+//! Particular behaviours, and the costs that the format promises.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use windlass_base::{ClusterId, ColumnId, ColumnKind, Env, SealError, TableId};
+use windlass_batch::{Rows, RowsBuilder, SeriesKey, Value};
+use windlass_scan::{
+    Column, Comparison, Datum, Literal, Output, Predicate, Scan, SortKey, Test, TimeRange, Top,
+};
+use windlass_segment::{Effort, Engine, RangeReader, SegmentError};
+
+use crate::shard::Shard;
+
+const TABLE: TableId = TableId(1);
+const SECOND: i64 = 1_000_000_000;
+const FIELD: Column = Column { id: ColumnId(1), kind: ColumnKind::Float };
+
+fn key(device: u32) -> Vec<u8> {
+    SeriesKey::encode([(ColumnId(0), &*format!("device-{device}"))])
+}
+
+/// Random walks of two decimals, one row a second.
+fn walks(devices: u32, fields: u32, seconds: Range<i64>) -> Rows {
+    let (mut builder, mut rng) = (RowsBuilder::default(), StdRng::seed_from_u64(seconds.start as u64));
+    for key in (0..devices).map(key) {
+        let mut digits = vec![50_000; fields as usize];
+        for second in seconds.clone() {
+            digits.iter_mut().for_each(|digits| *digits += rng.random_range(-50..=50));
+            let values = (1..)
+                .zip(&digits)
+                .map(|(id, &mantissa)| (ColumnId(id), Value::Decimal { mantissa, scale: 2 }));
+            builder.push(TABLE, &key, second * SECOND, values);
+        }
+    }
+    builder.finish()
+}
+
+fn one_point(second: i64, value: f64) -> Rows {
+    let mut builder = RowsBuilder::default();
+    builder.push(TABLE, &key(0), second * SECOND, [(FIELD.id, Value::Float(value))]);
+    builder.finish()
+}
+
+async fn shard_of(flushes: impl IntoIterator<Item = Rows>) -> Shard {
+    let mut shard = Shard::new(1);
+    for rows in flushes {
+        shard.write(rows);
+        shard.flush().await;
+    }
+    shard
+}
+
+fn device_filter(device: u32) -> Vec<Predicate> {
+    let name = Literal::Text(format!("device-{device}"));
+    vec![Predicate::Test(Column::tag(ColumnId(0)), Test::Compare(Comparison::Equal, name))]
+}
+
+/// Counts the bytes read through it.
+struct Counted(Arc<dyn RangeReader>, Arc<AtomicU64>);
+
+#[async_trait]
+impl RangeReader for Counted {
+    async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError> {
+        self.1.fetch_add(ranges.iter().map(|range| range.end - range.start).sum(), Ordering::Relaxed);
+        self.0.read(ranges).await
+    }
+}
+
+struct Gone;
+
+#[async_trait]
+impl RangeReader for Gone {
+    async fn read(&self, _: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError> {
+        Err(SegmentError::Gone)
+    }
+}
+
+#[tokio::test]
+async fn a_random_walk_takes_about_a_byte_a_point() {
+    let shard = shard_of([walks(100, 50, 0..120)]).await;
+    assert_eq!(shard.segments[0].summary.points, 600_000);
+    assert!(shard.bytes() < 600_000, "{} bytes", shard.bytes());
+}
+
+#[tokio::test]
+async fn a_table_of_sparse_columns_costs_by_its_points() {
+    let mut builder = RowsBuilder::default();
+    for point in 0..20_000 {
+        let value = (ColumnId(1 + point * 7919 % 10_000), Value::Integer(point.into()));
+        builder.push(TABLE, &key(point % 10), i64::from(point) * SECOND, [value]);
+    }
+    let rows = builder.finish();
+    let mut shard = shard_of([rows.clone(), rows]).await;
+    shard.compact(Effort::Full).await;
+    assert_eq!(shard.segments[0].summary.points, 20_000);
+    assert!(shard.bytes() < 20 * 20_000, "{} bytes", shard.bytes());
+}
+
+#[tokio::test]
+async fn a_tiny_table_costs_a_few_dozen_bytes() {
+    let mut builder = RowsBuilder::default();
+    for table in 0..1000 {
+        builder.push(TableId(table), &key(0), 1_700_000_000 * SECOND, [(FIELD.id, Value::Float(21.5))]);
+    }
+    assert!(shard_of([builder.finish()]).await.bytes() < 1000 * 52);
+}
+
+#[tokio::test]
+async fn statistics_do_not_let_an_overwritten_value_pass_a_filter() {
+    let shard = shard_of([one_point(5, 9000.0), walks(1, 1, 0..500)]).await;
+    let filters = vec![Predicate::Test(FIELD, Test::Compare(Comparison::Greater, Literal::Float(8000.0)))];
+    assert!(shard.scan(&Scan { filters, ..Scan::rows(TABLE, vec![FIELD]) }).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn the_latest_reading_opens_no_older_segment() {
+    let mut shard = shard_of([walks(20, 1, 0..60), one_point(60, 1.5)]).await;
+    shard.segments[0].reader = Arc::new(Gone);
+    let output = Output::Top(Top { columns: vec![FIELD], key: SortKey::Time, descending: true, limit: 1 });
+    let latest = shard
+        .scan(&Scan { table: TABLE, time: TimeRange::ALL, filters: device_filter(0), output })
+        .await
+        .unwrap();
+    assert_eq!((latest.time[0], latest.vectors[0].get(0)), (60 * SECOND, Datum::Word(1.5f64.to_bits())));
+}
+
+#[tokio::test]
+async fn one_field_of_one_device_reads_one_page() {
+    let mut shard = shard_of([walks(200, 20, 0..120)]).await;
+    let scan = Scan { filters: device_filter(77), ..Scan::rows(TABLE, vec![FIELD]) };
+    shard.scan(&scan).await.unwrap();
+    let bytes = Arc::new(AtomicU64::new(0));
+    shard.segments[0].reader = Arc::new(Counted(shard.segments[0].reader.clone(), bytes.clone()));
+    assert_eq!(shard.scan(&scan).await.unwrap().len(), 120);
+    assert!(bytes.load(Ordering::Relaxed) < 5000);
+}
+
+#[tokio::test]
+async fn a_scan_that_loses_a_segment_keeps_failing() {
+    let mut shard = shard_of([one_point(1, 1.0), one_point(2, 2.0)]).await;
+    shard.segments[1].reader = Arc::new(Gone);
+    let mut execution =
+        shard.engine.scan(Scan::rows(TABLE, vec![FIELD]), shard.hashes, shard.segments, Vec::new());
+    for _ in 0..2 {
+        assert_eq!(execution.next().await, Err(SegmentError::Gone));
+        assert!(!execution.is_finished());
+    }
+}
+
+#[tokio::test]
+async fn a_segment_of_another_cluster_or_name_is_refused() {
+    let (mut shard, scan) = (shard_of([one_point(1, 1.0)]).await, Scan::rows(TABLE, vec![FIELD]));
+    shard.segments[0].summary.id.part += 1;
+    assert!(matches!(shard.scan(&scan).await, Err(SegmentError::Damaged(_))));
+    shard.engine = Engine::new(Env::seeded(1), ClusterId(8), 1 << 20);
+    assert!(matches!(shard.scan(&scan).await, Err(SegmentError::Refused(SealError::WrongCluster { .. }))));
+}
+
+#[tokio::test]
+async fn compaction_leaves_out_dropped_tables() {
+    let mut shard = shard_of([one_point(1, 1.0), one_point(2, 2.0)]).await;
+    shard.keep = Arc::new(|_| None);
+    shard.compact(Effort::Full).await;
+    assert!(shard.segments.is_empty());
+}

@@ -1,0 +1,7 @@
+//! The engine through its public API.
+
+mod cases;
+mod generate;
+mod model;
+mod property;
+mod shard;

@@ -1,0 +1,111 @@
+//! Random histories of writes, flushes, merges and splits, with every scan checked against the model.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use windlass_base::{Reader, Sequence, TableId};
+use windlass_batch::series_hash;
+use windlass_scan::{Frame, Scan};
+use windlass_segment::{Effort, Sizes};
+
+use crate::generate::{Generator, TABLES, column};
+use crate::model::Model;
+use crate::shard::Shard;
+
+const STEPS: usize = 40;
+
+struct History {
+    generator: Generator,
+    shard: Shard,
+    model: Model,
+}
+
+impl History {
+    fn new(seed: u64) -> Self {
+        let (mut generator, mut shard) = (Generator::new(seed), Shard::new(seed));
+        if generator.rng.random_bool(0.7) {
+            let sizes = Sizes {
+                segment_bytes: 1 << generator.rng.random_range(9..17),
+                slice_cost: 1 << generator.rng.random_range(6..15),
+            };
+            shard.engine = shard.engine.with_sizes(sizes);
+        }
+        Self { generator, shard, model: Model::default() }
+    }
+
+    /// Batches reach the memtables out of order, as when a WAL is replayed beside new writes.
+    fn write(&mut self) {
+        let batches = [(); 2].map(|()| (self.shard.next_order(), self.generator.batch()));
+        batches.iter().for_each(|(_, rows)| self.model.write(rows));
+        self.forget_what_is_not_kept();
+        let first = self.generator.rng.random_range(0..2);
+        for (order, rows) in [batches[first].clone(), batches[1 - first].clone()] {
+            self.shard.memtables[self.generator.rng.random_range(0..2)].append(order, Sequence(1), rows);
+        }
+    }
+
+    fn forget_what_is_not_kept(&mut self) {
+        self.model.rows.retain(|(_, key, _), _| self.shard.hashes.contains(&series_hash(key)));
+    }
+
+    fn split(&mut self) {
+        let (start, end) = self.shard.hashes.clone().into_inner();
+        let hashes = start + (end - start) / 8..=end - (end - start) / 8;
+        self.shard.hashes = hashes.clone();
+        self.shard.keep = Arc::new(move |_| Some(hashes.clone()));
+        self.forget_what_is_not_kept();
+    }
+
+    /// Scans and frames cross the wire, as they would between nodes.
+    async fn check(&self, scan: &Scan) {
+        let mut bytes = Vec::new();
+        scan.encode(&mut bytes);
+        let frame = self.shard.scan(&Scan::decode(&mut Reader::new(&bytes)).unwrap()).await.unwrap();
+        bytes.clear();
+        frame.encode(&mut bytes);
+        self.model.check(scan, &Frame::decode(&mut Reader::new(&bytes)).unwrap());
+    }
+
+    async fn check_that_a_snapshot_ignores_later_writes(&mut self) {
+        let (snapshots, model, scan) = (self.shard.snapshots(), self.model.clone(), self.generator.scan());
+        self.write();
+        model.check(&scan, &self.shard.scan_at(&scan, snapshots).await.unwrap());
+    }
+
+    async fn run(&mut self) {
+        for _ in 0..STEPS {
+            match self.generator.rng.random_range(0..40) {
+                0 => self.split(),
+                1 | 2 => self.shard.compact(Effort::Full).await,
+                3 | 4 => self.check_that_a_snapshot_ignores_later_writes().await,
+                5..10 => self.write(),
+                10..22 => {
+                    self.write();
+                    self.shard.flush().await;
+                    self.shard.compact(Effort::Routine).await;
+                }
+                _ => {
+                    for scan in [(); 3].map(|()| self.generator.scan()) {
+                        self.check(&scan).await;
+                    }
+                }
+            }
+        }
+        self.shard.flush().await;
+        self.shard.compact(Effort::Full).await;
+        for table in 0..TABLES {
+            self.check(&Scan::rows(TableId(table), (0..16).map(column).collect())).await;
+        }
+    }
+}
+
+/// `SEEDS=first..end` runs other seeds.
+#[tokio::test]
+async fn every_scan_agrees_with_a_naive_model() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..24".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        History::new(seed).run().await;
+    }
+}

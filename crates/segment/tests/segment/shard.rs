@@ -1,0 +1,101 @@
+//! The least of a shard: a list of segments and some memtables, all in memory.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use windlass_base::{ClusterId, Env, Epoch, Sequence};
+use windlass_batch::Rows;
+use windlass_scan::{Frame, Merger, Scan};
+use windlass_segment::{
+    Effort, Engine, Keep, Memtable, Plan, Segment, SegmentError, Snapshot, WriteOrder, plan_compaction,
+};
+
+pub const CLUSTER: ClusterId = ClusterId(7);
+
+pub struct Shard {
+    pub engine: Engine,
+    pub segments: Vec<Segment>,
+    pub memtables: [Memtable; 2],
+    pub hashes: RangeInclusive<u64>,
+    pub keep: Keep,
+    slot: u64,
+}
+
+impl Shard {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            engine: Engine::new(Env::seeded(seed), CLUSTER, 1 << 20),
+            segments: Vec::new(),
+            memtables: Default::default(),
+            hashes: 0..=u64::MAX,
+            keep: Arc::new(|_| Some(0..=u64::MAX)),
+            slot: 0,
+        }
+    }
+
+    pub fn next_order(&mut self) -> WriteOrder {
+        self.slot += 1;
+        WriteOrder { epoch: Epoch(self.slot / 16), slot: self.slot % 16 / 2, position: self.slot as u32 % 2 }
+    }
+
+    pub fn write(&mut self, rows: Rows) {
+        let order = self.next_order();
+        self.memtables[0].append(order, Sequence(self.slot), rows);
+    }
+
+    pub fn snapshots(&self) -> Vec<Snapshot> {
+        self.memtables.iter().map(Memtable::snapshot).collect()
+    }
+
+    pub async fn flush(&mut self) {
+        self.segments.extend(self.engine.flush(self.snapshots(), self.keep.clone()).await.map(Segment::from));
+        self.memtables = Default::default();
+    }
+
+    pub fn plan(&self, effort: Effort) -> Option<Plan> {
+        plan_compaction(&self.segments.iter().map(|segment| &segment.summary).collect::<Vec<_>>(), effort)
+    }
+
+    pub async fn compact(&mut self, effort: Effort) {
+        while let Some(plan) = self.plan(effort) {
+            self.merge(&plan).await.unwrap();
+        }
+    }
+
+    pub async fn merge(&mut self, plan: &Plan) -> Result<(), SegmentError> {
+        let inputs = plan.inputs.iter().map(|&position| self.segments[position].clone()).collect();
+        let (mut compaction, mut outputs) = (self.engine.compact(inputs, self.keep.clone()), Vec::new());
+        while let Some(built) = compaction.next().await? {
+            outputs.push(Segment::from(built));
+        }
+        for (position, segment) in std::mem::take(&mut self.segments).into_iter().enumerate() {
+            if position == plan.anchor {
+                self.segments.append(&mut outputs);
+            } else if !plan.inputs.contains(&position) {
+                self.segments.push(segment);
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn scan(&self, scan: &Scan) -> Result<Frame, SegmentError> {
+        self.scan_at(scan, self.snapshots()).await
+    }
+
+    pub async fn scan_at(&self, scan: &Scan, memtables: Vec<Snapshot>) -> Result<Frame, SegmentError> {
+        let mut execution =
+            self.engine.scan(scan.clone(), self.hashes.clone(), self.segments.clone(), memtables);
+        let (mut merger, mut finished) = (Merger::new(&scan.output), false);
+        while let Some(frame) = execution.next().await? {
+            assert!(!finished && !frame.is_empty());
+            merger.push(&frame).unwrap();
+            finished = execution.is_finished();
+        }
+        assert!(execution.is_finished());
+        Ok(merger.finish())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.summary.bytes).sum()
+    }
+}
