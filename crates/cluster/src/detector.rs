@@ -1,7 +1,7 @@
 //! Deciding whom to evict.
 //!
 //! A wrong eviction costs time, never data. The aim here is that it does not cascade. A node probes the two
-//! members after it, and any to which a call has failed. When one is silent, it first asks whether the
+//! members before it, and any to which a call has failed. When one is silent, it first asks whether the
 //! fault is its own, by calling the roll:
 //!
 //! | It reaches | Witnesses reach | It then |
@@ -26,7 +26,7 @@ use crate::Membership;
 use crate::heartbeat::Pulse;
 use crate::probe::{Answer, MAX_ASKED};
 
-/// How many of the members after it, in the order of joining, a node probes.
+/// How many of the members that joined just before it a node probes. So the steward's heirs watch it.
 const NEIGHBOURS: usize = 2;
 /// How many members are asked to try a suspect.
 const WITNESSES: usize = 3;
@@ -89,8 +89,8 @@ impl Detector {
 
     fn others<'a>(&self, catalog: &'a Catalog) -> impl Iterator<Item = &'a Arc<Member>> + use<'a> {
         let me = self.me;
-        let later = catalog.members().filter(move |member| member.incarnation > me);
-        later.chain(catalog.members().filter(move |member| member.incarnation < me))
+        let earlier = catalog.members().rev().filter(move |member| member.incarnation < me);
+        earlier.chain(catalog.members().rev().filter(move |member| member.incarnation > me))
     }
 
     fn neighbours(&self, catalog: &Catalog) -> Members {
@@ -205,9 +205,17 @@ impl Detector {
     async fn judge_in_minority(&mut self, first: Roll) {
         let timing = self.node.timing;
         let was_silent = |who: Incarnation| first.silent.iter().any(|member| member.incarnation == who);
+        let everyone = [&first.present[..], &first.silent[..]].concat();
+        if self.node.prober.take_callers().into_iter().any(was_silent) {
+            // They reach us but we do not reach them, so they see nothing wrong and will never evict us.
+            if !self.call_roll(everyone, timing.second_opinion()).await.is_majority() {
+                self.resign("it cannot reach nodes that reach it").await;
+            }
+            return;
+        }
         let again = async {
             sleep(timing.minority_wait() - timing.suspect_after()).await;
-            self.call_roll([&first.present[..], &first.silent[..]].concat(), timing.suspect_after()).await
+            self.call_roll(everyone, timing.suspect_after()).await
         };
         let watch = self.node.heartbeat.watch(timing.minority_wait(), was_silent);
         let (pulse, mut roll) = futures::join!(watch, again);
@@ -231,21 +239,21 @@ impl Detector {
         for member in members {
             tracing::warn!(node = member.name, incarnation = %member.incarnation, reason, "evicting a node");
         }
-        // If the coordinator is among them, there is no use in waiting for it.
-        self.log.suspect(members.iter().map(|member| member.incarnation));
-        self.commit(members.iter().map(|member| Change::Evict { member: member.incarnation }).collect())
-            .await;
-        self.log.suspect([]);
+        let evictions = members.iter().map(|member| Change::Evict { member: member.incarnation }).collect();
+        self.commit(evictions, members.iter()).await;
     }
 
     async fn resign(&self, reason: &str) {
         tracing::warn!(reason, "this node gives up its membership");
-        self.commit(vec![Change::Evict { member: self.me }]).await;
+        self.commit(vec![Change::Evict { member: self.me }], self.others(&self.log.current())).await;
     }
 
-    /// A verdict goes stale, so it is not pressed for long: the next round decides afresh.
-    async fn commit(&self, changes: Vec<Change>) {
+    /// Commits without waiting for any of `unreachable` to coordinate. A verdict goes stale, so it is not
+    /// pressed for long: the next round decides afresh.
+    async fn commit(&self, changes: Vec<Change>, unreachable: impl Iterator<Item = &Arc<Member>>) {
+        self.log.suspect(unreachable.map(|member| member.incarnation));
         let outcome = timeout(self.node.timing.dead_cluster_wait(), self.log.commit(changes)).await;
+        self.log.suspect([]);
         if let Ok(Err(error)) = outcome {
             tracing::info!(%error, "an eviction was not committed");
         }

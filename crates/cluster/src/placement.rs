@@ -74,7 +74,8 @@ impl<'a> Planner<'a> {
     /// Splits for the shards that are too heavy to balance: above `floor`, and most of one node's share.
     pub fn splits(mut self, floor: u64) -> Vec<Change> {
         let catalog = self.catalog;
-        let limit = floor.max(self.mean() * 3 / 4);
+        let total: u64 = self.loads.values().map(|load| load.points_per_second).sum();
+        let limit = floor.max(total / self.carried.len().max(1) as u64 * 2 / 3);
         let mut shards_of_database: HashMap<_, usize> = HashMap::default();
         catalog.shards().for_each(|shard| *shards_of_database.entry(shard.database).or_default() += 1);
         let split = |shard: &Arc<Shard>| {

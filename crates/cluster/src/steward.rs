@@ -46,7 +46,7 @@ impl Steward {
         let is_oldest =
             |catalog: &Arc<Catalog>| catalog.members().next().is_some_and(|m| m.incarnation == self.me);
         if catalogs.wait_for(is_oldest).await.is_ok() {
-            futures::join!(self.beat(), self.rescue(), self.tidy(), self.raise());
+            futures::join!(self.beat(), self.poll(), self.rescue(), self.tidy(), self.raise());
         }
     }
 
@@ -56,6 +56,14 @@ impl Steward {
                 self.node.heartbeat.beat(self.me, count),
                 sleep(self.node.timing.heartbeat_interval())
             );
+        }
+    }
+
+    /// A node that resigns because it is cut off cannot tell anyone so.
+    async fn poll(&self) {
+        loop {
+            let _ = self.log.fresh().await;
+            sleep(self.node.timing.probe_interval()).await;
         }
     }
 

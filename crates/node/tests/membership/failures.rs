@@ -41,7 +41,7 @@ async fn a_one_way_partition_removes_only_the_node_it_afflicts() {
         } else {
             fleet.cut(&rest, &[victim])
         }
-        seconds(6.0).await;
+        seconds(2.8).await;
         fleet.assert_settled(&rest).await;
     }
 }

@@ -29,11 +29,11 @@ async fn a_new_node_gets_its_share() {
 async fn one_hot_table_spreads_over_every_node_and_then_stays_put() {
     let mut fleet = Fleet::default();
     for node in 0..3 {
-        fleet.start(node, |config| config.cluster.split_above = 50).joined().await.unwrap();
+        fleet.start(node, |config| config.cluster.split_above = 1_000).joined().await.unwrap();
     }
     let mut settled = Vec::new();
     for second in 0..180 {
-        let lines = (0..500).map(|device| format!("t,id={device} v=1 {second}\n")).collect();
+        let lines = (0..10_000).map(|device| format!("t,id={device} v=1 {second}\n")).collect();
         assert_eq!(fleet.write(second % 3, 0, lines).await, Outcome::Saved);
         seconds(1.0).await;
         if second == 120 {
