@@ -32,11 +32,13 @@ pub(crate) struct Fetch {
     pub picks: Vec<Pick>,
     /// A top list must hold this many rows, and every row that ties with the last of them.
     pub ties_after: Option<usize>,
+    /// Whether a group may come in several parts, because an aggregate above will combine them.
+    pub unmerged: bool,
 }
 
 impl Fetch {
     pub fn new(table: Arc<TableSchema>, scan: Scan, wanted: Wanted, picks: Vec<Pick>) -> Self {
-        Self { table, scan: Scan { output: wanted.finish(), ..scan }, picks, ties_after: None }
+        Self { table, scan: Scan { output: wanted.finish(), ..scan }, picks, ties_after: None, unmerged: false }
     }
 
     /// Leaves out rows that cannot be among the first `limit` by `order`, of which there are `keys` in all.
@@ -61,6 +63,7 @@ impl Fetch {
         let picks: Arc<[Pick]> = self.picks.as_slice().into();
         let frames = match self.scan.output {
             Output::Rows(_) => frames,
+            _ if self.unmerged => frames,
             _ => stream::once(self.complete(frames, session)).try_flatten().boxed(),
         };
         frames

@@ -3,6 +3,7 @@
 mod hints;
 mod latest;
 mod names;
+mod partial;
 mod physical;
 mod plain;
 mod scans;

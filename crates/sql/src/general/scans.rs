@@ -10,13 +10,13 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchemaRef, Result, internal_datafusion_err};
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, Extension, LogicalPlan, Sort, TableProviderFilterPushDown, TableScan,
+    Aggregate, Expr, Extension, LogicalPlan, Sort, TableProviderFilterPushDown, TableScan,
     TableSource, UserDefinedLogicalNodeCore,
 };
 use windlass_catalog::TableSchema;
 use windlass_scan::Scan;
 
-use super::latest;
+use super::{latest, partial};
 use crate::fetch::Fetch;
 use crate::push::{Constants, Order, Pusher, Wanted};
 
@@ -59,7 +59,7 @@ pub(super) fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
                 None => None,
             },
             LogicalPlan::Aggregate(aggregate) => {
-                latest::under_aggregate(aggregate).or_else(|| groups(aggregate))
+                latest::under_aggregate(aggregate).or_else(|| groups(aggregate)).or_else(|| partial::split(aggregate))
             }
             LogicalPlan::Sort(sort) => top(sort),
             LogicalPlan::Filter(filter) => latest::under_row_number(filter),
@@ -127,17 +127,9 @@ impl<'a> Read<'a> {
     pub fn in_table(&self, expr: &Expr) -> Option<Expr> {
         let (mut expr, mut plan) = (expr.clone(), self.top);
         while let [input] = plan.inputs()[..] {
-            let lower = |expr: Expr| {
-                let Expr::Column(column) = &expr else { return Ok(Transformed::no(expr)) };
-                let index = plan.schema().index_of_column(column)?;
-                Ok(Transformed::yes(match plan {
-                    LogicalPlan::Projection(step) => step.expr[index].clone().unalias(),
-                    _ => Expr::Column(input.schema().qualified_field(index).into()),
-                }))
-            };
-            (expr, plan) = (expr.transform_up(lower).ok()?.data, input);
+            (expr, plan) = (lower(expr, plan, input)?, input);
         }
-        expr.get_type(&self.table_scan.projected_schema).is_ok().then_some(expr)
+        Some(expr)
     }
 
     pub fn scan(&self) -> Option<Scan> {
@@ -167,6 +159,20 @@ impl<'a> Read<'a> {
     }
 }
 
+/// `expr`, which is over the output of `plan`, in terms of one of its inputs. `plan` is a projection, or else
+/// passes its input's columns on in order.
+pub(super) fn lower(expr: Expr, plan: &LogicalPlan, input: &LogicalPlan) -> Option<Expr> {
+    let swap = |expr: Expr| {
+        let Expr::Column(column) = &expr else { return Ok(Transformed::no(expr)) };
+        let index = plan.schema().index_of_column(column)?;
+        Ok(Transformed::yes(match plan {
+            LogicalPlan::Projection(step) => step.expr[index].clone().unalias(),
+            _ => Expr::Column(input.schema().qualified_field(index).into()),
+        }))
+    };
+    expr.transform_up(swap).ok().map(|lowered| lowered.data)
+}
+
 /// A leaf of the plan that stands for one [`Fetch`].
 #[derive(Debug, Clone)]
 pub(super) struct ScanNode {
@@ -176,7 +182,7 @@ pub(super) struct ScanNode {
 
 impl ScanNode {
     /// Fails unless `fetch` gives the types that the plan above expects.
-    fn plan(fetch: Fetch, schema: &DFSchemaRef) -> Option<LogicalPlan> {
+    pub fn plan(fetch: Fetch, schema: &DFSchemaRef) -> Option<LogicalPlan> {
         let kinds = fetch.scan.output.kinds();
         let given = fetch.picks.iter().map(|pick| pick.data_type(&kinds));
         let fits = given.eq(schema.fields().iter().map(|field| field.data_type().clone()));

@@ -6,6 +6,7 @@
 
 mod constant;
 mod filter;
+mod grain;
 mod output;
 
 pub(crate) use constant::Constants;

@@ -4,15 +4,14 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, ScalarFunction};
 use datafusion::logical_expr::{Expr, SortExpr};
 use windlass_base::{ColumnId, ColumnKind};
-use windlass_scan::{Aggregate, Column, Function, Output, TimeBucket};
+use windlass_scan::{Aggregate, Column, Function, Output, TimeBucket, TimeRange};
 
 use super::filter::without_float_cast;
+use super::grain::{DAY, HOUR, MINUTE, SECOND, common_grain};
 use super::{Pusher, Stored};
 use crate::functions::{Buckets, Selector};
-use crate::table::{TIME_TYPE, data_type};
+use crate::table::{TIME, TIME_TYPE, data_type};
 
-const SECOND: i64 = 1_000_000_000;
-const DAY: i64 = 86_400 * SECOND;
 /// 1970-01-05, a Monday.
 const FIRST_MONDAY: i64 = 4 * DAY;
 /// The longest top list that owners keep. For more, they send every row.
@@ -79,6 +78,32 @@ impl<'a> Wanted<'a> {
             }
         }
         Some(Self { pusher, output: Output::Aggregate { group_by, bucket, aggregates: Vec::new() } })
+    }
+
+    /// Groups within which each of `exprs` has one value, for rows in `range`.
+    pub fn finer_groups<'e>(pusher: Pusher<'a>, exprs: impl Iterator<Item = &'e Expr>, range: TimeRange) -> Option<Self> {
+        let (mut group_by, mut width) = (Vec::new(), 0);
+        for expr in exprs {
+            if expr.is_volatile() || matches!(expr, Expr::GroupingSet(_)) {
+                return None;
+            }
+            width = common_grain(width, pusher.grain(expr, range)?);
+            let mut columns: Vec<_> = expr.column_refs().into_iter().filter(|column| column.name != TIME).collect();
+            columns.sort();
+            for column in columns {
+                position_or_push(&mut group_by, pusher.tag(&Expr::Column(column.clone()))?);
+            }
+        }
+        let bucket = (width > 0).then_some(TimeBucket { width, origin: 0 });
+        Some(Self { pusher, output: Output::Aggregate { group_by, bucket, aggregates: Vec::new() } })
+    }
+
+    /// What stands for a bare column in those groups: its own value, or for time the start of the bucket.
+    pub fn key(&mut self, column: &Expr) -> Option<Pick> {
+        match self.pusher.stored(column)? {
+            Stored::Time => Some(Pick::Time),
+            Stored::Column(_) => self.add(column),
+        }
     }
 
     /// One row for each series, to which [`Self::end_row`] adds its first or last values.
@@ -258,8 +283,8 @@ impl Pusher<'_> {
             ("date_trunc", [Expr::Literal(unit, _), _]) => {
                 let (width, origin) = match &*unit.try_as_str()??.to_ascii_lowercase() {
                     "second" => (SECOND, 0),
-                    "minute" => (60 * SECOND, 0),
-                    "hour" => (3600 * SECOND, 0),
+                    "minute" => (MINUTE, 0),
+                    "hour" => (HOUR, 0),
                     "day" => (DAY, 0),
                     "week" => (7 * DAY, FIRST_MONDAY),
                     _ => return None,
