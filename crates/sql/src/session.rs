@@ -13,13 +13,13 @@ use crate::{Frames, Request, Result, View};
 
 /// The query counts as running, and keeps its view of the data, until this is dropped.
 pub(crate) struct Session {
+    pub _ticket: Ticket,
     pub engine: Arc<Shared>,
     pub request: Arc<Request>,
     pub view: Box<dyn View>,
     pub constants: Constants,
     pub memory: Arc<dyn MemoryPool>,
     pub deadline: Instant,
-    pub _ticket: Ticket,
 }
 
 impl Session {

@@ -1,0 +1,62 @@
+//! The encodings of a result.
+
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use windlass_sql::Format;
+
+use crate::fake::{Database, request};
+
+async fn text(database: &Database, sql: &str, format: Format) -> String {
+    String::from_utf8(database.send(request(sql), format).await.unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn json_leaves_out_nulls_and_keeps_floats_apart_from_integers() {
+    let database = Database::new("t,id=a f=1,i=-2i,u=18446744073709551615u,b=t,s=\"é\\\" 0\nt f=0.1 1");
+    assert_eq!(
+        text(&database, "SELECT * FROM t ORDER BY time", Format::Json).await,
+        r#"[{"b":true,"f":1.0,"i":-2,"id":"a","s":"é\\","time":"2025-03-01T00:00:00","u":18446744073709551615},{"f":0.1,"time":"2025-03-01T00:00:01"}]"#
+    );
+}
+
+#[tokio::test]
+async fn times_have_0_3_6_or_9_decimals() {
+    let times = ["2025-03-01T00:00:02", "2025-03-01T23:59:59.500", "1969-12-31T23:59:59.000010", "1677-09-22T00:00:00.000000001"];
+    let sql = format!("SELECT column1::timestamp AS t FROM (VALUES ('{}'))", times.join("'), ('"));
+    let expected: String = times.iter().map(|time| format!("{{\"t\":\"{time}\"}}\n")).collect();
+    assert_eq!(text(&Database::new(""), &sql, Format::JsonLines).await, expected);
+}
+
+#[tokio::test]
+async fn an_empty_result_keeps_its_columns() {
+    let (database, sql) = (Database::new("t v=1 0"), "SELECT v FROM t WHERE v > 5");
+    for (format, expected) in [
+        (Format::Json, "[]"),
+        (Format::JsonLines, ""),
+        (Format::Csv, "v\n"),
+        (Format::Pretty, "+---+\n| v |\n+---+\n+---+\n"),
+    ] {
+        assert_eq!(text(&database, sql, format).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn long_results_are_whole_in_every_format() {
+    const ROWS: usize = 100_000;
+    let (database, sql) = (Database::new(""), format!("SELECT value, 'x' || value AS label FROM range({ROWS})"));
+    assert_eq!(database.json(&sql).await.as_array().unwrap().len(), ROWS);
+    assert_eq!(text(&database, &sql, Format::JsonLines).await.lines().count(), ROWS);
+    assert_eq!(text(&database, &sql, Format::Csv).await.lines().count(), ROWS + 1);
+    assert_eq!(text(&database, &sql, Format::Pretty).await.matches("| x").count(), ROWS);
+    let file = bytes::Bytes::from(database.send(request(&sql), Format::Parquet).await.unwrap());
+    let batches = ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap();
+    assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), ROWS);
+}
+
+#[tokio::test]
+async fn results_use_only_types_that_grafana_reads() {
+    let database = Database::new("t,id=a v=1 0");
+    let sql = "SELECT id, arrow_cast(id, 'Utf8View') AS a, arrow_cast(id, 'Dictionary(Int32, Utf8)') AS b, to_timestamp_seconds(1) AS c FROM t";
+    let batch = database.engine.query(&database, request(sql)).await.unwrap().collect().await.unwrap();
+    let types: Vec<_> = batch.columns().iter().map(|column| column.data_type().to_string()).collect();
+    assert_eq!(types, ["Utf8", "Utf8", "Utf8", "Timestamp(ns)"]);
+}

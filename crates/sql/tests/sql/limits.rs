@@ -1,0 +1,132 @@
+//! What SQL may not do, and what happens at each limit.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use windlass_sql::{Error, Limits};
+
+use crate::fake::{Database, Ending, request};
+
+const LINES: &str = "t,id=a v=1 0";
+
+async fn until_open(database: &Database, views: usize) {
+    while database.state.open_views.load(Ordering::SeqCst) != views {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
+#[tokio::test]
+async fn sql_reaches_no_file_and_changes_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let (secret, output) = (folder.path().join("secret.csv"), folder.path().join("output.csv"));
+    std::fs::write(&secret, "a\n1\n").unwrap();
+    let (secret, database) = (secret.display(), Database::new(LINES));
+    for sql in [
+        format!("SELECT * FROM '{secret}'"),
+        format!("SELECT * FROM \"file://{secret}\""),
+        format!("SELECT * FROM read_csv('{secret}')"),
+        format!("CREATE EXTERNAL TABLE x STORED AS CSV LOCATION '{secret}'"),
+        format!("COPY t TO '{}'", output.display()),
+        format!("EXPLAIN ANALYZE COPY t TO '{}'", output.display()),
+        "SET datafusion.execution.batch_size = 1".into(),
+        "SHOW ALL".into(),
+        "SELECT * FROM information_schema.df_settings".into(),
+        "SELECT v INTO x FROM t".into(),
+        "CREATE VIEW x AS SELECT 1".into(),
+        "WITH x AS (SELECT 1) INSERT INTO t (v) VALUES (1)".into(),
+        "DELETE FROM t".into(),
+        "SELECT 1; DROP TABLE t".into(),
+        String::new(),
+    ] {
+        database.refusal(&sql).await;
+    }
+    assert!(!output.exists());
+}
+
+#[tokio::test]
+async fn oversized_queries_are_refused_by_name() {
+    let database = Database::new(LINES);
+    let doubling: String = (1..40).map(|n| format!(", c{n} AS (SELECT 1 FROM c{0} a, c{0} b)", n - 1)).collect();
+    for (sql, cause) in [
+        (format!("SELECT '{}'", "x".repeat(2 << 20)), "bytes long"),
+        (format!("SELECT 1{}", ",1".repeat(60_000)), "tokens; the limit"),
+        (format!("SELECT 1{}", "+1".repeat(20_000)), "tokens long"),
+        (format!("SELECT {}1{}", "(".repeat(100), ")".repeat(100)), "levels deep"),
+        (format!("SELECT 1, 2{}", " UNION SELECT 1, 2".repeat(5_000)), "set operations"),
+        (format!("SELECT 1 FROM t{}", ", t".repeat(5_000)), "refers to tables"),
+        (format!("WITH c0 AS (SELECT 1){doubling} SELECT * FROM c39"), "refers to tables"),
+        ("SELECT repeat('x', 2000000000)".into(), "MiB"),
+        ("SELECT lpad(id, 2000000000) FROM t".into(), "MiB"),
+        ("SELECT range(1, 2000000000)".into(), "MiB"),
+        ("SELECT array_repeat(v, 2000000000) FROM t".into(), "MiB"),
+    ] {
+        let message = database.refusal(&sql).await;
+        assert!(message.contains(cause), "{sql:.80}: {message:.300}");
+    }
+}
+
+#[tokio::test]
+async fn the_largest_queries_that_are_admitted_work() {
+    let database = Database::new(LINES);
+    let ids: Vec<_> = (0..10_000).map(|n| format!("'{n}'")).collect();
+    assert_eq!(database.rows(&format!("SELECT v FROM t WHERE id IN ('a', {})", ids.join(", "))).await, ["1.0"]);
+    assert_eq!(database.rows(&format!("SELECT v FROM t WHERE id = 'a'{}", " OR id = 'b'".repeat(950))).await, ["1.0"]);
+    assert_eq!(database.rows(&format!("SELECT v{} AS x FROM t", "+1".repeat(90))).await, ["91.0"]);
+    assert_eq!(database.rows(&format!("SELECT 1{} AS x", "+1".repeat(1900))).await, ["1901"]);
+    assert_eq!(database.rows(&format!("SELECT v FROM t{}", " UNION ALL SELECT v FROM t".repeat(200))).await.len(), 201);
+    assert_eq!(database.rows("SELECT lpad(id, 3, '0'), repeat(id, 2), replace(id, 'a', 'b'), range(1, 4)[2] FROM t").await, ["00a,aa,b,2"]);
+}
+
+#[tokio::test]
+async fn memory_is_limited_for_each_query_and_for_all() {
+    let lines: String = (0..30_000).map(|n| format!("t,id=d{n} v={n} {n}\n")).collect();
+    let hungry = ["SELECT * FROM t ORDER BY v", "SELECT id, max(v) FROM t GROUP BY id", "SELECT v + 1 FROM t ORDER BY id"];
+    let database = Database::with_limits(&lines, Limits { query_memory_bytes: 1 << 18, ..Limits::default() });
+    let crowded = Database::with_limits(&lines, Limits { memory_bytes: 1 << 18, ..Limits::default() });
+    for sql in hungry {
+        assert!(database.refusal(sql).await.contains("MiB of memory"), "{sql}");
+        assert!(matches!(crowded.try_json(sql).await, Err(Error::Unavailable(_))), "{sql}");
+    }
+    assert_eq!(crowded.rows("SELECT * FROM t").await.len(), 30_000);
+    assert_eq!(crowded.rows("SELECT v FROM t ORDER BY v DESC LIMIT 1").await, ["29999.0"]);
+}
+
+#[tokio::test]
+async fn a_query_that_runs_too_long_is_stopped() {
+    let database = Database::with_limits(LINES, Limits { time: Duration::from_millis(200), ..Limits::default() });
+    *database.state.ending.lock() = Ending::Hang;
+    for sql in [
+        "SELECT * FROM t",
+        "SELECT median(v) FROM t",
+        "SELECT sum(value % 7) FROM range(1000000000000000)",
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT count(*) FROM r",
+    ] {
+        assert!(database.refusal(sql).await.contains("longer than its limit"), "{sql}");
+    }
+    // A client that stops reading cannot keep the query alive either.
+    let _unread = database.engine.query(&database, request("SELECT * FROM range(1000000000)")).await;
+    until_open(&database, 0).await;
+}
+
+#[tokio::test]
+async fn queries_are_listed_limited_and_cancelled() {
+    let database = Database::with_limits(LINES, Limits { concurrent: 2, ..Limits::default() });
+    let start = async |sql| database.engine.query(&database, request(sql)).await;
+    let first = start("SELECT sum(value % 7) FROM range(1000000000000000)").await.unwrap();
+    assert!(database.rows("SELECT query_text FROM system.queries ORDER BY id").await[0].contains("value % 7"));
+    until_open(&database, 1).await;
+    let second = start("SELECT * FROM range(1000000000)").await.unwrap();
+    assert!(matches!(start("SELECT 1").await, Err(Error::Unavailable(_))));
+    drop((first, second));
+    until_open(&database, 0).await;
+    assert_eq!(database.rows("SELECT 1").await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_scan_that_fails_late_fails_the_query() {
+    let database = Database::new(&(0..40_000).map(|n| format!("t,id=d{} v=1 {n}\n", n % 9)).collect::<String>());
+    *database.state.ending.lock() = Ending::Fail;
+    for sql in ["SELECT * FROM t", "SELECT count(*) FROM t", "SELECT v + 1 FROM t", "SELECT median(v) FROM t"] {
+        assert_eq!(database.try_json(sql).await, Err(Error::Unavailable("owner lost".into())), "{sql}");
+    }
+}

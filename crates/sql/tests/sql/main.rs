@@ -1,0 +1,9 @@
+//! The engine over a stand-in for the cluster. `tests/clients` runs SQL against a real one.
+
+mod fake;
+mod formats;
+mod limits;
+mod push_down;
+mod routes;
+mod schema;
+mod time_series;

@@ -1,0 +1,98 @@
+//! Gap filling, selectors and time zones.
+
+use serde_json::json;
+
+use crate::fake::Database;
+
+const MASTS: &str = "mast,id=a wind=4,n=1i 60\nmast,id=a wind=10,n=8i 240\nmast,id=b wind=1 120";
+const RANGE: &str = "time >= '2025-03-01T00:00:30Z' AND time < '2025-03-01T00:06:00Z'";
+
+fn clock(rows: Vec<String>) -> Vec<String> {
+    rows.into_iter().map(|row| row.replace("2025-03-01T00:", "")).collect()
+}
+
+#[tokio::test]
+async fn each_series_is_filled_from_bound_to_bound() {
+    let sql = format!(
+        "SELECT id, date_bin_gapfill(interval '1 minute', time) AS t, count(wind), locf(max(wind)), \
+         interpolate(avg(wind)), interpolate(sum(n)) FROM mast WHERE {RANGE} GROUP BY id, t ORDER BY id, t"
+    );
+    #[rustfmt::skip]
+    assert_eq!(clock(Database::new(MASTS).rows(&sql).await), [
+        "a,00:00,0,,,", "a,01:00,1,4.0,4.0,1", "a,02:00,0,4.0,6.0,3", "a,03:00,0,4.0,8.0,5", "a,04:00,1,10.0,10.0,8",
+        "a,05:00,0,10.0,,", "b,00:00,0,,,", "b,01:00,0,,,", "b,02:00,1,1.0,1.0,", "b,03:00,0,1.0,,", "b,04:00,0,1.0,,",
+        "b,05:00,0,1.0,,",
+    ]);
+}
+
+#[tokio::test]
+async fn filling_happens_before_outer_filters_and_limits() {
+    let database = Database::new(MASTS);
+    let filled = "SELECT date_bin_gapfill('1 minute', time) AS t, 2 * locf(max(wind)) AS w FROM mast WHERE id = 'a' GROUP BY 1";
+    assert_eq!(clock(database.rows(&format!("{filled} ORDER BY 1")).await), ["01:00,8.0", "02:00,8.0", "03:00,8.0", "04:00,20.0"]);
+    let outer = format!("SELECT w FROM ({filled}) WHERE t = '2025-03-01T00:03:00Z' LIMIT 1");
+    assert_eq!(database.rows(&outer).await, ["8.0"]);
+    assert_eq!(clock(database.rows(&format!("{filled} HAVING max(wind) IS NULL ORDER BY t")).await), ["02:00,8.0", "03:00,8.0"]);
+    assert_eq!(database.rows(&format!("SELECT count(*) FROM ({filled})")).await, ["4"]);
+    let inner = format!("SELECT date_bin_gapfill('2 minutes', at), avg(wind) FROM (SELECT time AS at, wind FROM mast WHERE {RANGE} AND id = 'b') GROUP BY 1 ORDER BY 1");
+    assert_eq!(clock(database.rows(&inner).await), ["00:00,", "02:00,1.0", "04:00,"]);
+}
+
+#[tokio::test]
+async fn misuse_is_named() {
+    let database = Database::new(MASTS);
+    for (sql, cause) in [
+        ("SELECT locf(wind) FROM mast", "grouped by date_bin_gapfill"),
+        ("SELECT date_bin_gapfill('1 minute', time) FROM mast", "GROUP BY"),
+        ("SELECT date_bin_gapfill('1 microsecond', time), max(wind) FROM mast GROUP BY 1", "1000000 buckets"),
+        ("SELECT date_bin(interval '0 second', time), max(wind) FROM mast WHERE id = 'x' GROUP BY 1", "greater than zero"),
+        ("SELECT date_bin_gapfill('1 minute', time), interpolate(max(id)) FROM mast GROUP BY 1", "numeric"),
+        ("SELECT tz(time, 'Mars/Olympus') FROM mast", "time zone"),
+    ] {
+        let message = database.refusal(sql).await;
+        assert!(message.contains(cause), "{sql}: {message}");
+    }
+}
+
+#[tokio::test]
+async fn selectors_skip_nulls_and_give_the_time() {
+    let sql = "SELECT selector_first(n, time) AS first, selector_min(wind + 0, time) AS low, selector_last(n, time)['value'] AS last FROM mast";
+    let database = Database::new("mast wind=5 0\nmast wind=2,n=7i 1\nmast wind=2,n=8i 2\nmast wind=3 3");
+    let at = "2025-03-01T00:00:01";
+    assert_eq!(database.json(sql).await, json!([{"first": {"value": 7, "time": at}, "low": {"value": 2.0, "time": at}, "last": 8}]));
+}
+
+/// One point an hour through 2025.
+fn hourly() -> Database {
+    Database::new(&(0..24 * 270).map(|hour| format!("m v=1 {}\n", hour * 3600)).collect::<String>())
+}
+
+#[tokio::test]
+async fn local_days_have_23_and_25_hours() {
+    let sql = "SELECT date_bin_wallclock(interval '1 day', tz(time, 'Europe/Oslo')) AS day, count(*) AS n FROM m \
+               WHERE time >= '2025-03-01T23:00:00Z' AND time < '2025-11-01T23:00:00Z' GROUP BY 1 HAVING count(*) <> 24 ORDER BY 1";
+    assert_eq!(hourly().rows(sql).await, ["2025-03-30T00:00:00+01:00,23", "2025-10-26T00:00:00+02:00,25"]);
+}
+
+#[tokio::test]
+async fn skipped_and_repeated_hours() {
+    let database = hourly();
+    let bins = |function: &str, width: &str, from: &str, to: &str| {
+        format!(
+            "SELECT {function}(interval '{width}', tz(time, 'Europe/Oslo')), count(*) FROM m \
+             WHERE time >= '{from}' AND time < '{to}' GROUP BY 1 ORDER BY 1"
+        )
+    };
+    let spring = bins("date_bin_wallclock", "2 hours", "2025-03-29T23:00:00Z", "2025-03-30T04:00:00Z");
+    assert_eq!(database.rows(&spring).await, ["2025-03-30T00:00:00+01:00,2", "2025-03-30T03:00:00+02:00,1", "2025-03-30T04:00:00+02:00,2"]);
+    let autumn = bins("date_bin_wallclock_gapfill", "30 minutes", "2025-10-26T00:00:00Z", "2025-10-26T02:00:00Z");
+    #[rustfmt::skip]
+    assert_eq!(database.rows(&autumn).await, [
+        "2025-10-26T02:00:00+02:00,1", "2025-10-26T02:30:00+02:00,0", "2025-10-26T02:00:00+01:00,1", "2025-10-26T02:30:00+01:00,0",
+    ]);
+    let months = bins("date_bin_wallclock_gapfill", "1 month", "2025-01-15T00:00:00Z", "2025-04-01T00:00:00Z");
+    #[rustfmt::skip]
+    assert_eq!(database.rows(&months).await, [
+        "2025-01-01T00:00:00+01:00,0", "2025-02-01T00:00:00+01:00,0", "2025-03-01T00:00:00+01:00,742", "2025-04-01T00:00:00+02:00,2",
+    ]);
+}
