@@ -12,6 +12,7 @@
 //! [`windlass_scan::Scan`].
 
 mod answer;
+mod cluster;
 mod direct;
 mod encode;
 mod engine;

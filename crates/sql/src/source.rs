@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use windlass_base::ShardId;
 use windlass_catalog::{Catalog, TableSchema};
-use windlass_scan::{Frame, Scan, TimeRange};
+pub use windlass_gather::message::SegmentInfo;
+use windlass_scan::{Frame, Scan};
 
 use crate::Result;
 
@@ -35,14 +35,4 @@ pub trait View: Send + Sync {
     async fn scan(&self, scan: &Scan) -> Result<Option<Frames>>;
 
     async fn segments(&self) -> Result<Vec<SegmentInfo>>;
-}
-
-/// A row of `system.segments`.
-#[derive(Debug, Clone)]
-pub struct SegmentInfo {
-    pub shard: ShardId,
-    pub name: String,
-    pub bytes: u64,
-    pub points: u64,
-    pub time: TimeRange,
 }

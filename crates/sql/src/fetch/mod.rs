@@ -38,7 +38,13 @@ pub(crate) struct Fetch {
 
 impl Fetch {
     pub fn new(table: Arc<TableSchema>, scan: Scan, wanted: Wanted, picks: Vec<Pick>) -> Self {
-        Self { table, scan: Scan { output: wanted.finish(), ..scan }, picks, ties_after: None, unmerged: false }
+        Self {
+            table,
+            scan: Scan { output: wanted.finish(), ..scan },
+            picks,
+            ties_after: None,
+            unmerged: false,
+        }
     }
 
     /// Leaves out rows that cannot be among the first `limit` by `order`, of which there are `keys` in all.

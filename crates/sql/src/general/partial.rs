@@ -27,7 +27,8 @@ use crate::push::{Pick, Wanted};
 
 pub(super) fn split(aggregate: &Aggregate) -> Option<LogicalPlan> {
     let keys = aggregate.group_expr.len();
-    let exprs: Vec<_> = aggregate.group_expr.iter().chain(&aggregate.aggr_expr).map(|e| e.clone().unalias()).collect();
+    let exprs: Vec<_> =
+        aggregate.group_expr.iter().chain(&aggregate.aggr_expr).map(|e| e.clone().unalias()).collect();
     let mut branches = Vec::new();
     collect(&aggregate.input, exprs.clone(), keys, exprs.len(), &mut branches)?;
     let input = match branches.len() {
@@ -35,16 +36,24 @@ pub(super) fn split(aggregate: &Aggregate) -> Option<LogicalPlan> {
         _ => LogicalPlan::Union(Union::try_new(branches).ok()?),
     };
     let mut states = (keys..).map(|index| numbered("part", index));
-    let combined: Vec<_> = exprs[keys..].iter().map(|call| combine(call, &mut states)).collect::<Option<_>>()?;
+    let combined: Vec<_> =
+        exprs[keys..].iter().map(|call| combine(call, &mut states)).collect::<Option<_>>()?;
     let key_columns = || (0..keys).map(|index| numbered("part", index));
     let named = |(index, call): (usize, &Expr)| call.clone().alias(format!("total{index}"));
     let totals: Vec<_> = combined.iter().flatten().enumerate().map(named).collect();
 
     let mut total_columns = (0..).map(|index| numbered("total", index));
-    let results = exprs[keys..].iter().map(|call| finish(call, &mut total_columns)).collect::<Option<Vec<_>>>()?;
+    let results =
+        exprs[keys..].iter().map(|call| finish(call, &mut total_columns)).collect::<Option<Vec<_>>>()?;
     let outputs = key_columns().chain(results).zip(aggregate.schema.iter());
     let outputs = outputs.map(|(value, (table, field))| value.alias_qualified(table.cloned(), field.name()));
-    let plan = LogicalPlanBuilder::new(input).aggregate(key_columns(), totals).ok()?.project(outputs).ok()?.build().ok()?;
+    let plan = LogicalPlanBuilder::new(input)
+        .aggregate(key_columns(), totals)
+        .ok()?
+        .project(outputs)
+        .ok()?
+        .build()
+        .ok()?;
     plan.schema().logically_equivalent_names_and_types(&aggregate.schema).then_some(plan)
 }
 
@@ -53,10 +62,17 @@ fn numbered(prefix: &str, index: usize) -> Expr {
 }
 
 /// Follows `exprs` down to each table. They are `keys` keys, then aggregates up to `outputs`, then filters.
-fn collect(plan: &LogicalPlan, mut exprs: Vec<Expr>, keys: usize, outputs: usize, found: &mut Vec<Arc<LogicalPlan>>) -> Option<()> {
+fn collect(
+    plan: &LogicalPlan,
+    mut exprs: Vec<Expr>,
+    keys: usize,
+    outputs: usize,
+    found: &mut Vec<Arc<LogicalPlan>>,
+) -> Option<()> {
     match plan {
         LogicalPlan::TableScan(_) => {
-            let branch = branch(&Read::whole(plan)?, &exprs[..keys], &exprs[keys..outputs], &exprs[outputs..])?;
+            let branch =
+                branch(&Read::whole(plan)?, &exprs[..keys], &exprs[keys..outputs], &exprs[outputs..])?;
             found.push(Arc::new(branch));
             return Some(());
         }
@@ -80,21 +96,31 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
         numbered("scan", picks.len() - 1)
     };
     let mut over_groups = |expr: &Expr| {
-        let swap = |expr: Expr| Ok(wanted.key(&expr).map_or(Transformed::no(expr), |pick| Transformed::yes(column(pick))));
+        let swap = |expr: Expr| {
+            Ok(wanted.key(&expr).map_or(Transformed::no(expr), |pick| Transformed::yes(column(pick))))
+        };
         expr.clone().transform_up(swap).ok().map(|swapped| swapped.data)
     };
     let mut outputs: Vec<_> = keys.iter().map(&mut over_groups).collect::<Option<_>>()?;
     let filters: Vec<_> = filters.iter().map(&mut over_groups).collect::<Option<_>>()?;
     for call in aggregates {
         match wanted.add(call)? {
-            Pick::Average { sum, count } => outputs.extend([Pick::Vector(sum), Pick::Count(count)].map(&mut column)),
-            Pick::Point(value) => outputs.extend([Pick::Vector(value), Pick::Times(value + 1)].map(&mut column)),
+            Pick::Average { sum, count } => {
+                outputs.extend([Pick::Vector(sum), Pick::Count(count)].map(&mut column))
+            }
+            Pick::Point(value) => {
+                outputs.extend([Pick::Vector(value), Pick::Times(value + 1)].map(&mut column))
+            }
             whole => outputs.push(column(whole)),
         }
     }
     let fetch = Fetch { unmerged: true, ..Fetch::new(read.source.table.clone(), scan, wanted, picks) };
     let kinds = fetch.scan.output.kinds();
-    let fields = fetch.picks.iter().enumerate().map(|(index, pick)| Field::new(format!("scan{index}"), pick.data_type(&kinds), true));
+    let fields = fetch
+        .picks
+        .iter()
+        .enumerate()
+        .map(|(index, pick)| Field::new(format!("scan{index}"), pick.data_type(&kinds), true));
     let schema = Arc::new(DFSchema::try_from(Schema::new(fields.collect::<Vec<_>>())).ok()?);
     let mut plan = LogicalPlanBuilder::new(ScanNode::plan(fetch, &schema)?);
     if let Some(filter) = conjunction(filters) {

@@ -10,8 +10,8 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchemaRef, Result, internal_datafusion_err};
 use datafusion::logical_expr::{
-    Aggregate, Expr, Extension, LogicalPlan, Sort, TableProviderFilterPushDown, TableScan,
-    TableSource, UserDefinedLogicalNodeCore,
+    Aggregate, Expr, Extension, LogicalPlan, Sort, TableProviderFilterPushDown, TableScan, TableSource,
+    UserDefinedLogicalNodeCore,
 };
 use windlass_catalog::TableSchema;
 use windlass_scan::Scan;
@@ -58,9 +58,9 @@ pub(super) fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
                 }
                 None => None,
             },
-            LogicalPlan::Aggregate(aggregate) => {
-                latest::under_aggregate(aggregate).or_else(|| groups(aggregate)).or_else(|| partial::split(aggregate))
-            }
+            LogicalPlan::Aggregate(aggregate) => latest::under_aggregate(aggregate)
+                .or_else(|| groups(aggregate))
+                .or_else(|| partial::split(aggregate)),
             LogicalPlan::Sort(sort) => top(sort),
             LogicalPlan::Filter(filter) => latest::under_row_number(filter),
             _ => None,

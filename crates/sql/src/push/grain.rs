@@ -44,14 +44,17 @@ impl Pusher<'_> {
     fn calendar_grain(&self, call: &ScalarFunction, range: TimeRange) -> Option<i64> {
         let [unit, time, origin @ ..] = &call.args[..] else { return None };
         let (time, zone_grain) = match time {
-            Expr::ScalarFunction(zone) if zone.name() == "tz" && range.min >= YEAR_2012 => (&zone.args[0], QUARTER_HOUR),
+            Expr::ScalarFunction(zone) if zone.name() == "tz" && range.min >= YEAR_2012 => {
+                (&zone.args[0], QUARTER_HOUR)
+            }
             _ => (time, 0),
         };
         let grain = match call.name() {
             _ if self.stored(time)? != Stored::Time => return None,
             "date_bin" | "date_bin_wallclock" => {
                 let origin = origin.first().map_or(Some(0), |origin| self.constants.time(origin))?;
-                let width = Buckets::new(&self.constants.interval(unit)?, 0, None).ok()?.fixed_width().unwrap_or(DAY);
+                let width =
+                    Buckets::new(&self.constants.interval(unit)?, 0, None).ok()?.fixed_width().unwrap_or(DAY);
                 common_grain(width, origin % width)
             }
             "date_trunc" | "date_part" => match &*unit.as_literal()?.try_as_str()??.to_ascii_lowercase() {

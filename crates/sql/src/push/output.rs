@@ -81,14 +81,19 @@ impl<'a> Wanted<'a> {
     }
 
     /// Groups within which each of `exprs` has one value, for rows in `range`.
-    pub fn finer_groups<'e>(pusher: Pusher<'a>, exprs: impl Iterator<Item = &'e Expr>, range: TimeRange) -> Option<Self> {
+    pub fn finer_groups<'e>(
+        pusher: Pusher<'a>,
+        exprs: impl Iterator<Item = &'e Expr>,
+        range: TimeRange,
+    ) -> Option<Self> {
         let (mut group_by, mut width) = (Vec::new(), 0);
         for expr in exprs {
             if expr.is_volatile() || matches!(expr, Expr::GroupingSet(_)) {
                 return None;
             }
             width = common_grain(width, pusher.grain(expr, range)?);
-            let mut columns: Vec<_> = expr.column_refs().into_iter().filter(|column| column.name != TIME).collect();
+            let mut columns: Vec<_> =
+                expr.column_refs().into_iter().filter(|column| column.name != TIME).collect();
             columns.sort();
             for column in columns {
                 position_or_push(&mut group_by, pusher.tag(&Expr::Column(column.clone()))?);

@@ -46,8 +46,9 @@ pub(super) static TABLES: [Definition; 4] = [
         name: "segments",
         columns: &[
             ("shard", UInt64),
-            ("name", Utf8),
+            ("key", Utf8),
             ("bytes", UInt64),
+            ("series", UInt64),
             ("points", UInt64),
             ("min_time", TIME_TYPE),
             ("max_time", TIME_TYPE),
@@ -118,8 +119,9 @@ fn segments(session: Arc<Session>, _: &[Expr]) -> Rows {
             let (first, last) = (time(segment.time.min), time(segment.time.max));
             vec![
                 number(segment.shard.0),
-                segment.name.into(),
+                segment.key.into(),
                 number(segment.bytes),
+                number(segment.series),
                 number(segment.points),
                 first,
                 last,

@@ -74,7 +74,9 @@ impl Database {
     pub async fn send(&self, request: Request, format: Format) -> Result<Vec<u8>> {
         match self.engine.query(self, request).await?.encode(format).await? {
             Body::Whole(bytes) => Ok(bytes.into()),
-            Body::Stream(chunks) => Ok(chunks.collect::<Vec<_>>().await.into_iter().collect::<Result<Vec<_>>>()?.concat()),
+            Body::Stream(chunks) => {
+                Ok(chunks.collect::<Vec<_>>().await.into_iter().collect::<Result<Vec<_>>>()?.concat())
+            }
         }
     }
 
@@ -114,15 +116,21 @@ impl State {
             let (name, id) = (series.split(',').next().unwrap(), TableId(tables.len() as _));
             let new = || (TableSchema::new(DatabaseId(1), id, name), Vec::new());
             let (schema, rows) = tables.entry(name.into()).or_insert_with(new);
-            let pairs = series.split(',').skip(1).map(|tag| (tag, true)).chain(fields.split(',').map(|f| (f, false)));
+            let pairs =
+                series.split(',').skip(1).map(|tag| (tag, true)).chain(fields.split(',').map(|f| (f, false)));
             let values = pairs.map(|(pair, is_tag)| {
                 let (name, text) = pair.split_once('=').unwrap();
                 let (kind, word) = if is_tag { (ColumnKind::Tag, 0) } else { field(text) };
-                let id = schema.column(name).map(|column| column.id).unwrap_or_else(|| schema.push(name, kind));
+                let id =
+                    schema.column(name).map(|column| column.id).unwrap_or_else(|| schema.push(name, kind));
                 (id, (word, text.trim_matches('"').to_owned()))
             });
             let time = (START_SECONDS + time.parse::<i64>().unwrap()) * 1_000_000_000;
-            rows.push(Row { time, shard: series.bytes().map(usize::from).sum::<usize>() % SHARDS, values: values.collect() });
+            rows.push(Row {
+                time,
+                shard: series.bytes().map(usize::from).sum::<usize>() % SHARDS,
+                values: values.collect(),
+            });
         }
     }
 }
@@ -180,13 +188,17 @@ impl View for FakeView {
         }
         let tables = self.0.tables.lock();
         let (_, rows) = tables.values().find(|(schema, _)| schema.id == scan.table).unwrap();
-        let passes = |row: &&Row| scan.time.contains(row.time) && scan.filters.iter().all(|f| f.accepts(&|c| row.get(c)));
+        let passes = |row: &&Row| {
+            scan.time.contains(row.time) && scan.filters.iter().all(|f| f.accepts(&|c| row.get(c)))
+        };
         let shard = |shard| answer(&scan.output, rows.iter().filter(passes).filter(|row| row.shard == shard));
         let frames: Vec<_> = (0..SHARDS).map(shard).filter(|frame| !frame.is_empty()).map(Ok).collect();
         Ok(Some(match *self.0.ending.lock() {
             Ending::End => stream::iter(frames).boxed(),
             Ending::Hang => stream::iter(frames).chain(stream::pending()).boxed(),
-            Ending::Fail => stream::iter(frames).chain(stream::iter([Err(Error::Unavailable("owner lost".into()))])).boxed(),
+            Ending::Fail => stream::iter(frames)
+                .chain(stream::iter([Err(Error::Unavailable("owner lost".into()))]))
+                .boxed(),
         }))
     }
 
@@ -201,7 +213,11 @@ fn answer<'a>(output: &Output, rows: impl Iterator<Item = &'a Row>) -> Frame {
             let (mut frame, mut merger) = (Frame::new(output.kinds()), Merger::new(output));
             for row in rows {
                 frame.time.push(row.time);
-                frame.vectors.iter_mut().zip(columns).for_each(|(vector, &column)| vector.push(row.get(column)));
+                frame
+                    .vectors
+                    .iter_mut()
+                    .zip(columns)
+                    .for_each(|(vector, &column)| vector.push(row.get(column)));
             }
             merger.push(&frame).unwrap();
             merger.finish()
@@ -226,8 +242,12 @@ fn state_of(row: &Row, aggregate: Aggregate) -> Datum<'_> {
         Aggregate::MinTime | Aggregate::MaxTime => Datum::Word(row.time as u64),
         Aggregate::Of(function, column) => match (function, column.kind, row.get(column)) {
             (Function::Count, _, value) => Datum::Word((value != Datum::Null).into()),
-            (Function::FloatSum, ColumnKind::Integer, Datum::Word(word)) => Datum::Word((word as i64 as f64).to_bits()),
-            (Function::FloatSum, ColumnKind::Unsigned, Datum::Word(word)) => Datum::Word((word as f64).to_bits()),
+            (Function::FloatSum, ColumnKind::Integer, Datum::Word(word)) => {
+                Datum::Word((word as i64 as f64).to_bits())
+            }
+            (Function::FloatSum, ColumnKind::Unsigned, Datum::Word(word)) => {
+                Datum::Word((word as f64).to_bits())
+            }
             (_, _, value) => value,
         },
     }

@@ -20,7 +20,12 @@ async fn json_leaves_out_nulls_and_keeps_floats_apart_from_integers() {
 
 #[tokio::test]
 async fn times_have_0_3_6_or_9_decimals() {
-    let times = ["2025-03-01T00:00:02", "2025-03-01T23:59:59.500", "1969-12-31T23:59:59.000010", "1677-09-22T00:00:00.000000001"];
+    let times = [
+        "2025-03-01T00:00:02",
+        "2025-03-01T23:59:59.500",
+        "1969-12-31T23:59:59.000010",
+        "1677-09-22T00:00:00.000000001",
+    ];
     let sql = format!("SELECT column1::timestamp AS t FROM (VALUES ('{}'))", times.join("'), ('"));
     let expected: String = times.iter().map(|time| format!("{{\"t\":\"{time}\"}}\n")).collect();
     assert_eq!(text(&Database::new(""), &sql, Format::JsonLines).await, expected);
@@ -42,7 +47,8 @@ async fn an_empty_result_keeps_its_columns() {
 #[tokio::test]
 async fn long_results_are_whole_in_every_format() {
     const ROWS: usize = 100_000;
-    let (database, sql) = (Database::new(""), format!("SELECT value, 'x' || value AS label FROM range({ROWS})"));
+    let (database, sql) =
+        (Database::new(""), format!("SELECT value, 'x' || value AS label FROM range({ROWS})"));
     assert_eq!(database.json(&sql).await.as_array().unwrap().len(), ROWS);
     assert_eq!(text(&database, &sql, Format::JsonLines).await.lines().count(), ROWS);
     assert_eq!(text(&database, &sql, Format::Csv).await.lines().count(), ROWS + 1);

@@ -46,7 +46,8 @@ async fn sql_reaches_no_file_and_changes_nothing() {
 #[tokio::test]
 async fn oversized_queries_are_refused_by_name() {
     let database = Database::new(LINES);
-    let doubling: String = (1..40).map(|n| format!(", c{n} AS (SELECT 1 FROM c{0} a, c{0} b)", n - 1)).collect();
+    let doubling: String =
+        (1..40).map(|n| format!(", c{n} AS (SELECT 1 FROM c{0} a, c{0} b)", n - 1)).collect();
     for (sql, cause) in [
         (format!("SELECT '{}'", "x".repeat(2 << 20)), "bytes long"),
         (format!("SELECT 1{}", ",1".repeat(60_000)), "tokens; the limit"),
@@ -69,18 +70,36 @@ async fn oversized_queries_are_refused_by_name() {
 async fn the_largest_queries_that_are_admitted_work() {
     let database = Database::new(LINES);
     let ids: Vec<_> = (0..10_000).map(|n| format!("'{n}'")).collect();
-    assert_eq!(database.rows(&format!("SELECT v FROM t WHERE id IN ('a', {})", ids.join(", "))).await, ["1.0"]);
-    assert_eq!(database.rows(&format!("SELECT v FROM t WHERE id = 'a'{}", " OR id = 'b'".repeat(950))).await, ["1.0"]);
+    assert_eq!(
+        database.rows(&format!("SELECT v FROM t WHERE id IN ('a', {})", ids.join(", "))).await,
+        ["1.0"]
+    );
+    assert_eq!(
+        database.rows(&format!("SELECT v FROM t WHERE id = 'a'{}", " OR id = 'b'".repeat(950))).await,
+        ["1.0"]
+    );
     assert_eq!(database.rows(&format!("SELECT v{} AS x FROM t", "+1".repeat(90))).await, ["91.0"]);
     assert_eq!(database.rows(&format!("SELECT 1{} AS x", "+1".repeat(1900))).await, ["1901"]);
-    assert_eq!(database.rows(&format!("SELECT v FROM t{}", " UNION ALL SELECT v FROM t".repeat(200))).await.len(), 201);
-    assert_eq!(database.rows("SELECT lpad(id, 3, '0'), repeat(id, 2), replace(id, 'a', 'b'), range(1, 4)[2] FROM t").await, ["00a,aa,b,2"]);
+    assert_eq!(
+        database.rows(&format!("SELECT v FROM t{}", " UNION ALL SELECT v FROM t".repeat(200))).await.len(),
+        201
+    );
+    assert_eq!(
+        database
+            .rows("SELECT lpad(id, 3, '0'), repeat(id, 2), replace(id, 'a', 'b'), range(1, 4)[2] FROM t")
+            .await,
+        ["00a,aa,b,2"]
+    );
 }
 
 #[tokio::test]
 async fn memory_is_limited_for_each_query_and_for_all() {
     let lines: String = (0..30_000).map(|n| format!("t,id=d{n} v={n} {n}\n")).collect();
-    let hungry = ["SELECT * FROM t ORDER BY v", "SELECT id, max(v) FROM t GROUP BY id", "SELECT v + 1 FROM t ORDER BY id"];
+    let hungry = [
+        "SELECT * FROM t ORDER BY v",
+        "SELECT id, max(v) FROM t GROUP BY id",
+        "SELECT v + 1 FROM t ORDER BY id",
+    ];
     let database = Database::with_limits(&lines, Limits { query_memory_bytes: 1 << 18, ..Limits::default() });
     let crowded = Database::with_limits(&lines, Limits { memory_bytes: 1 << 18, ..Limits::default() });
     for sql in hungry {
@@ -93,7 +112,8 @@ async fn memory_is_limited_for_each_query_and_for_all() {
 
 #[tokio::test]
 async fn a_query_that_runs_too_long_is_stopped() {
-    let database = Database::with_limits(LINES, Limits { time: Duration::from_millis(200), ..Limits::default() });
+    let database =
+        Database::with_limits(LINES, Limits { time: Duration::from_millis(200), ..Limits::default() });
     *database.state.ending.lock() = Ending::Hang;
     for sql in [
         "SELECT * FROM t",
@@ -113,7 +133,9 @@ async fn queries_are_listed_limited_and_cancelled() {
     let database = Database::with_limits(LINES, Limits { concurrent: 2, ..Limits::default() });
     let start = async |sql| database.engine.query(&database, request(sql)).await;
     let first = start("SELECT sum(value % 7) FROM range(1000000000000000)").await.unwrap();
-    assert!(database.rows("SELECT query_text FROM system.queries ORDER BY id").await[0].contains("value % 7"));
+    assert!(
+        database.rows("SELECT query_text FROM system.queries ORDER BY id").await[0].contains("value % 7")
+    );
     until_open(&database, 1).await;
     let second = start("SELECT * FROM range(1000000000)").await.unwrap();
     assert!(matches!(start("SELECT 1").await, Err(Error::Unavailable(_))));
@@ -124,9 +146,11 @@ async fn queries_are_listed_limited_and_cancelled() {
 
 #[tokio::test]
 async fn a_scan_that_fails_late_fails_the_query() {
-    let database = Database::new(&(0..40_000).map(|n| format!("t,id=d{} v=1 {n}\n", n % 9)).collect::<String>());
+    let database =
+        Database::new(&(0..40_000).map(|n| format!("t,id=d{} v=1 {n}\n", n % 9)).collect::<String>());
     *database.state.ending.lock() = Ending::Fail;
-    for sql in ["SELECT * FROM t", "SELECT count(*) FROM t", "SELECT v + 1 FROM t", "SELECT median(v) FROM t"] {
+    for sql in ["SELECT * FROM t", "SELECT count(*) FROM t", "SELECT v + 1 FROM t", "SELECT median(v) FROM t"]
+    {
         assert_eq!(database.try_json(sql).await, Err(Error::Unavailable("owner lost".into())), "{sql}");
     }
 }

@@ -56,7 +56,8 @@ impl Random {
         let mut lines = String::new();
         for (device, minute) in (0..6).flat_map(|device| (-3..20).map(move |step| (device, step * 5))) {
             let site = [",site=n", ",site=s", ""][device % 3];
-            let kw = if self.0.random_ratio(1, 10) { -0.0 } else { f64::from(self.0.random_range(-12..12)) / 4.0 };
+            let kw =
+                if self.0.random_ratio(1, 10) { -0.0 } else { f64::from(self.0.random_range(-12..12)) / 4.0 };
             let mut fields = vec![
                 format!("kw={kw:?}"),
                 format!("n={}i", self.0.random_range(-4..5)),
@@ -84,13 +85,15 @@ impl Random {
     /// An `ORDER BY` that leaves no two different rows tied, and perhaps a limit.
     fn order(&mut self, keys: Vec<String>) -> String {
         let keys: Vec<_> = keys.into_iter().map(|key| key + self.pick(DIRECTIONS)).collect();
-        let limit = self.pick(&["", "", " LIMIT 1", " LIMIT 4", " LIMIT 3 OFFSET 2", " LIMIT 0", " OFFSET 3"]);
+        let limit =
+            self.pick(&["", "", " LIMIT 1", " LIMIT 4", " LIMIT 3 OFFSET 2", " LIMIT 0", " OFFSET 3"]);
         if keys.is_empty() { String::new() } else { format!(" ORDER BY {}{limit}", keys.join(", ")) }
     }
 
     fn query(&mut self) -> String {
         let from = self.pick(&["t", "t", "t", "iox.t", "t AS x", "(SELECT * FROM t) AS x", UNION]);
-        let filter = if self.0.random_ratio(1, 5) { String::new() } else { format!(" WHERE {}", self.condition(2)) };
+        let filter =
+            if self.0.random_ratio(1, 5) { String::new() } else { format!(" WHERE {}", self.condition(2)) };
         match self.0.random_range(0..10) {
             0 if from != UNION => {
                 let keys = [self.pick(&["n", "ok", "note"]), "time", "id"].map(String::from);
@@ -124,8 +127,12 @@ impl Random {
                 "SELECT id, time, n FROM (SELECT *, row_number() OVER (PARTITION BY {key} ORDER BY time {way}, id) \
                  AS r FROM {from}) WHERE r = 1 ORDER BY id"
             ),
-            2 => format!("SELECT id, last_value(n ORDER BY time {way}) IGNORE NULLS FROM {from} GROUP BY id ORDER BY id"),
-            _ => format!("SELECT id, first_value(n ORDER BY time {way}), first_value(note ORDER BY time {way}) FROM {from} GROUP BY 1 ORDER BY 1"),
+            2 => format!(
+                "SELECT id, last_value(n ORDER BY time {way}) IGNORE NULLS FROM {from} GROUP BY id ORDER BY id"
+            ),
+            _ => format!(
+                "SELECT id, first_value(n ORDER BY time {way}), first_value(note ORDER BY time {way}) FROM {from} GROUP BY 1 ORDER BY 1"
+            ),
         }
     }
 }
@@ -143,7 +150,9 @@ async fn every_route_gives_the_same_answer() {
         let sql = random.query();
         let mut answers = Vec::new();
         for route in [Route::Unassisted, Route::General, Route::Best] {
-            let answer = async { database.engine.with_route(route).query(&database, request(&sql)).await?.collect().await };
+            let answer = async {
+                database.engine.with_route(route).query(&database, request(&sql)).await?.collect().await
+            };
             answers.push(answer.await);
         }
         let Ok(expected) = &answers[0] else {
@@ -153,12 +162,19 @@ async fn every_route_gives_the_same_answer() {
         answered += 1;
         direct += usize::from(database.rows(&format!("EXPLAIN {sql}")).await[0].starts_with("direct"));
         let show = |answer: &windlass_sql::Result<arrow::array::RecordBatch>| match answer {
-            Ok(batch) => format!("{:?}\n{}", batch.schema(), arrow::util::pretty::pretty_format_batches(std::slice::from_ref(batch)).unwrap()),
+            Ok(batch) => format!(
+                "{:?}\n{}",
+                batch.schema(),
+                arrow::util::pretty::pretty_format_batches(std::slice::from_ref(batch)).unwrap()
+            ),
             Err(error) => error.to_string(),
         };
         let expected = show(&Ok(expected.clone()));
         if let Some(index) = answers.iter().position(|answer| show(answer) != expected) {
-            wrong.push(format!("{sql}\nexpected {expected:.900}\nroute {index} gave {:.900}", show(&answers[index])));
+            wrong.push(format!(
+                "{sql}\nexpected {expected:.900}\nroute {index} gave {:.900}",
+                show(&answers[index])
+            ));
         }
     }
     assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong[..wrong.len().min(6)].join("\n\n"));

@@ -11,10 +11,16 @@ async fn only_the_tables_that_a_query_needs_are_loaded() {
     let tables = "SELECT count(*) FROM information_schema.tables WHERE table_schema = 'iox'";
     assert_eq!(database.rows(tables).await, ["3000"]);
     let columns = "SELECT column_name, data_type FROM information_schema.columns c WHERE c.table_name LIKE 't299_' AND table_name > 't2998' ORDER BY 1";
-    assert_eq!(database.rows(columns).await, ["id,\"Dictionary(Int32, Utf8)\"", "time,Timestamp(ns)", "v,Float64"]);
+    assert_eq!(
+        database.rows(columns).await,
+        ["id,\"Dictionary(Int32, Utf8)\"", "time,Timestamp(ns)", "v,Float64"]
+    );
     assert_eq!(database.rows("SELECT t1.v FROM t1 JOIN t2 USING (id)").await, ["1.0"]);
     assert_eq!(*database.state.loaded.lock(), ["t2999", "t1", "t2"]);
-    assert_eq!(database.rows("SELECT count(*) FROM information_schema.columns WHERE table_schema = 'iox'").await, ["9000"]);
+    assert_eq!(
+        database.rows("SELECT count(*) FROM information_schema.columns WHERE table_schema = 'iox'").await,
+        ["9000"]
+    );
     assert_eq!(database.rows("SHOW COLUMNS FROM t7").await.len(), 3);
     assert!(database.rows("SHOW TABLES").await.len() > 3000);
 }
@@ -26,7 +32,8 @@ async fn columns_that_a_query_does_not_name_still_count() {
     assert_eq!(database.rows("SELECT count(*) FROM (SELECT DISTINCT * FROM a)").await, ["2"]);
     assert_eq!(database.rows("SELECT max(p) FROM a AS r(p, q, s)").await, ["y"]);
     assert_eq!(database.rows("WITH a AS (SELECT id FROM b) SELECT count(*) FROM a").await, ["1"]);
-    let recursive = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r, b WHERE n < 3) SELECT max(n) FROM r";
+    let recursive =
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r, b WHERE n < 3) SELECT max(n) FROM r";
     assert_eq!(database.rows(recursive).await, ["3"]);
 }
 
@@ -67,9 +74,15 @@ async fn parameters_are_values_and_never_sql() {
     let by_name = "SELECT id FROM t WHERE id = $id AND v > $low AND time < $end LIMIT $n";
     let values = json!({"id": "a", "low": -2, "end": "2025-03-01T00:00:30Z", "n": 5});
     assert_eq!(ask(by_name, values).await.unwrap(), "{\"id\":\"a\"}\n");
-    assert_eq!(ask("SELECT 1 - ? AS x, ? AS y", json!([-0.5, "it's"])).await.unwrap(), "{\"x\":1.5,\"y\":\"it's\"}\n");
+    assert_eq!(
+        ask("SELECT 1 - ? AS x, ? AS y", json!([-0.5, "it's"])).await.unwrap(),
+        "{\"x\":1.5,\"y\":\"it's\"}\n"
+    );
     assert_eq!(ask("SELECT id FROM t WHERE id = $1", json!(["x' OR '1'='1"])).await.unwrap(), "");
     assert!(ask(by_name, json!({"id": "a"})).await.unwrap_err().to_string().contains("$low"));
     let described = database.engine.describe(&database, request(by_name)).await.unwrap();
-    assert_eq!((described.schema.field(0).name().as_str(), described.parameters.join(" ")), ("id", "id low end n".into()));
+    assert_eq!(
+        (described.schema.field(0).name().as_str(), described.parameters.join(" ")),
+        ("id", "id low end n".into())
+    );
 }

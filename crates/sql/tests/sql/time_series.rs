@@ -29,12 +29,20 @@ async fn each_series_is_filled_from_bound_to_bound() {
 async fn filling_happens_before_outer_filters_and_limits() {
     let database = Database::new(MASTS);
     let filled = "SELECT date_bin_gapfill('1 minute', time) AS t, 2 * locf(max(wind)) AS w FROM mast WHERE id = 'a' GROUP BY 1";
-    assert_eq!(clock(database.rows(&format!("{filled} ORDER BY 1")).await), ["01:00,8.0", "02:00,8.0", "03:00,8.0", "04:00,20.0"]);
+    assert_eq!(
+        clock(database.rows(&format!("{filled} ORDER BY 1")).await),
+        ["01:00,8.0", "02:00,8.0", "03:00,8.0", "04:00,20.0"]
+    );
     let outer = format!("SELECT w FROM ({filled}) WHERE t = '2025-03-01T00:03:00Z' LIMIT 1");
     assert_eq!(database.rows(&outer).await, ["8.0"]);
-    assert_eq!(clock(database.rows(&format!("{filled} HAVING max(wind) IS NULL ORDER BY t")).await), ["02:00,8.0", "03:00,8.0"]);
+    assert_eq!(
+        clock(database.rows(&format!("{filled} HAVING max(wind) IS NULL ORDER BY t")).await),
+        ["02:00,8.0", "03:00,8.0"]
+    );
     assert_eq!(database.rows(&format!("SELECT count(*) FROM ({filled})")).await, ["4"]);
-    let inner = format!("SELECT date_bin_gapfill('2 minutes', at), avg(wind) FROM (SELECT time AS at, wind FROM mast WHERE {RANGE} AND id = 'b') GROUP BY 1 ORDER BY 1");
+    let inner = format!(
+        "SELECT date_bin_gapfill('2 minutes', at), avg(wind) FROM (SELECT time AS at, wind FROM mast WHERE {RANGE} AND id = 'b') GROUP BY 1 ORDER BY 1"
+    );
     assert_eq!(clock(database.rows(&inner).await), ["00:00,", "02:00,1.0", "04:00,"]);
 }
 
@@ -45,7 +53,10 @@ async fn misuse_is_named() {
         ("SELECT locf(wind) FROM mast", "grouped by date_bin_gapfill"),
         ("SELECT date_bin_gapfill('1 minute', time) FROM mast", "GROUP BY"),
         ("SELECT date_bin_gapfill('1 microsecond', time), max(wind) FROM mast GROUP BY 1", "1000000 buckets"),
-        ("SELECT date_bin(interval '0 second', time), max(wind) FROM mast WHERE id = 'x' GROUP BY 1", "greater than zero"),
+        (
+            "SELECT date_bin(interval '0 second', time), max(wind) FROM mast WHERE id = 'x' GROUP BY 1",
+            "greater than zero",
+        ),
         ("SELECT date_bin_gapfill('1 minute', time), interpolate(max(id)) FROM mast GROUP BY 1", "numeric"),
         ("SELECT tz(time, 'Mars/Olympus') FROM mast", "time zone"),
     ] {
@@ -59,7 +70,10 @@ async fn selectors_skip_nulls_and_give_the_time() {
     let sql = "SELECT selector_first(n, time) AS first, selector_min(wind + 0, time) AS low, selector_last(n, time)['value'] AS last FROM mast";
     let database = Database::new("mast wind=5 0\nmast wind=2,n=7i 1\nmast wind=2,n=8i 2\nmast wind=3 3");
     let at = "2025-03-01T00:00:01";
-    assert_eq!(database.json(sql).await, json!([{"first": {"value": 7, "time": at}, "low": {"value": 2.0, "time": at}, "last": 8}]));
+    assert_eq!(
+        database.json(sql).await,
+        json!([{"first": {"value": 7, "time": at}, "low": {"value": 2.0, "time": at}, "last": 8}])
+    );
 }
 
 /// One point an hour through 2025.
@@ -84,13 +98,18 @@ async fn skipped_and_repeated_hours() {
         )
     };
     let spring = bins("date_bin_wallclock", "2 hours", "2025-03-29T23:00:00Z", "2025-03-30T04:00:00Z");
-    assert_eq!(database.rows(&spring).await, ["2025-03-30T00:00:00+01:00,2", "2025-03-30T03:00:00+02:00,1", "2025-03-30T04:00:00+02:00,2"]);
-    let autumn = bins("date_bin_wallclock_gapfill", "30 minutes", "2025-10-26T00:00:00Z", "2025-10-26T02:00:00Z");
+    assert_eq!(
+        database.rows(&spring).await,
+        ["2025-03-30T00:00:00+01:00,2", "2025-03-30T03:00:00+02:00,1", "2025-03-30T04:00:00+02:00,2"]
+    );
+    let autumn =
+        bins("date_bin_wallclock_gapfill", "30 minutes", "2025-10-26T00:00:00Z", "2025-10-26T02:00:00Z");
     #[rustfmt::skip]
     assert_eq!(database.rows(&autumn).await, [
         "2025-10-26T02:00:00+02:00,1", "2025-10-26T02:30:00+02:00,0", "2025-10-26T02:00:00+01:00,1", "2025-10-26T02:30:00+01:00,0",
     ]);
-    let months = bins("date_bin_wallclock_gapfill", "1 month", "2025-01-15T00:00:00Z", "2025-04-01T00:00:00Z");
+    let months =
+        bins("date_bin_wallclock_gapfill", "1 month", "2025-01-15T00:00:00Z", "2025-04-01T00:00:00Z");
     #[rustfmt::skip]
     assert_eq!(database.rows(&months).await, [
         "2025-01-01T00:00:00+01:00,0", "2025-02-01T00:00:00+01:00,0", "2025-03-01T00:00:00+01:00,742", "2025-04-01T00:00:00+02:00,2",

@@ -1,0 +1,65 @@
+//! The real cluster as a [`Source`].
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt};
+use windlass_base::DatabaseId;
+use windlass_catalog::{Catalog, TableSchema};
+use windlass_gather::{Query, Reader};
+use windlass_scan::Scan;
+
+use crate::{Error, Frames, Result, SegmentInfo, Source, View};
+
+struct ClusterView {
+    query: Query,
+    database: DatabaseId,
+}
+
+#[async_trait]
+impl Source for Reader {
+    async fn open(&self, database: &str) -> Result<Box<dyn View>> {
+        let query = self.begin().await?;
+        let found = query.catalog().database_named(database).map(|database| database.id);
+        let database = found.ok_or_else(|| Error::DatabaseNotFound(database.into()))?;
+        Ok(Box::new(ClusterView { query, database }))
+    }
+}
+
+#[async_trait]
+impl View for ClusterView {
+    fn catalog(&self) -> Arc<Catalog> {
+        self.query.catalog().clone()
+    }
+
+    async fn table_names(&self) -> Result<Vec<Arc<str>>> {
+        let tables = self.query.tables(self.database).await?;
+        Ok(tables.iter().map(|(name, _)| name.clone()).collect())
+    }
+
+    async fn table(&self, name: &str) -> Result<Option<Arc<TableSchema>>> {
+        Ok(self.query.table(self.database, name).await?)
+    }
+
+    async fn scan(&self, scan: &Scan) -> Result<Option<Frames>> {
+        match self.query.scan(self.database, scan.clone()).await {
+            Err(windlass_gather::Error::Replan) => Ok(None),
+            frames => Ok(Some(frames?.err_into().boxed())),
+        }
+    }
+
+    async fn segments(&self) -> Result<Vec<SegmentInfo>> {
+        Ok(self.query.segments(self.database).await?)
+    }
+}
+
+impl From<windlass_gather::Error> for Error {
+    fn from(error: windlass_gather::Error) -> Self {
+        use windlass_gather::Error::{Dropped, Failed, Replan, Unavailable};
+        match error {
+            // Asked again, a query on a dropped table finds its successor or a plain "not found".
+            Replan | Dropped | Unavailable(_) => Self::Unavailable(error.to_string()),
+            Failed(why) => Self::Internal(why),
+        }
+    }
+}
