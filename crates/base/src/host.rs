@@ -1,5 +1,7 @@
 //! The real machine, and a repeatable one for tests.
 
+#![expect(clippy::disallowed_methods, reason = "this is where the real machine comes in")]
+
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{SystemTime, UNIX_EPOCH};
 
