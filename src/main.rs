@@ -1,1 +1,68 @@
-fn main() {}
+//! The `windlass` command.
+
+mod client;
+mod daemon;
+mod logging;
+mod serve;
+mod up;
+mod upgrade;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+use crate::client::admin;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A clustered time-series database that is upgraded one node at a time
+#[derive(Parser)]
+#[command(name = "windlass", version)]
+enum Command {
+    /// Start a whole cluster on this machine
+    Up(up::Args),
+    /// Run one database node
+    Serve(Box<daemon::Args<serve::Args>>),
+    /// Run one process of the blob store
+    Store(Box<daemon::Args<windlass_store::Args>>),
+    /// Load line protocol from files or standard input
+    Write(client::write::Args),
+    /// Run SQL, given or at a prompt
+    Query(client::query::Args),
+    /// List, create and drop databases
+    Database(admin::Args<admin::Database>),
+    /// List, create and drop tables
+    Table(admin::Args<admin::Table>),
+    /// Watch and steer a rolling upgrade
+    Upgrade(upgrade::Args),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Up(args) => on_this_thread(up::run(args)),
+        Command::Serve(args) => return args.run(serve::run),
+        Command::Store(args) => return args.run(windlass_store::run),
+        Command::Write(args) => on_this_thread(client::write::run(args)),
+        Command::Query(args) => on_this_thread(client::query::run(args)),
+        Command::Database(args) => on_this_thread(admin::database(args)),
+        Command::Table(args) => on_this_thread(admin::table(args)),
+        Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
+    };
+    outcome.map_or_else(report, |()| ExitCode::SUCCESS)
+}
+
+fn on_this_thread(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+fn report(error: anyhow::Error) -> ExitCode {
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
+}
+
+#[test]
+fn no_two_flags_collide() {
+    <Command as clap::CommandFactory>::command().debug_assert();
+}

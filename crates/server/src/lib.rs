@@ -1,1 +1,98 @@
-//! The HTTP and Flight interfaces.
+//! The HTTP interface of a node: writes, queries, administration and the console.
+//!
+//! This crate turns requests into calls on a [`Node`] and the SQL [`Engine`], and their outcomes into the
+//! statuses and bodies that InfluxDB's clients expect. It knows nothing of shards, the WAL or the store.
+
+pub mod api;
+mod auth;
+mod body;
+mod error;
+mod listener;
+mod process;
+mod routes;
+mod traffic;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use windlass_base::{Budget, Env};
+use windlass_node::{Node, Session};
+use windlass_sql::Engine;
+
+pub use crate::auth::Tokens;
+use crate::error::{ApiError, ApiResult};
+pub use crate::listener::Listener;
+use crate::traffic::Traffic;
+
+/// The largest body, before or after decompression, if memory allows.
+const MAX_BODY_BYTES: usize = 32 << 20;
+/// A body is held twice while it is inflated, and must leave room for others.
+const LARGEST_BODIES_AT_ONCE: usize = 4;
+/// How long a request waits for a node that is between two incarnations. With the receiver's own
+/// patience, it stays inside Telegraf's five seconds.
+const REJOIN_PATIENCE: Duration = Duration::from_millis(400);
+
+pub struct Config {
+    pub tokens: Tokens,
+    /// The release, as `/ping` reports it.
+    pub version: String,
+    /// Memory for the requests in progress.
+    pub request_memory_bytes: usize,
+}
+
+/// A node as its clients see it.
+pub struct Server {
+    env: Env,
+    node: Node,
+    engine: Engine,
+    tokens: Tokens,
+    version: String,
+    bodies: body::Limits,
+    traffic: Traffic,
+    draining: AtomicBool,
+}
+
+impl Server {
+    pub fn new(env: &Env, node: Node, engine: Engine, config: Config) -> Self {
+        let Config { tokens, version, request_memory_bytes } = config;
+        // The largest body must fit an idle node, or its sender would be told to retry for ever.
+        let max_bytes = MAX_BODY_BYTES.min(request_memory_bytes / LARGEST_BODIES_AT_ONCE);
+        let bodies = body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) };
+        let traffic = Traffic::new(env);
+        Self { env: env.clone(), node, engine, tokens, version, bodies, traffic, draining: false.into() }
+    }
+
+    /// Serves until `stop` gives a grace time, and then drains without failing a request:
+    ///
+    /// 1. `/ready` turns off, and every answer asks its client to close the connection.
+    /// 2. The shards are handed over. Requests are served meanwhile, and for at least the grace time.
+    /// 3. The port closes, and open requests finish.
+    /// 4. The node leaves the cluster.
+    pub async fn run(self, listener: Listener, stop: impl Future<Output = Duration>) {
+        let server = Arc::new(self);
+        let drained = async {
+            let grace = stop.await;
+            tracing::info!(?grace, "draining");
+            server.draining.store(true, Relaxed);
+            tokio::join!(server.node.hand_over(), tokio::time::sleep(grace));
+        };
+        listener.serve(routes::all(server.clone()), drained).await;
+        server.node.leave().await;
+        tracing::info!("drained");
+    }
+
+    fn is_draining(&self) -> bool {
+        self.draining.load(Relaxed)
+    }
+
+    async fn session(&self) -> ApiResult<Arc<Session>> {
+        if let Some(session) = self.node.session() {
+            return Ok(session);
+        }
+        match tokio::time::timeout(REJOIN_PATIENCE, self.node.joined()).await {
+            Ok(joined) => joined.map_err(ApiError::unavailable),
+            Err(_) => Err(ApiError::unavailable("this node is not a member of the cluster at the moment")),
+        }
+    }
+}

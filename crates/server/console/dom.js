@@ -1,0 +1,22 @@
+// Building elements. Text only ever becomes a text node, so a name from the database cannot become markup.
+
+export const $ = (id) => document.getElementById(id);
+
+function fill(element, { style = {}, onclick, ...attributes }, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (value !== undefined) element.setAttribute(name, value);
+  }
+  Object.assign(element.style, style);
+  if (onclick) element.addEventListener('click', onclick);
+  element.append(...children.flat().filter((child) => child || child === 0));
+  return element;
+}
+
+export const html = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes = {}, ...children) =>
+  fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
+
+export const seriesColor = (index) => `var(--series-${index % 8})`;
+
+export const swatch = (index) => html('i', { class: 'swatch', style: { color: seriesColor(index) } });

@@ -1,0 +1,71 @@
+//! The answer of `GET /api/cluster`.
+//!
+//! The command line of one release reads it from nodes of another, so fields are added and never removed,
+//! and each has a default.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ClusterView {
+    pub cluster_id: String,
+    /// The catalog log entry that this view reflects.
+    pub sequence: u64,
+    /// Equal on all nodes at an equal `sequence`.
+    pub digest: String,
+    /// The store did not answer, so there may be newer entries.
+    pub stale: bool,
+    pub committed_level: u16,
+    pub held: bool,
+    pub coordinator: Option<String>,
+    pub databases: usize,
+    pub tables: u64,
+    /// The current members.
+    pub nodes: Vec<NodeView>,
+    /// Former members that are expected back.
+    pub absent: Vec<AbsentView>,
+    pub upgrade: UpgradeView,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeView {
+    pub name: String,
+    pub url: String,
+    pub version: String,
+    pub level: u16,
+    /// `active` or `draining`.
+    pub state: String,
+    /// Higher for each later join of any node.
+    pub incarnation: u64,
+    pub shards: usize,
+    pub joined_at: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct AbsentView {
+    pub name: String,
+    pub version: String,
+    pub level: u16,
+    /// `left` or `evicted`.
+    pub state: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct UpgradeView {
+    /// The highest level that every member supports.
+    pub supported_level: u16,
+    /// The highest level that any member supports.
+    pub newest_level: u16,
+    /// `current`, `mixed`, `held`, `awaiting_operator` or `soaking`.
+    pub outlook: String,
+    /// The outlook in a sentence or two.
+    pub summary: String,
+    pub rises_at: Option<String>,
+    /// The members below `newest_level`.
+    pub blockers: Vec<String>,
+    /// What `newest_level` adds, as far as the answering node's release knows.
+    pub unlocks: Vec<String>,
+}

@@ -1,0 +1,76 @@
+//! `/api/cluster`, and the chores that an operator can ask of one node.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use axum::Json;
+use axum::extract::State;
+use tokio::time::timeout;
+use windlass_catalog::{Catalog, Departure};
+use windlass_node::Session;
+
+use super::{Shared, upgrade};
+use crate::api::{AbsentView, ClusterView, NodeView};
+use crate::error::{ApiError, ApiResult};
+
+/// In a store outage, an old view helps an operator more than an error does.
+const FRESH_PATIENCE: Duration = Duration::from_secs(1);
+
+pub(super) async fn view(State(server): Shared) -> ApiResult<Json<ClusterView>> {
+    let session = server.session().await?;
+    Ok(Json(match timeout(FRESH_PATIENCE, session.log.fresh()).await {
+        Ok(Ok(catalog)) => describe(&session, &catalog),
+        _ => ClusterView { stale: true, ..describe(&session, &session.log.current()) },
+    }))
+}
+
+pub(super) fn describe(session: &Session, catalog: &Catalog) -> ClusterView {
+    let members = catalog.members().map(|member| NodeView {
+        name: member.name.clone(),
+        url: member.url.clone(),
+        version: member.version.clone(),
+        level: member.level.0,
+        state: member.state.as_str().into(),
+        incarnation: member.incarnation.0,
+        shards: catalog.shards_of(member.incarnation).count(),
+        joined_at: timestamp(member.joined_at),
+    });
+    let mut nodes: Vec<_> = members.collect();
+    // So that node10 follows node9.
+    nodes.sort_by_key(|node| (node.name.len(), node.name.clone()));
+    let absent = catalog.roster().filter_map(|node| {
+        let state = if node.departure? == Departure::Evicted { "evicted" } else { "left" };
+        Some(AbsentView {
+            name: node.name.clone(),
+            version: node.version.clone(),
+            level: node.level.0,
+            state: state.into(),
+        })
+    });
+    ClusterView {
+        cluster_id: catalog.cluster().to_string(),
+        sequence: catalog.sequence().0,
+        digest: format!("{:016x}", catalog.digest()),
+        stale: false,
+        committed_level: catalog.level().0,
+        held: catalog.held(),
+        coordinator: catalog.coordinator().and_then(|member| Some(catalog.member(member)?.name.clone())),
+        databases: catalog.databases().len(),
+        tables: catalog.databases().map(|database| u64::from(database.table_count)).sum(),
+        nodes,
+        absent: absent.collect(),
+        upgrade: upgrade::describe(session, catalog),
+    }
+}
+
+pub(super) fn timestamp(nanos: i64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_nanos(nanos.max(0) as u64)).to_string()
+}
+
+pub(super) async fn flush(State(server): Shared) -> ApiResult<()> {
+    server.session().await?.shards.flush_all().await;
+    Ok(())
+}
+
+pub(super) async fn compact(State(server): Shared) -> ApiResult<()> {
+    server.session().await?.shards.compact_all().await.map_err(ApiError::unavailable)
+}

@@ -1,0 +1,90 @@
+//! `/query`, as far as InfluxDB 1's writers use it: to create, list and drop databases.
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::{Method, header};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use windlass_catalog::Change;
+
+use super::{Shared, commit, document, parameters, patiently};
+use crate::error::{ApiError, ApiResult};
+
+#[derive(Deserialize)]
+struct Parameters {
+    q: Option<String>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Statement {
+    Create(String),
+    Drop(String),
+    Show,
+}
+
+pub(super) async fn query(State(server): Shared, request: Request) -> ApiResult<Json<Value>> {
+    let mut text = parameters::<Parameters>(request.uri())?.q;
+    let is_post = request.method() == Method::POST;
+    let content_type = request.headers().get(header::CONTENT_TYPE);
+    if content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/x-www-form-urlencoded")) {
+        let form = serde_urlencoded::from_bytes::<Parameters>(&document(&server, request).await?);
+        text = form.map_err(ApiError::invalid)?.q.or(text);
+    }
+    let text = text.ok_or_else(|| ApiError::invalid("the parameter q is missing"))?;
+    let statement = parse(&text).ok_or_else(|| {
+        ApiError::invalid("/query takes only CREATE DATABASE, DROP DATABASE and SHOW DATABASES: send SQL to /api/v3/query_sql")
+    })?;
+
+    let session = server.session().await?;
+    let catalog = patiently(session.log.fresh()).await?;
+    let mut result = json!({"statement_id": 0});
+    match statement {
+        Statement::Create(name) if catalog.database_named(&name).is_some() => {}
+        Statement::Create(name) => drop(commit(&session, Change::EnsureDatabase { name }).await?),
+        Statement::Drop(_) if !is_post => return Err(ApiError::invalid("DROP DATABASE needs POST")),
+        Statement::Drop(name) => {
+            if let Some(database) = catalog.database_named(&name) {
+                commit(&session, Change::DropDatabase { database: database.id }).await?;
+            }
+        }
+        Statement::Show => {
+            let mut names: Vec<_> = catalog.databases().map(|database| [&database.name]).collect();
+            names.sort();
+            result["series"] = json!([{"name": "databases", "columns": ["name"], "values": names}]);
+        }
+    }
+    Ok(Json(json!({"results": [result]})))
+}
+
+/// No valid database name holds a space or a quote, so words are enough.
+fn parse(text: &str) -> Option<Statement> {
+    let words: Vec<_> = text.trim().trim_end_matches(';').split_whitespace().collect();
+    let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
+    let unquoted = |name: &str| {
+        name.strip_prefix('"').and_then(|name| name.strip_suffix('"')).unwrap_or(name).to_owned()
+    };
+    match words[..] {
+        [verb, noun] if is(verb, "show") && is(noun, "databases") => Some(Statement::Show),
+        [verb, noun, name] if is(verb, "create") && is(noun, "database") => {
+            Some(Statement::Create(unquoted(name)))
+        }
+        [verb, noun, name] if is(verb, "drop") && is(noun, "database") => {
+            Some(Statement::Drop(unquoted(name)))
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_the_statements_that_writers_send() {
+        assert_eq!(parse("CREATE DATABASE \"tele-graf\""), Some(Statement::Create("tele-graf".into())));
+        assert_eq!(parse(" drop database x ; "), Some(Statement::Drop("x".into())));
+        assert_eq!(parse("SHOW DATABASES"), Some(Statement::Show));
+        // Ignoring the duration would keep data that its owner believes gone.
+        assert_eq!(parse("CREATE DATABASE x WITH DURATION 1d"), None);
+    }
+}

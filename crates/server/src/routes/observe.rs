@@ -1,0 +1,96 @@
+//! Probes and measurements.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get};
+use prometheus_client::metrics::counter::Counter;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Shared, parameters};
+use crate::error::{ApiError, ApiResult};
+use crate::{Server, process};
+
+pub(super) async fn ready(State(server): Shared) -> ApiResult<&'static str> {
+    if server.is_draining() {
+        Err(ApiError::unavailable("draining"))
+    } else if server.node.is_ready() {
+        Ok("OK")
+    } else if server.node.session().is_some() {
+        Err(ApiError::unavailable("the store is not answering"))
+    } else {
+        Err(ApiError::unavailable("not a member of the cluster yet"))
+    }
+}
+
+pub(super) async fn ping(State(server): Shared, headers: HeaderMap) -> Response {
+    let identity = [("x-influxdb-version", server.version.as_str()), ("x-influxdb-build", "Windlass")];
+    // The v1 Python client demands 204 where the v3 ones read a body. Only it asks for MessagePack.
+    if headers.get(header::ACCEPT).is_some_and(|accepted| accepted == "application/x-msgpack") {
+        (StatusCode::NO_CONTENT, identity).into_response()
+    } else {
+        (identity, Json(json!({"product_name": "Windlass", "version": server.version}))).into_response()
+    }
+}
+
+pub(super) async fn metrics(State(server): Shared) -> Response {
+    let metrics = server.env.metrics();
+    let set = |name, help, value: usize| metrics.gauge(name, help).set(value as i64);
+    set("ready", "Whether the node should get traffic", server.node.is_ready().into());
+    set("resident_bytes", "Memory that the process holds", process::resident_bytes() as usize);
+    set("request_bytes", "Memory reserved for requests in progress", server.bodies.budget.used());
+    set("request_limit_bytes", "The most that requests may reserve", server.bodies.budget.limit());
+    let cpu = metrics.metric("cpu_seconds", "User and system time", Counter::<f64, AtomicU64>::default);
+    cpu.inner().store(process::cpu_seconds().to_bits(), std::sync::atomic::Ordering::Relaxed);
+    if let Some(session) = server.node.session() {
+        let catalog = session.log.current();
+        let own = catalog.member(session.incarnation);
+        set("members", "Nodes in the cluster", catalog.members().len());
+        set(
+            "absent_nodes",
+            "Former members that are expected back",
+            catalog.roster().len() - catalog.members().len(),
+        );
+        set("committed_level", "The cluster's feature level", catalog.level().0.into());
+        set(
+            "supported_level",
+            "The feature level of this binary",
+            own.map_or(0, |member| member.level.0.into()),
+        );
+    }
+    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(header::CONTENT_TYPE, content_type)], metrics.render()).into_response()
+}
+
+/// The console, served by any one node, asks every node. Allowing all origins gives nothing away, because
+/// browsers do not add the token by themselves.
+pub(super) fn traffic() -> MethodRouter<Arc<Server>> {
+    let cors = || {
+        [
+            (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization"),
+            (header::ACCESS_CONTROL_MAX_AGE, "600"),
+        ]
+    };
+    get(async move |State(server): Shared, headers: HeaderMap, uri: Uri| {
+        (cors(), recent_traffic(&server, &headers, &uri))
+    })
+    .options(async move || (StatusCode::NO_CONTENT, cors()))
+}
+
+fn recent_traffic(server: &Server, headers: &HeaderMap, uri: &Uri) -> ApiResult<Json<Value>> {
+    #[derive(Deserialize)]
+    struct Since {
+        #[serde(default)]
+        since: i64,
+    }
+    server.tokens.check(headers, uri)?;
+    let now = server.traffic.now();
+    let seconds = server.traffic.seconds(parameters::<Since>(uri)?.since..now);
+    Ok(Json(json!({"now": now, "resident_bytes": process::resident_bytes(), "seconds": seconds})))
+}

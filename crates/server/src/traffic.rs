@@ -1,0 +1,114 @@
+//! What clients have asked of this node: totals for Prometheus, and the last minutes for the console.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use parking_lot::Mutex;
+use prometheus_client::metrics::family::Family;
+use serde::Serialize;
+use windlass_base::Env;
+use windlass_base::metrics::{Counter, Histogram};
+
+const KEPT_SECONDS: usize = 300;
+/// Latencies are kept to within 19%: four buckets for each doubling of microseconds.
+const BUCKETS_PER_DOUBLING: f64 = 4.0;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Write,
+    Query,
+}
+
+/// One second of one node. Histograms, unlike percentiles, can be added up across nodes.
+#[derive(Clone, Default, Serialize)]
+pub(crate) struct Second {
+    /// Since 1970.
+    second: i64,
+    points: u64,
+    /// Answers of 500 and above.
+    failures: u32,
+    /// Requests by latency bucket: bucket N took at most 2^(N/4) microseconds.
+    writes: BTreeMap<u8, u32>,
+    queries: BTreeMap<u8, u32>,
+}
+
+pub(crate) struct Traffic {
+    env: Env,
+    requests: Family<[(&'static str, Label); 2], Counter>,
+    write_seconds: Histogram,
+    query_seconds: Histogram,
+    /// The receiver's total, and how much of it is already counted in `recent`.
+    points: (Counter, AtomicU64),
+    recent: Mutex<VecDeque<Second>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Label {
+    Kind(&'static str),
+    Status(u16),
+}
+
+impl prometheus_client::encoding::EncodeLabelValue for Label {
+    fn encode(&self, encoder: &mut prometheus_client::encoding::LabelValueEncoder) -> std::fmt::Result {
+        match self {
+            Self::Kind(kind) => kind.encode(encoder),
+            Self::Status(status) => status.encode(encoder),
+        }
+    }
+}
+
+impl Traffic {
+    pub fn new(env: &Env) -> Self {
+        let metrics = env.metrics();
+        Self {
+            env: env.clone(),
+            requests: metrics.metric(
+                "http_requests",
+                "Writes and queries answered, by status",
+                Family::default,
+            ),
+            write_seconds: metrics.seconds("http_write_seconds", "Time from a write's headers to its answer"),
+            query_seconds: metrics
+                .seconds("http_query_seconds", "Time from a query's headers to its first rows"),
+            points: (metrics.counter("points_written", "Field values acknowledged to clients"), 0.into()),
+            recent: Mutex::default(),
+        }
+    }
+
+    pub fn answered(&self, kind: Kind, status: StatusCode, took: Duration) {
+        let (name, histogram) = match kind {
+            Kind::Write => ("write", &self.write_seconds),
+            Kind::Query => ("query", &self.query_seconds),
+        };
+        self.requests
+            .get_or_create(&[("kind", Label::Kind(name)), ("status", Label::Status(status.as_u16()))])
+            .inc();
+        histogram.observe(took.as_secs_f64());
+
+        let bucket = ((took.as_micros() as f64).log2() * BUCKETS_PER_DOUBLING).ceil() as u8;
+        let (now, mut recent) = (self.now(), self.recent.lock());
+        if recent.back().is_none_or(|last| last.second < now || last.second > now + 1) {
+            if recent.len() == KEPT_SECONDS {
+                recent.pop_front();
+            }
+            recent.push_back(Second { second: now, ..Second::default() });
+        }
+        let second = recent.back_mut().expect("one was just added");
+        let total = self.points.0.get();
+        second.points += total - self.points.1.swap(total, Relaxed);
+        second.failures += u32::from(status.is_server_error());
+        let latencies = if kind == Kind::Write { &mut second.writes } else { &mut second.queries };
+        *latencies.entry(bucket).or_default() += 1;
+    }
+
+    pub fn now(&self) -> i64 {
+        self.env.wall_nanos() / 1_000_000_000
+    }
+
+    /// The seconds in `range` that had any request.
+    pub fn seconds(&self, range: std::ops::Range<i64>) -> Vec<Second> {
+        self.recent.lock().iter().filter(|kept| range.contains(&kept.second)).cloned().collect()
+    }
+}

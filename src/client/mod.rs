@@ -1,0 +1,132 @@
+//! The commands that talk to a running cluster, and the HTTP client that they share.
+
+pub mod admin;
+mod chunks;
+pub mod query;
+mod shell;
+pub mod write;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use reqwest::{Certificate, Method, RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use windlass_local::{Cluster, Role};
+
+use crate::up::DEFAULT_DIR;
+
+const DEFAULT_URL: &str = "http://127.0.0.1:8181";
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// For requests that a node answers within seconds whatever happens.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connection {
+    /// Any node [default: the cluster that `up` runs in this folder, or http://127.0.0.1:8181]
+    #[arg(long, env = "WINDLASS_URL", global = true)]
+    url: Option<String>,
+
+    /// The token [default: that of the cluster that `up` runs in this folder]
+    #[arg(long, env = "WINDLASS_TOKEN", hide_env_values = true, global = true)]
+    token: Option<String>,
+
+    /// PEM certificates to trust in place of the system's
+    #[arg(long, env = "WINDLASS_CA", global = true)]
+    ca: Option<PathBuf>,
+}
+
+impl Connection {
+    pub fn open(&self) -> Result<Client> {
+        let local = Cluster::read(Path::new(DEFAULT_DIR)).ok();
+        let nodes = || local.iter().flat_map(|cluster| cluster.with_role(Role::Node));
+        let running = || nodes().find(|node| node.running_pid().is_some()).map(|node| node.url.as_str());
+        let url = self.url.as_deref().or_else(running).unwrap_or(DEFAULT_URL).trim_end_matches('/');
+        if !url.starts_with("http://") && !url.starts_with("https://") {
+            bail!("--url must start with http:// or https://, as in {DEFAULT_URL}");
+        }
+        // The local cluster's token goes to that cluster only.
+        let local_token =
+            local.as_ref().filter(|_| nodes().any(|node| node.url == url)).map(|local| &local.token);
+        let token =
+            self.token.as_ref().or(local_token).context("no token: pass --token or set WINDLASS_TOKEN")?;
+
+        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
+        if let Some(path) = &self.ca {
+            let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+        } else if url.starts_with("http://") {
+            // Loading the system's certificates would take longer than most commands.
+            http = http.tls_certs_only([]);
+        }
+        if ["://127.", "://localhost:", "://[::1]"].iter().any(|loopback| url.contains(loopback)) {
+            http = http.no_proxy();
+        }
+        Ok(Client { http: http.build()?, url: url.into(), token: token.clone() })
+    }
+}
+
+/// One node, and the token for it.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    url: String,
+    token: String,
+}
+
+impl Client {
+    pub fn local(url: &str, token: &str) -> Self {
+        Self { http: windlass_local::http_client(), url: url.into(), token: token.into() }
+    }
+
+    /// Another node of the same cluster.
+    pub fn at(&self, url: &str) -> Self {
+        Self { url: url.into(), ..self.clone() }
+    }
+
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
+    }
+
+    /// Sends a request. A refusal becomes an error with the node's own reason.
+    pub async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        let response = request.send().await.map_err(|error| self.unreachable(error))?;
+        if response.status().is_success() { Ok(response) } else { bail!("{}", reason(response).await.0) }
+    }
+
+    /// Sends a short request and reads its JSON answer.
+    pub async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        let response = self.send(request.timeout(ANSWER_TIMEOUT)).await?;
+        response.json().await.with_context(|| format!("{} did not answer as a Windlass node does", self.url))
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.json(self.request(Method::GET, path)).await
+    }
+
+    pub fn write_request(&self, database: &str, lines: Bytes) -> RequestBuilder {
+        self.request(Method::POST, "/api/v3/write_lp")
+            .query(&[("db", database)])
+            .body(lines)
+            .timeout(ANSWER_TIMEOUT)
+    }
+
+    /// One attempt to write lines that are all well formed.
+    pub async fn write_all(&self, database: &str, lines: Bytes) -> Result<()> {
+        self.send(self.write_request(database, lines)).await.map(drop)
+    }
+
+    fn unreachable(&self, error: reqwest::Error) -> anyhow::Error {
+        anyhow::anyhow!("no answer from {}: {}", self.url, anyhow::Error::from(error).root_cause())
+    }
+}
+
+/// The message of a refusal, and its whole body if that is JSON.
+async fn reason(response: Response) -> (String, Value) {
+    let status = response.status();
+    let body: Value = response.json().await.unwrap_or_default();
+    (body["error"].as_str().map_or_else(|| format!("the server answered {status}"), String::from), body)
+}

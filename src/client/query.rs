@@ -1,0 +1,97 @@
+//! `windlass query`: runs SQL and streams the result out.
+
+use std::io::{ErrorKind, IsTerminal, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use reqwest::Method;
+use serde_json::{Map, Value, json};
+
+use super::{Client, Connection, shell};
+
+pub const FORMATS: [&str; 5] = ["pretty", "json", "jsonl", "csv", "parquet"];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The database
+    #[arg(long, short, env = "WINDLASS_DB")]
+    db: Option<String>,
+
+    /// How the result is written
+    #[arg(long, short, default_value = "pretty", value_parser = FORMATS)]
+    format: String,
+
+    /// Write the result to this file
+    #[arg(long, short)]
+    output: Option<PathBuf>,
+
+    /// The value of $NAME. What reads as a JSON number, boolean or string is one; the rest is text
+    #[arg(long = "param", short, value_name = "NAME=VALUE", value_parser = parameter)]
+    params: Vec<(String, Value)>,
+
+    /// The query. Without one, it is read from standard input, or asked for at a terminal
+    sql: Option<String>,
+
+    #[command(flatten)]
+    connection: Connection,
+}
+
+fn parameter(text: &str) -> Result<(String, Value), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
+    Ok((name.into(), serde_json::from_str(value).unwrap_or_else(|_| value.into())))
+}
+
+/// Everything about a query but its text.
+pub struct Session {
+    pub client: Client,
+    pub database: Option<String>,
+    pub format: String,
+    params: Map<String, Value>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let params = args.params.into_iter().collect();
+    let session = Session { client: args.connection.open()?, database: args.db, format: args.format, params };
+    let sql = match args.sql {
+        Some(sql) => sql,
+        None if std::io::stdin().is_terminal() && args.output.is_none() => return shell::run(session).await,
+        None => std::io::read_to_string(std::io::stdin())?,
+    };
+    let Some(path) = args.output else { return session.print(&sql).await };
+    // Opened only once the query is accepted, so that a typing mistake does not empty an earlier result.
+    let response = session.start(&sql).await?;
+    let file = std::fs::File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    copy(response, file).await
+}
+
+impl Session {
+    pub async fn print(&self, sql: &str) -> Result<()> {
+        let stdout = std::io::stdout();
+        ensure!(self.format != "parquet" || !stdout.is_terminal(), "Parquet is binary: use --output FILE");
+        let copied = copy(self.start(sql).await?, &stdout).await;
+        if copied.is_ok() && self.format == "json" && stdout.is_terminal() {
+            println!();
+        }
+        // The reader, such as `head`, has all that it wants.
+        let closed = |error: &anyhow::Error| {
+            error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe)
+        };
+        copied.or_else(|error| if closed(&error) { Ok(()) } else { Err(error) })
+    }
+
+    async fn start(&self, sql: &str) -> Result<reqwest::Response> {
+        let database =
+            self.database.as_ref().context("no database is chosen: pass --db, or \\use one at the prompt")?;
+        let query = json!({"db": database, "q": sql, "format": self.format, "params": self.params});
+        self.client.send(self.client.request(Method::POST, "/api/v3/query_sql").json(&query)).await
+    }
+}
+
+async fn copy(mut response: reqwest::Response, mut output: impl Write) -> Result<()> {
+    const CUT_SHORT: &str =
+        "the result is incomplete: the query failed part-way, and the node's log says why";
+    while let Some(chunk) = response.chunk().await.context(CUT_SHORT)? {
+        output.write_all(&chunk)?;
+    }
+    Ok(output.flush()?)
+}

@@ -1,0 +1,130 @@
+//! The prompt of `windlass query`.
+
+use std::time::Instant;
+
+use anyhow::{Result, bail, ensure};
+use rustyline::DefaultEditor;
+use rustyline::error::ReadlineError;
+
+use super::admin;
+use super::query::{FORMATS, Session};
+
+const HELP: &str = r"End SQL with a semicolon. Ctrl-C cancels a query, and Ctrl-D leaves.
+  \l          list databases        \use NAME     choose one
+  \d          list tables           \d TABLE      list a table's columns
+  \format F   pretty, json, jsonl or csv          \q  leave";
+const HISTORY_FILE: &str = ".windlass_history";
+
+pub async fn run(mut session: Session) -> Result<()> {
+    let databases = admin::databases(&session.client).await?;
+    if let (None, [only]) = (&session.database, &databases[..]) {
+        session.database = Some(only.clone());
+    }
+    println!("{HELP}");
+    let mut editor = DefaultEditor::new()?;
+    // History is a convenience: a missing or read-only home folder is no reason to stop.
+    let history = std::env::home_dir().unwrap_or_default().join(HISTORY_FILE);
+    let _ = editor.load_history(&history);
+    while let Some(statement) =
+        read_statement(&mut editor, session.database.as_deref().unwrap_or("windlass"))?
+    {
+        editor.add_history_entry(&statement)?;
+        let _ = editor.append_history(&history);
+        let outcome = tokio::select! {
+            outcome = execute(&mut session, &statement) => outcome,
+            _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("cancelled")),
+        };
+        if let Err(error) = outcome {
+            eprintln!("error: {error:#}");
+        }
+    }
+    Ok(())
+}
+
+/// Reads one backslash command or one SQL statement, or nothing if the user is leaving.
+fn read_statement(editor: &mut DefaultEditor, database: &str) -> Result<Option<String>> {
+    let mut text = String::new();
+    loop {
+        let prompt =
+            if text.is_empty() { format!("{database}> ") } else { format!("{:>1$}> ", "-", database.len()) };
+        match editor.readline(&prompt) {
+            Ok(line) if text.is_empty() && line.trim().is_empty() => {}
+            Ok(line) => text = format!("{text}{line}\n"),
+            Err(ReadlineError::Interrupted) => text.clear(),
+            Err(ReadlineError::Eof) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        }
+        match text.trim() {
+            r"\q" | "exit" | "quit" => return Ok(None),
+            statement if statement.starts_with('\\') || is_complete(statement) => {
+                return Ok(Some(statement.into()));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Whether the last thing outside quotes and comments is a semicolon.
+fn is_complete(sql: &str) -> bool {
+    let (mut closer, mut last, mut characters) = (None, ' ', sql.chars().peekable());
+    while let Some(character) = characters.next() {
+        match (closer, character) {
+            (Some(wanted), _) => closer = closer.filter(|_| character != wanted),
+            (None, '\'' | '"') => (closer, last) = (Some(character), character),
+            (None, '-') if characters.peek() == Some(&'-') => closer = Some('\n'),
+            (None, _) if !character.is_whitespace() => last = character,
+            (None, _) => {}
+        }
+    }
+    last == ';'
+}
+
+async fn execute(session: &mut Session, statement: &str) -> Result<()> {
+    let Some(command) = statement.strip_prefix('\\') else {
+        let started = Instant::now();
+        session.print(statement).await?;
+        println!("{:.1?}", started.elapsed());
+        return Ok(());
+    };
+    let (verb, argument) =
+        command.trim_end_matches(';').split_once(' ').unwrap_or((command.trim_end_matches(';'), ""));
+    match (verb, argument.trim()) {
+        ("l", "") => admin::databases(&session.client).await?.iter().for_each(|name| println!("{name}")),
+        ("use" | "c", name) if !name.is_empty() => {
+            let known = admin::databases(&session.client).await?;
+            ensure!(known.iter().any(|known| known == name), r"database not found: {name}; \l lists them");
+            session.database = Some(name.into());
+        }
+        ("d", "") => {
+            let tables =
+                "SELECT table_name FROM information_schema.tables WHERE table_schema = 'iox' ORDER BY 1";
+            session.print(tables).await?;
+        }
+        ("d", table) => {
+            let table = table.trim_matches('"').replace('\'', "''");
+            let columns = "SELECT column_name, data_type FROM information_schema.columns";
+            session
+                .print(&format!("{columns} WHERE table_schema = 'iox' AND table_name = '{table}'"))
+                .await?;
+        }
+        ("format", format) if FORMATS.contains(&format) => session.format = format.into(),
+        ("?" | "h" | "help", _) => println!("{HELP}"),
+        _ => bail!("unknown command {statement}\n{HELP}"),
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_complete;
+
+    #[test]
+    fn a_semicolon_in_quotes_or_a_comment_ends_nothing() {
+        for sql in ["select 1;", "select ';'\n; ", "select 1; -- it's done", "select 'it''s';"] {
+            assert!(is_complete(sql), "{sql}");
+        }
+        for sql in ["select 1", "select 'a;", "select \"a;", "select 1 -- done;", "select 1; 'x;"] {
+            assert!(!is_complete(sql), "{sql}");
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What `serve` and `store` share: logs, a pid file and enough file descriptors.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use windlass_local::PidFile;
+
+use crate::logging;
+
+#[derive(clap::Args)]
+#[group(id = "daemon")]
+pub struct Args<Own: clap::Args> {
+    #[command(flatten)]
+    own: Own,
+
+    /// Write the process ID to this file, and refuse to start if a running process has it locked
+    #[arg(long, env = "WINDLASS_PID_FILE", help_heading = "Process")]
+    pid_file: Option<PathBuf>,
+
+    #[command(flatten)]
+    logging: logging::Args,
+}
+
+impl<Own: clap::Args> Args<Own> {
+    /// Runs `main` as the life of this process.
+    pub fn run(self, main: fn(Own) -> Result<()>) -> ExitCode {
+        if let Err(error) = self.logging.install() {
+            return crate::report(error);
+        }
+        raise_open_file_limit();
+        // Never released, so that the lock lasts until the process is gone.
+        let claimed = self.pid_file.as_deref().map(PidFile::claim).transpose().map(std::mem::forget);
+        match claimed.and_then(|()| main(self.own)) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => {
+                tracing::error!("{error:#}");
+                ExitCode::FAILURE
+            }
+        }
+    }
+}
+
+/// The usual soft limit of 1,024 is fewer than the agents of a small site.
+fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::RLIMIT_NOFILE);
+    if let Err(error) = limit.and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard)) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

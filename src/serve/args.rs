@@ -1,0 +1,175 @@
+//! The flags of `windlass serve`.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use humantime::parse_duration;
+use windlass_blob::s3::S3Args;
+use windlass_node::NodeConfig;
+use windlass_shard::PutBudget;
+
+#[derive(clap::Args)]
+#[group(id = "serve")]
+pub struct Args {
+    /// Unique in the cluster, and the same at every start [default: the host of --advertise-url, and its port]
+    #[arg(long, env = "WINDLASS_NAME")]
+    pub name: Option<String>,
+
+    /// A folder for the disk cache. Nothing is lost with it [default: cache in memory only]
+    #[arg(long, env = "WINDLASS_DIR")]
+    pub dir: Option<PathBuf>,
+
+    /// All the memory that the node may use
+    #[arg(long, env = "WINDLASS_MEMORY", default_value = "2GiB")]
+    pub memory: ByteSize,
+
+    /// What clients must present. Give two, with a comma between, while one replaces the other
+    #[arg(long, env = "WINDLASS_TOKEN", hide_env_values = true, required = true, value_delimiter = ',')]
+    pub token: Vec<String>,
+
+    /// What other nodes must prove they know
+    #[arg(long, env = "WINDLASS_PEER_SECRET", hide_env_values = true)]
+    pub peer_secret: String,
+
+    /// How long to serve on after SIGTERM has turned /ready off. SIGINT skips it
+    #[arg(long, env = "WINDLASS_GRACE", default_value = "3s", value_parser = parse_duration)]
+    pub grace: Duration,
+
+    #[command(flatten)]
+    pub store: S3Args,
+
+    #[command(flatten)]
+    pub addresses: Addresses,
+
+    #[command(flatten)]
+    pub tls: Tls,
+
+    #[command(flatten)]
+    pub tuning: Tuning,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Addresses")]
+pub struct Addresses {
+    /// Where to listen for clients, over HTTP and Flight alike
+    #[arg(long, env = "WINDLASS_LISTEN", default_value = "127.0.0.1:8181")]
+    pub listen: SocketAddr,
+
+    /// Where to listen for other nodes [default: the address of --listen, 400 ports up]
+    #[arg(long, env = "WINDLASS_PEER_LISTEN")]
+    pub peer_listen: Option<SocketAddr>,
+
+    /// The name or address by which others reach this machine. Needed when listening on 0.0.0.0
+    #[arg(long, env = "WINDLASS_HOST")]
+    pub host: Option<String>,
+
+    /// The URL at which clients reach this very node [default: from --host and --listen]
+    #[arg(long, env = "WINDLASS_ADVERTISE_URL", value_name = "URL")]
+    pub advertise_url: Option<String>,
+
+    /// Where other nodes reach this one [default: from --host and --peer-listen]
+    #[arg(long, env = "WINDLASS_PEER_ADVERTISE", value_name = "HOST:PORT")]
+    pub peer_advertise: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "TLS")]
+pub struct Tls {
+    /// PEM certificate chain. Turns on TLS for clients and between nodes
+    #[arg(long, env = "WINDLASS_TLS_CERT", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+
+    /// PEM private key of --tls-cert
+    #[arg(long, env = "WINDLASS_TLS_KEY", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+
+    /// PEM certificate chain to use between nodes, in place of --tls-cert
+    #[arg(long, env = "WINDLASS_PEER_TLS_CERT", requires = "peer_tls_key")]
+    pub peer_tls_cert: Option<PathBuf>,
+
+    /// PEM private key of --peer-tls-cert
+    #[arg(long, env = "WINDLASS_PEER_TLS_KEY", requires = "peer_tls_cert")]
+    pub peer_tls_key: Option<PathBuf>,
+
+    /// PEM certificates that other nodes' certificates must chain to [default: this node's own]
+    #[arg(long, env = "WINDLASS_PEER_CA")]
+    pub peer_ca: Option<PathBuf>,
+}
+
+/// Each default lives with the part that it tunes.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Tuning (no promise depends on these)")]
+pub struct Tuning {
+    /// How long all nodes must have run a new feature level before it is committed [default: 1h]
+    #[arg(long, env = "WINDLASS_SOAK", value_parser = parse_duration)]
+    soak: Option<Duration>,
+
+    /// How long a node may be silent before it is suspected [default: 1200ms]
+    #[arg(long, env = "WINDLASS_FAILURE_TIMEOUT", value_parser = interval)]
+    failure_timeout: Option<Duration>,
+
+    /// About how long a write waits to be flushed from the WAL to a segment [default: 60s]
+    #[arg(long, env = "WINDLASS_FLUSH_INTERVAL", value_parser = interval)]
+    flush_interval: Option<Duration>,
+
+    /// How long a busy node gathers writes for one WAL object
+    #[arg(long, env = "WINDLASS_WAL_LINGER", value_parser = parse_duration)]
+    wal_linger: Option<Duration>,
+
+    /// WAL objects a second that this node may put: a number, "unlimited" or "auto" [default: auto]
+    #[arg(long, env = "WINDLASS_WAL_PUTS", value_name = "RATE", value_parser = put_budget)]
+    wal_puts: Option<PutBudget>,
+
+    /// A shard that takes fewer points a second is never split
+    #[arg(long, env = "WINDLASS_SPLIT_ABOVE", value_name = "POINTS")]
+    split_above: Option<u64>,
+
+    /// How often shards are split and moved to even out the load [default: 5s]
+    #[arg(long, env = "WINDLASS_BALANCE_INTERVAL", value_parser = interval)]
+    balance_interval: Option<Duration>,
+
+    /// How much of the disk the cache in --dir may take [default: 8GiB]
+    #[arg(long, env = "WINDLASS_DISK_CACHE")]
+    disk_cache: Option<ByteSize>,
+
+    /// How long a query may run
+    #[arg(long, env = "WINDLASS_QUERY_TIMEOUT", value_parser = interval)]
+    pub query_timeout: Option<Duration>,
+
+    /// Threads that serve requests. Flushes, compactions and scans have others
+    #[arg(long, env = "WINDLASS_THREADS")]
+    pub threads: Option<NonZeroUsize>,
+}
+
+fn interval(text: &str) -> Result<Duration, String> {
+    let duration = parse_duration(text).map_err(|error| error.to_string())?;
+    if duration.is_zero() { Err("it must be more than zero".into()) } else { Ok(duration) }
+}
+
+fn put_budget(text: &str) -> Result<PutBudget, &'static str> {
+    match (text, text.parse::<f64>()) {
+        ("auto", _) => Ok(PutBudget::Automatic),
+        ("unlimited", _) => Ok(PutBudget::Unlimited),
+        (_, Ok(rate)) if rate.is_finite() && rate >= 1.0 => Ok(PutBudget::PerSecond(rate)),
+        _ => Err("expected a number from 1 up, unlimited or auto"),
+    }
+}
+
+impl Tuning {
+    pub fn apply(&self, config: &mut NodeConfig) {
+        fn set<T>(setting: &mut T, given: Option<T>) {
+            given.into_iter().for_each(|given| *setting = given);
+        }
+        set(&mut config.cluster.soak, self.soak);
+        set(&mut config.cluster.failure_timeout, self.failure_timeout);
+        set(&mut config.cluster.split_above, self.split_above);
+        set(&mut config.cluster.balance_interval, self.balance_interval);
+        set(&mut config.shards.flush_interval, self.flush_interval);
+        set(&mut config.shards.wal_linger, self.wal_linger);
+        set(&mut config.shards.wal_budget, self.wal_puts);
+        set(&mut config.shards.disk_cache_bytes, self.disk_cache.map(|size| size.as_u64()));
+    }
+}

@@ -1,0 +1,150 @@
+//! `windlass serve`: one database node.
+
+mod args;
+mod tls;
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use windlass_base::Env;
+use windlass_blob::Bucket;
+use windlass_blob::s3::S3;
+use windlass_node::{Node, NodeConfig};
+use windlass_peer::{PeerTls, TcpConfig, TcpNetwork};
+use windlass_server::{Config, Listener, Server, Tokens};
+use windlass_sql::{Engine, Limits};
+
+pub use self::args::Args;
+use self::tls::tls_configs;
+
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// Bulk work has threads of its own, and each further worker adds wake-ups to every request.
+const DEFAULT_MAX_THREADS: usize = 4;
+const PEER_PORT_OFFSET: u16 = 400;
+const MIN_SECRET_BYTES: usize = 16;
+
+/// How `--memory` is shared out. The rest is for code, stacks, connections and the allocator's slack.
+struct Memory {
+    node: usize,
+    requests: usize,
+    queries: usize,
+}
+
+impl Memory {
+    /// Below this, the 10 MiB body that clients rely on would not fit.
+    const MIN: ByteSize = ByteSize::mib(320);
+
+    fn share(total: ByteSize) -> Result<Self> {
+        ensure!(total >= Self::MIN, "--memory must be at least {}", Self::MIN);
+        let eighth = total.as_u64() as usize / 8;
+        Ok(Self { node: 4 * eighth, requests: eighth, queries: eighth })
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let threads = args.tuning.threads.map_or(cores.min(DEFAULT_MAX_THREADS), NonZeroUsize::get);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    // On a worker, the accept loop hands a connection over without waking another thread.
+    let outcome = runtime.block_on(runtime.spawn(serve(args)));
+    // Whatever still runs is background work that is safe to lose, as in a crash.
+    runtime.shutdown_background();
+    outcome?
+}
+
+async fn serve(args: Args) -> Result<()> {
+    let stop = stop_signal(args.grace)?;
+    let (env, memory) = (Env::system(), Memory::share(args.memory)?);
+    let tokens = Tokens::new(args.token.clone())?;
+    let bucket = Bucket::new(&env, Arc::new(S3::new(&args.store)?));
+    let (listener, url) = listen_for_clients(&args)?;
+    let network = listen_for_peers(&env, &args).await?;
+
+    let name =
+        args.name.clone().unwrap_or_else(|| url.split_once("://").map_or(&*url, |(_, rest)| rest).into());
+    tracing::info!(name, url, version = VERSION, "starting");
+    let mut config = NodeConfig::new(name, url, VERSION.into(), memory.node);
+    config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));
+    args.tuning.apply(&mut config);
+    let node = Node::start(&env, bucket, network, config);
+
+    let mut limits = Limits::with_memory(memory.queries);
+    limits.time = args.tuning.query_timeout.unwrap_or(limits.time);
+    let config = Config { tokens, version: VERSION.into(), request_memory_bytes: memory.requests };
+    let server = Server::new(&env, node.clone(), Engine::new(&env, limits), config);
+    tokio::select! {
+        () = server.run(listener, stop) => Ok(()),
+        fatal = node.fatal() => Err(fatal.into()),
+    }
+}
+
+/// Resolves to the grace time once the process is told to stop.
+fn stop_signal(grace: Duration) -> Result<impl Future<Output = Duration>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => grace,
+            _ = interrupt.recv() => Duration::ZERO,
+        }
+    })
+}
+
+/// The client port, and its URL.
+fn listen_for_clients(args: &Args) -> Result<(Listener, String)> {
+    let files = args.tls.tls_cert.as_deref().zip(args.tls.tls_key.as_deref());
+    let tls = files.map(|(chain, key)| tls_configs(chain, key, None)).transpose()?;
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    let listener = Listener::bind(args.addresses.listen, tls.map(|(server, _)| server))?;
+    let url = match &args.addresses.advertise_url {
+        Some(url) => url.trim_end_matches('/').into(),
+        None => format!("{scheme}://{}", reachable(args, listener.address()?)?),
+    };
+    Ok((listener, url))
+}
+
+async fn listen_for_peers(env: &Env, args: &Args) -> Result<Arc<TcpNetwork>> {
+    let (addresses, tls) = (&args.addresses, &args.tls);
+    ensure!(
+        args.peer_secret.len() >= MIN_SECRET_BYTES,
+        "the peer secret needs at least {MIN_SECRET_BYTES} characters"
+    );
+    let beside_clients =
+        SocketAddr::new(addresses.listen.ip(), addresses.listen.port().saturating_add(PEER_PORT_OFFSET));
+    let address = addresses.peer_listen.unwrap_or(beside_clients);
+    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let advertise = match &addresses.peer_advertise {
+        Some(address) => address.clone(),
+        None => reachable(args, listener.local_addr()?)?,
+    };
+    let chain = tls.peer_tls_cert.as_deref().or(tls.tls_cert.as_deref());
+    let files = chain.zip(tls.peer_tls_key.as_deref().or(tls.tls_key.as_deref()));
+    ensure!(files.is_some() || tls.peer_ca.is_none(), "--peer-ca needs --tls-cert or --peer-tls-cert");
+    let tls = files.map(|(chain, key)| tls_configs(chain, key, tls.peer_ca.as_deref())).transpose()?;
+    let tls = tls.map(|(server, client)| PeerTls { server: server.into(), client: client.into() });
+    Ok(TcpNetwork::start(
+        env,
+        listener,
+        TcpConfig { advertise: advertise.into(), secret: args.peer_secret.clone(), tls },
+    ))
+}
+
+/// The `host:port` at which others reach a port of this process.
+fn reachable(args: &Args, bound: SocketAddr) -> Result<String> {
+    Ok(match &args.addresses.host {
+        Some(host) if host.contains(':') => format!("[{host}]:{}", bound.port()),
+        Some(host) => format!("{host}:{}", bound.port()),
+        None => {
+            ensure!(
+                !bound.ip().is_unspecified(),
+                "others cannot reach {bound}: name this machine with --host"
+            );
+            bound.to_string()
+        }
+    })
+}

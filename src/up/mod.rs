@@ -1,0 +1,185 @@
+//! `windlass up`: a whole cluster on loopback, each node a process of its own.
+
+mod demo;
+mod supervisor;
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tokio::signal::unix::{SignalKind, signal};
+use windlass_local::{Cluster, Layout, MAX_NODES, MAX_STORES, PORTS, PidFile, Role, Storage};
+
+use self::supervisor::Supervisor;
+
+pub const DEFAULT_DIR: &str = ".windlass";
+const DEFAULT_STORES: u16 = 3;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Database nodes to start
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=MAX_NODES as i64))]
+    nodes: u16,
+
+    /// Store processes to start [default: 3, or as many as the folder was made with]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=MAX_STORES as i64))]
+    store_nodes: Option<u16>,
+
+    /// Where the data, the logs and cluster.json are kept
+    #[arg(long, env = "WINDLASS_CLUSTER_DIR", default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+
+    /// The first node's port. Every other port lies in the 1,000 from here
+    #[arg(long, default_value_t = 8181, value_parser = clap::value_parser!(u16).range(1..=(u16::MAX - PORTS) as i64))]
+    port: u16,
+
+    /// Slow the store down to stand in for S3, for example 50,15
+    #[arg(long, value_name = "PUT_MS,GET_MS")]
+    store_latency: Option<String>,
+
+    /// Feed in a small simulated wind farm
+    #[arg(long)]
+    demo: bool,
+
+    #[command(flatten)]
+    external: External,
+
+    /// Flags for every `windlass serve`
+    #[arg(last = true, value_name = "SERVE_FLAGS")]
+    serve_flags: Vec<String>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "An existing bucket, in place of store processes")]
+struct External {
+    /// The S3 endpoint
+    #[arg(long, conflicts_with_all = ["store_nodes", "store_latency"], requires_all = ["store_access_key", "store_secret_key"])]
+    store: Option<String>,
+
+    #[arg(long, default_value = "windlass")]
+    store_bucket: String,
+
+    #[arg(long, env = "WINDLASS_STORE_ACCESS_KEY", hide_env_values = true)]
+    store_access_key: Option<String>,
+
+    #[arg(long, env = "WINDLASS_STORE_SECRET_KEY", hide_env_values = true)]
+    store_secret_key: Option<String>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let dir = std::path::absolute(&args.dir)?;
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&dir)
+        .with_context(|| format!("cannot create {}", dir.display()))?;
+    let _alone = PidFile::claim(&dir.join("up.pid"))?;
+    let earlier = Cluster::path(&dir).exists().then(|| Cluster::read(&dir)).transpose()?;
+    for process in earlier.iter().flat_map(|earlier| &earlier.processes) {
+        if let Some(pid) = process.running_pid() {
+            anyhow::bail!(
+                "{} of an earlier run is still running as process {pid}; stop it first",
+                process.name
+            );
+        }
+    }
+    let layout = Layout {
+        binary: std::env::current_exe()?,
+        dir: dir.clone(),
+        port: args.port,
+        nodes: args.nodes,
+        storage: args.storage(earlier.as_ref())?,
+        serve_flags: args.serve_flags.clone(),
+    };
+
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut stop_requested = async || {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    };
+    let mut supervisor = Supervisor::new(&dir, layout.plan(earlier.as_ref()));
+    let outcome = tokio::select! {
+        outcome = operate(&mut supervisor, &args) => outcome,
+        () = stop_requested() => Ok(()),
+    };
+    tokio::select! {
+        () = supervisor.stop() => {}
+        // A second Ctrl-C loses nothing: what was acknowledged is already in the store.
+        () = stop_requested() => {}
+    }
+    supervisor.kill().await;
+    outcome
+}
+
+async fn operate(supervisor: &mut Supervisor, args: &Args) -> Result<()> {
+    supervisor.start().await?;
+    let cluster = supervisor.cluster().clone();
+    let farm = match args.demo {
+        true => Some(demo::Farm::with_history(&cluster).await?),
+        false => None,
+    };
+    print!("{}", welcome(&cluster, &args.dir, args.demo));
+    if let Some(farm) = farm {
+        tokio::spawn(farm.run());
+    }
+    supervisor.report_exits().await
+}
+
+impl Args {
+    fn storage(&self, earlier: Option<&Cluster>) -> Result<Storage> {
+        let External { store, store_bucket, store_access_key, store_secret_key } = &self.external;
+        // Only store processes that have run have data to lose.
+        let has_data = |dir: &Path| dir.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        let made_with = earlier
+            .filter(|cluster| cluster.with_role(Role::Store).any(|store| has_data(&store.dir)))
+            .map(|cluster| cluster.with_role(Role::Store).count() as u16);
+        let processes =
+            if store.is_some() { 0 } else { self.store_nodes.or(made_with).unwrap_or(DEFAULT_STORES) };
+        if let Some(made_with) = made_with {
+            ensure!(
+                made_with == processes,
+                "{} holds data on {made_with} store processes, not {processes}; leave the flag out or use another --dir",
+                self.dir.display()
+            );
+        }
+        Ok(match (store.clone(), store_access_key.clone(), store_secret_key.clone()) {
+            (Some(url), Some(access_key), Some(secret_key)) => {
+                Storage::External { url, bucket: store_bucket.clone(), access_key, secret_key }
+            }
+            _ => Storage::Bundled { processes, latency: self.store_latency.clone() },
+        })
+    }
+}
+
+/// What the user sees once the cluster works: a write and a query to paste.
+fn welcome(cluster: &Cluster, dir: &Path, demo: bool) -> String {
+    let urls: Vec<_> = cluster.with_role(Role::Node).map(|node| node.url.as_str()).collect();
+    let (first, last, token) = (urls[0], urls[urls.len() - 1], &cluster.token);
+    let (nodes, stores) = (urls.len(), cluster.with_role(Role::Store).count());
+    let feed = if demo {
+        format!("A simulated wind farm is writing to the database {}.\n", demo::DATABASE)
+    } else {
+        String::new()
+    };
+    format!(
+        r#"ready: {nodes} nodes and {stores} store processes, with data and logs in {dir}
+
+  export WINDLASS_URL={first} WINDLASS_TOKEN={token}
+
+Write to one node:
+  curl -H "Authorization: Bearer $WINDLASS_TOKEN" '{first}/api/v3/write_lp?db=plant' -d 'turbine,id=WT01 kw=1500.5'
+
+Query another:
+  curl -H "Authorization: Bearer $WINDLASS_TOKEN" '{last}/api/v3/query_sql?db=plant&format=pretty' -G --data-urlencode 'q=SELECT * FROM turbine'
+
+Open the console:
+  {first}/#token={token}
+
+{feed}Ctrl-C stops the cluster and keeps its data.
+"#,
+        dir = dir.display()
+    )
+}

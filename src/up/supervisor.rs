@@ -1,0 +1,119 @@
+//! Starts the processes of a local cluster, reports their deaths, and stops them in a safe order.
+
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep};
+use windlass_local::{Cluster, Lifetime, Process, Role, Signal, http_client};
+
+const START_PATIENCE: Duration = Duration::from_secs(120);
+/// For each role. A node that cannot flush in this time is killed, and its WAL is replayed at the next start.
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(10);
+
+pub struct Supervisor {
+    dir: PathBuf,
+    cluster: Cluster,
+    /// Those that have not been seen to exit.
+    children: Vec<(Process, Child)>,
+}
+
+impl Supervisor {
+    pub fn new(dir: &Path, cluster: Cluster) -> Self {
+        Self { dir: dir.into(), cluster, children: Vec::new() }
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Starts the store and then the nodes, and returns when all are ready.
+    pub async fn start(&mut self) -> Result<()> {
+        // The secrets are on disk before any data depends on them.
+        self.cluster.write(&self.dir)?;
+        for role in [Role::Store, Role::Node] {
+            for process in self.cluster.processes.iter_mut().filter(|process| process.role == role) {
+                let child = process.spawn(Lifetime::Bound)?;
+                self.children.push((process.clone(), child));
+            }
+            self.cluster.write(&self.dir)?;
+            // One process can wait for ever on another that has died, so any exit ends the wait.
+            let waiting: Vec<_> = self.cluster.with_role(role).cloned().collect();
+            tokio::select! {
+                ready = all_ready(&waiting) => ready?,
+                exit = self.next_exit() => bail!("{}", exit?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Says so whenever a process ends. It is not restarted.
+    pub async fn report_exits(&mut self) -> Result<()> {
+        loop {
+            eprintln!("{}", self.next_exit().await?);
+        }
+    }
+
+    async fn next_exit(&mut self) -> Result<String> {
+        let mut exits = signal(SignalKind::child())?;
+        loop {
+            for index in 0..self.children.len() {
+                if let Some(status) = self.children[index].1.try_wait()? {
+                    let (process, _) = self.children.swap_remove(index);
+                    return Ok(match status.code() {
+                        Some(0) => format!("{} has stopped", process.name),
+                        Some(_) => format!("{} has failed ({status}). {}", process.name, process.log_tail()),
+                        None => format!("{} has ended ({status})", process.name),
+                    });
+                }
+            }
+            exits.recv().await;
+        }
+    }
+
+    /// Stops the nodes first, because they flush to the store.
+    pub async fn stop(&mut self) {
+        // Others may have restarted processes or added some.
+        if let Ok(current) = Cluster::read(&self.dir) {
+            self.cluster = current;
+        }
+        // SIGINT skips a node's grace time: no load balancer is waiting to turn elsewhere.
+        self.end(Role::Node, Signal::SIGINT).await;
+        self.end(Role::Store, Signal::SIGTERM).await;
+    }
+
+    /// Kills whatever is left.
+    pub async fn kill(&mut self) {
+        for (_, mut child) in self.children.drain(..) {
+            // Both fail only if the child is already gone.
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+        self.end(Role::Node, Signal::SIGKILL).await;
+        self.end(Role::Store, Signal::SIGKILL).await;
+    }
+
+    async fn end(&self, role: Role, signal: Signal) {
+        for process in self.cluster.with_role(role) {
+            process.signal(signal);
+            process.signal(Signal::SIGCONT);
+        }
+        let deadline = Instant::now() + STOP_PATIENCE;
+        while self.cluster.with_role(role).any(|process| process.running_pid().is_some())
+            && Instant::now() < deadline
+        {
+            sleep(POLL).await;
+        }
+    }
+}
+
+async fn all_ready(processes: &[Process]) -> Result<()> {
+    let client = http_client();
+    for process in processes {
+        process.wait_ready(&client, START_PATIENCE, || false).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,111 @@
+//! `windlass upgrade`.
+
+mod restart;
+mod roll;
+
+use std::fmt::Write;
+
+use anyhow::Result;
+use reqwest::Method;
+use windlass_server::api::ClusterView;
+
+use crate::client::{Client, Connection};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show each node's version, the feature level, and whether a rollback is still possible
+    Status {
+        /// Print it as GET /api/cluster does
+        #[arg(long)]
+        json: bool,
+    },
+    /// Restart the nodes one at a time, waiting for health in between
+    Roll(roll::Args),
+    /// Keep the feature level from rising by itself, so that a rollback stays possible
+    Hold,
+    /// End a hold
+    Resume,
+    /// Raise the feature level now. Older releases can never join again
+    Finalize,
+    /// Stop expecting a retired node back
+    Forget { name: String },
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let open = || args.connection.open();
+    let view = match args.command {
+        Command::Roll(roll) => return roll::run(roll, &args.connection).await,
+        Command::Status { json: true } => {
+            println!("{:#}", open()?.get::<serde_json::Value>("/api/cluster").await?);
+            return Ok(());
+        }
+        Command::Status { json: false } => best_informed(&open()?).await?,
+        Command::Hold => order(&open()?, "hold", &[]).await?,
+        Command::Resume => order(&open()?, "resume", &[]).await?,
+        Command::Finalize => order(&open()?, "finalize", &[]).await?,
+        Command::Forget { name } => order(&open()?, "forget", &[("name", &name)]).await?,
+    };
+    print!("{}", status(&view)?);
+    Ok(())
+}
+
+async fn order(client: &Client, action: &str, parameters: &[(&str, &str)]) -> Result<ClusterView> {
+    client.json(client.request(Method::POST, &format!("/api/upgrade/{action}")).query(parameters)).await
+}
+
+/// Only a node of the new release can name what that release unlocks.
+async fn best_informed(client: &Client) -> Result<ClusterView> {
+    let view: ClusterView = client.get("/api/cluster").await?;
+    Ok(match view.nodes.iter().max_by_key(|node| node.level) {
+        Some(newest) if !view.upgrade.blockers.is_empty() => {
+            client.at(&newest.url).get("/api/cluster").await.unwrap_or(view)
+        }
+        _ => view,
+    })
+}
+
+fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
+    let members = view.nodes.iter().map(|node| {
+        let role = if view.coordinator.as_ref() == Some(&node.name) { " (coordinator)" } else { "" };
+        [node.name.clone(), node.version.clone(), node.level.to_string(), format!("{}{role}", node.state)]
+    });
+    let absent = view
+        .absent
+        .iter()
+        .map(|node| [node.name.clone(), node.version.clone(), node.level.to_string(), node.state.clone()]);
+    let rows: Vec<_> = [["NODE", "VERSION", "LEVEL", "STATE"].map(String::from)]
+        .into_iter()
+        .chain(members)
+        .chain(absent)
+        .collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    let (names, versions, mut text) = (width(0), width(1), String::new());
+    for [name, version, level, state] in &rows {
+        writeln!(text, "{name:names$}  {version:versions$}  {level:5}  {state}")?;
+    }
+
+    let (committed, upgrade) = (view.committed_level, &view.upgrade);
+    writeln!(text, "\nCommitted level: {committed}{}", if view.held { ", on hold" } else { "" })?;
+    if upgrade.newest_level > committed {
+        let unlocks =
+            if upgrade.unlocks.is_empty() { "nothing named".into() } else { upgrade.unlocks.join(", ") };
+        writeln!(text, "Level {} unlocks: {unlocks}", upgrade.newest_level)?;
+        writeln!(text, "Rollback: possible, to any release that supports level {committed}")?;
+    } else {
+        writeln!(text, "Rollback: not possible to a release below level {committed}")?;
+    }
+    writeln!(text, "{}", upgrade.summary)?;
+    if view.stale {
+        writeln!(text, "The store is not answering, so this may be out of date.")?;
+    }
+    Ok(text)
+}

@@ -1,0 +1,107 @@
+//! The two ways in which a roll restarts a process.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use tokio::process::Command;
+use windlass_local::{Cluster, Lifetime, Role, http_client};
+use windlass_server::api::NodeView;
+
+use crate::client::Client;
+
+pub enum Restarter {
+    /// The operator's shell command.
+    Command(String),
+    Local(Local),
+}
+
+impl Restarter {
+    pub async fn restart(&self, node: &NodeView) -> Result<()> {
+        let command = match self {
+            Self::Local(local) => return local.restart(&node.name).await,
+            Self::Command(command) => command,
+        };
+        let url = reqwest::Url::parse(&node.url).with_context(|| format!("{} has a bad URL", node.name))?;
+        // Variables, not substitution: a node chooses its own name, and must not choose what runs here.
+        let variables = [
+            ("NODE_NAME", &*node.name),
+            ("NODE_URL", &node.url),
+            ("NODE_HOST", url.host_str().unwrap_or("")),
+        ];
+        let mut shell = Command::new("sh");
+        let status = shell
+            .args(["-c", command])
+            .envs(variables)
+            .stdin(Stdio::null())
+            .kill_on_drop(true)
+            .status()
+            .await?;
+        ensure!(status.success(), "the command for {} ended with {status}", node.name);
+        Ok(())
+    }
+}
+
+/// A cluster started with `up`.
+pub struct Local {
+    dir: PathBuf,
+    cluster: Mutex<Cluster>,
+    binary: Option<PathBuf>,
+    patience: Duration,
+}
+
+impl Local {
+    pub fn open(dir: &Path, binary: Option<&Path>, patience: Duration) -> Result<Self> {
+        let cluster =
+            Cluster::read(dir).context("no cluster started with `up` was found: pass --dir, or --exec")?;
+        let binary = binary.map(std::path::absolute).transpose()?;
+        if let Some(binary) = &binary {
+            // Found out before any node is stopped.
+            let version = std::process::Command::new(binary).arg("--version").output();
+            let version = version.with_context(|| format!("cannot run {}", binary.display()))?;
+            ensure!(
+                version.stdout.starts_with(b"windlass "),
+                "{} is not a windlass binary",
+                binary.display()
+            );
+        }
+        Ok(Self { dir: dir.into(), cluster: Mutex::new(cluster), binary, patience })
+    }
+
+    pub fn client(&self) -> Result<Client> {
+        let cluster = self.cluster.lock();
+        let node = cluster.with_role(Role::Node).find(|node| node.running_pid().is_some());
+        Ok(Client::local(&node.context("no node is running")?.url, &cluster.token))
+    }
+
+    pub fn names(&self, role: Role) -> Vec<String> {
+        self.cluster.lock().with_role(role).map(|process| process.name.clone()).collect()
+    }
+
+    /// Stopping a store process while another is behind would stop the store.
+    pub async fn wait_for_store(&self) -> Result<()> {
+        let stores: Vec<_> = self.cluster.lock().with_role(Role::Store).cloned().collect();
+        for store in stores {
+            store.wait_ready(&http_client(), self.patience, || store.running_pid().is_none()).await?;
+        }
+        Ok(())
+    }
+
+    /// Drains the process, starts it again and waits until it is ready.
+    pub async fn restart(&self, name: &str) -> Result<()> {
+        let mut process = self.cluster.lock().process(name)?.clone();
+        process.stop(self.patience).await?;
+        if let Some(binary) = &self.binary {
+            process.set_binary(binary);
+        }
+        let mut child = process.spawn(Lifetime::Detached)?;
+        {
+            let mut cluster = self.cluster.lock();
+            *cluster.process_mut(name)? = process.clone();
+            cluster.write(&self.dir)?;
+        }
+        process.wait_ready(&http_client(), self.patience, || !matches!(child.try_wait(), Ok(None))).await
+    }
+}

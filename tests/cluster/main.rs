@@ -1,0 +1,11 @@
+//! Tests of the real binary, as clusters of real processes.
+//!
+//! With `WINDLASS_TEST_MINIO` set to a MinIO binary, the clusters keep their data there.
+
+mod cases;
+mod commands;
+mod http;
+mod limits;
+mod restarts;
+mod support;
+mod tls;

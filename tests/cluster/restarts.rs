@@ -1,0 +1,143 @@
+//! Restarts, planned and not.
+
+use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::future::join_all;
+use reqwest::Method;
+use windlass_harness::Signal;
+
+use crate::support::{Fixture, send};
+
+const DATABASES: usize = 6;
+
+/// Adds one row and one new column to each database.
+async fn write_round(cluster: &Fixture, round: u64) {
+    for database in 0..DATABASES {
+        cluster.write(database, &format!("db{database}"), format!("t f{round}=1 {round}")).await.expect(204);
+    }
+}
+
+async fn assert_rounds(cluster: &Fixture, rounds: u64) {
+    for database in 0..DATABASES {
+        assert_eq!(cluster.count(database + 1, &format!("db{database}"), "t").await, rounds);
+    }
+}
+
+#[tokio::test]
+async fn up_reopens_its_data_after_a_stop_and_after_a_crash() {
+    let cluster = Fixture::start(3, &[]).await;
+    let mode = std::fs::metadata(cluster.dir().join("cluster.json")).unwrap().permissions().mode();
+    assert_eq!(mode & 0o077, 0);
+
+    write_round(&cluster, 1).await;
+    // `up` must also stop a process that it did not start.
+    cluster.restart("node2").await.unwrap();
+    cluster.stop().await.unwrap();
+    assert!(cluster.processes().iter().all(|process| !cluster.is_running(&process.name)));
+    cluster.reopen().await.unwrap();
+    assert_rounds(&cluster, 1).await;
+
+    write_round(&cluster, 2).await;
+    cluster.reopen().await.unwrap();
+    assert_rounds(&cluster, 2).await;
+}
+
+#[tokio::test]
+async fn a_killed_node_loses_nothing_with_its_disk_and_another_can_be_added() {
+    let cluster = Fixture::start(3, &[]).await;
+    write_round(&cluster, 1).await;
+    cluster.kill("node1").await.unwrap();
+    cluster.wipe("node1").unwrap();
+    for database in 0..DATABASES {
+        assert_eq!(cluster.count(1, &format!("db{database}"), "t").await, 1);
+    }
+    cluster.launch("node1").await.unwrap();
+    cluster.add_node().await.unwrap();
+    write_round(&cluster, 2).await;
+    assert_rounds(&cluster, 2).await;
+}
+
+#[tokio::test]
+async fn a_draining_node_is_not_ready_but_still_serves() {
+    let cluster = Fixture::start(2, &["--grace", "1h"]).await;
+    write_round(&cluster, 1).await;
+    cluster.signal("node1", Signal::SIGTERM).unwrap();
+    while cluster.get(0, "/ready").await.status == 200 {}
+    write_round(&cluster, 2).await;
+    assert_rounds(&cluster, 2).await;
+    assert_eq!(cluster.get(0, "/health").await.expect(200).headers["connection"], "close");
+}
+
+/// Writes and reads back through whichever nodes say they are ready. Any failed request fails the test.
+async fn keep_busy(cluster: &Fixture, database: usize, done: &AtomicBool) {
+    let (name, mut rows) = (format!("db{database}"), 0);
+    for node in database.. {
+        if done.load(Relaxed) {
+            break;
+        }
+        let ready = async || {
+            cluster
+                .anonymous(node, Method::GET, "/ready")
+                .send()
+                .await
+                .is_ok_and(|answer| answer.status() == 200)
+        };
+        if ready().await {
+            rows += 1;
+            cluster.write(node, &name, format!("t f{}=1 {rows}", rows / 10)).await.expect(204);
+        }
+        if rows > 0 && ready().await {
+            assert_eq!(cluster.count(node, &name, "t").await, rows);
+        }
+    }
+    assert!(rows > 0);
+}
+
+#[tokio::test]
+async fn a_roll_restarts_every_process_and_fails_no_request() {
+    let cluster = Fixture::start(3, &[]).await;
+    let pids =
+        || cluster.processes().iter().map(|process| process.running_pid().unwrap()).collect::<Vec<_>>();
+    let (before, done) = (pids(), AtomicBool::new(false));
+    let roll = async {
+        let ran = cluster.command(&["upgrade", "roll", "--dir", "."], b"").await;
+        done.store(true, Relaxed);
+        ran.ok()
+    };
+    let (progress, _) =
+        tokio::join!(roll, join_all((0..4).map(|database| keep_busy(&cluster, database, &done))));
+    assert!(progress.contains("[3/3]"), "{progress}");
+    assert!(pids().iter().all(|pid| !before.contains(pid)));
+}
+
+#[tokio::test]
+async fn a_roll_stops_at_a_failure_and_resumes_where_it_was() {
+    let cluster = Fixture::start(3, &["--grace", "0s"]).await;
+    // The command asks this test to restart the node, and fails for the second one.
+    let command = "echo $NODE_NAME >> asked; [ $(wc -l < asked) != 2 ]";
+    let asked = || std::fs::read_to_string(cluster.dir().join("asked")).unwrap_or_default();
+    let restart_number = async |number: usize| {
+        while asked().lines().count() <= number {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        cluster.restart(asked().lines().nth(number).unwrap()).await.unwrap();
+    };
+
+    let first = ["upgrade", "roll", "--exec", command];
+    let error = tokio::join!(cluster.command(&first, b""), restart_number(0)).0.failed();
+    let mark = error.split("--resume ").nth(1).unwrap().split(':').next().unwrap();
+    let second = ["upgrade", "roll", "--exec", command, "--resume", mark];
+    let rest = async {
+        restart_number(2).await;
+        restart_number(3).await;
+    };
+    assert!(tokio::join!(cluster.command(&second, b""), rest).0.ok().contains("[2/2]"));
+    let order: Vec<_> = asked().lines().map(String::from).collect();
+    assert!(order.len() == 4 && !order[1..].contains(&order[0]), "{order:?}");
+
+    cluster.drain("node3").await.unwrap();
+    assert!(cluster.command(&first, b"").await.failed().contains("node3 is down"));
+    send(cluster.request(0, Method::POST, "/api/upgrade/forget?name=node2")).await.expect(409);
+    assert!(!cluster.command(&["upgrade", "forget", "node3"], b"").await.ok().contains("node3"));
+}
