@@ -30,7 +30,7 @@ pub struct Engine {
     pub(crate) env: Env,
     pub(crate) sizes: Sizes,
     cluster: ClusterId,
-    cache: Arc<Cache<(SegmentId, Option<TableId>), Decoded, ByHeapBytes, Hasher>>,
+    cache: Arc<Cache<CacheKey, Decoded, ByHeapBytes, Hasher>>,
 }
 
 /// How work is divided. No answer depends on these; tests shrink them to reach every seam.
@@ -41,6 +41,9 @@ pub struct Sizes {
     /// The number of values, roughly, that a scan decodes as one job.
     pub slice_cost: usize,
 }
+
+/// Without a table, the root.
+type CacheKey = (SegmentId, Option<TableId>);
 
 #[derive(Clone)]
 enum Decoded {

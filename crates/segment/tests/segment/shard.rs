@@ -23,8 +23,12 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(seed: u64) -> Self {
+        Self::on(Engine::new(Env::seeded(seed), CLUSTER, 1 << 20))
+    }
+
+    pub fn on(engine: Engine) -> Self {
         Self {
-            engine: Engine::new(Env::seeded(seed), CLUSTER, 1 << 20),
+            engine,
             segments: Vec::new(),
             memtables: Default::default(),
             hashes: 0..=u64::MAX,
