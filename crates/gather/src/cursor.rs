@@ -44,7 +44,7 @@ impl Cursor {
         query: QueryId,
         catalog: &Catalog,
         shard: &Shard,
-        planned_at: Sequence,
+        keep_above: Sequence,
         scan: &Scan,
     ) -> Result<(Self, Page), Setback> {
         let member = shard.owner.and_then(|owner| catalog.member(owner));
@@ -53,7 +53,7 @@ impl Cursor {
         let id = CursorId(reader.env.random());
         let mut cursor = Self { reader: reader.clone(), owner, address, id, next_page: 0, open: true };
         let (asker, epoch, scan) = (reader.log.incarnation(), shard.epoch, scan.clone());
-        let open = Open { cursor: id, query, asker, shard: shard.id, epoch, planned_at, scan };
+        let open = Open { cursor: id, query, asker, shard: shard.id, epoch, keep_above, scan };
         let reply = cursor.call(Request::Open(open).encode()).await?;
         // An owner closes a cursor whose first reply is its last.
         cursor.open = matches!(reply, Reply::Working | Reply::Page(Page { last: false, .. }));
@@ -67,7 +67,8 @@ impl Cursor {
 
     /// The frames from `first` on. Once one has been handed out, the scan cannot start again elsewhere.
     pub fn frames(self, first: Page) -> impl Stream<Item = Result<Frame, Error>> + Send {
-        futures::stream::try_unfold((Some(self), Some(first)), |(mut cursor, mut first)| async move {
+        let run = first.run;
+        futures::stream::try_unfold((Some(self), Some(first)), move |(mut cursor, mut first)| async move {
             while let Some(open) = &mut cursor {
                 let page = match first.take() {
                     Some(page) => page,
@@ -76,6 +77,9 @@ impl Cursor {
                         Setback::Final(error) => error,
                     })?,
                 };
+                if page.run != run {
+                    return Err(Error::Unavailable("a scan broke off: its owner started it again".into()));
+                }
                 cursor.take_if(|_| page.last);
                 if let Some(frame) = page.frame {
                     return Ok(Some((frame, (cursor, None))));

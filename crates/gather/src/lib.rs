@@ -7,7 +7,8 @@
 //! An owner may hold rows that were written under a newer catalog than the planner saw. If that catalog
 //! gave the table a tag, two series could look like one. So each snapshot reports its highest stamp, and
 //! if the table changed by then the scan fails with [`Error::Replan`]. The owners keep those snapshots for
-//! the second try, which therefore cannot be overtaken again, however fast columns are being added.
+//! the second try, and all snapshots for the third. So a scan is overtaken twice at most, however fast
+//! columns are being added.
 //!
 //! This crate knows nothing of SQL, nor of how an owner stores its rows.
 

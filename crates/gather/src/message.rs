@@ -48,9 +48,9 @@ pub struct Open {
     pub asker: Incarnation,
     pub shard: ShardId,
     pub epoch: Epoch,
-    /// The catalog that the scan was planned against. A snapshot with a higher stamp may make the query
-    /// plan again, so the owner keeps it a while for that query's next scan of the table.
-    pub planned_at: Sequence,
+    /// A snapshot with a higher stamp than this may make the query plan again, so the owner keeps it a
+    /// while for that query's next scan of the table.
+    pub keep_above: Sequence,
     pub scan: Scan,
 }
 
@@ -89,6 +89,9 @@ pub struct SegmentInfo {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Page {
+    /// Random, and the same on all pages of one run of a scan. A late copy of [`Open`] can start a second
+    /// run under a closed cursor's ID, and pages of two snapshots must not be mixed.
+    pub run: u64,
     /// Nothing in the snapshot was written under a later catalog than this.
     pub stamp: Sequence,
     pub frame: Option<Frame>,
@@ -106,7 +109,7 @@ impl Request {
                 out.put_varint(open.asker);
                 out.put_varint(open.shard);
                 out.put_varint(open.epoch);
-                out.put_varint(open.planned_at);
+                out.put_varint(open.keep_above);
                 open.scan.encode(&mut out);
             }
             Self::Next { cursor, page } => {
@@ -136,7 +139,7 @@ impl Request {
                 asker: input.varint()?,
                 shard: input.varint()?,
                 epoch: input.varint()?,
-                planned_at: input.varint()?,
+                keep_above: input.varint()?,
                 scan: Scan::decode(input)?,
             }),
             2 => Self::Next { cursor: CursorId(input.u64()?), page: input.varint()? },
@@ -154,6 +157,7 @@ impl Reply {
         match self {
             Self::Page(page) => {
                 out.put_u8(1);
+                out.put_u64(page.run);
                 out.put_varint(page.stamp);
                 out.put_bool(page.last);
                 out.put_option(page.frame.as_ref(), |out, frame| frame.encode(out));
@@ -186,6 +190,7 @@ impl Reply {
         let input = &mut Reader::new(bytes);
         let reply = match input.u8()? {
             1 => Self::Page(Page {
+                run: input.u64()?,
                 stamp: input.varint()?,
                 last: input.bool()?,
                 frame: input.option(Frame::decode)?,

@@ -1,6 +1,7 @@
 //! One query's view of the catalog, and the fanning out of its scans.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -47,6 +48,8 @@ struct State {
     catalog: Arc<Catalog>,
     /// Each schema that the planner was given, and a sequence at which it was current.
     tables: Mutex<HashMap<TableId, (Arc<TableSchema>, Sequence)>>,
+    /// It has had to plan again, so there may be a storm, and from now on every snapshot is kept.
+    overtaken: AtomicBool,
 }
 
 impl Reader {
@@ -62,7 +65,13 @@ impl Reader {
     pub async fn begin(&self) -> Result<Query, Error> {
         let catalog = self.log.fresh().await?;
         let id = QueryId(self.env.random());
-        Ok(Query(Arc::new(State { id, reader: self.clone(), catalog, tables: Mutex::default() })))
+        Ok(Query(Arc::new(State {
+            id,
+            reader: self.clone(),
+            catalog,
+            tables: Mutex::default(),
+            overtaken: false.into(),
+        })))
     }
 }
 
@@ -91,7 +100,8 @@ impl Query {
         let planned = self.0.tables.lock().get(&scan.table).cloned();
         let planned_at = planned.as_ref().map_or(self.0.catalog.sequence(), |&(_, as_of)| as_of);
         let shards = self.0.catalog.database(database).ok_or(Error::Dropped)?.shards_of_table(scan.table);
-        let opened = self.open_all(&self.0.catalog, shards.to_vec(), &scan, planned_at).await?;
+        let keep_above = if self.0.overtaken.load(Relaxed) { Sequence(0) } else { planned_at };
+        let opened = self.open_all(&self.0.catalog, shards.to_vec(), &scan, keep_above).await?;
         let stamp = opened.iter().map(|(_, page)| page.stamp).fold(planned_at, Ord::max);
         if stamp > planned_at {
             self.0.reader.log.catch_up(stamp).await?;
@@ -134,6 +144,7 @@ impl Query {
         if view.1 <= as_of {
             *view = (current, as_of);
         }
+        self.0.overtaken.fetch_or(!unchanged, Relaxed);
         if unchanged { Ok(()) } else { Err(Error::Replan) }
     }
 
@@ -142,9 +153,9 @@ impl Query {
         catalog: &Arc<Catalog>,
         shards: Vec<Arc<Shard>>,
         scan: &Scan,
-        planned_at: Sequence,
+        keep_above: Sequence,
     ) -> Result<Vec<(Cursor, Page)>, Error> {
-        let opens = shards.into_iter().map(|shard| self.open(catalog.clone(), shard, scan, planned_at));
+        let opens = shards.into_iter().map(|shard| self.open(catalog.clone(), shard, scan, keep_above));
         Ok(try_join_all(opens).await?.into_iter().flatten().collect())
     }
 
@@ -154,13 +165,13 @@ impl Query {
         mut catalog: Arc<Catalog>,
         mut shard: Arc<Shard>,
         scan: &'a Scan,
-        planned_at: Sequence,
+        keep_above: Sequence,
     ) -> futures::future::BoxFuture<'a, Result<Vec<(Cursor, Page)>, Error>> {
         let reader = &self.0.reader;
         let opening = async move {
             let (mut pause, mut deadline) = (FIRST_PAUSE, None);
             loop {
-                let reason = match Cursor::open(reader, self.0.id, &catalog, &shard, planned_at, scan).await {
+                let reason = match Cursor::open(reader, self.0.id, &catalog, &shard, keep_above, scan).await {
                     Ok(opened) => return Ok(vec![opened]),
                     Err(Setback::Final(error)) => return Err(error),
                     Err(Setback::Passing(reason)) => reason,
@@ -182,7 +193,7 @@ impl Query {
             }
             let heirs = catalog.heirs_of(shard.id).filter(|heir| heir.range.hashes_of(scan.table).is_some());
             let heirs = heirs.cloned().collect();
-            self.open_all(&catalog, heirs, scan, planned_at).await
+            self.open_all(&catalog, heirs, scan, keep_above).await
         };
         opening.boxed()
     }

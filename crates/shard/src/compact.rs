@@ -1,6 +1,7 @@
 //! Running compactions. Which segments to merge is [`plan_compaction`]'s choice.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
@@ -12,42 +13,66 @@ use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
 use crate::{Error, sweep};
 
-/// A shard that has not flushed for this many flush intervals is idle, and is compacted in full.
+/// A shard that has not flushed for this many flush intervals is idle.
 const IDLE_INTERVALS: u32 = 10;
+/// An idle shard is compacted in full only as far as that rewrites this many bytes for each one flushed.
+/// Otherwise a line an hour would have it rewrite its history every hour.
+const IDLE_AMPLIFICATION: u64 = 8;
+/// What an idle shard may rewrite in any case.
+const IDLE_MIN_BYTES: u64 = 4 << 20;
 /// How long a failed compaction rests.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 
-/// Compacts a serving tenure after each flush, and once more when flushes stop.
+/// Compacts a serving tenure after each flush, and harder when flushes stop.
 pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
-    let mut effort = Effort::Routine;
+    let compact = async |effort, allowance| loop {
+        match compact(&owner, &tenure, effort, allowance).await {
+            Ok(rewritten) => return rewritten,
+            Err(error) => {
+                tracing::warn!(shard = %tenure.shard.id, %error, "a compaction will be tried again")
+            }
+        }
+        sleep(owner.env.jitter(RETRY_AFTER)).await;
+    };
     // A shard that has only been lent, while its own node restarts, is gone again before this.
     let _ = timeout(owner.config.flush_interval, tenure.flushed.notified()).await;
+    let mut spent = 0;
     loop {
-        if let Err(error) = compact(&owner, &tenure, effort).await {
-            tracing::warn!(shard = %tenure.shard.id, %error, "a compaction failed and will be tried again");
-            sleep(owner.env.jitter(RETRY_AFTER)).await;
-            continue;
+        compact(Effort::Routine, u64::MAX).await;
+        if timeout(owner.config.flush_interval * IDLE_INTERVALS, tenure.flushed.notified()).await.is_err() {
+            let earned = tenure.flushed_bytes.load(Relaxed) * IDLE_AMPLIFICATION;
+            spent = earned.min(spent + compact(Effort::Full, IDLE_MIN_BYTES + earned - spent).await);
+            tenure.flushed.notified().await;
         }
-        let idle = match effort {
-            Effort::Routine => owner.config.flush_interval * IDLE_INTERVALS,
-            Effort::Full => Duration::MAX,
-        };
-        effort = timeout(idle, tenure.flushed.notified()).await.map_or(Effort::Full, |()| Effort::Routine);
     }
+}
+
+/// The bytes that a plan reads.
+pub(crate) fn cost(segments: &[Arc<StoredSegment>], plan: &Plan) -> u64 {
+    plan.inputs.iter().map(|&index| segments[index].listing.summary.bytes).sum()
 }
 
 pub(crate) fn plan(segments: &[Arc<StoredSegment>], effort: Effort) -> Option<Plan> {
     plan_compaction(&segments.iter().map(|segment| &segment.listing.summary).collect::<Vec<_>>(), effort)
 }
 
-/// Merges until there is no more to do, or the tenure ends. Must not be dropped before either.
-pub(crate) async fn compact(owner: &Arc<Owner>, tenure: &Arc<Tenure>, effort: Effort) -> Result<(), Error> {
+/// Merges until there is no more to do within `allowance` bytes, and returns how many it read. Only the
+/// tenure's end may cut this short.
+pub(crate) async fn compact(
+    owner: &Arc<Owner>,
+    tenure: &Arc<Tenure>,
+    effort: Effort,
+    allowance: u64,
+) -> Result<u64, Error> {
     let _alone = tenure.compacting.lock().await;
+    let mut rewritten = 0;
     while tenure.reached(Phase::Serving).await.is_ok() && plan(&tenure.segments(), effort).is_some() {
         let _turn = owner.compactions.acquire().await;
         // More may have been flushed during the wait, and one larger merge is cheaper than two.
         let segments = tenure.segments();
-        let Some(plan) = plan(&segments, effort) else { break };
+        let affordable = |plan: &Plan| cost(&segments, plan) <= allowance - rewritten;
+        let Some(plan) = plan(&segments, effort).filter(affordable) else { break };
+        rewritten += cost(&segments, &plan);
         let inputs: Vec<_> = plan.inputs.iter().map(|&index| segments[index].clone()).collect();
         drop(segments);
         let outputs = merge(owner, tenure, &inputs).await?;
@@ -55,7 +80,7 @@ pub(crate) async fn compact(owner: &Arc<Owner>, tenure: &Arc<Tenure>, effort: Ef
             owner.env.spawn(sweep::after_compaction(owner.clone(), tenure.clone(), inputs));
         }
     }
-    Ok(())
+    Ok(rewritten)
 }
 
 async fn merge(owner: &Owner, tenure: &Tenure, inputs: &[Arc<StoredSegment>]) -> Result<Vec<Listing>, Error> {

@@ -1,6 +1,7 @@
 //! Turning a memtable into a segment, so that its memory and its WAL can go.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -52,6 +53,7 @@ pub(crate) async fn flush(owner: &Owner, tenure: &Tenure) -> Result<(), Fenced> 
         && let Some(built) = owner.engine.flush(vec![memtable], tenure.keep(owner)).await
     {
         owner.metrics.flushed_bytes.inc_by(built.summary.bytes);
+        tenure.flushed_bytes.fetch_add(built.summary.bytes, Relaxed);
         listing = Some(tenure.store(owner, built).await);
     }
     let change = |manifest: &mut Manifest| {

@@ -23,6 +23,8 @@ mod compact;
 mod config;
 mod error;
 mod flush;
+#[cfg(test)]
+mod format_tests;
 mod janitor;
 mod layout;
 mod ledger;

@@ -166,11 +166,10 @@ impl Owner {
         let tenures = self.tenures();
         let (mut count, mut bytes, mut backlog) = (0, 0, 0);
         for segments in tenures.iter().map(|tenure| tenure.segments()) {
-            let size = |index: usize| segments[index].listing.summary.bytes;
             count += segments.len();
-            bytes += (0..segments.len()).map(size).sum::<u64>();
-            let due = compact::plan(&segments, Effort::Routine).map(|plan| plan.inputs);
-            backlog += due.into_iter().flatten().map(size).sum::<u64>();
+            bytes += segments.iter().map(|segment| segment.listing.summary.bytes).sum::<u64>();
+            backlog +=
+                compact::plan(&segments, Effort::Routine).map_or(0, |due| compact::cost(&segments, &due));
         }
         self.metrics.shards.set(tenures.len() as i64);
         self.metrics.segments.set(count as i64);

@@ -22,6 +22,8 @@ const MAX_CURSORS: usize = 512;
 const CURSOR_LIFETIME: Duration = Duration::from_secs(300);
 /// How long a snapshot waits for its query to plan again.
 const PIN_LIFETIME: Duration = Duration::from_secs(10);
+/// How long a scan waits for a takeover, which a damaged WAL object holds up for good.
+const TAKEOVER_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Scans {
@@ -144,7 +146,9 @@ async fn produce(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<Reply>) 
     if owner.log.current().is_table_dropped(shard.database, table) {
         return Err(Reply::Dropped);
     }
-    let hashes = shard.range.hashes_of(table).ok_or(Reply::Page(Page { stamp, frame: None, last: true }))?;
+    let run = owner.env.random();
+    let hashes =
+        shard.range.hashes_of(table).ok_or(Reply::Page(Page { run, stamp, frame: None, last: true }))?;
     let relevant = |segment: &&Arc<StoredSegment>| segment.listing.summary.may_hold(table, time);
     let read: Vec<_> = segments.iter().filter(relevant).cloned().collect();
     drop(segments);
@@ -157,7 +161,7 @@ async fn produce(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<Reply>) 
             Err(error) => return Err(failure(&read, error).await),
         };
         let last = frame.is_none() || execution.is_finished();
-        room.send(Reply::Page(Page { stamp, frame, last }));
+        room.send(Reply::Page(Page { run, stamp, frame, last }));
         if last {
             return Ok(());
         }
@@ -169,7 +173,10 @@ async fn serving(owner: &Arc<Owner>, id: (ShardId, Epoch)) -> Result<Arc<Tenure>
     let moved = || Reply::Moved(owner.log.current().sequence());
     let tenure =
         owner.tenure(id).await.map_err(|error| Reply::Retry(error.to_string()))?.ok_or_else(moved)?;
-    tenure.reached(Phase::Serving).await.map_err(|_| moved())?;
+    let reached = timeout(TAKEOVER_PATIENCE, tenure.reached(Phase::Serving)).await;
+    reached
+        .map_err(|_| Reply::Retry("its owner has not finished taking it over".into()))?
+        .map_err(|_| moved())?;
     Ok(tenure)
 }
 
@@ -180,7 +187,7 @@ async fn pin(owner: &Arc<Owner>, open: &Open) -> Result<Pin, Reply> {
         return Ok(pin.clone());
     }
     let pin = serving(owner, (open.shard, open.epoch)).await?.pin();
-    if pin.stamp > open.planned_at {
+    if pin.stamp > open.keep_above {
         owner.scans.pins.lock().insert(key, (pin.clone(), Instant::now()));
     }
     Ok(pin)

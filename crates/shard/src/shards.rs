@@ -120,8 +120,8 @@ impl Shards {
         let compactions = self.tenures().into_iter().map(|tenure| {
             let (owner, shard) = (self.0.clone(), tenure.shard.id);
             tenure.env.clone().spawn(async move {
-                let done = compact::compact(&owner, &tenure, Effort::Full).await;
-                done.map_err(|error| CompactionFailed { shard, reason: error.to_string() })
+                let done = compact::compact(&owner, &tenure, Effort::Full, u64::MAX).await;
+                done.map(drop).map_err(|error| CompactionFailed { shard, reason: error.to_string() })
             })
         });
         join_all(compactions).await.into_iter().flatten().collect()

@@ -1,6 +1,7 @@
 //! One shard under one epoch on this node.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -65,7 +66,9 @@ pub(crate) struct Tenure {
     pub written: Notify,
     /// The live memtable should be flushed now.
     pub urged: Notify,
+    /// A flush has ended, and how many bytes of segments all flushes have written.
     pub flushed: Notify,
+    pub flushed_bytes: AtomicU64,
 }
 
 /// Everything that a query reads. A flush swaps its memtable for its segment under one lock.
@@ -110,6 +113,7 @@ impl Tenure {
             written: Notify::new(),
             urged: Notify::new(),
             flushed: Notify::new(),
+            flushed_bytes: AtomicU64::new(0),
         }
     }
 

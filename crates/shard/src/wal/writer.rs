@@ -28,6 +28,8 @@ const STALLED: Duration = Duration::from_millis(750);
 const MAX_QUEUED: Duration = Duration::from_secs(1);
 /// A put this slow is sent a second time, since every later write waits for it.
 const HEDGE_AFTER: Duration = Duration::from_millis(400);
+/// A larger put is more likely slow because the store is saturated, and a copy would add to that.
+const MAX_HEDGED_BYTES: usize = 512 << 10;
 
 /// An object that has landed, and a catalog tail read since.
 struct Checked {
@@ -109,7 +111,7 @@ async fn put(owner: &Owner, slot: Slot, object: Bytes) {
     tokio::select! {
         biased;
         () = put() => {}
-        () = hedge => {}
+        () = hedge, if object.len() <= MAX_HEDGED_BYTES => {}
     }
 }
 

@@ -1,0 +1,93 @@
+//! What is deleted, and what is not.
+
+use windlass_blob::{Backend, Condition};
+use windlass_catalog::Change;
+
+use crate::harness::{Cluster, fleet, pass};
+
+#[tokio::test(start_paused = true)]
+async fn a_wal_object_stays_until_every_shard_in_it_is_flushed() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let (stays, moves) = (cluster.table("stays", &a).await, cluster.table("moves", &a).await);
+    tokio::join!(cluster.write(stays, &[(1, 1, 1)]), cluster.write(moves, &[(2, 2, 2)]));
+    b.link.hold("get wal/");
+    cluster.hand(moves, &b).await;
+    pass(300).await;
+    assert_eq!(cluster.keys("wal/").await.len(), 1);
+    b.link.release("get wal/");
+    pass(60).await;
+    assert_eq!(cluster.keys("wal/").await, [""; 0]);
+    assert_eq!(cluster.read(moves).await, [(2, 2, 2)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_nodes_wal_waits_for_its_shards_to_find_an_owner() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &[(1, 1, 1)]).await;
+    cluster.kill(&a).await;
+    pass(300).await;
+    cluster.hand(table, &b).await;
+    pass(120).await;
+    assert_eq!(cluster.keys("wal/").await, [""; 0]);
+    assert_eq!(cluster.read(table).await, [(1, 1, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_database_leaves_nothing_and_takes_nothing_else() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let (dropped, kept) = (cluster.table("dropped", &a).await, cluster.table("kept", &a).await);
+    for table in [dropped, kept] {
+        cluster.write(table, &[(1, 1, 1)]).await;
+        a.shards.flush_all().await;
+        cluster.write(table, &[(2, 1, 1)]).await;
+    }
+    cluster.write(dropped, &[(3, 1, 1)]).await;
+    cluster.commit(Change::DropDatabase { database: dropped.database }).await;
+    pass(200).await;
+    assert_eq!(cluster.keys(&format!("shard/{}/", dropped.database)).await, [""; 0]);
+    assert_eq!(cluster.keys("wal/").await, [""; 0]);
+    assert_eq!(cluster.read(kept).await, [(1, 1, 1), (2, 1, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_keeps_up_and_keeps_the_last_write() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    for round in 0..200 {
+        cluster.write(table, &fleet(round % 3, round)).await;
+        a.shards.flush_all().await;
+        pass(1).await;
+        assert!(a.shards.segment_infos().len() < 32);
+    }
+    pass(1000).await;
+    assert_eq!(cluster.segment_keys().await.len(), 1);
+    cluster.hand(table, &b).await;
+    let mut expected = [fleet(0, 198), fleet(1, 199), fleet(2, 197)].concat();
+    expected.sort_unstable();
+    assert_eq!(cluster.read(table).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_segment_or_a_damaged_wal_gives_an_error_and_never_less() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let (flushed, unflushed) = (cluster.table("flushed", &a).await, cluster.table("unflushed", &a).await);
+    cluster.write(flushed, &[(1, 1, 1)]).await;
+    cluster.write(unflushed, &[(1, 1, 1)]).await;
+    a.shards.flush(&[cluster.shard(flushed).id]).await;
+    cluster.kill(&a).await;
+    cluster.store.delete(&cluster.segment_keys().await[0]).await.unwrap();
+    let key = cluster.keys("wal/").await.pop().unwrap();
+    let mut body = cluster.store.get(&key, None).await.unwrap().body.to_vec();
+    *body.last_mut().unwrap() ^= 0x10;
+    cluster.store.put(&key, body.into(), Condition::Always).await.unwrap();
+    for table in [flushed, unflushed] {
+        cluster.hand(table, &b).await;
+        assert!(cluster.try_read(table).await.unwrap().is_err());
+    }
+}

@@ -1,0 +1,245 @@
+//! A cluster whose placement is up to the test.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tokio::task::JoinHandle;
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, TableId};
+use windlass_batch::{Batch, BatchId, RowsBuilder, SeriesKey, Value, Verdict, WriteReply, WriteRequest};
+use windlass_blob::{Backend, Bucket, MemoryBackend};
+use windlass_catalog::{Change, Position, Shard};
+use windlass_gather::{Error, Frames, Reader};
+use windlass_log::{Log, LogConfig};
+use windlass_peer::{MemoryHub, Network, Service};
+use windlass_scan::{Column, Datum, Scan};
+use windlass_shard::{Config, Shards};
+
+use crate::store::Link;
+
+const DEVICE: ColumnId = ColumnId(0);
+const READING: ColumnId = ColumnId(1);
+
+/// A device, a time and a reading.
+pub type Point = (u32, i64, i64);
+
+#[derive(Clone, Copy)]
+pub struct Table {
+    pub database: DatabaseId,
+    pub id: TableId,
+}
+
+pub struct Node {
+    pub env: Env,
+    pub name: String,
+    pub link: Arc<Link>,
+    pub network: Arc<dyn Network>,
+    pub log: Log,
+    pub shards: Shards,
+}
+
+pub struct Cluster {
+    env: Env,
+    config: Config,
+    pub store: Arc<MemoryBackend>,
+    pub hub: MemoryHub,
+    /// The coordinator, which also sends every write and query, and owns nothing.
+    pub client: Node,
+    next_batch: AtomicU64,
+}
+
+pub async fn pass(seconds: u64) {
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+}
+
+/// Long enough for anything that is not held back, and too short for any time limit.
+pub async fn settle() {
+    tokio::time::sleep(Duration::from_millis(150)).await;
+}
+
+impl Node {
+    async fn start(
+        env: &Env,
+        store: &Arc<MemoryBackend>,
+        hub: &MemoryHub,
+        config: &Config,
+        name: &str,
+    ) -> Self {
+        let (env, link, network) = (env.child(), Arc::new(Link::new(store.clone())), hub.network(name));
+        let bucket = Bucket::new(&env, link.clone());
+        let log = Log::open(&env, bucket.clone(), network.clone(), LogConfig::default()).await.unwrap();
+        log.join(name, name, "test").await.unwrap();
+        let shards = Shards::start(&env, bucket, network.clone(), log.clone(), config.clone());
+        Self { env, name: name.into(), link, network, log, shards }
+    }
+
+    pub fn id(&self) -> Incarnation {
+        self.log.incarnation()
+    }
+}
+
+impl Cluster {
+    pub async fn new() -> Self {
+        Self::with_config(Config::default()).await
+    }
+
+    pub async fn with_config(config: Config) -> Self {
+        let (env, store, hub) = (Env::seeded(1), Arc::default(), MemoryHub::default());
+        let client = Node::start(&env, &store, &hub, &config, "client").await;
+        Self { env, config, store, hub, client, next_batch: AtomicU64::new(1) }
+    }
+
+    pub async fn node(&self, name: &str) -> Node {
+        Node::start(&self.env, &self.store, &self.hub, &self.config, name).await
+    }
+
+    pub async fn commit(&self, change: Change) {
+        self.client.log.commit(change).await.unwrap();
+    }
+
+    /// Table `t`, in a database of this name that `owner` serves.
+    pub async fn table(&self, database: &str, owner: &Node) -> Table {
+        let table = self.add_table(database, "t").await;
+        self.assign(&self.shard(table), owner).await;
+        settle().await;
+        table
+    }
+
+    pub async fn add_table(&self, database: &str, name: &str) -> Table {
+        let columns = vec![("device".into(), ColumnKind::Tag), ("reading".into(), ColumnKind::Integer)];
+        self.commit(Change::EnsureTable { database: database.into(), table: name.into(), columns }).await;
+        let database = self.client.log.current().database_named(database).unwrap().id;
+        Table { database, id: self.client.log.table(database, name).await.unwrap().unwrap().id }
+    }
+
+    pub fn shards(&self, table: Table) -> Vec<Arc<Shard>> {
+        self.client.log.current().database(table.database).unwrap().shards().to_vec()
+    }
+
+    pub fn shard(&self, table: Table) -> Arc<Shard> {
+        self.shards(table).remove(0)
+    }
+
+    pub async fn assign(&self, shard: &Shard, to: &Node) {
+        self.commit(Change::Assign { shard: shard.id, expected: shard.epoch, owner: to.id(), home: None })
+            .await;
+    }
+
+    /// Moves a database's first shard and lets the takeover happen.
+    pub async fn hand(&self, table: Table, to: &Node) {
+        self.assign(&self.shard(table), to).await;
+        settle().await;
+    }
+
+    pub async fn split(&self, shard: &Shard, at: Position, owners: [&Node; 2]) {
+        let owners = owners.map(Node::id);
+        self.commit(Change::Split { shard: shard.id, expected: shard.epoch, at, owners }).await;
+    }
+
+    pub async fn kill(&self, node: &Node) {
+        node.env.cancel();
+        self.commit(Change::Evict { member: node.id() }).await;
+    }
+
+    /// Keeps all news of the catalog from a node, by push or by its own reads.
+    pub async fn deafen(&self, node: &Node) {
+        node.link.hold("get catalog/");
+        node.network.serve(&node.env, Service::Log, Arc::new(|_| std::future::pending()));
+        settle().await;
+    }
+
+    pub fn undeafen(&self, node: &Node) {
+        node.link.release("get catalog/");
+    }
+
+    /// A batch of those points that belong to `shard`.
+    pub fn batch(&self, table: Table, shard: &Shard, points: &[Point]) -> Batch {
+        let mut rows = RowsBuilder::default();
+        for &(device, time, reading) in points {
+            let key = SeriesKey::encode([(DEVICE, device.to_string().as_str())]);
+            if shard.range.contains(table.id, windlass_batch::series_hash(&key)) {
+                rows.push(table.id, &key, time, [(READING, Value::Integer(reading))]);
+            }
+        }
+        Batch {
+            id: BatchId(self.next_batch.fetch_add(1, Relaxed)),
+            database: table.database,
+            shard: shard.id,
+            epoch: shard.epoch,
+            stamp: self.client.log.current().sequence(),
+            rows: rows.finish(),
+        }
+    }
+
+    pub fn send(&self, to: &Node, batch: &Batch) -> JoinHandle<Verdict> {
+        self.send_above(&to.name, batch, BatchId(0))
+    }
+
+    pub fn send_above(&self, to: &str, batch: &Batch, low_water: BatchId) -> JoinHandle<Verdict> {
+        let request = WriteRequest { receiver: self.client.id(), low_water, batches: vec![batch.clone()] };
+        let (network, to) = (self.client.network.clone(), to.into());
+        tokio::spawn(async move {
+            let reply = network.call(&to, Service::Write, request.encode()).await.unwrap();
+            WriteReply::decode(&reply).unwrap().verdicts[0]
+        })
+    }
+
+    /// Writes points to their owners, who must acknowledge them.
+    pub async fn write(&self, table: Table, points: &[Point]) {
+        for shard in self.shards(table) {
+            let owner = self.client.log.current().member(shard.owner.unwrap()).unwrap().name.clone();
+            let verdict = self.send_above(&owner, &self.batch(table, &shard, points), BatchId(0));
+            assert_eq!(verdict.await.unwrap(), Verdict::Saved);
+        }
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader::new(&self.client.env, self.client.network.clone(), self.client.log.clone())
+    }
+
+    pub fn try_read(&self, table: Table) -> JoinHandle<Result<Vec<Point>, Error>> {
+        let reader = self.reader();
+        tokio::spawn(
+            async move { points(reader.begin().await?.scan(table.database, scan(table)).await?).await },
+        )
+    }
+
+    pub async fn read(&self, table: Table) -> Vec<Point> {
+        self.try_read(table).await.unwrap().unwrap()
+    }
+
+    pub async fn keys(&self, directory: &str) -> Vec<String> {
+        self.store.list(directory, None).await.unwrap().into_iter().map(|listed| listed.key).collect()
+    }
+
+    pub async fn segment_keys(&self) -> Vec<String> {
+        self.keys("shard/").await.into_iter().filter(|key| !key.ends_with("manifest")).collect()
+    }
+}
+
+pub fn scan(table: Table) -> Scan {
+    Scan::rows(table.id, vec![Column::tag(DEVICE), Column { id: READING, kind: ColumnKind::Integer }])
+}
+
+/// The points of a [`scan`], in order. None may come twice.
+pub async fn points(mut frames: Frames) -> Result<Vec<Point>, Error> {
+    let mut points = BTreeMap::new();
+    while let Some(frame) = frames.try_next().await? {
+        for (row, &time) in frame.time.iter().enumerate() {
+            let (Datum::Text(device), Datum::Word(reading)) =
+                (frame.vectors[0].get(row), frame.vectors[1].get(row))
+            else {
+                panic!("a row lacks its device or reading");
+            };
+            assert_eq!(points.insert((device.parse().unwrap(), time), reading as i64), None);
+        }
+    }
+    Ok(points.into_iter().map(|((device, time), reading)| (device, time, reading)).collect())
+}
+
+/// One point for each of a hundred devices.
+pub fn fleet(time: i64, reading: i64) -> Vec<Point> {
+    (0..100).map(|device| (device, time, reading)).collect()
+}

@@ -1,0 +1,10 @@
+//! Owners, the real log and readers in one process, on a store whose requests a test can hold back.
+//! Time is paused, so waiting costs nothing.
+
+mod cleanup;
+mod fencing;
+mod harness;
+mod queries;
+mod splits;
+mod store;
+mod writes;

@@ -1,0 +1,114 @@
+//! Scans across failovers, schema changes and pages.
+
+use futures::{FutureExt, StreamExt};
+use windlass_base::ColumnKind;
+use windlass_catalog::Change;
+use windlass_gather::Error;
+
+use crate::harness::{Cluster, Point, pass, points, scan, settle};
+
+fn add_tag(name: &str) -> Change {
+    Change::EnsureTable {
+        database: "db".into(),
+        table: "t".into(),
+        columns: vec![(name.into(), ColumnKind::Tag)],
+    }
+}
+
+/// More than fits in a few pages.
+fn many_points() -> Vec<Point> {
+    (0..40).flat_map(|device| (0..10_000).map(move |time| (device, time, time))).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_waits_for_a_failover_but_not_for_ever() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &[(1, 1, 1)]).await;
+    cluster.hub.cut("client", "a");
+    assert!(matches!(cluster.try_read(table).await.unwrap(), Err(Error::Unavailable(_))));
+    let answer = cluster.try_read(table);
+    pass(2).await;
+    cluster.kill(&a).await;
+    cluster.hand(table, &b).await;
+    assert_eq!(answer.now_or_never().unwrap().unwrap().unwrap(), [(1, 1, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newer_schema_makes_a_query_plan_again_once_even_in_a_storm() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let query = cluster.reader().begin().await.unwrap();
+    let columns = async || query.table(table.database, "t").await.unwrap().unwrap().column_count();
+    assert_eq!(columns().await, 2);
+    cluster.commit(add_tag("site")).await;
+    cluster.write(table, &[(1, 1, 1)]).await;
+    assert_eq!(columns().await, 2);
+    assert_eq!(query.scan(table.database, scan(table)).await.err(), Some(Error::Replan));
+    assert_eq!(columns().await, 3);
+    cluster.commit(add_tag("region")).await;
+    cluster.write(table, &[(2, 1, 1)]).await;
+    assert_eq!(points(query.scan(table.database, scan(table)).await.unwrap()).await.unwrap(), [(1, 1, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_to_another_table_does_not_make_a_query_plan_again() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let query = cluster.reader().begin().await.unwrap();
+    query.table(table.database, "t").await.unwrap();
+    cluster.write(cluster.add_table("db", "other").await, &[(1, 1, 1)]).await;
+    assert_eq!(points(query.scan(table.database, scan(table)).await.unwrap()).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_dropped_under_a_query_is_an_error() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &[(1, 1, 1)]).await;
+    let query = cluster.reader().begin().await.unwrap();
+    cluster.commit(Change::DropTable { database: table.database, table: table.id }).await;
+    settle().await;
+    a.shards.flush_all().await;
+    assert_eq!(query.scan(table.database, scan(table)).await.err(), Some(Error::Dropped));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_scan_keeps_its_snapshot_through_a_compaction_and_a_move() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &many_points()).await;
+    a.shards.flush_all().await;
+    let frames = cluster.reader().begin().await.unwrap().scan(table.database, scan(table)).await.unwrap();
+    cluster.write(table, &[(39, 9999, -1), (0, 0, -1)]).await;
+    a.shards.compact_all().await.unwrap();
+    pass(100).await;
+    assert_eq!(cluster.segment_keys().await.len(), 3, "the inputs wait for the scan");
+    cluster.hand(table, &b).await;
+    assert!(points(frames).await.unwrap() == many_points());
+    a.shards.scans_finished().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_is_cancelled_by_a_drop_and_fails_if_its_owner_dies() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &many_points()).await;
+    let query = cluster.reader().begin().await.unwrap();
+    let frames = query.scan(table.database, scan(table)).await.unwrap();
+    assert!(a.shards.scans_finished().now_or_never().is_none());
+    drop(frames);
+    settle().await;
+    assert!(a.shards.scans_finished().now_or_never().is_some());
+
+    let mut frames = query.scan(table.database, scan(table)).await.unwrap();
+    assert!(frames.next().await.unwrap().is_ok());
+    cluster.kill(&a).await;
+    assert!(matches!(points(frames).await, Err(Error::Unavailable(_))));
+}

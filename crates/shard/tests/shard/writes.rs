@@ -1,0 +1,136 @@
+//! Duplicates, refusals and the cost of writing.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::Instant;
+use windlass_batch::{Cause, Verdict};
+use windlass_catalog::{Change, Intent};
+use windlass_shard::Config;
+
+use crate::harness::{Cluster, fleet, pass, settle};
+use crate::store::{GET_LATENCY, PUT_LATENCY};
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_does_not_undo_an_overwrite() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let [first, second] =
+        [1, 2].map(|reading| cluster.batch(table, &cluster.shard(table), &[(1, 1, reading)]));
+    for batch in [&first, &second, &first] {
+        assert_eq!(cluster.send(&a, batch).await.unwrap(), Verdict::Saved);
+    }
+    assert_eq!(cluster.send_above("a", &second, second.id).await.unwrap(), Verdict::Saved);
+    assert!(matches!(cluster.send(&a, &first).await.unwrap(), Verdict::Unknown(_)));
+    assert_eq!(cluster.read(table).await, [(1, 1, 2)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_refuses_cleanly_and_a_refused_batch_stays_refused() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let [in_flight, queued] =
+        [1, 2].map(|device| cluster.batch(table, &cluster.shard(table), &[(device, 1, 1)]));
+    a.link.hold("");
+    let verdict = cluster.send(&a, &in_flight);
+    pass(1).await;
+    assert_eq!(cluster.send(&a, &queued).await.unwrap(), Verdict::Refused(Cause::Store));
+    pass(60).await;
+    a.link.release("");
+    assert_eq!(verdict.await.unwrap(), Verdict::Saved);
+    assert_eq!(cluster.send(&a, &queued).await.unwrap(), Verdict::Refused(Cause::Store));
+    cluster.write(table, &[(3, 1, 1)]).await;
+    assert_eq!(cluster.read(table).await, [(1, 1, 1), (3, 1, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn memory_is_bounded_while_flushes_are_stuck_and_comes_back_after() {
+    let cluster = Cluster::with_config(Config { unflushed_bytes: 100_000, ..Config::default() }).await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let send = |time| cluster.send(&a, &cluster.batch(table, &cluster.shard(table), &fleet(time, 1)));
+    for time in 0..100 {
+        assert_eq!(send(time).await.unwrap(), Verdict::Saved, "early flushes make room");
+    }
+    a.link.hold("put shard/");
+    let mut time = 100;
+    while send(time).await.unwrap() == Verdict::Saved {
+        assert!(a.shards.loads()[0].unflushed_bytes <= 100_000);
+        time += 1;
+    }
+    assert_eq!(send(time).await.unwrap(), Verdict::Refused(Cause::Overloaded));
+    a.link.release("put shard/");
+    settle().await;
+    assert_eq!(send(time).await.unwrap(), Verdict::Saved);
+    assert_eq!(cluster.read(table).await.len() as i64, 100 * (time + 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_overtakes_batches_before_and_after_their_put() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let [early, late] = [1, 2].map(|device| cluster.batch(table, &cluster.shard(table), &[(device, 1, 1)]));
+    a.link.hold("put wal/");
+    let verdict = cluster.send(&a, &early);
+    settle().await;
+    cluster.commit(Change::DropTable { database: table.database, table: table.id }).await;
+    a.link.release("put wal/");
+    assert_eq!(verdict.await.unwrap(), Verdict::Unknown(Cause::Stale));
+    assert_eq!(cluster.send(&a, &late).await.unwrap(), Verdict::Refused(Cause::Stale));
+    a.shards.flush_all().await;
+    assert_eq!(a.shards.segment_infos(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_writer_waits_for_the_store_only() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let start = Instant::now();
+    for time in 0..100 {
+        cluster.write(table, &[(1, time, 1)]).await;
+    }
+    assert!(start.elapsed() <= 100 * (PUT_LATENCY + 2 * GET_LATENCY), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_shards_share_puts_and_one_replay_and_cost_nothing_when_idle() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let mut tables = Vec::new();
+    for index in 0..100 {
+        tables.push(cluster.table(&format!("db{index}"), &a).await);
+    }
+    let write_all =
+        async |time| join_all(tables.iter().map(async |&t| cluster.write(t, &[(1, time, 1)]).await)).await;
+    a.shards.flush_all().await;
+    b.shards.flush_all().await;
+    let gets_before = b.link.count("get wal/");
+    write_all(1).await;
+    let puts = a.link.count("put wal/");
+    assert!(puts <= 3, "{puts}");
+
+    cluster.kill(&a).await;
+    let assign = |&table| {
+        let shard = cluster.shard(table);
+        Change::Assign { shard: shard.id, expected: shard.epoch, owner: b.id(), home: None }
+    };
+    cluster.client.log.commit(Intent::from(tables.iter().map(assign).collect::<Vec<_>>())).await.unwrap();
+    let start = Instant::now();
+    write_all(2).await;
+    assert_eq!(cluster.read(tables[99]).await, [(1, 1, 1), (1, 2, 1)]);
+    assert!(start.elapsed() < Duration::from_millis(100));
+    assert_eq!(b.link.count("get wal/") - gets_before, puts);
+
+    pass(1000).await;
+    let requests = || -> usize {
+        let count = |verb| ["wal/", "shard/"].map(|root| b.link.count(&format!("{verb} {root}")));
+        ["get", "put", "list", "delete"].into_iter().flat_map(count).sum()
+    };
+    let before = requests();
+    pass(1000).await;
+    assert_eq!(requests(), before);
+}
