@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use imbl::OrdSet;
 use windlass_base::{DatabaseId, Sequence, TableId};
 
 use crate::{Attachments, Position, Shard};
@@ -18,7 +17,6 @@ pub struct Database {
     /// How many tables it has.
     pub table_count: u32,
     pub attachments: Attachments,
-    pub(crate) dropped_tables: OrdSet<TableId>,
     /// In range order, covering every position once.
     pub(crate) shards: Arc<Vec<Arc<Shard>>>,
 }
@@ -39,11 +37,6 @@ impl Database {
         let first = self.shard_index(Position { table, hash: 0 });
         let last = self.shard_index(Position { table, hash: u64::MAX });
         &self.shards[first..=last]
-    }
-
-    /// Whether this table was dropped. False for an ID that is newer than this snapshot.
-    pub fn is_table_dropped(&self, table: TableId) -> bool {
-        self.dropped_tables.contains(&table)
     }
 
     pub(crate) fn shard_index(&self, position: Position) -> usize {

@@ -29,6 +29,11 @@ impl Part {
         Self { database, table: Some(table) }
     }
 
+    /// The database or table that it describes.
+    pub fn scope(self) -> Scope {
+        self.table.map_or(Scope::Database(self.database), |table| Scope::Table(self.database, table))
+    }
+
     /// False if the part was dropped or is not created yet.
     pub fn may_exist_in(self, catalog: &Catalog) -> bool {
         match self.table {

@@ -10,8 +10,8 @@ use crate::Attachments;
 
 /// A table's name and columns.
 ///
-/// It is three flat buffers, so a column costs about 14 bytes beyond its name, and adding one to a
-/// shared schema copies memory without hashing or allocating per column.
+/// A column costs about 14 bytes beyond its name. Versions of a schema share all but their newest columns, so
+/// adding one to a wide table that somebody is reading does not copy the table.
 #[derive(Clone, Debug)]
 pub struct TableSchema {
     pub id: TableId,
@@ -22,6 +22,14 @@ pub struct TableSchema {
     pub version: Sequence,
     /// Those of the table and of its columns.
     pub attachments: Attachments,
+    settled: Arc<Columns>,
+    /// Those after the settled ones.
+    recent: Columns,
+}
+
+/// Columns in three flat buffers, which are copied without hashing or allocating per column.
+#[derive(Clone, Debug, Default)]
+struct Columns {
     names: String,
     slots: Vec<Slot>,
     by_name: HashTable<u32>,
@@ -51,17 +59,16 @@ impl TableSchema {
             name: name.into(),
             version: Sequence(0),
             attachments: Attachments::default(),
-            names: String::new(),
-            slots: Vec::new(),
-            by_name: HashTable::new(),
+            settled: Arc::default(),
+            recent: Columns::default(),
         }
     }
 
     /// Finds a column by name.
     pub fn column(&self, name: impl AsRef<[u8]>) -> Option<Column<'_>> {
-        let name = name.as_ref();
-        let matches = |&index: &u32| name_at(&self.names, &self.slots, index).as_bytes() == name;
-        self.by_name.find(xxh3_64(name), matches).map(|&index| self.at(index))
+        let (name, hash) = (name.as_ref(), xxh3_64(name.as_ref()));
+        let recent = || Some(self.settled.len() + self.recent.find(hash, name)?);
+        self.settled.find(hash, name).or_else(recent).map(|index| self.at(index))
     }
 
     /// Finds a column by ID.
@@ -71,27 +78,36 @@ impl TableSchema {
 
     /// The columns in ID order.
     pub fn columns(&self) -> impl DoubleEndedIterator<Item = Column<'_>> + Clone {
-        (0..self.next_column().0).map(|index| self.at(index))
+        self.columns_from(ColumnId(0))
+    }
+
+    /// The columns with this ID or a higher one: those added since a version whose `next_column` it was.
+    pub fn columns_from(&self, first: ColumnId) -> impl DoubleEndedIterator<Item = Column<'_>> + Clone {
+        (first.0..self.next_column().0).map(|index| self.at(index))
     }
 
     /// How many columns it has.
     pub fn column_count(&self) -> usize {
-        self.slots.len()
+        self.next_column().0 as usize
     }
 
     /// The ID that the next column will get. IDs count from 0, so this bounds an array indexed by them.
     pub fn next_column(&self) -> ColumnId {
-        ColumnId(self.slots.len() as u32)
+        ColumnId(self.settled.len() + self.recent.len())
     }
 
     /// Adds a column whose name is not in use.
     pub fn push(&mut self, name: &str, kind: ColumnKind) -> ColumnId {
         let id = self.next_column();
-        let Self { names, slots, by_name, .. } = self;
-        names.push_str(name);
-        slots.push(Slot { end: names.len() as u32, kind });
-        let rehash = |&index: &u32| xxh3_64(name_at(names, slots, index).as_bytes());
-        by_name.insert_unique(xxh3_64(name.as_bytes()), id.0, rehash);
+        // Every version copies the recent columns and every settling copies the rest: the square root of
+        // the width makes the two costs equal.
+        if Arc::strong_count(&self.settled) > 1 && self.recent.len() < self.settled.len().isqrt() {
+            self.recent.push(name, kind);
+            return id;
+        }
+        let (settled, recent) = (Arc::make_mut(&mut self.settled), std::mem::take(&mut self.recent));
+        (0..recent.len()).for_each(|index| settled.push(recent.name(index), recent.kind(index)));
+        settled.push(name, kind);
         id
     }
 
@@ -101,30 +117,88 @@ impl TableSchema {
 
     /// Roughly how much memory it takes.
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>()
-            + self.names.capacity()
-            + self.slots.capacity() * size_of::<Slot>()
-            + self.by_name.allocation_size()
+        size_of::<Self>() + self.settled.memory_bytes() + self.recent.memory_bytes()
     }
 
-    fn at(&self, index: u32) -> Column<'_> {
-        let name = name_at(&self.names, &self.slots, index);
-        Column { id: ColumnId(index), name, kind: self.slots[index as usize].kind }
+    fn at(&self, id: u32) -> Column<'_> {
+        let (columns, index) =
+            id.checked_sub(self.settled.len()).map_or((&*self.settled, id), |index| (&self.recent, index));
+        Column { id: ColumnId(id), name: columns.name(index), kind: columns.kind(index) }
     }
 }
 
 /// Compares contents, whichever entries the two were read at.
 impl PartialEq for TableSchema {
     fn eq(&self, other: &Self) -> bool {
-        (self.id, self.database, &self.name, &self.attachments, &self.names, &self.slots)
-            == (other.id, other.database, &other.name, &other.attachments, &other.names, &other.slots)
+        (self.id, self.database, &self.name, &self.attachments)
+            == (other.id, other.database, &other.name, &other.attachments)
+            && self.columns().eq(other.columns())
     }
 }
 
 impl Eq for TableSchema {}
 
+impl Columns {
+    fn len(&self) -> u32 {
+        self.slots.len() as u32
+    }
+
+    fn name(&self, index: u32) -> &str {
+        name_at(&self.names, &self.slots, index)
+    }
+
+    fn kind(&self, index: u32) -> ColumnKind {
+        self.slots[index as usize].kind
+    }
+
+    fn find(&self, hash: u64, name: &[u8]) -> Option<u32> {
+        self.by_name.find(hash, |&index| self.name(index).as_bytes() == name).copied()
+    }
+
+    fn push(&mut self, name: &str, kind: ColumnKind) {
+        let index = self.len();
+        let Self { names, slots, by_name } = self;
+        names.push_str(name);
+        slots.push(Slot { end: names.len() as u32, kind });
+        let rehash = |&index: &u32| xxh3_64(name_at(names, slots, index).as_bytes());
+        by_name.insert_unique(xxh3_64(name.as_bytes()), index, rehash);
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.names.capacity()
+            + self.slots.capacity() * size_of::<Slot>()
+            + self.by_name.allocation_size()
+    }
+}
+
 fn name_at<'a>(names: &'a str, slots: &[Slot], index: u32) -> &'a str {
     let index = index as usize;
     let start = index.checked_sub(1).map_or(0, |before| slots[before].end);
     &names[start as usize..slots[index].end as usize]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn versions_that_share_columns_each_see_their_own() {
+        let mut versions = vec![TableSchema::new(DatabaseId(1), TableId(1), "t")];
+        for index in 0..200 {
+            let mut next = versions[index].clone();
+            next.push(&format!("c{index}"), ColumnKind::ALL[index % 6]);
+            versions.push(next);
+        }
+        for (width, version) in versions.iter().enumerate() {
+            for index in 0..200 {
+                let (id, name) = (ColumnId(index as u32), &format!("c{index}"));
+                let expected =
+                    (index < width).then_some(Column { id, name, kind: ColumnKind::ALL[index % 6] });
+                assert_eq!((version.column(name), version.column_by_id(id)), (expected, expected));
+            }
+        }
+        let copies = versions.windows(2).filter(|pair| !Arc::ptr_eq(&pair[0].settled, &pair[1].settled));
+        assert!(copies.count() < 30);
+    }
 }

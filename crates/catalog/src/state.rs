@@ -5,6 +5,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Level, Sequence, ShardId, TableId};
 
+use crate::dropped::DroppedTables;
 use crate::{Attachments, Blocker, Database, Gate, Member, MemberState, RosterEntry, Shard};
 
 pub(crate) const NO_DATABASE: DecodeError = DecodeError("a record names a database that does not exist");
@@ -31,6 +32,7 @@ pub struct Catalog {
     pub(crate) databases: OrdMap<DatabaseId, Arc<Database>>,
     pub(crate) database_names: OrdMap<Arc<str>, DatabaseId>,
     pub(crate) shards: OrdMap<ShardId, Arc<Shard>>,
+    pub(crate) dropped_tables: DroppedTables,
     pub(crate) attachments: Attachments,
 }
 
@@ -66,6 +68,7 @@ impl Catalog {
             databases: OrdMap::new(),
             database_names: OrdMap::new(),
             shards: OrdMap::new(),
+            dropped_tables: DroppedTables::default(),
             attachments: Attachments::default(),
         }
     }
@@ -218,15 +221,14 @@ impl Catalog {
 
     /// Whether the table or its database was dropped. False for an ID that is newer than this snapshot.
     pub fn is_table_dropped(&self, database: DatabaseId, table: TableId) -> bool {
-        match self.database(database) {
-            Some(database) => database.is_table_dropped(table),
-            None => self.is_database_dropped(database),
-        }
+        self.dropped_tables.contains(table) || self.is_database_dropped(database)
     }
 
     /// False if the table certainly does not exist. Only its schema tells which database it is in.
     pub fn may_hold_table(&self, database: DatabaseId, table: TableId) -> bool {
-        table < self.next.table && self.database(database).is_some_and(|found| !found.is_table_dropped(table))
+        table < self.next.table
+            && self.databases.contains_key(&database)
+            && !self.dropped_tables.contains(table)
     }
 
     /// Whether the shard's data is unwanted, because its database was dropped. False for a shard that

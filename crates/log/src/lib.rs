@@ -16,6 +16,7 @@
 //! This crate knows no policy: whom to evict, where to place shards and when to raise the level are for
 //! its callers to decide.
 
+mod audit;
 mod checkpoint;
 mod config;
 mod coordinator;
@@ -31,6 +32,7 @@ mod schemas;
 pub mod stored;
 mod tail;
 
+pub use audit::{Audit, audit};
 pub use config::LogConfig;
 pub use error::{CommitError, Halt, LogError};
 pub use handle::Log;

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use imbl::OrdSet;
-
 use super::{Child, Effect, Event, WRONG_SCOPE, ensure};
 use crate::state::NO_DATABASE;
 use crate::{Attachments, Catalog, Database, Scope, ShardRange, wire_struct};
@@ -29,7 +27,6 @@ impl Event for CreateDatabase {
             invalidated: catalog.sequence,
             table_count: 0,
             attachments: Attachments::default(),
-            dropped_tables: OrdSet::new(),
             shards: Arc::new(vec![Arc::new(shard)]),
         })
     }

@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 
-use windlass_base::{DecodeError, Incarnation, Sequence, TableId};
+use windlass_base::{DecodeError, Incarnation, Sequence};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Effect, Event, WRONG_SCOPE, ensure, write};
+use crate::dropped::DroppedTables;
 use crate::state::NextIds;
 use crate::{Attachments, Catalog, Database, Member, Position, RosterEntry, Scope, Shard, wire_struct};
 
 impl Catalog {
     /// Appends the records that rebuild this state from an empty one at the same sequence and level.
-    pub(crate) fn write_records(&self, out: &mut Vec<u8>) {
+    pub fn write_records(&self, out: &mut Vec<u8>) {
         let Self { held, coordinator, term, topology, next, .. } = *self;
-        write(out, Scope::Cluster, &ClusterState { held, coordinator, term, topology, next });
+        let dropped_tables = self.dropped_tables.clone();
+        write(out, Scope::Cluster, &ClusterState { held, coordinator, term, topology, next, dropped_tables });
         self.members().for_each(|m| write(out, Scope::Cluster, &MemberEntry { member: Member::clone(m) }));
         self.roster().for_each(|entry| write(out, Scope::Cluster, &RosterName { entry: entry.clone() }));
         self.attachments.write(out);
@@ -22,7 +24,6 @@ impl Catalog {
                 name: database.name.clone(),
                 invalidated: database.invalidated,
                 table_count: database.table_count,
-                dropped_tables: database.dropped_tables.iter().copied().collect(),
                 shards: database.shards().iter().map(|shard| Shard::clone(shard)).collect(),
             };
             write(out, Scope::Database(database.id), &state);
@@ -46,10 +47,11 @@ pub(crate) struct ClusterState {
     term: Sequence,
     topology: Sequence,
     next: NextIds,
+    dropped_tables: DroppedTables,
 }
 
 wire_struct!(NextIds { incarnation, database, table, shard });
-wire_struct!(ClusterState { held, coordinator, term, topology, next });
+wire_struct!(ClusterState { held, coordinator, term, topology, next, dropped_tables });
 
 impl Event for ClusterState {
     fn apply(self, _: Scope, catalog: &mut Catalog) -> Effect {
@@ -59,6 +61,7 @@ impl Event for ClusterState {
             term: catalog.term,
             topology: catalog.topology,
             next: catalog.next,
+            dropped_tables: catalog.dropped_tables,
         } = self;
         Ok(())
     }
@@ -97,11 +100,10 @@ pub(crate) struct DatabaseState {
     name: Arc<str>,
     invalidated: Sequence,
     table_count: u32,
-    dropped_tables: Vec<TableId>,
     shards: Vec<Shard>,
 }
 
-wire_struct!(DatabaseState { name, invalidated, table_count, dropped_tables, shards });
+wire_struct!(DatabaseState { name, invalidated, table_count, shards });
 
 impl Event for DatabaseState {
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
@@ -118,7 +120,6 @@ impl Event for DatabaseState {
             invalidated: self.invalidated,
             table_count: self.table_count,
             attachments: Attachments::default(),
-            dropped_tables: self.dropped_tables.into(),
             shards: Arc::new(self.shards.into_iter().map(Arc::new).collect()),
         })
     }

@@ -56,8 +56,8 @@ impl Event for DropTable<'_> {
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
         let Scope::Table(database, table) = scope else { return Err(WRONG_SCOPE) };
         let sequence = catalog.sequence;
+        catalog.dropped_tables.insert(table);
         let database = catalog.database_mut(database)?;
-        database.dropped_tables.insert(table);
         database.table_count = database.table_count.saturating_sub(1);
         database.invalidated = sequence;
         Ok(())

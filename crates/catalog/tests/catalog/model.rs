@@ -1,32 +1,31 @@
-//! A catalog with every part in memory.
-
-use std::collections::BTreeMap;
+//! A catalog that commits for itself.
 
 use windlass_base::{ClusterId, ColumnKind, Incarnation, Level};
-use windlass_catalog::checkpoint::Sections;
 use windlass_catalog::{
-    Author, Catalog, Change, Draft, Entry, Intent, Limits, NodeInfo, Part, PartState, Refusal, ReplayError,
-    SUPPORTED_LEVEL, Verdict,
+    Author, Change, Draft, Entry, Intent, Limits, NodeInfo, Part, Refusal, ReplayError, SUPPORTED_LEVEL,
+    Verdict, WholeCatalog,
 };
 
 pub const CLUSTER: ClusterId = ClusterId(0x0123_4567_89ab_cdef);
 
 #[derive(Clone)]
 pub struct Model {
-    pub catalog: Catalog,
-    pub parts: BTreeMap<Part, PartState>,
+    pub whole: WholeCatalog,
     pub entries: Vec<Entry>,
     pub limits: Limits,
 }
 
+impl std::ops::Deref for Model {
+    type Target = WholeCatalog;
+
+    fn deref(&self) -> &WholeCatalog {
+        &self.whole
+    }
+}
+
 impl Model {
     pub fn empty() -> Self {
-        Self {
-            catalog: Catalog::empty(CLUSTER),
-            parts: BTreeMap::new(),
-            entries: Vec::new(),
-            limits: Limits::default(),
-        }
+        Self { whole: WholeCatalog::empty(CLUSTER), entries: Vec::new(), limits: Limits::default() }
     }
 
     /// A new cluster at `level`, with these members.
@@ -40,13 +39,7 @@ impl Model {
     }
 
     pub fn apply(&mut self, entry: Entry) -> Result<(), ReplayError> {
-        self.catalog = self.catalog.apply(&entry, SUPPORTED_LEVEL)?;
-        let mut sections = Sections::default();
-        sections.append_entry(&entry)?;
-        for (part, records) in sections.0 {
-            self.parts.entry(part).or_insert(PartState::empty(part)).apply([&records[..]], entry.sequence)?;
-        }
-        self.parts.retain(|part, _| part.may_exist_in(&self.catalog));
+        self.whole.apply(&entry, SUPPORTED_LEVEL)?;
         self.entries.push(entry);
         Ok(())
     }
@@ -74,7 +67,7 @@ impl Model {
         sender: Option<Incarnation>,
         intents: Vec<Intent>,
     ) -> Vec<Result<(), Refusal>> {
-        let mut loaded = |part| Some(self.parts.get(&part).cloned().unwrap_or(PartState::empty(part)));
+        let mut loaded = |part| Some(self.whole.part(part));
         let mut draft = Draft::new(&self.catalog, self.limits, &mut loaded);
         let judge = |intent| match draft.admit(sender, intent) {
             Verdict::Granted => Ok(()),

@@ -78,7 +78,7 @@ fn mutated_entries_are_refused_or_leave_a_usable_state() {
         Records::new(&entry.records).flatten().for_each(|record| drop(describe(&record)));
         let mut model = model.clone();
         model.apply(entry).is_ok() && {
-            let root = Root::unwritten(model.catalog);
+            let root = Root::unwritten(model.whole.catalog);
             assert_eq!(Root::decode(&root.encode(), SUPPORTED_LEVEL), Ok(root));
             true
         }
@@ -135,7 +135,7 @@ fn mutated_intents_are_refused_or_make_entries_that_apply() {
         let verdicts = model.commit_as(sender, intents.clone());
         let granted = intents.into_iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
         again.commit_as(sender, granted.map(|(intent, _)| intent).collect());
-        assert_eq!((model.entries, model.parts), (again.entries, again.parts));
+        assert_eq!((model.entries, model.whole), (again.entries, again.whole));
         verdicts[0].is_ok()
     });
 }

@@ -4,7 +4,7 @@
 //! with the digest and the parts it led to, a checkpoint, and each change and refusal. If this fails, the
 //! code is wrong, not the file: see `docs/adding-a-record.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -30,7 +30,8 @@ fn render(history: &History) -> String {
         Records::new(&entry.records).for_each(|r| writeln!(text, "# {}", describe(&r.unwrap())).unwrap());
         writeln!(text, "entry {}\ndigest {:016x}", hex::encode(&entry.object), model.catalog.digest())
             .unwrap();
-        for (part, state) in model.parts.iter().filter(|&(part, state)| before.get(part) != Some(state)) {
+        let changed = model.parts.iter().filter(|&(part, state)| before.get(part) != Some(state));
+        for (part, state) in changed.collect::<BTreeMap<_, _>>() {
             let mut records = part.encode();
             state.write_records(part.database, &mut records);
             writeln!(text, "part {}", hex::encode(records)).unwrap();

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::sleep;
-use windlass_base::{ColumnKind, Env};
+use windlass_base::{ColumnKind, Env, Sequence};
+use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{BASE_LEVEL, Change, Intent, Record, RecordId, SUPPORTED_LEVEL, Scope};
-use windlass_log::stored::{PACK_DIRECTORY, read_root, run_of_pack};
-use windlass_log::{Log, LogConfig};
+use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key, read_root, run_of_pack};
+use windlass_log::{Log, LogConfig, audit};
 
 use crate::fixture::{Cluster, GET, Node, column, table};
 
@@ -120,7 +121,7 @@ async fn checkpoint_plus_tail_equals_full_replay_whichever_level_wrote_it() {
             }
             nodes[index].commit_all(vec![changes.into()]).await.unwrap().pop();
         }
-        assert!(read_root(&cluster.bucket(), SUPPORTED_LEVEL).await.unwrap().is_some());
+        assert!(audit(&cluster.bucket()).await.unwrap().checkpoint.is_some());
         nodes.push(cluster.open("cold", config).await.unwrap());
         let mut views = Vec::new();
         for node in &nodes {
@@ -216,4 +217,40 @@ async fn a_schema_keeps_its_version_until_it_changes() {
     let changed = node.commit(column("t", "b")).await.unwrap().sequence();
     let second = node.cached_table(first.database, "t").unwrap();
     assert_eq!((second.version, second.column_count(), first.column_count()), (changed, 2, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_names_what_is_wrong() {
+    let cluster = Cluster::new(eager());
+    let node = cluster.join("n").await;
+    for index in 0..9 {
+        node.commit(column("t", &format!("c{index}"))).await.unwrap();
+    }
+    node.env.cancel();
+    let bucket = cluster.bucket();
+    let sound = audit(&bucket).await.unwrap();
+    assert_eq!((sound.records, &sound.whole.catalog), (12, &*node.current()));
+
+    let (root, _) = read_root(&bucket, SUPPORTED_LEVEL).await.unwrap().unwrap();
+    let forgetful = Root { runs: Vec::new(), ..Root::clone(&root) }.encode();
+    let other = bucket.get(&entry_key(Sequence(5))).await.unwrap().unwrap().body;
+    let pack = cluster
+        .store
+        .keys(PACK_DIRECTORY)
+        .await
+        .into_iter()
+        .find(|key| run_of_pack(key) == Some(root.runs[0].id));
+    let damage = [
+        (ROOT_KEY.to_owned(), forgetful, "disagree about"),
+        (entry_key(Sequence(4)), other.to_vec(), "entry 4 does not continue"),
+        (entry_key(Sequence(4)), other[..40].to_vec(), "00004: the object is damaged"),
+        (pack.unwrap(), b"junk".to_vec(), "checkpoint/packs"),
+    ];
+    for (key, bytes, complaint) in damage {
+        let good = bucket.get(&key).await.unwrap().unwrap().body;
+        bucket.put(&key, bytes.into()).await.unwrap();
+        let error = audit(&bucket).await.unwrap_err().to_string();
+        assert!(error.contains(complaint), "{error}");
+        bucket.put(&key, good).await.unwrap();
+    }
 }
