@@ -1,1 +1,66 @@
-//! The seeded simulation.
+//! A whole cluster of production nodes, run from one seed.
+//!
+//! The nodes are [`windlass_node::Node`], exactly as the server runs them. Only what lies beneath them
+//! is simulated ([`world`]): tasks, clocks, the network and the store. Clients record what they send
+//! and get back ([`history`]), and [`check`] holds that record to the promises.
+//!
+//! [`run_seed`] plays a random scenario. [`run`] plays a script, for staging one particular race.
+//!
+//! A task is interrupted only where it awaits, so races between threads inside one poll are beyond
+//! this. So are HTTP, SQL, the TCP transport and the bundled store, which have tests of their own.
+
+pub mod check;
+mod client;
+mod cluster;
+mod faults;
+pub mod history;
+mod scenario;
+mod trace;
+mod workload;
+pub mod world;
+
+use std::time::Duration;
+
+pub use cluster::{Instance, Sim};
+pub use faults::LONG_PAUSE;
+use tokio::runtime::{Builder, RngSeed};
+
+/// A script that has not ended by then is waiting for something that will never happen.
+const LONGEST_RUN: Duration = Duration::from_secs(1_200);
+
+/// How a run went.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub violations: Vec<String>,
+    /// Of every request to the store or a peer. The same code and seed give the same digest.
+    pub digest: u64,
+    pub simulated: Duration,
+    pub writes: usize,
+    pub reads: usize,
+}
+
+/// Plays the random scenario of `seed`.
+pub fn run_seed(seed: u64) -> Report {
+    run(seed, async |sim| scenario::play(sim, seed).await)
+}
+
+/// Plays `script` in a new world, then checks the history. `WINDLASS_SIM_LOG=info` prints what happens.
+pub fn run(seed: u64, script: impl AsyncFnOnce(Sim)) -> Report {
+    let runtime = Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
+        .build()
+        .expect("a runtime without I/O needs no resources");
+    runtime.block_on(async {
+        let (sim, _trace) = (Sim::new(seed), trace::install());
+        if tokio::time::timeout(LONGEST_RUN, script(sim.clone())).await.is_err() {
+            sim.world.violate("the script is stuck");
+        }
+        let (history, mut violations) = (sim.history.lock(), sim.world.violations());
+        violations.extend(check::check(&history));
+        let (digest, simulated) = (sim.world.digest(), sim.world.elapsed());
+        sim.dismantle();
+        Report { violations, digest, simulated, writes: history.writes.len(), reads: history.reads.len() }
+    })
+}

@@ -1,0 +1,109 @@
+//! The promises, as checks.
+//!
+//! | Promise | Where it is checked |
+//! |---|---|
+//! | P1, P4, P6, and what 204, 400, 503 and 504 mean | `reads`, on the history |
+//! | A line is refused only for cause, and leaves no schema | `refusals`, on the history |
+//! | P2, P3 | `catalogs`, on every snapshot that any node holds; the simulated store |
+//! | P5 | `reads`, and the deadline in `client` |
+//! | P7 | the upgrade scenario, in which no request may fail |
+
+mod catalogs;
+mod reads;
+mod refusals;
+
+use std::collections::BTreeMap;
+
+pub(crate) use catalogs::Catalogs;
+use windlass_ingest::Outcome;
+
+use crate::history::{History, Line, NEVER, Removal, Span, Table, Tick};
+
+/// Everything in `history` that breaks a promise.
+pub fn check(history: &History) -> Vec<String> {
+    let mut tables: BTreeMap<Table, Facts<'_>> = BTreeMap::new();
+    for write in &history.writes {
+        for (index, line) in write.lines.iter().enumerate() {
+            let fate = match &write.outcome {
+                Some(Outcome::Refused { lines, .. }) if lines.iter().any(|it| it.number == index + 1) => {
+                    Fate::Refused
+                }
+                Some(Outcome::Refused { .. }) if !write.accept_partial => Fate::Voided,
+                Some(Outcome::Saved | Outcome::Refused { .. }) => Fate::Saved,
+                Some(Outcome::Invalid(_)) => Fate::Refused,
+                Some(Outcome::Unavailable(_)) => Fate::NotSaved,
+                Some(Outcome::Unknown(_)) | None => Fate::Unknown,
+            };
+            tables.entry(line.table).or_default().sent.push(Sent { line, span: write.span, fate });
+        }
+    }
+    for read in &history.reads {
+        tables.entry(read.table).or_default();
+    }
+    let mut violations = Vec::new();
+    for (table, mut facts) in tables {
+        facts.removals = history.removals.iter().filter(|removal| removal.covers(table)).collect();
+        let mut reads: Vec<_> = history.reads.iter().filter(|read| read.table == table).collect();
+        reads.sort_by_key(|read| read.span.end);
+        let found = reads::check(&facts, &reads).into_iter().chain(refusals::check(&facts, &reads));
+        violations.extend(found.map(|violation| format!("{violation} (table {table})")));
+    }
+    violations
+}
+
+/// What a client was told about a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fate {
+    Saved,
+    /// Listed in a 400.
+    Refused,
+    /// Not listed, in a 400 without `accept_partial`.
+    Voided,
+    /// 503.
+    NotSaved,
+    /// 504, or no answer.
+    Unknown,
+}
+
+#[derive(Clone, Copy)]
+struct Sent<'a> {
+    line: &'a Line,
+    span: Span,
+    fate: Fate,
+}
+
+/// What happened to one table name.
+#[derive(Default)]
+struct Facts<'a> {
+    sent: Vec<Sent<'a>>,
+    removals: Vec<&'a Removal>,
+}
+
+impl Sent<'_> {
+    fn acknowledged(&self) -> Tick {
+        if self.fate == Fate::Saved { self.span.end } else { NEVER }
+    }
+
+    /// Whether `later` must win over this where they overlap.
+    fn precedes(&self, later: &Self) -> bool {
+        let same_request = self.span.start == later.span.start;
+        self.acknowledged() < later.span.start || (same_request && self.line.id < later.line.id)
+    }
+}
+
+impl Facts<'_> {
+    /// Whether a drop could have taken `sent` by `time`.
+    fn may_be_dropped(&self, sent: &Sent<'_>, time: Tick) -> bool {
+        self.removals.iter().any(|removal| removal.span.start < time && removal.span.end > sent.span.start)
+    }
+
+    /// Whether a drop that began after `sent` was acknowledged had been acknowledged by `time`.
+    fn must_be_dropped(&self, sent: &Sent<'_>, time: Tick) -> bool {
+        self.removals
+            .iter()
+            .any(|removal| sent.acknowledged() < removal.span.start && removal.span.end < time)
+    }
+}
+
+#[cfg(test)]
+mod tests;

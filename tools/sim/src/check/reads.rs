@@ -1,0 +1,112 @@
+//! Whether each query's answer is one that the writes before it allow.
+//!
+//! A line is *known to be in* once it has been acknowledged, or once a query has shown it: only
+//! durable data may become visible. Every later query must then show each of its fields, with its
+//! value or that of a line that does not precede it.
+
+use std::collections::BTreeMap;
+
+use super::{Facts, Fate, Sent};
+use crate::history::{Place, Read, Tick};
+
+type Values<'a> = BTreeMap<(Place, &'a str), usize>;
+
+/// `reads` are in the order in which they ended.
+pub(super) fn check(facts: &Facts<'_>, reads: &[&Read]) -> Vec<String> {
+    let mut checker = Checker {
+        facts,
+        by_id: facts.sent.iter().enumerate().map(|(index, sent)| (sent.line.id, index)).collect(),
+        known_from: facts.sent.iter().map(Sent::acknowledged).collect(),
+        violations: Vec::new(),
+    };
+    for read in reads {
+        let values = checker.trace(read);
+        checker.check_nothing_is_missing(read, &values);
+        for &index in values.values() {
+            checker.known_from[index] = checker.known_from[index].min(read.span.end);
+        }
+    }
+    checker.violations
+}
+
+struct Checker<'a> {
+    facts: &'a Facts<'a>,
+    by_id: BTreeMap<u64, usize>,
+    known_from: Vec<Tick>,
+    violations: Vec<String>,
+}
+
+impl Checker<'_> {
+    /// Finds the line behind each value, and checks that the query had any right to see it.
+    fn trace<'r>(&mut self, read: &'r Read) -> Values<'r> {
+        let mut values = Values::new();
+        let mut places: Vec<_> = read.contents.rows.iter().map(|row| row.0).collect();
+        places.sort();
+        if let Some(pair) = places.windows(2).find(|pair| pair[0] == pair[1]) {
+            self.report(read, format!("P6: {:?} appears twice", pair[0]));
+        }
+        for (place, fields) in &read.contents.rows {
+            if fields.is_empty() {
+                self.report(read, format!("P4: {place:?} has no field that the query's catalog knows"));
+            }
+            for (name, id) in fields {
+                let wrote_it = |&&index: &&usize| {
+                    let Sent { line, span, .. } = self.facts.sent[index];
+                    line.place == *place
+                        && line.fields.iter().any(|f| f.name == *name)
+                        && span.start < read.span.end
+                };
+                let Some(&index) = self.by_id.get(id).filter(wrote_it) else {
+                    self.report(read, format!("wrong answer: nobody wrote {name}={id} at {place:?}"));
+                    continue;
+                };
+                let sent = self.facts.sent[index];
+                let fault = match sent.fate {
+                    Fate::Refused | Fate::Voided => Some("400: a refused line is visible"),
+                    Fate::NotSaved => Some("503: a line that was not saved is visible"),
+                    _ => self
+                        .facts
+                        .must_be_dropped(&sent, read.span.start)
+                        .then_some("a dropped line is visible"),
+                };
+                if let Some(fault) = fault {
+                    self.report(read, format!("{fault}: {}", sent.line));
+                }
+                values.insert((*place, name), index);
+            }
+        }
+        values
+    }
+
+    fn check_nothing_is_missing(&mut self, read: &Read, values: &Values<'_>) {
+        let mut shown = vec![false; self.facts.sent.len()];
+        values.values().for_each(|&index| shown[index] = true);
+        for (index, sent) in self.facts.sent.iter().enumerate() {
+            let promise = match () {
+                // A row is shown whole, so a drop is no excuse for half of it.
+                () if shown[index] => "P4: a line is shown in part",
+                () if self.facts.may_be_dropped(sent, read.span.end) => continue,
+                () if sent.acknowledged() < read.span.start => "P1: an acknowledged line is missing",
+                () if self.known_from[index] < read.span.start => "P1: a line that was visible is missing",
+                () => continue,
+            };
+            for field in &sent.line.fields {
+                match values.get(&(sent.line.place, &field.name)).map(|&winner| self.facts.sent[winner]) {
+                    None => self.report(read, format!("{promise}: {}", sent.line)),
+                    Some(winner) if winner.precedes(sent) => {
+                        self.report(
+                            read,
+                            format!("P6: `{}` won over the later `{}`", winner.line, sent.line),
+                        );
+                    }
+                    Some(_) => continue,
+                }
+                break;
+            }
+        }
+    }
+
+    fn report(&mut self, read: &Read, what: String) {
+        self.violations.push(format!("{what}, in query {}", read.span.start));
+    }
+}

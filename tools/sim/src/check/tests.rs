@@ -1,0 +1,98 @@
+//! The checks can fail: each of these small histories breaks one promise.
+
+use windlass_ingest::{Outcome, RefusedLine};
+
+use super::check;
+use crate::history::{Contents, Field, History, Line, NEVER, Place, Read, Removal, Span, Table, Write};
+
+const TABLE: Table = Table { database: "d", name: "t" };
+const PLACE: Place = Place { series: 0, time: 0 };
+
+/// Operations follow one another without overlapping. Lines are numbered from 1.
+#[derive(Default)]
+struct Script(History);
+
+impl Script {
+    fn span(&mut self) -> Span {
+        Span { start: self.0.tick(), end: self.0.tick() }
+    }
+
+    /// A name that ends in `i` is an integer field of the name before it.
+    fn write(mut self, fields: &[&str], status: u16) -> Self {
+        let field =
+            |name: &&str| Field { name: name.trim_end_matches('i').into(), integer: name.ends_with('i') };
+        let (id, fields) = (self.0.writes.len() as u64 + 1, fields.iter().map(field).collect());
+        let refused = RefusedLine { number: 1, text: String::new(), reason: String::new() };
+        let outcome = Some(match status {
+            204 => Outcome::Saved,
+            400 => Outcome::Refused { lines: vec![refused], count: 1 },
+            503 => Outcome::Unavailable(String::new()),
+            _ => Outcome::Unknown(String::new()),
+        });
+        let (span, line) = (self.span(), Line { id, table: TABLE, place: PLACE, fields, malformed: false });
+        self.0.writes.push(Write { span, lines: vec![line], accept_partial: true, outcome });
+        self
+    }
+
+    fn read(mut self, values: &[(&str, u64)]) -> Self {
+        let fields = values.iter().map(|(name, _)| name.to_string()).collect();
+        let row = (PLACE, values.iter().map(|(name, id)| (name.to_string(), *id)).collect());
+        let (span, rows) = (self.span(), if values.is_empty() { Vec::new() } else { vec![row] });
+        self.0.reads.push(Read { span, table: TABLE, contents: Contents { fields, rows } });
+        self
+    }
+
+    fn drop_table(mut self, acknowledged: bool) -> Self {
+        let Span { start, end } = self.span();
+        let span = Span { start, end: if acknowledged { end } else { NEVER } };
+        self.0.removals.push(Removal { span, database: "d", table: Some("t") });
+        self
+    }
+
+    #[track_caller]
+    fn breaks(self, promise: &str) {
+        let violations = check(&self.0);
+        assert!(violations.iter().any(|violation| violation.starts_with(promise)), "{violations:?}");
+    }
+
+    #[track_caller]
+    fn is_allowed(self) {
+        assert_eq!(check(&self.0), Vec::<String>::new());
+    }
+}
+
+fn saved(fields: &[&str]) -> Script {
+    Script::default().write(fields, 204)
+}
+
+#[test]
+fn lost_reordered_and_invented_values_are_caught() {
+    saved(&["a"]).read(&[]).breaks("P1: an acknowledged");
+    saved(&["a"])
+        .write(&["b"], 504)
+        .read(&[("a", 1), ("b", 2)])
+        .read(&[("a", 1)])
+        .breaks("P1: a line that was");
+    saved(&["a"]).write(&["a"], 204).read(&[("a", 1)]).breaks("P6");
+    saved(&["a"]).write(&["b", "c"], 504).read(&[("a", 1), ("b", 2)]).breaks("P4");
+    saved(&["a"]).read(&[("a", 7)]).breaks("wrong answer");
+    saved(&["a"]).drop_table(true).read(&[("a", 1)]).breaks("a dropped line");
+    saved(&["a"]).drop_table(true).write(&["a"], 204).read(&[]).breaks("P1");
+}
+
+#[test]
+fn false_statuses_are_caught() {
+    saved(&["a"]).write(&["a"], 503).read(&[("a", 2)]).breaks("503");
+    saved(&["a"]).write(&["ai"], 400).read(&[("a", 2)]).breaks("400: a refused line is visible");
+    saved(&["a"]).write(&["ai", "b"], 400).read(&[("a", 1), ("b", 2)]).breaks("400: a refused line left");
+    saved(&["a"]).write(&["b"], 400).breaks("400: a line was refused without cause");
+    saved(&["a"]).drop_table(true).write(&["ai"], 400).breaks("400: a line was refused without cause");
+    saved(&["a"]).write(&["ai"], 204).breaks("204");
+}
+
+#[test]
+fn what_the_promises_leave_open_is_allowed() {
+    Script::default().write(&["a"], 504).write(&["a"], 204).read(&[("a", 2)]).read(&[("a", 1)]).is_allowed();
+    saved(&["a"]).drop_table(false).read(&[("a", 1)]).read(&[]).is_allowed();
+    saved(&["a"]).write(&["ai"], 400).drop_table(true).write(&["ai"], 204).read(&[("a", 3)]).is_allowed();
+}

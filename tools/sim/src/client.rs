@@ -1,0 +1,165 @@
+//! Requests to nodes, recorded in the history.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tokio::time::{Instant, timeout};
+use windlass_base::ColumnKind;
+use windlass_catalog::{Change, Intent, Refusal, TableSchema};
+use windlass_gather::Error;
+use windlass_ingest::{Outcome, Precision, WriteOptions};
+use windlass_log::{CommitError, LogError};
+use windlass_node::Session;
+use windlass_scan::{Column, Datum, Frame, Scan};
+
+use crate::Sim;
+use crate::history::{Contents, Field, Line, NEVER, Place, Read, Removal, Span, Table, Tick, Write};
+use crate::world::NodeId;
+
+/// Telegraf's time-out. A node that is running must answer a write within it, whatever else is wrong.
+const WRITE_DEADLINE: Duration = Duration::from_secs(5);
+/// When clients give up on other requests.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(15);
+
+impl Sim {
+    /// A line of float fields.
+    pub fn line(&self, table: Table, place: Place, fields: &[&str]) -> Line {
+        let fields = fields.iter().map(|&name| Field { name: name.into(), integer: false }).collect();
+        Line { id: self.tick(), table, place, fields, malformed: false }
+    }
+
+    /// Gives `None` if the node is not a member, or dies.
+    pub async fn write(&self, node: NodeId, lines: Vec<Line>, accept_partial: bool) -> Option<Outcome> {
+        let (database, started) = (lines[0].table.database, Instant::now());
+        let process = self.instance(node).process;
+        let write =
+            Write { span: Span { start: self.tick(), end: NEVER }, lines, accept_partial, outcome: None };
+        let (number, body) = (write.span.start, write.body());
+        tracing::info!(target: "sim", "write {number} to node {node}, {database}: {body:?}");
+        let index = {
+            let writes = &mut self.history.lock().writes;
+            writes.push(write);
+            writes.len() - 1
+        };
+        let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial };
+        let outcome =
+            self.on(node, async move |it| it.receiver.write(database, body.into(), options).await).await;
+        tracing::info!(target: "sim", "write {number}: {outcome:?}");
+        if started.elapsed() > WRITE_DEADLINE && !process.was_ever_paused() {
+            self.world.violate(format_args!("P5: write {number} took {:?}", started.elapsed()));
+        }
+        let end = self.tick();
+        let write = &mut self.history.lock().writes[index];
+        (write.span.end, write.outcome) = (end, outcome.clone());
+        outcome
+    }
+
+    /// Reads a whole table.
+    pub async fn read(&self, node: NodeId, table: Table) -> Result<Contents, Error> {
+        let start = self.tick();
+        tracing::info!(target: "sim", "query {start} to node {node}: {table}");
+        let answer = self.on(node, move |session| timeout(CLIENT_TIMEOUT, query(session, table))).await;
+        let answer =
+            answer.and_then(Result::ok).unwrap_or_else(|| Err(Error::Unavailable("no answer".into())));
+        tracing::info!(target: "sim", "query {start}: {:?}", answer.as_ref().map(|contents| contents.rows.len()));
+        match &answer {
+            Ok(contents) => {
+                let span = Span { start, end: self.tick() };
+                self.history.lock().reads.push(Read { span, table, contents: contents.clone() });
+            }
+            Err(Error::Failed(reason)) => {
+                self.world.violate(format_args!("query {start} failed for good: {reason}"))
+            }
+            Err(_) => {}
+        }
+        answer
+    }
+
+    /// Drops a table, or a whole database. Returns whether it is known to be gone.
+    pub async fn remove(&self, node: NodeId, database: &'static str, table: Option<&'static str>) -> bool {
+        let span = Span { start: self.tick(), end: NEVER };
+        tracing::info!(target: "sim", "drop {} on node {node}: {database} {table:?}", span.start);
+        let index = {
+            let removals = &mut self.history.lock().removals;
+            removals.push(Removal { span, database, table });
+            removals.len() - 1
+        };
+        let answer =
+            self.on(node, move |session| timeout(CLIENT_TIMEOUT, remove(session, database, table))).await;
+        tracing::info!(target: "sim", "drop {}: {answer:?}", span.start);
+        let gone = matches!(answer, Some(Ok(Ok(()) | Err(CommitError::Refused(Refusal::NotFound(_))))));
+        if gone {
+            let end = self.tick();
+            self.history.lock().removals[index].span.end = end;
+        }
+        gone
+    }
+
+    /// Asks for a change to the catalog, as an operator or the steward would.
+    pub async fn commit(&self, node: NodeId, intent: impl Into<Intent>) -> Result<(), CommitError> {
+        let intent = intent.into();
+        tracing::info!(target: "sim", "node {node} is asked for {:?}", intent.changes);
+        let commit =
+            async move |session: Arc<Session>| timeout(CLIENT_TIMEOUT, session.log.commit(intent)).await;
+        let answer = self.on(node, commit).await.and_then(Result::ok);
+        answer.unwrap_or_else(|| Err(LogError::Unavailable("no answer".into()).into())).map(drop)
+    }
+
+    fn tick(&self) -> Tick {
+        self.history.lock().tick()
+    }
+}
+
+async fn remove(session: Arc<Session>, database: &str, table: Option<&str>) -> Result<(), CommitError> {
+    let Some(database) = session.log.fresh().await?.database_named(database).map(|it| it.id) else {
+        return Ok(());
+    };
+    let change = match table {
+        None => Change::DropDatabase { database },
+        Some(name) => match session.log.table(database, name).await? {
+            Some(table) => Change::DropTable { database, table: table.id },
+            None => return Ok(()),
+        },
+    };
+    session.log.commit(change).await.map(drop)
+}
+
+/// `SELECT *`, planned as the SQL engine plans it.
+async fn query(session: Arc<Session>, table: Table) -> Result<Contents, Error> {
+    let query = session.reader.begin().await?;
+    let Some(database) = query.catalog().database_named(table.database) else {
+        return Ok(Contents::default());
+    };
+    loop {
+        let Some(schema) = query.table(database.id, table.name).await? else {
+            return Ok(Contents::default());
+        };
+        let columns = schema.columns().map(|column| Column { id: column.id, kind: column.kind }).collect();
+        match query.scan(database.id, Scan::rows(schema.id, columns)).await {
+            Err(Error::Replan) => {}
+            frames => return Ok(contents(&schema, &frames?.try_collect::<Vec<_>>().await?)),
+        }
+    }
+}
+
+fn contents(schema: &TableSchema, frames: &[Frame]) -> Contents {
+    let fields = schema.columns().filter(|column| column.kind != ColumnKind::Tag);
+    let mut contents =
+        Contents { fields: fields.map(|column| column.name.into()).collect(), rows: Vec::new() };
+    for (frame, row) in frames.iter().flat_map(|frame| (0..frame.len()).map(move |row| (frame, row))) {
+        let (mut place, mut values) = (Place { series: u32::MAX, time: frame.time[row] }, Vec::new());
+        for (column, vector) in schema.columns().zip(&frame.vectors) {
+            match (vector.get(row), column.kind) {
+                (Datum::Null, _) => {}
+                (Datum::Text(series), _) => place.series = series.parse().unwrap_or(u32::MAX),
+                (Datum::Word(bits), ColumnKind::Float) => {
+                    values.push((column.name.into(), f64::from_bits(bits) as u64))
+                }
+                (Datum::Word(id), _) => values.push((column.name.into(), id)),
+            }
+        }
+        contents.rows.push((place, values.into_iter().collect()));
+    }
+    contents
+}

@@ -1,0 +1,172 @@
+//! Production nodes in a simulated world, and the means to start and stop them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::RwLock;
+use tokio::time::sleep;
+use windlass_base::Level;
+use windlass_blob::Bucket;
+use windlass_catalog::{Catalog, SUPPORTED_LEVEL};
+use windlass_node::{Node, NodeConfig, Session};
+
+use crate::check::Catalogs;
+use crate::history::History;
+use crate::world::{NodeId, Process, World};
+
+const NODE_MEMORY_BYTES: usize = 64 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// One run's world, nodes and history. Clones share them.
+#[derive(Clone)]
+pub struct Sim {
+    pub world: Arc<World>,
+    pub history: Arc<Mutex<History>>,
+    /// What nodes started from now on are given, apart from their names and levels.
+    pub config: Arc<Mutex<NodeConfig>>,
+    catalogs: Arc<Catalogs>,
+    instances: Arc<Mutex<BTreeMap<NodeId, Instance>>>,
+}
+
+/// The latest run of one node.
+#[derive(Clone)]
+pub struct Instance {
+    pub process: Process,
+    pub node: Node,
+    pub level: Level,
+    /// Each request in progress holds this for reading, so that a drain can wait for them.
+    pub(crate) requests: Arc<RwLock<()>>,
+}
+
+impl Sim {
+    pub(crate) fn new(seed: u64) -> Self {
+        let config = NodeConfig::new(String::new(), String::new(), String::new(), NODE_MEMORY_BYTES);
+        Self {
+            world: World::new(seed),
+            history: Arc::default(),
+            config: Arc::new(Mutex::new(config)),
+            catalogs: Arc::default(),
+            instances: Arc::default(),
+        }
+    }
+
+    /// Starts a node with the newest binary, killing any earlier run of it.
+    pub fn start(&self, id: NodeId) {
+        self.start_at(id, SUPPORTED_LEVEL);
+    }
+
+    /// Starts a node whose binary supports `level`, killing any earlier run of it.
+    pub fn start_at(&self, id: NodeId, level: Level) {
+        self.kill(id);
+        tracing::info!(target: "sim", "starting node {id} at level {level}");
+        let mut config = self.config.lock().clone();
+        (config.name, config.version, config.log.level) = (Self::name(id), format!("level-{level}"), level);
+        let process = Process::new(&self.world, id);
+        let bucket = Bucket::new(&process.env, self.world.backend(id));
+        let node = Node::start(&process.env, bucket, self.world.network(id), config);
+        let instance = Instance { process, node, level, requests: Arc::default() };
+        self.instances.lock().insert(id, instance.clone());
+        let sim = self.clone();
+        tokio::spawn(async move { instance.process.env.run(sim.supervise(id, &instance)).await });
+    }
+
+    /// Starts nodes `0..count` and waits until they are ready.
+    pub async fn start_cluster(&self, count: usize, level: Level) {
+        (0..count).for_each(|id| self.start_at(id, level));
+        self.until(|| self.ready_nodes().len() == count).await;
+    }
+
+    pub fn kill(&self, id: NodeId) {
+        if let Some(instance) = self.instances.lock().get(&id).filter(|it| !it.process.is_dead()) {
+            tracing::info!(target: "sim", "killing node {id}");
+            instance.process.kill();
+        }
+    }
+
+    /// Does what the server does on SIGTERM.
+    pub async fn drain(&self, id: NodeId) {
+        tracing::info!(target: "sim", "draining node {id}");
+        let Instance { process, node, requests, .. } = self.instance(id);
+        let drained = process.env.spawn(async move {
+            node.hand_over().await;
+            let _no_more = requests.write().await;
+            node.leave().await;
+        });
+        let _ = drained.await;
+        process.kill();
+    }
+
+    pub fn name(id: NodeId) -> String {
+        format!("node{id}")
+    }
+
+    pub fn instance(&self, id: NodeId) -> Instance {
+        self.instances.lock()[&id].clone()
+    }
+
+    /// Every node that was ever started.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.instances.lock().keys().copied().collect()
+    }
+
+    pub fn ready_nodes(&self) -> Vec<NodeId> {
+        let ready = |instance: &Instance| !instance.process.is_dead() && instance.node.is_ready();
+        self.instances.lock().iter().filter(|(_, instance)| ready(instance)).map(|(id, _)| *id).collect()
+    }
+
+    /// The newest catalog that any node has held.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.catalogs.newest().expect("a node has joined")
+    }
+
+    /// Waits for something that has no event of its own.
+    pub async fn until(&self, condition: impl Fn() -> bool) {
+        while !condition() {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Runs `work` as a request to a node, so that it shares the node's pauses and death.
+    /// Gives `None` if the node is not a member, or dies.
+    pub async fn on<T, F>(&self, id: NodeId, work: impl FnOnce(Arc<Session>) -> F) -> Option<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let instance = self.instance(id);
+        let request = instance.requests.try_read_owned().ok()?;
+        let work = work(instance.node.session()?);
+        let task = instance.process.env.spawn(async move { (work.await, request).0 });
+        task.await.ok()
+    }
+
+    pub(crate) fn dismantle(&self) {
+        self.nodes().into_iter().for_each(|id| self.kill(id));
+        self.world.wires.dismantle();
+    }
+
+    /// Checks every catalog that a node holds, and that it exits only when its binary is too old.
+    async fn supervise(&self, id: NodeId, instance: &Instance) {
+        let fatal = loop {
+            let session = match instance.node.joined().await {
+                Ok(session) => session,
+                Err(fatal) => break fatal.to_string(),
+            };
+            let mut catalogs = session.log.subscribe();
+            while session.log.halt().is_none() {
+                self.catalogs.observe(&self.world, id, instance.level, &catalogs.borrow_and_update());
+                tokio::select! { biased; _ = catalogs.changed() => {}, _ = session.log.stopped() => {} }
+            }
+            self.until(|| instance.node.session().is_none_or(|next| !Arc::ptr_eq(&next, &session))).await;
+        };
+        tracing::info!(target: "sim", "node {id} exits: {fatal}");
+        let too_old =
+            instance.level < SUPPORTED_LEVEL && fatal.contains(&format!("level {}", instance.level));
+        if !too_old {
+            self.world.violate(format_args!("node {id} exited: {fatal}"));
+        }
+        instance.process.kill();
+    }
+}

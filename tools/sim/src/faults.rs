@@ -1,0 +1,210 @@
+//! The faults of a random run. Each is a task that does some harm, waits, and undoes it.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use windlass_base::TableId;
+use windlass_catalog::{BASE_LEVEL, Change, Position, SUPPORTED_LEVEL};
+use windlass_peer::Service;
+
+use crate::Sim;
+use crate::world::{Moment, NodeId, Outage, Step};
+
+/// Past every time-out and every delay before a deletion.
+pub const LONG_PAUSE: Duration = Duration::from_secs(90);
+const LONGEST_FAULT_MILLIS: u64 = 12_000;
+/// How long a trap waits for its request.
+const AMBUSH: Duration = Duration::from_secs(3);
+
+/// The requests at which a fault is most likely to matter.
+const TENDER_SPOTS: &[(Step, &str)] = &[
+    (Step::Put, "wal/"),
+    (Step::Put, "manifest"),
+    (Step::Put, "shard/"),
+    (Step::Put, "catalog/log/"),
+    (Step::Put, "catalog/"),
+    (Step::Get, "catalog/log/"),
+    (Step::Get, "manifest"),
+    (Step::Get, "wal/"),
+    (Step::List, ""),
+    (Step::Delete, ""),
+    (Step::Call(Service::Write), ""),
+    (Step::Call(Service::Scan), ""),
+    (Step::Call(Service::Log), ""),
+    (Step::Call(Service::Tail), ""),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    Crash,
+    CrashMany,
+    Pause,
+    LongPause,
+    Drain,
+    /// One request is held up, perhaps after being reported as failed.
+    Linger,
+    Partition,
+    StoreOutage,
+    ClockJump,
+    /// A healthy node is evicted.
+    Evict,
+    Move,
+    Split,
+    Flush,
+    Compact,
+    Raise,
+}
+
+impl Fault {
+    pub const ALL: [Self; 15] = {
+        use Fault::*;
+        [
+            Crash,
+            CrashMany,
+            Pause,
+            LongPause,
+            Drain,
+            Linger,
+            Partition,
+            StoreOutage,
+            ClockJump,
+            Evict,
+            Move,
+            Split,
+            Flush,
+            Compact,
+            Raise,
+        ]
+    };
+
+    pub async fn inflict(self, sim: Sim) {
+        let (world, nodes) = (&sim.world, sim.nodes());
+        let (node, lasts) = (world.pick(&nodes), world.any_scale(LONGEST_FAULT_MILLIS));
+        let some =
+            || nodes.iter().copied().filter(|&other| other == node || world.chance(0.5)).collect::<Vec<_>>();
+        let process = sim.instance(node).process;
+        tracing::info!(target: "sim", "fault: {self:?}, node {node}, {lasts:?}");
+        match self {
+            Self::Crash => {
+                at_a_tender_spot(&sim, node, || sim.kill(node)).await;
+                restart_after(&sim, &[node], lasts).await;
+            }
+            Self::CrashMany => {
+                let victims = some();
+                victims.iter().for_each(|&victim| sim.kill(victim));
+                restart_after(&sim, &victims, lasts).await;
+            }
+            Self::Pause | Self::LongPause => {
+                at_a_tender_spot(&sim, node, || process.pause()).await;
+                sleep(if self == Self::Pause { lasts } else { LONG_PAUSE }).await;
+                tracing::info!(target: "sim", "resuming node {node}");
+                process.resume();
+            }
+            Self::Drain => {
+                sim.drain(node).await;
+                restart_after(&sim, &[node], lasts).await;
+            }
+            Self::Linger => {
+                let (step, target) = world.pick(TENDER_SPOTS);
+                let trap =
+                    world.trap(None, world.pick(&[Moment::Before, Moment::After]), step, target).once();
+                let trap = if world.chance(0.5) { trap.failing() } else { trap };
+                let _ = timeout(AMBUSH, trap.sprung()).await;
+                sleep(lasts).await;
+            }
+            Self::Partition => partition(&sim, &some(), lasts).await,
+            Self::StoreOutage => {
+                let victims = if world.chance(0.5) { nodes.clone() } else { vec![node] };
+                let outage = world.pick(&[Outage::Refusing, Outage::Silent, Outage::Deaf]);
+                tracing::info!(target: "sim", "the store is {outage:?} for {victims:?}");
+                world.store.set_outage(victims.clone(), Some(outage));
+                sleep(lasts).await;
+                world.store.set_outage(victims, None);
+            }
+            Self::ClockJump => {
+                process.jump_clock(world.pick(&[-1, 1]) * world.any_scale(1 << 32).as_nanos() as i64);
+            }
+            Self::Flush => drop(sim.on(node, async |session| session.shards.flush_all().await).await),
+            Self::Compact => drop(sim.on(node, async |session| session.shards.compact_all().await).await),
+            Self::Evict | Self::Move | Self::Split | Self::Raise => {
+                if let Some(change) = self.change(&sim) {
+                    let _ = sim.commit(node, change).await;
+                }
+            }
+        }
+    }
+
+    /// The decisions of the steward, made at random. No promise may rest on their being wise.
+    fn change(self, sim: &Sim) -> Option<Change> {
+        let (world, catalog) = (&sim.world, sim.catalog());
+        let members: Vec<_> = catalog.members().collect();
+        let shards: Vec<_> = catalog.shards().collect();
+        if members.is_empty() || shards.is_empty() {
+            return None;
+        }
+        let (member, shard) = (world.pick(&members), world.pick(&shards));
+        let (owner, expected) = (member.incarnation, shard.epoch);
+        Some(match self {
+            Self::Evict => Change::Evict { member: owner },
+            Self::Move => Change::Assign {
+                shard: shard.id,
+                expected,
+                owner,
+                home: world.chance(0.5).then(|| member.name.clone()),
+            },
+            Self::Split => {
+                let at = Position::new(TableId(world.range(1..7)), world.range(0..=u64::MAX));
+                Change::Split {
+                    shard: shard.id,
+                    expected,
+                    at,
+                    owners: [owner, world.pick(&members).incarnation],
+                }
+            }
+            _ => Change::Raise { level: SUPPORTED_LEVEL, despite_hold: true },
+        })
+    }
+}
+
+/// Strikes at once, or while one of the node's requests is in the air.
+async fn at_a_tender_spot(sim: &Sim, node: NodeId, strike: impl FnOnce()) {
+    let world = &sim.world;
+    let (step, target) = world.pick(TENDER_SPOTS);
+    let trap = world.trap(node, world.pick(&[Moment::Before, Moment::After]), step, target).once();
+    if world.chance(0.7) {
+        let _ = timeout(AMBUSH, trap.sprung()).await;
+    }
+    tracing::info!(target: "sim", "striking node {node}");
+    strike();
+    if world.chance(0.5) {
+        sleep(world.any_scale(LONGEST_FAULT_MILLIS / 2)).await;
+    }
+}
+
+/// Restarts those that are still dead, some with the old binary if the cluster began with it.
+async fn restart_after(sim: &Sim, nodes: &[NodeId], wait: Duration) {
+    sleep(wait).await;
+    for &node in nodes.iter().filter(|&&node| sim.instance(node).process.is_dead()) {
+        let old = sim.world.chance(if sim.catalog().level() < SUPPORTED_LEVEL { 0.25 } else { 0.05 });
+        sim.start_at(node, if old { BASE_LEVEL } else { SUPPORTED_LEVEL });
+    }
+}
+
+/// Cuts `side` off from the rest: both ways, one way, or link by link at random.
+async fn partition(sim: &Sim, side: &[NodeId], lasts: Duration) {
+    let (world, nodes) = (&sim.world, sim.nodes());
+    let pairs = nodes.iter().flat_map(|&from| nodes.iter().map(move |&to| (from, to)));
+    let shape = world.range(0..4);
+    let is_cut = |(from, to): &(NodeId, NodeId)| match (shape, side.contains(from), side.contains(to)) {
+        (0, from, to) => from != to,
+        (1, from, to) => from && !to,
+        (2, from, to) => !from && to,
+        _ => world.chance(0.3),
+    };
+    let links: Vec<_> = pairs.filter(is_cut).collect();
+    tracing::info!(target: "sim", "cutting {links:?}");
+    world.wires.cut(links.clone());
+    sleep(lasts).await;
+    tracing::info!(target: "sim", "mending {links:?}");
+    world.wires.mend(links);
+}

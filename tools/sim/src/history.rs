@@ -1,0 +1,129 @@
+//! What clients sent and got back, in order. The checks of data see nothing else.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Write as _};
+
+use windlass_ingest::Outcome;
+
+/// Orders the starts and ends of operations, even within one instant.
+pub type Tick = u64;
+
+/// The end of an operation whose client never heard back.
+pub const NEVER: Tick = Tick::MAX;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Span {
+    pub start: Tick,
+    pub end: Tick,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Table {
+    pub database: &'static str,
+    pub name: &'static str,
+}
+
+/// One series at one time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub series: u32,
+    pub time: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Field {
+    pub name: String,
+    /// Otherwise a float.
+    pub integer: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Line {
+    /// Unique in the run, and the value of all its fields, so that a value names the line it came from.
+    pub id: u64,
+    pub table: Table,
+    pub place: Place,
+    pub fields: Vec<Field>,
+    pub malformed: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub span: Span,
+    /// All of one database.
+    pub lines: Vec<Line>,
+    pub accept_partial: bool,
+    /// `None` if the node died first.
+    pub outcome: Option<Outcome>,
+}
+
+/// A whole table, as one successful query saw it. A missing table is an empty one.
+#[derive(Clone, Debug, Default)]
+pub struct Contents {
+    pub fields: Vec<String>,
+    pub rows: Vec<(Place, BTreeMap<String, u64>)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Read {
+    pub span: Span,
+    pub table: Table,
+    pub contents: Contents,
+}
+
+/// A drop that was attempted. Its span never ends unless it was acknowledged.
+#[derive(Clone, Debug)]
+pub struct Removal {
+    pub span: Span,
+    pub database: &'static str,
+    /// `None` for the whole database.
+    pub table: Option<&'static str>,
+}
+
+#[derive(Debug, Default)]
+pub struct History {
+    pub writes: Vec<Write>,
+    pub reads: Vec<Read>,
+    pub removals: Vec<Removal>,
+    ticks: Tick,
+}
+
+impl History {
+    /// A number above all before it, for a time or for a line's ID.
+    pub fn tick(&mut self) -> Tick {
+        self.ticks += 1;
+        self.ticks
+    }
+}
+
+impl Removal {
+    pub fn covers(&self, table: Table) -> bool {
+        self.database == table.database && self.table.is_none_or(|name| name == table.name)
+    }
+}
+
+impl Write {
+    pub fn body(&self) -> String {
+        self.lines.iter().fold(String::new(), |mut body, line| {
+            let _ = writeln!(body, "{line}");
+            body
+        })
+    }
+}
+
+impl fmt::Display for Line {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{},series={}", self.table.name, self.place.series)?;
+        for (index, Field { name, integer }) in self.fields.iter().enumerate() {
+            let (separator, suffix) = (if index == 0 { ' ' } else { ',' }, if *integer { "i" } else { "" });
+            write!(f, "{separator}{name}={}{suffix}", self.id)?;
+        }
+        write!(f, " {}{}", self.place.time, if self.malformed { " oops" } else { "" })
+    }
+}
+
+impl fmt::Display for Table {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.database, self.name)
+    }
+}

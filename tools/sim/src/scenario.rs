@@ -1,0 +1,187 @@
+//! What a seed does.
+//!
+//! Most seeds are a *storm*: random settings, a random subset of the faults, and clients throughout.
+//! Leaving faults out matters as much as putting them in, since a crash every second would never let
+//! a compaction finish. One seed in eight is an *upgrade*, with no faults and no failed request.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use windlass_base::Level;
+use windlass_catalog::{BASE_LEVEL, Change, SUPPORTED_LEVEL};
+use windlass_ingest::Outcome;
+
+use crate::Sim;
+use crate::faults::{Fault, LONG_PAUSE};
+use crate::history::Place;
+use crate::workload::{FLEETING, LASTING, Workload};
+use crate::world::Weather;
+
+/// How long a healed cluster may take to serve everything again.
+const RECOVERY: Duration = Duration::from_secs(60);
+/// How long a healed, idle cluster may keep any WAL object.
+const CLEAN_UP: Duration = Duration::from_secs(600);
+
+/// Runs the scenario that `seed` selects.
+pub(crate) async fn play(sim: Sim, seed: u64) {
+    choose_settings(&sim);
+    if seed.is_multiple_of(8) {
+        upgrade(&sim).await
+    } else {
+        storm(&sim).await
+    }
+    recover(&sim).await;
+    if sim.world.chance(0.25) {
+        expect_wal_to_empty(&sim).await;
+    }
+    // Only the store is left to answer from.
+    sim.nodes().into_iter().for_each(|node| sim.kill(node));
+    recover(&sim).await;
+}
+
+/// Small thresholds make a run of seconds flush, compact, checkpoint and evict from its caches.
+fn choose_settings(sim: &Sim) {
+    let (world, config) = (&sim.world, &mut *sim.config.lock());
+    config.log.checkpoint_entries = world.pick(&[3, 10, 128]);
+    config.log.cache_bytes = world.pick(&[1, 1 << 20]);
+    config.log.direct_readers = world.pick(&[1, 8]);
+    config.receiver.layout_cache_bytes = world.pick(&[1, 1 << 20]);
+    config.shards.flush_interval = Duration::from_millis(world.pick(&[300, 2_000, 10_000, 60_000]));
+    config.shards.deletion_delay = Duration::from_millis(world.pick(&[0, 1_000, 30_000]));
+    config.shards.index_cache_bytes = world.pick(&[1, 1 << 20]);
+    config.shards.memory_cache_bytes = world.pick(&[1, 1 << 20]);
+    config.cluster.split_above = world.pick(&[1, 50_000]);
+    let mut weather = Weather { lax_swaps: world.chance(0.3), ..Weather::default() };
+    weather.store_latency = world.pick(&[0..=2, 1..=10, 5..=40]);
+    weather.network_latency = world.pick(&[0..=1, 0..=5]);
+    *world.weather() = weather;
+}
+
+async fn storm(sim: &Sim) {
+    let world = &sim.world;
+    sim.config.lock().cluster.soak = Duration::from_secs(world.pick(&[2, 3_600]));
+    if world.chance(0.1) {
+        sim.config.lock().shards.unflushed_bytes = 4 << 10;
+    }
+    sim.start_cluster(
+        world.pick(&[1, 2, 3, 3, 3, 4, 5]),
+        world.pick(&[BASE_LEVEL, SUPPORTED_LEVEL, SUPPORTED_LEVEL]),
+    )
+    .await;
+
+    let calm = world.weather().clone();
+    let [store_mishap, network_mishap, stall] = [(); 3].map(|()| world.pick(&[0.0, 0.0, 0.005, 0.05]));
+    *world.weather() = Weather { store_mishap, network_mishap, stall, ..calm.clone() };
+    let chosen = |fault: &Fault| world.chance(if *fault == Fault::LongPause { 0.05 } else { 0.5 });
+    let mut faults: Vec<_> = Fault::ALL.into_iter().filter(chosen).collect();
+    faults.push(Fault::Move);
+
+    let end = Instant::now() + world.millis(4_000..=16_000);
+    let workload =
+        Workload { think: world.pick(&[100, 400, 1_500]), drops: world.chance(0.5), strict: false };
+    let mut tasks = JoinSet::new();
+    for _ in 0..world.range(2..=4) {
+        tasks.spawn(workload.client(sim.clone(), move |now| now > end));
+    }
+    if faults.contains(&Fault::LongPause) {
+        // So that a node wakes among clients.
+        let (sim, wakes) = (sim.clone(), end + LONG_PAUSE);
+        tasks.spawn(Workload { think: 4_000, ..workload }.client(sim, move |now| now > wakes));
+    }
+    let gap = world.pick(&[300, 1_500, 4_000]);
+    while Instant::now() < end {
+        sleep(world.millis(0..=gap)).await;
+        tasks.spawn(world.pick(&faults).inflict(sim.clone()));
+    }
+    // A request may wait on a node that stays dead, but every fault undoes itself well within this.
+    let _ = timeout(LONG_PAUSE + RECOVERY, async { while tasks.join_next().await.is_some() {} }).await;
+    *world.weather() = calm;
+}
+
+/// Rolls forward, perhaps back and forward again, and raises the level, all under load.
+async fn upgrade(sim: &Sim) {
+    let world = &sim.world;
+    sim.start_cluster(world.range(2..=5), BASE_LEVEL).await;
+    let done = Arc::new(AtomicBool::new(false));
+    let mut clients = JoinSet::new();
+    for done in [(); 3].map(|()| done.clone()) {
+        let workload = Workload { think: 200, drops: false, strict: true };
+        clients.spawn(workload.client(sim.clone(), move |_| done.load(Relaxed)));
+    }
+    if world.chance(0.5) {
+        roll(sim, SUPPORTED_LEVEL, 0.7).await;
+        roll(sim, BASE_LEVEL, 1.0).await;
+    }
+    roll(sim, SUPPORTED_LEVEL, 1.0).await;
+    if let Err(error) = sim.commit(0, Change::Raise { level: SUPPORTED_LEVEL, despite_hold: false }).await {
+        world.violate(format_args!("P7: the level could not be raised: {error}"));
+    }
+    Fault::Split.inflict(sim.clone()).await;
+    sleep(world.millis(0..=2_000)).await;
+    done.store(true, Relaxed);
+    clients.join_all().await;
+}
+
+/// Restarts about `share` of the nodes at `level`, one at a time in random order.
+async fn roll(sim: &Sim, level: Level, share: f64) {
+    let world = &sim.world;
+    let mut nodes: Vec<_> =
+        sim.nodes().into_iter().filter(|&node| sim.instance(node).level != level).collect();
+    nodes.retain(|_| world.chance(share));
+    while !nodes.is_empty() {
+        let node = nodes.swap_remove(world.range(0..nodes.len()));
+        sleep(world.any_scale(1_000)).await;
+        sim.drain(node).await;
+        sleep(world.any_scale(1_000)).await;
+        sim.start_at(node, level);
+        sim.until(|| sim.ready_nodes().contains(&node)).await;
+    }
+}
+
+/// Restarts the dead, and demands that every table can soon be written and read through every node.
+async fn recover(sim: &Sim) {
+    tracing::info!(target: "sim", "healed");
+    let serve = async {
+        let nodes = sim.nodes();
+        for (index, table) in LASTING.into_iter().chain(FLEETING).enumerate() {
+            let (writer, reader) = (nodes[index % nodes.len()], nodes[(index + 1) % nodes.len()]);
+            loop {
+                // An old binary may exit at any time, if a raise is still on its way.
+                nodes
+                    .iter()
+                    .filter(|&&node| sim.instance(node).process.is_dead())
+                    .for_each(|&node| sim.start(node));
+                if sim.ready_nodes() == nodes {
+                    let mut line = sim.line(table, Place { series: 0, time: 0 }, &["a"]);
+                    line.place.time = line.id as i64;
+                    let saved = sim.write(writer, vec![line], true).await == Some(Outcome::Saved);
+                    if saved && sim.read(reader, table).await.is_ok() {
+                        break;
+                    }
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    };
+    if timeout(RECOVERY, serve).await.is_err() {
+        let ready = sim.ready_nodes();
+        sim.world.violate(format_args!("no progress {RECOVERY:?} after healing; ready nodes: {ready:?}"));
+    }
+}
+
+async fn expect_wal_to_empty(sim: &Sim) {
+    let deadline = Instant::now() + CLEAN_UP;
+    for node in sim.nodes() {
+        let _ = timeout(RECOVERY, sim.on(node, async |session| session.shards.flush_all().await)).await;
+    }
+    while let keys @ [_, ..] = &sim.world.store.keys("wal/").await[..] {
+        if Instant::now() > deadline {
+            return sim.world.violate(format_args!("WAL objects are never deleted: {keys:?}"));
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+}

@@ -1,0 +1,205 @@
+//! A store that keeps S3's promises and takes every liberty they leave.
+//!
+//! A request is a task of the world, so it lands even if its sender has given up or died.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::sync::watch;
+use windlass_blob::{Backend, BackendError, Condition, Listed, MemoryBackend, Object, Version};
+
+use super::trap::Reply;
+use super::{Moment, NodeId, Step, World, delay};
+
+const LATEST_LANDING_MILLIS: u64 = 40_000;
+const LOG_DIRECTORY: &str = "catalog/log/";
+
+type Answer<T> = Result<T, BackendError>;
+
+/// How the store is out of a node's reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outage {
+    /// Requests fail at once.
+    Refusing,
+    /// Requests wait for the outage to end.
+    Silent,
+    /// Requests take effect, and their replies are lost.
+    Deaf,
+}
+
+#[derive(Default)]
+pub struct Store {
+    /// What is truly stored, for checks to read without faults.
+    pub objects: MemoryBackend,
+    /// Whether every conditional put is refused as if it had overlapped a rival.
+    pub colliding: AtomicBool,
+    outages: watch::Sender<BTreeMap<NodeId, Outage>>,
+}
+
+impl Store {
+    /// Starts or, with `None`, ends an outage for some nodes.
+    pub fn set_outage(&self, nodes: impl IntoIterator<Item = NodeId>, outage: Option<Outage>) {
+        self.outages.send_modify(|outages| {
+            for node in nodes {
+                outages.remove(&node);
+                outages.extend(outage.map(|outage| (node, outage)));
+            }
+        });
+    }
+
+    /// The keys under a directory.
+    pub async fn keys(&self, directory: &str) -> Vec<String> {
+        let listed = self.objects.list(directory, None).await.expect("memory does not fail");
+        listed.into_iter().map(|listed| listed.key).collect()
+    }
+
+    fn outage(&self, node: NodeId) -> Option<Outage> {
+        self.outages.borrow().get(&node).copied()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Mishap {
+    Fails,
+    /// S3's 409: the put is refused though its condition holds.
+    Collides,
+    LosesReply,
+    Slow,
+    SlowReply,
+    FailsThenLands,
+}
+
+impl World {
+    /// One node's connection to the store.
+    pub fn backend(self: &Arc<Self>, node: NodeId) -> Arc<dyn Backend> {
+        Arc::new(Connection { world: self.clone(), node })
+    }
+}
+
+struct Connection {
+    world: Arc<World>,
+    node: NodeId,
+}
+
+impl Connection {
+    async fn request<T, F>(
+        &self,
+        step: Step,
+        key: &str,
+        apply: impl FnOnce(Arc<World>, String) -> F,
+    ) -> Answer<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Answer<T>> + Send + 'static,
+    {
+        let (reply, answer) = Reply::channel();
+        let effect = apply(self.world.clone(), key.to_owned());
+        tokio::spawn(carry(self.world.clone(), self.node, step, key.to_owned(), effect, reply));
+        answer.await.unwrap_or_else(|_| Err(BackendError::Unavailable("simulated failure".into())))
+    }
+}
+
+async fn carry<T>(
+    world: Arc<World>,
+    node: NodeId,
+    step: Step,
+    key: String,
+    effect: impl Future<Output = Answer<T>>,
+    mut reply: Reply<Answer<T>>,
+) {
+    use Mishap::*;
+    let weather = world.weather().clone();
+    let mishaps = [Fails, Collides, LosesReply, Slow, SlowReply, FailsThenLands];
+    let mishap = world.chance(weather.store_mishap).then(|| world.pick(&mishaps));
+    delay(world.millis(weather.store_latency.clone())).await;
+    match (world.store.outage(node), mishap) {
+        (Some(Outage::Refusing), _) | (_, Some(Fails)) => return,
+        (Some(Outage::Silent), _) => {
+            let _ = world.store.outages.subscribe().wait_for(|outages| !outages.contains_key(&node)).await;
+        }
+        // Unconditional puts never collide in this way, but their callers must cope all the same.
+        (_, Some(Collides)) if step == Step::Put => return reply.send(Err(BackendError::Precondition)),
+        (_, Some(Slow)) => delay(world.any_scale(3_000)).await,
+        (_, Some(FailsThenLands)) => {
+            reply.fail();
+            delay(world.any_scale(LATEST_LANDING_MILLIS)).await;
+        }
+        _ => {}
+    }
+    world.pass((node, Moment::Before, step, &key), &mut reply).await;
+    let answer = effect.await;
+    world.record((node, step, &key, answer.is_ok()));
+    let outcome = answer.as_ref().map(drop);
+    if step == Step::Get {
+        tracing::trace!(target: "sim::store", "node {node} {step:?} {key}: {outcome:?} {mishap:?}");
+    } else {
+        tracing::debug!(target: "sim::store", "node {node} {step:?} {key}: {outcome:?} {mishap:?}");
+    }
+    world.pass((node, Moment::After, step, &key), &mut reply).await;
+    delay(if mishap == Some(SlowReply) {
+        world.any_scale(3_000)
+    } else {
+        world.millis(weather.store_latency)
+    })
+    .await;
+    if mishap != Some(LosesReply) && world.store.outage(node) != Some(Outage::Deaf) {
+        reply.send(answer);
+    }
+}
+
+#[async_trait]
+impl Backend for Connection {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Answer<Object> {
+        self.request(Step::Get, key, |world, key| async move { world.store.objects.get(&key, range).await })
+            .await
+    }
+
+    async fn put(&self, key: &str, body: Bytes, mut condition: Condition) -> Answer<Version> {
+        self.world.record(&body[..]);
+        if key.starts_with(LOG_DIRECTORY) && condition != Condition::Absent {
+            self.world.violate(format_args!("P2: node {} may overwrite {key}", self.node));
+        }
+        let put = |world: Arc<World>, key: String| async move {
+            if condition != Condition::Always && world.store.colliding.load(Relaxed) {
+                return Err(BackendError::Precondition);
+            }
+            let lax = world.weather().lax_swaps;
+            if lax && world.store.objects.get(&key, None).await.is_err() {
+                condition = Condition::Always;
+            }
+            world.store.objects.put(&key, body, condition).await
+        };
+        self.request(Step::Put, key, put).await
+    }
+
+    async fn delete(&self, key: &str) -> Answer<()> {
+        if key.starts_with(LOG_DIRECTORY) {
+            self.world.violate(format_args!("P2: node {} deletes {key}", self.node));
+        }
+        self.request(Step::Delete, key, |world, key| async move { world.store.objects.delete(&key).await })
+            .await
+    }
+
+    /// Not a snapshot: a key that comes or goes during the call may or may not be listed.
+    async fn list(&self, directory: &str, after: Option<&str>) -> Answer<Vec<Listed>> {
+        let after = after.map(str::to_owned);
+        let list = |world: Arc<World>, directory: String| async move {
+            let first = world.store.objects.list(&directory, after.as_deref()).await?;
+            let latency = world.weather().store_latency.clone();
+            delay(world.millis(latency)).await;
+            let second = world.store.objects.list(&directory, after.as_deref()).await?;
+            let mut seen = BTreeMap::new();
+            for listed in first.into_iter().chain(second) {
+                seen.entry(listed.key).or_insert((listed.size, 0)).1 += 1;
+            }
+            let kept = seen.into_iter().filter(|(_, (_, times))| *times == 2 || world.chance(0.5));
+            Ok(kept.map(|(key, (size, _))| Listed { key, size }).collect())
+        };
+        self.request(Step::List, directory, list).await
+    }
+}

@@ -1,0 +1,214 @@
+//! One race for each rule of the write, takeover and query protocols. Each test fails without its rule.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use windlass_ingest::Outcome;
+use windlass_peer::Service;
+use windlass_sim::world::Moment::{After, Before};
+use windlass_sim::world::{Outage, Step, World};
+
+use crate::{A, ADMIN, B, RECEIVER, Stage, TABLE, play, settle};
+
+const WRITE: Step = Step::Call(Service::Write);
+const SAVED: Option<Outcome> = Some(Outcome::Saved);
+
+/// A batch for A's first tenure arrives in its second, after the point was overwritten on B.
+#[test]
+fn a_batch_names_its_epoch() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let first_copy = it.world.trap(RECEIVER, Before, WRITE, "").once();
+        let write = it.send(RECEIVER, 1);
+        first_copy.sprung().await;
+        it.move_to(B).await;
+        assert_eq!(write.await.unwrap(), SAVED);
+        it.save(ADMIN, 1).await;
+        it.move_to(A).await;
+        drop(first_copy);
+        settle().await;
+        it.look().await;
+    });
+}
+
+/// A's put lands after B has replayed A's WAL, and A has not heard of the move.
+#[test]
+fn the_owner_puts_and_then_checks() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let put = it.world.trap(A, Before, Step::Put, "wal/");
+        let write = it.send(A, 1);
+        put.sprung().await;
+        let deaf = it.deafen(A);
+        it.move_to(B).await;
+        it.look().await;
+        drop(put);
+        settle().await;
+        drop(deaf);
+        assert_eq!(write.await.unwrap(), SAVED);
+        it.look().await;
+    });
+}
+
+/// The shard goes to B and comes back while A's put is in the air. Owning it again is not enough.
+#[test]
+fn the_check_demands_the_same_epoch() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let put = it.world.trap(A, Before, Step::Put, "wal/");
+        let write = it.send(RECEIVER, 1);
+        put.sprung().await;
+        let deaf = it.deafen(RECEIVER);
+        it.move_to(B).await;
+        it.move_to(A).await;
+        it.look().await;
+        drop(put);
+        settle().await;
+        drop(deaf);
+        assert_eq!(write.await.unwrap(), SAVED);
+        it.look().await;
+    });
+}
+
+/// A copy that seemed lost arrives after its resend was saved and overwritten through `overwriter`.
+fn a_late_copy_undoes_nothing(overwriter: usize) {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let first_copy = it.world.trap(RECEIVER, Before, WRITE, "").once().failing();
+        it.save(RECEIVER, 1).await;
+        it.save(overwriter, 1).await;
+        drop(first_copy);
+        settle().await;
+        it.look().await;
+    });
+}
+
+#[test]
+fn the_owner_remembers_a_batch_id() {
+    a_late_copy_undoes_nothing(ADMIN);
+}
+
+/// The overwrite raises the receiver's low-water mark, so the owner has forgotten the ID.
+#[test]
+fn the_owner_ignores_ids_below_the_low_water_mark() {
+    a_late_copy_undoes_nothing(RECEIVER);
+}
+
+/// The table is dropped under a batch. Under its old ID, the new batch would pass for a copy.
+#[test]
+fn a_batch_resolved_again_gets_a_new_id() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let put = it.world.trap(A, Before, Step::Put, "wal/");
+        let write = it.send(RECEIVER, 1);
+        put.sprung().await;
+        assert!(it.remove(ADMIN, TABLE.database, Some(TABLE.name)).await);
+        drop(put);
+        assert_eq!(write.await.unwrap(), SAVED);
+        assert_eq!(it.ask(ADMIN).await.unwrap(), Some(1));
+    });
+}
+
+/// A's acknowledgement arrives while the copy for B is on its way, to land on the client's next write.
+#[test]
+fn only_the_highest_epoch_may_answer() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let old_answer = it.world.trap(RECEIVER, After, WRITE, &World::address(A));
+        let new_copy = it.world.trap(RECEIVER, Before, WRITE, &World::address(B));
+        let write = it.send(RECEIVER, 1);
+        old_answer.sprung().await;
+        it.move_to(B).await;
+        new_copy.sprung().await;
+        drop(old_answer);
+        settle().await;
+        it.save(ADMIN, 1).await;
+        drop(new_copy);
+        assert_eq!(write.await.unwrap(), SAVED);
+        settle().await;
+        it.look().await;
+    });
+}
+
+/// The put lands and A dies. Every later attempt is cleanly turned away, but the point is there.
+#[test]
+fn a_request_that_may_have_reached_a_wal_fails_only_with_504() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let put = it.world.trap(A, After, Step::Put, "wal/");
+        let write = it.send(RECEIVER, 1);
+        put.sprung().await;
+        it.world.store.set_outage(it.nodes(), Some(Outage::Refusing));
+        it.kill(A);
+        assert_ne!(write.await.unwrap(), SAVED);
+        it.world.store.set_outage(it.nodes(), None);
+        it.move_to(B).await;
+        assert_eq!(it.ask(ADMIN).await.unwrap(), Some(2));
+    });
+}
+
+/// B takes a write and is told to flush while it has yet to read A's WAL, and then loses the shard.
+#[test]
+fn nothing_is_flushed_until_replay_is_done() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let _replay = it.world.trap(B, Before, Step::Get, "wal/");
+        it.move_to(B).await;
+        it.save(RECEIVER, 1).await;
+        let _ = timeout(Duration::from_secs(1), it.flush(B)).await;
+        it.move_to(RECEIVER).await;
+        it.look().await;
+    });
+}
+
+/// B is slow to list A's WAL. A successor flushes, the WAL is deleted, and B's replay finds nothing.
+#[test]
+fn a_new_owner_answers_only_if_its_claim_is_still_the_newest() {
+    play(async |sim| {
+        sim.config.lock().shards.flush_interval = Duration::from_secs(1);
+        let it = Stage::manual(sim).await;
+        let listing = it.world.trap(B, Before, Step::List, "wal/");
+        it.move_to(B).await;
+        let (wal, query) = (it.world.store.keys("wal/").await, it.ask(RECEIVER));
+        assert!(!wal.is_empty());
+        settle().await;
+        let deaf = [it.deafen(B), it.deafen(RECEIVER)];
+        it.move_to(ADMIN).await;
+        it.until_deleted(&wal).await;
+        drop(listing);
+        settle().await;
+        drop(deaf);
+        assert_eq!(query.await.unwrap(), Some(1));
+    });
+}
+
+/// A is asked for its second tenure while it still thinks it is in its first, which lacks B's write.
+#[test]
+fn a_scan_names_its_epoch() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let deaf = it.deafen(A);
+        it.move_to(B).await;
+        it.save(RECEIVER, 1).await;
+        it.move_to(A).await;
+        let query = it.ask(RECEIVER);
+        settle().await;
+        drop(deaf);
+        assert_eq!(query.await.unwrap(), Some(2));
+    });
+}
+
+/// The planner reads its catalog, and a line with a new column is saved before the scan arrives.
+#[test]
+fn a_query_catches_up_with_the_stamp_of_its_data() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let scan = it.world.trap(RECEIVER, Before, Step::Call(Service::Scan), "").once();
+        let query = it.ask(RECEIVER);
+        scan.sprung().await;
+        let line = it.line(TABLE, windlass_sim::history::Place { series: 0, time: 1 }, &["kw", "new"]);
+        assert_eq!(it.write(ADMIN, vec![line], true).await, SAVED);
+        drop(scan);
+        assert_eq!(query.await.unwrap(), Some(2));
+    });
+}
