@@ -103,8 +103,9 @@ fn unhex(pinned: &str) -> Vec<Vec<u8>> {
     pinned.split(' ').map(|message| hex::decode(message).unwrap()).collect()
 }
 
-/// The shard, epoch, stamp and row bytes of each batch.
-fn read_wal(object: &[u8]) -> Option<Vec<(ShardId, Epoch, Sequence, Vec<u8>)>> {
+type ReadBatch = (ShardId, Epoch, Sequence, Vec<u8>);
+
+fn read_wal(object: &[u8]) -> Option<Vec<ReadBatch>> {
     let read = |entry: format::Entry| {
         Some((entry.shard, entry.epoch, entry.stamp, entry.rows(object).ok()?.as_bytes().to_vec()))
     };

@@ -156,13 +156,20 @@ impl Tenure {
     pub fn apply(&self, owner: &Owner, order: WriteOrder, batch: Batch, memory: Reservation) {
         let points = self.contents.lock().meter.record(&owner.env, Instant::now(), &batch.rows);
         owner.metrics.points.inc_by(points as u64);
-        if self.restore(order, batch.stamp, batch.rows, memory) >= owner.config.flush_bytes {
+        if self.restore(owner, order, batch.stamp, batch.rows, memory) >= owner.config.flush_bytes {
             self.urged.notify_one();
         }
     }
 
     /// Adds a batch of any tenure to the live memtable, and returns that memtable's size.
-    pub fn restore(&self, order: WriteOrder, stamp: Sequence, rows: Rows, memory: Reservation) -> usize {
+    pub fn restore(
+        &self,
+        owner: &Owner,
+        order: WriteOrder,
+        stamp: Sequence,
+        rows: Rows,
+        memory: Reservation,
+    ) -> usize {
         let mut contents = self.contents.lock();
         contents.stamp = contents.stamp.max(stamp);
         let live = match &mut contents.live {
@@ -176,6 +183,9 @@ impl Tenure {
             }
         };
         live.memtable.append(order, stamp, rows);
+        // What a batch's new series will take is not known when it is admitted.
+        let beyond = live.memtable.bytes().saturating_sub(live.memory.bytes());
+        live.memory.absorb(owner.unflushed.reserve_anyway(beyond));
         live.memory.bytes()
     }
 

@@ -46,7 +46,7 @@ async fn replay(owner: &Owner, incarnation: Incarnation, wanted: &Wanted<'_>) {
         for (heir, order, stamp, rows) in insist(&owner.env, &what, || read(owner, id, wanted)).await {
             owner.metrics.replayed_bytes.inc_by(rows.as_bytes().len() as u64);
             let memory = owner.unflushed.reserve_anyway(memory_cost(&rows));
-            heir.restore(order, stamp, rows, memory);
+            heir.restore(owner, order, stamp, rows, memory);
         }
     };
     stream::iter(slots).for_each_concurrent(GETS_AT_ONCE, replay_slot).await;

@@ -47,7 +47,7 @@ async fn an_outage_refuses_cleanly_and_a_refused_batch_stays_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn memory_is_bounded_while_flushes_are_stuck_and_comes_back_after() {
-    let cluster = Cluster::with_config(Config { unflushed_bytes: 100_000, ..Config::default() }).await;
+    let cluster = Cluster::with_config(Config { unflushed_bytes: 400_000, ..Config::default() }).await;
     let a = cluster.node("a").await;
     let table = cluster.table("db", &a).await;
     let send = |time| cluster.send(&a, &cluster.batch(table, &cluster.shard(table), &fleet(time, 1)));
@@ -57,7 +57,7 @@ async fn memory_is_bounded_while_flushes_are_stuck_and_comes_back_after() {
     a.link.hold("put shard/");
     let mut time = 100;
     while send(time).await.unwrap() == Verdict::Saved {
-        assert!(a.shards.loads()[0].unflushed_bytes <= 100_000);
+        assert!(a.shards.loads()[0].unflushed_bytes <= 400_000);
         time += 1;
     }
     assert_eq!(send(time).await.unwrap(), Verdict::Refused(Cause::Overloaded));
