@@ -144,6 +144,15 @@ impl<T: Codec> Codec for Option<T> {
     }
 }
 
+impl<T: Codec> Codec for Box<T> {
+    fn put(&self, out: &mut Encoder) {
+        T::put(self, out);
+    }
+    fn get(input: &mut Bytes) -> Result<Self, Malformed> {
+        T::get(input).map(Box::new)
+    }
+}
+
 impl<A: Codec, B: Codec> Codec for (A, B) {
     fn put(&self, out: &mut Encoder) {
         self.0.put(out);

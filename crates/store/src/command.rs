@@ -6,6 +6,7 @@ use std::fmt;
 use crate::body::Body;
 use crate::codec::codec;
 use crate::layout::{GroupId, Slot};
+use crate::state::State;
 
 /// Names a body by the index of the log entry that carried it, which is the same on every replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -130,8 +131,14 @@ codec!(enum Query {
 pub enum Operation {
     Write(Proposal),
     Read(Query),
+    /// Holds writes for a moment, notes the state, and answers its position.
+    Pause,
+    /// Answers the position, linearizably, and lets writes go on.
+    Resume,
+    /// Answers the state that was noted at this position.
+    Recall(u64),
 }
-codec!(enum Operation { 1 => Write(proposal), 2 => Read(query) });
+codec!(enum Operation { 1 => Write(proposal), 2 => Read(query), 3 => Pause, 4 => Resume, 5 => Recall(index) });
 
 impl Operation {
     /// Whether doing this twice is as good as doing it once. A part staged twice leaves one to be abandoned.
@@ -153,6 +160,7 @@ pub enum Outcome {
     Placed(GroupId),
     Groups(Vec<GroupId>),
     Position(u64),
+    State(Box<State>),
 }
 codec!(enum Outcome {
     1 => Done,
@@ -165,6 +173,7 @@ codec!(enum Outcome {
     8 => Placed(group),
     9 => Groups(groups),
     10 => Position(index),
+    11 => State(state),
 });
 
 /// Why an operation has no outcome. Only after `Unknown` may it still take effect.

@@ -9,10 +9,13 @@
 //! holds no bodies (`group::storage`).
 
 mod args;
+mod backup;
 mod body;
 mod codec;
 mod command;
 mod disk;
+#[cfg(test)]
+mod formats;
 mod front;
 mod group;
 mod layout;
@@ -22,10 +25,13 @@ mod process;
 mod raft;
 mod roster;
 mod router;
+mod snapshot;
 mod state;
 mod tls;
 
 pub use args::{Args, Latency};
+pub use backup::{BackupArgs, Copied, backup, restore};
+pub use tls::tls_configs;
 
 /// The highest store level that this binary supports. It governs the store's files and the messages
 /// between its processes, and has nothing to do with the database's level.

@@ -99,7 +99,8 @@ async fn watch(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
         METRICS.free_bytes.set(free as i64);
         router.peers.report_space(free, args.min_free.as_u64());
         let caught_up = router.groups.values().all(|group| group.is_caught_up());
-        router.peers.report(|health| health.caught_up = caught_up);
+        let snapshot_open = router.snapshots.any_in_use();
+        router.peers.report(|health| (health.caught_up, health.snapshot_open) = (caught_up, snapshot_open));
         sleep(WATCH_EVERY).await;
     }
 }

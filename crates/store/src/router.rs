@@ -15,6 +15,7 @@ use crate::group::Group;
 use crate::layout::{GroupId, Slot};
 use crate::peer::message::{Reply, Request, ToGroup};
 use crate::peer::{CallError, Peers};
+use crate::snapshot::Snapshots;
 
 /// How long a request waits for a leader: enough to ride out an election.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -29,6 +30,7 @@ const CATALOG_PREFIX: &str = "catalog/";
 pub struct Router {
     pub peers: Arc<Peers>,
     pub groups: BTreeMap<GroupId, Arc<Group>>,
+    pub snapshots: Snapshots,
     /// Never stale, since a directory never moves.
     directories: Mutex<HashMap<String, GroupId>>,
     /// Guesses for the groups that this process has no leader for first hand.
@@ -37,7 +39,13 @@ pub struct Router {
 
 impl Router {
     pub fn new(peers: Arc<Peers>, groups: BTreeMap<GroupId, Arc<Group>>) -> Self {
-        Self { peers, groups, directories: Mutex::default(), leaders: Mutex::default() }
+        Self {
+            peers,
+            groups,
+            snapshots: Snapshots::default(),
+            directories: Mutex::default(),
+            leaders: Mutex::default(),
+        }
     }
 
     /// Runs an operation on a group's leader, wherever that is.
@@ -143,7 +151,7 @@ impl Router {
         Ok(Some(group))
     }
 
-    /// The first `limit` keys after `after` that start with `prefix`, from every group that may have one.
+    /// The first `limit` keys after `after` that start with `prefix`, of each group that may have one.
     pub async fn list(
         &self,
         prefix: &str,
@@ -170,8 +178,7 @@ impl Router {
             let Outcome::Keys(more) = outcome else { return Err(Refusal::Unknown) };
             keys.extend(more);
         }
-        keys.sort_by(|a, b| a.0.cmp(&b.0));
-        keys.truncate(limit);
+
         Ok(keys)
     }
 

@@ -107,7 +107,7 @@ impl State {
 
     pub fn query(&self, query: &Query) -> Outcome {
         match query {
-            Query::Object { key } => self.objects.get(key).cloned().map_or(Outcome::Missing, Outcome::Object),
+            Query::Object { key } => self.object(key).cloned().map_or(Outcome::Missing, Outcome::Object),
             Query::List { prefix, after, limit } => Outcome::Keys(self.list(prefix, after, *limit as usize)),
             Query::Directory { directory } => {
                 self.directories.get(directory).copied().map_or(Outcome::Missing, Outcome::Placed)
@@ -117,7 +117,11 @@ impl State {
         }
     }
 
-    fn list(&self, prefix: &str, after: &str, limit: usize) -> Vec<(String, Meta)> {
+    pub fn object(&self, key: &str) -> Option<&Object> {
+        self.objects.get(key)
+    }
+
+    pub fn list(&self, prefix: &str, after: &str, limit: usize) -> Vec<(String, Meta)> {
         let start = if after >= prefix { Bound::Excluded(after) } else { Bound::Included(prefix) };
         (self.objects.range::<_, str>((start, Bound::Unbounded)))
             .take_while(|(key, _)| key.starts_with(prefix))

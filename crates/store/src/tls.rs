@@ -25,23 +25,34 @@ fn certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     Ok(all)
 }
 
+/// Loads PEM files into the settings for accepting connections and for making them. Those that are made
+/// trust `ca` alone or, without it, `cert` itself.
+pub fn tls_configs(
+    cert: &Path,
+    key: &Path,
+    ca: Option<&Path>,
+) -> anyhow::Result<(ServerConfig, ClientConfig)> {
+    let private = PrivateKeyDer::from_pem_file(key)
+        .with_context(|| format!("cannot read a key from {}", key.display()))?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let server = ServerConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(certificates(cert)?, private)
+        .with_context(|| format!("the key in {} does not fit {}", key.display(), cert.display()))?;
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates(ca.unwrap_or(cert))?);
+    let client = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok((server, client))
+}
+
 impl Tls {
     pub fn load(args: &Args) -> anyhow::Result<Self> {
         let (Some(cert), Some(key)) = (&args.tls_cert, &args.tls_key) else { return Ok(Self(None)) };
-        let key = PrivateKeyDer::from_pem_file(key)
-            .with_context(|| format!("cannot read a key from {}", key.display()))?;
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let server = ServerConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(certificates(cert)?, key)
-            .context("--tls-key does not fit --tls-cert")?;
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(certificates(args.tls_ca.as_ref().unwrap_or(cert))?);
-        let client = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+        let (server, client) = tls_configs(cert, key, args.tls_ca.as_deref())?;
         Ok(Self(Some((Arc::new(server).into(), Arc::new(client).into()))))
     }
 

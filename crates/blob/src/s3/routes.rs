@@ -23,7 +23,7 @@ pub struct Routes {
 
 impl Routes {
     pub fn new(endpoints: usize) -> Self {
-        Self { leaders: HashMap::new(), fallback: 0, failed_at: vec![None; endpoints] }
+        Self { leaders: HashMap::default(), fallback: 0, failed_at: vec![None; endpoints] }
     }
 
     pub fn choose(&self, key: &str) -> usize {

@@ -8,14 +8,26 @@ use futures::{StreamExt, stream};
 use s3s::dto::{ETagCondition, GetObjectInput, GetObjectOutput, StreamingBlob};
 use s3s::{Body, S3Result, s3_error};
 
-use super::s3::{etag, modified, parse_etag};
+use super::s3::{etag, modified, open_snapshot, parse_etag};
 use crate::command::{ChunkId, Object, Operation, Outcome, Query};
 use crate::layout::GroupId;
 use crate::metrics::METRICS;
 use crate::router::Router;
+use crate::snapshot;
 
 /// Chunks that are read ahead of the client.
 const READ_AHEAD: usize = 2;
+
+async fn look_up(router: &Router, key: &str) -> S3Result<Option<(GroupId, Object)>> {
+    if key.starts_with(snapshot::FOLDER) {
+        return open_snapshot(router, key).map(|(snapshot, key)| snapshot.find(key));
+    }
+    let Some(group) = router.find_group(key).await? else { return Ok(None) };
+    match router.execute(group, Operation::Read(Query::Object { key: key.to_owned() })).await? {
+        Outcome::Object(object) => Ok(Some((group, object))),
+        _ => Ok(None),
+    }
+}
 
 pub async fn find(
     router: &Router,
@@ -23,12 +35,7 @@ pub async fn find(
     if_match: &Option<ETagCondition>,
     if_none_match: &Option<ETagCondition>,
 ) -> S3Result<(GroupId, Object)> {
-    let group = router.find_group(key).await?.ok_or_else(|| s3_error!(NoSuchKey))?;
-    let Outcome::Object(object) =
-        router.execute(group, Operation::Read(Query::Object { key: key.to_owned() })).await?
-    else {
-        return Err(s3_error!(NoSuchKey));
-    };
+    let (group, object) = look_up(router, key).await?.ok_or_else(|| s3_error!(NoSuchKey))?;
     let holds = |condition: &ETagCondition| {
         condition.as_etag().is_none_or(|etag| parse_etag(etag) == Some(object.meta.etag))
     };

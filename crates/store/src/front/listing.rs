@@ -3,14 +3,37 @@
 use s3s::S3Result;
 use s3s::dto::{CommonPrefix, ListObjectsV2Input, ListObjectsV2Output, Object};
 
-use super::s3::{etag, modified};
+use super::s3::{etag, modified, open_snapshot};
+use crate::command::Meta;
 use crate::router::Router;
+use crate::snapshot;
 
 const MAX_KEYS: i32 = 1000;
 
 /// A string after every key that starts with `prefix`, and before the next key that does not.
 fn past(prefix: &str) -> String {
     format!("{prefix}{}", char::MAX)
+}
+
+async fn first_keys(
+    router: &Router,
+    prefix: &str,
+    after: &str,
+    limit: usize,
+) -> S3Result<Vec<(String, Meta)>> {
+    let mut keys = if prefix.starts_with(snapshot::FOLDER) {
+        let (snapshot, inner) = open_snapshot(router, prefix)?;
+        let root = &prefix[..prefix.len() - inner.len()];
+        let keys = snapshot.list(inner, after.strip_prefix(root).unwrap_or_default(), limit).into_iter();
+        keys.map(|(key, meta)| (format!("{root}{key}"), meta))
+            .filter(|(key, _)| key.as_str() > after)
+            .collect()
+    } else {
+        router.list(prefix, after, limit).await?
+    };
+    keys.sort_by(|a, b| a.0.cmp(&b.0));
+    keys.truncate(limit);
+    Ok(keys)
 }
 
 pub async fn list(router: &Router, input: ListObjectsV2Input) -> S3Result<ListObjectsV2Output> {
@@ -20,7 +43,7 @@ pub async fn list(router: &Router, input: ListObjectsV2Input) -> S3Result<ListOb
     let mut after = input.continuation_token.clone().or(input.start_after.clone()).unwrap_or_default();
     let (mut objects, mut folders) = (Vec::new(), Vec::new());
     let truncated = 'pages: loop {
-        let page = router.list(prefix, &after, limit + 1).await?;
+        let page = first_keys(router, prefix, &after, limit + 1).await?;
         let is_last = page.len() <= limit;
         for (key, meta) in page {
             if key <= after {

@@ -18,6 +18,7 @@ use super::{download, listing};
 use crate::command::{Command, Meta, Operation, Refusal};
 use crate::layout::GroupId;
 use crate::router::Router;
+use crate::snapshot::{self, Snapshot};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
 
@@ -55,6 +56,13 @@ pub fn modified(meta: &Meta) -> Timestamp {
     (SystemTime::UNIX_EPOCH + Duration::from_millis(meta.modified)).into()
 }
 
+pub fn open_snapshot<'a>(router: &Router, path: &'a str) -> S3Result<(Arc<Snapshot>, &'a str)> {
+    router
+        .snapshots
+        .open(path)
+        .ok_or_else(|| s3_error!(InvalidArgument, "this process has no such snapshot, or no longer"))
+}
+
 impl Api {
     pub fn new(router: Arc<Router>, bucket: String) -> Self {
         Self { router, bucket, uploads: Uploads::default() }
@@ -71,6 +79,7 @@ impl Api {
     async fn delete(&self, keys: impl Iterator<Item = &String>) -> S3Result<()> {
         let mut by_group: BTreeMap<GroupId, Vec<String>> = BTreeMap::new();
         for key in keys {
+            self.router.snapshots.release(key);
             if let Some(group) = self.router.find_group(key).await? {
                 by_group.entry(group).or_default().push(key.clone());
             }
@@ -89,12 +98,25 @@ impl Api {
 impl S3 for Api {
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> S3Result<S3Response<PutObjectOutput>> {
         self.check_bucket(&request.input.bucket)?;
+        if request.input.key.starts_with(snapshot::FOLDER) {
+            return Err(s3_error!(InvalidArgument, "{} is reserved for snapshots", snapshot::FOLDER));
+        }
         let meta = self.uploads.put(&self.router, request.input).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: Some(etag(&meta)), ..Default::default() }))
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> S3Result<S3Response<GetObjectOutput>> {
         self.check_bucket(&request.input.bucket)?;
+        if request.input.key == snapshot::TAKE {
+            let name = self.router.snapshots.take(&self.router).await?;
+            return Ok(S3Response::new(GetObjectOutput {
+                content_length: Some(name.len() as i64),
+                e_tag: Some(ETag::Strong(name.clone())),
+                last_modified: Some(SystemTime::now().into()),
+                body: Some(s3s::Body::from(name).into()),
+                ..Default::default()
+            }));
+        }
         download::get(&self.router, request.input).await.map(S3Response::new)
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::{Group, Raft};
@@ -14,6 +15,7 @@ use crate::layout::Slot;
 use crate::metrics::METRICS;
 use crate::peer::message::{Reply, Request, ToGroup};
 use crate::raft::{Ballot, Vote};
+use crate::state::State;
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -22,6 +24,15 @@ const ASK_SECOND_AFTER: Duration = Duration::from_millis(10);
 
 /// The longest that writes are held up for a hand-over, at each of its two steps.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// The longest that writes are held up for a snapshot, at each of its two steps.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// This group's part in a snapshot of the store.
+pub struct Paused {
+    state: State,
+    resume: Option<oneshot::Sender<()>>,
+}
 
 /// The latest finished round of asking a follower whether this replica still leads.
 #[derive(Default)]
@@ -37,7 +48,30 @@ impl Group {
         match operation {
             Operation::Write(proposal) => self.write(proposal).await,
             Operation::Read(query) => self.query(&query).await,
+            Operation::Pause => self.pause().await,
+            Operation::Resume => {
+                let _resumed_on_drop = self.paused.lock().as_mut().and_then(|paused| paused.resume.take());
+                self.query(&Query::Position).await
+            }
+            Operation::Recall(index) => {
+                let paused = self.paused.lock().take_if(|paused| paused.state.applied.index == index);
+                Ok(paused.map_or(Outcome::Missing, |paused| Outcome::State(paused.state.into())))
+            }
         }
+    }
+
+    async fn pause(&self) -> Result<Outcome, Refusal> {
+        self.leading()?;
+        let no_writes = timeout(LONGEST_PAUSE, self.writing.clone().write_owned()).await;
+        let (resume, resumed) = oneshot::channel();
+        tokio::spawn(async move {
+            _ = timeout(LONGEST_PAUSE, resumed).await;
+            drop(no_writes);
+        });
+        let state = self.storage.applied.lock().state.clone();
+        let position = state.query(&Query::Position);
+        *self.paused.lock() = Some(Paused { state, resume: Some(resume) });
+        Ok(position)
     }
 
     /// The ballot that this replica leads under, once it has applied an entry of that ballot. From then on

@@ -33,8 +33,9 @@ pub struct Group {
     /// Set once recovery is over. Until then the replica answers surveys and nothing else.
     raft: OnceLock<Raft>,
     floor: Mutex<LogId>,
-    /// Held shared by each write and exclusively by a hand-over, so no write is caught in one.
-    writing: tokio::sync::RwLock<()>,
+    /// Held shared by each write and exclusively by a hand-over or a pause, so no write is caught in one.
+    writing: Arc<tokio::sync::RwLock<()>>,
+    paused: Mutex<Option<leader::Paused>>,
     rounds_begun: AtomicU64,
     last_round: tokio::sync::Mutex<leader::Round>,
     caught_up: AtomicBool,
@@ -68,7 +69,8 @@ impl Group {
             peers: peers.clone(),
             raft: OnceLock::new(),
             floor: Mutex::new(ORIGIN),
-            writing: tokio::sync::RwLock::new(()),
+            writing: Arc::default(),
+            paused: Mutex::default(),
             rounds_begun: AtomicU64::new(0),
             last_round: tokio::sync::Mutex::default(),
             caught_up: AtomicBool::new(false),

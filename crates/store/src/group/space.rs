@@ -172,7 +172,9 @@ impl<'a> Space<'a> {
 
     async fn reclaim(&mut self) -> io::Result<()> {
         let storage = &self.group.storage;
-        storage.applied.lock().chunks.forget_freed(Instant::now());
+        if !self.group.peers.keep_deleted() {
+            storage.applied.lock().chunks.forget_freed(Instant::now());
+        }
         let dir = storage.dir.clone();
         let mut files = blocking(move || disk::list(&dir)).await?;
         files.retain(|(file, _)| *file != self.pack_tail.file);

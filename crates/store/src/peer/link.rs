@@ -45,6 +45,19 @@ fn mac(secret: &str, from: (Slot, Nonce), to: (Slot, Nonce), dialing: bool) -> H
     mac.chain_update(encode(&((PREAMBLE, dialing), (from, to))))
 }
 
+pub fn proof(secret: &str, from: (Slot, Nonce), to: (Slot, Nonce), dialing: bool) -> Proof {
+    mac(secret, from, to, dialing).finalize().into_bytes().into()
+}
+
+pub fn frame(value: &impl Codec) -> io::Result<Vec<Bytes>> {
+    let mut pieces = encode_pieces(value);
+    let mut sum = crc32fast::Hasher::new();
+    pieces.iter().for_each(|piece| sum.update(piece));
+    let len = u32::try_from(pieces.iter().map(Bytes::len).sum::<usize>()).map_err(invalid)?;
+    pieces.insert(0, encode(&(len, sum.finalize())).into());
+    Ok(pieces)
+}
+
 fn check(mac: Hmac<Sha256>, proof: Proof) -> io::Result<()> {
     mac.verify_slice(&proof).map_err(|_| invalid("it has a different --replica-secret"))
 }
@@ -59,7 +72,7 @@ impl Link {
         if theirs.0 != expected {
             return Err(invalid(format!("it runs with --index {}", theirs.0)));
         }
-        link.send::<Proof>(&mac(secret, ours, theirs, true).finalize().into_bytes().into()).await?;
+        link.send(&proof(secret, ours, theirs, true)).await?;
         let proof: Option<Proof> = link.receive_within(MAX_HANDSHAKE_FRAME).await?;
         check(mac(secret, theirs, ours, false), proof.unwrap_or_default())?;
         Ok(link)
@@ -76,8 +89,8 @@ impl Link {
         link.send(&ours).await?;
         // Ours comes second, so that a stranger gets nothing to try guesses against.
         let checked = check(mac(secret, theirs, ours, true), link.receive_within(MAX_HANDSHAKE_FRAME).await?);
-        let proof: Proof = mac(secret, ours, theirs, false).finalize().into_bytes().into();
-        link.send(&checked.is_ok().then_some(proof)).await?;
+
+        link.send(&checked.is_ok().then(|| proof(secret, ours, theirs, false))).await?;
         checked.map(|()| (link, theirs.0))
     }
 
@@ -87,13 +100,8 @@ impl Link {
     }
 
     pub async fn send<T: Codec>(&mut self, value: &T) -> io::Result<()> {
-        let pieces = encode_pieces(value);
-        let mut sum = crc32fast::Hasher::new();
-        pieces.iter().for_each(|piece| sum.update(piece));
-        let len = u32::try_from(pieces.iter().map(Bytes::len).sum::<usize>()).map_err(invalid)?;
-        let header = (u64::from(sum.finalize()) << 32 | u64::from(len)).to_le_bytes();
-        let mut slices = vec![IoSlice::new(&header)];
-        slices.extend(pieces.iter().map(|piece| IoSlice::new(piece)));
+        let pieces = frame(value)?;
+        let mut slices: Vec<IoSlice<'_>> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
             match self.0.write_vectored(rest).await? {

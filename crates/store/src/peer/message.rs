@@ -18,8 +18,10 @@ pub struct Health {
     pub caught_up: bool,
     pub draining: bool,
     pub low_on_space: bool,
+    /// It holds a snapshot, whose chunks everyone should keep.
+    pub snapshot_open: bool,
 }
-codec!(struct Health { level, caught_up, draining, low_on_space });
+codec!(struct Health { level, caught_up, draining, low_on_space, snapshot_open });
 
 #[derive(Debug)]
 pub enum Request {

@@ -114,6 +114,13 @@ impl Peers {
         self.out_of_space.load(Ordering::Relaxed)
     }
 
+    /// Whether deleted chunks are to be kept for a snapshot. A backup fails rather than fill the disk.
+    pub fn keep_deleted(&self) -> bool {
+        let own = *self.health.lock();
+        !own.low_on_space
+            && (own.snapshot_open || self.up.borrow().values().any(|health| health.snapshot_open))
+    }
+
     pub fn reach_majority(&self, replicas: &[Slot]) -> bool {
         self.is_majority(&self.up.borrow(), replicas)
     }

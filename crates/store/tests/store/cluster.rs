@@ -18,7 +18,7 @@ pub const ACCESS_KEY: &str = "test-access";
 pub const SECRET_KEY: &str = "test-secret-key";
 
 /// How long anything that must happen may take, on a loaded machine.
-pub const PATIENCE: Duration = Duration::from_secs(90);
+const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Finds a free port below the range that outgoing connections take theirs from. The returned lock keeps
 /// other tests off it while its process is down.
@@ -40,6 +40,10 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
+}
+
+pub fn bucket_at(args: &S3Args) -> Bucket {
+    Bucket::new(&Env::seeded(0), Arc::new(S3::new(args).unwrap())).with_patience(PATIENCE)
 }
 
 pub struct Process {
@@ -200,7 +204,7 @@ impl Cluster {
 
     /// A client that retries.
     pub fn bucket(&self) -> Bucket {
-        Bucket::new(&Env::seeded(0), self.client()).with_patience(PATIENCE)
+        bucket_at(&self.args(0..self.processes.len()))
     }
 }
 

@@ -22,7 +22,12 @@ pub async fn conform(store: Arc<dyn Backend>) {
 
 async fn conditions(store: &dyn Backend) {
     for key in ["catalog/log/1", "shard/1/manifest", "top", "odd/a b+c&d=é/x"] {
-        let put = |body: &'static str, condition| store.put(key, body.into(), condition);
+        let put = async |body: &'static str, condition| {
+            let outcome = store.put(key, body.into(), condition).await;
+            // MinIO hangs up after refusing a put, without saying so. This request takes that failure.
+            _ = store.get(key, None).await;
+            outcome
+        };
         assert_eq!(store.get(key, None).await, Err(BackendError::NotFound));
         let first = put("one", Condition::Absent).await.unwrap();
         assert_eq!(put("rival", Condition::Absent).await, Err(BackendError::Precondition));

@@ -1,17 +1,43 @@
 //! The store, tested from outside as real processes.
 
-#[allow(dead_code)]
+mod access;
+mod backup;
 mod cluster;
 mod conformance;
+mod disks;
+mod linearizability;
+mod membership;
 mod minio;
 
+use std::ops::Range;
+
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use windlass_blob::Bucket;
 
 /// `len` bytes that depend only on `seed`.
 fn noise(seed: u64, len: usize) -> Bytes {
     let mut bytes = vec![0; len];
     SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes.into()
+}
+
+/// The `n`th of a series of objects that covers every group, and sizes from a few bytes to several chunks.
+fn sample(n: u64) -> (String, Bytes) {
+    let directory = ["catalog/log", "wal/0", "wal/1", "wal/2"][n as usize % 4];
+    let len = if n % 23 == 0 { 5 << 20 } else { [9, 3000, 70_000][n as usize % 3] };
+    (format!("{directory}/{n}"), noise(n, len))
+}
+
+async fn put_samples(bucket: &Bucket, samples: Range<u64>) {
+    let put = async |(key, body): (String, Bytes)| bucket.put(&key, body).await.unwrap();
+    stream::iter(samples.map(sample)).for_each_concurrent(4, put).await;
+}
+
+async fn check_samples(bucket: &Bucket, samples: Range<u64>) {
+    for (key, body) in samples.map(sample) {
+        assert!(bucket.get(&key).await.unwrap().is_some_and(|found| found.body == body), "{key} was lost");
+    }
 }

@@ -1,0 +1,155 @@
+//! Measures the store: `cargo bench -p windlass-store -- [puts] [mix] [failover] [scale]`.
+//!
+//! With `WINDLASS_MINIO` set, `puts` alternates between the store and MinIO.
+
+#[allow(dead_code, reason = "shared with the tests")]
+#[path = "../../tests/store/cluster.rs"]
+mod cluster;
+#[path = "../../tests/store/minio.rs"]
+mod minio;
+mod mix;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use hdrhistogram::Histogram;
+use nix::sys::signal::Signal;
+use tokio::time::sleep;
+use windlass_blob::s3::S3;
+use windlass_blob::{Backend, Condition};
+
+use crate::cluster::Cluster;
+use crate::minio::Minio;
+
+const ROUNDS: usize = 3;
+
+/// CPU seconds that these processes have used so far.
+fn cpu(pids: &[u32]) -> f64 {
+    let ticks = pids.iter().map(|pid| {
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+        stat.rsplit(") ")
+            .next()
+            .unwrap()
+            .split(' ')
+            .skip(11)
+            .take(2)
+            .map(|it| it.parse::<f64>().unwrap())
+            .sum::<f64>()
+    });
+    ticks.sum::<f64>() / 100.0
+}
+
+fn pids(cluster: &Cluster) -> Vec<u32> {
+    (0..cluster.processes.len()).map(|at| cluster.pid(at)).collect()
+}
+
+fn summary(latencies: impl IntoIterator<Item = Duration>) -> String {
+    let mut micros = Histogram::<u64>::new(3).unwrap();
+    latencies.into_iter().for_each(|latency| micros.record(latency.as_micros() as u64).unwrap());
+    let at = |quantile| micros.value_at_quantile(quantile) as f64 / 1e3;
+    format!("p50 {:.2} ms, p99 {:.2} ms, max {:.1} ms", at(0.5), at(0.99), at(1.0))
+}
+
+/// Creates objects from `clients` closed loops, each in a directory of its own.
+async fn saturate(name: &str, store: &Arc<S3>, pids: &[u32], clients: usize, size: usize) {
+    static NEXT: AtomicU64 = AtomicU64::new(0);
+    let (start, cpu_before, body) = (Instant::now(), cpu(pids), Bytes::from(vec![7; size]));
+    let client = |id: usize| {
+        let (store, body) = (store.clone(), body.clone());
+        tokio::spawn(async move {
+            let mut latencies = Vec::new();
+            while start.elapsed() < Duration::from_secs(3) {
+                let (key, sent) =
+                    (format!("wal/{id}/{}", NEXT.fetch_add(1, Ordering::Relaxed)), Instant::now());
+                store.put(&key, body.clone(), Condition::Absent).await.unwrap();
+                latencies.push(sent.elapsed());
+            }
+            latencies
+        })
+    };
+    let latencies: Vec<_> =
+        join_all((0..clients).map(client)).await.into_iter().flat_map(Result::unwrap).collect();
+    let count = latencies.len() as f64;
+    let (rate, cost) = (count / start.elapsed().as_secs_f64(), (cpu(pids) - cpu_before) / count * 1e6);
+    println!(
+        "{name}, {clients} clients, {size} B: {rate:.0} puts/s, {cost:.0} µs CPU a put, {}",
+        summary(latencies)
+    );
+}
+
+async fn puts() {
+    let (cluster, minio) = (Cluster::running(3).await, Minio::start().await);
+    let mut stores = vec![("store", cluster.client(), pids(&cluster))];
+    stores
+        .extend(minio.iter().map(|it| ("MinIO", Arc::new(S3::new(&it.args).unwrap()), vec![it.child.id()])));
+    for clients in [1, 32] {
+        for (name, store, pids) in stores.iter().cycle().take(ROUNDS * stores.len()) {
+            saturate(name, store, pids, clients, 1024).await;
+        }
+    }
+}
+
+async fn scale() {
+    for size in [3, 6, 9].repeat(ROUNDS) {
+        let cluster = Cluster::running(size).await;
+        saturate(&format!("{size} processes"), &cluster.client(), &pids(&cluster), 32 * size, 1024).await;
+    }
+}
+
+/// The slowest request, retries included, of clients that put and get in every group during a fault.
+async fn failover() {
+    let mut cluster = Cluster::running(3).await;
+    for signal in [Signal::SIGKILL, Signal::SIGSTOP, Signal::SIGTERM] {
+        for at in 0..3 {
+            let (bucket, start) = (cluster.bucket(), Instant::now());
+            let work = async |key: &str| {
+                let mut slowest = Duration::ZERO;
+                while start.elapsed() < Duration::from_secs(4) {
+                    let sent = Instant::now();
+                    bucket.put(key, "x".into()).await.unwrap();
+                    bucket.get(key).await.unwrap();
+                    slowest = slowest.max(sent.elapsed());
+                    sleep(Duration::from_millis(2)).await;
+                }
+                slowest
+            };
+            let fault = async {
+                sleep(Duration::from_millis(500)).await;
+                cluster.signal(at, signal);
+                match signal {
+                    Signal::SIGTERM => {}
+                    _ => sleep(Duration::from_secs(2)).await,
+                }
+                match signal {
+                    Signal::SIGSTOP => cluster.signal(at, Signal::SIGCONT),
+                    _ => _ = cluster.exited(at).await,
+                }
+                cluster.start_all().await;
+            };
+            let (slowest, ()) =
+                tokio::join!(join_all(["catalog/a/x", "wal/0/x", "wal/1/x", "wal/2/x"].map(work)), fault);
+            println!("{signal} to process {at}: slowest put and get {:.0?}", slowest.iter().max().unwrap());
+        }
+    }
+}
+
+#[tokio::main(worker_threads = 8)]
+async fn main() {
+    let chosen: Vec<String> = std::env::args().skip(1).filter(|arg| !arg.starts_with('-')).collect();
+    let wanted = |name: &str| chosen.is_empty() || chosen.iter().any(|it| it == name);
+    if wanted("puts") {
+        puts().await;
+    }
+    if wanted("mix") {
+        mix::run().await;
+    }
+    if wanted("failover") {
+        failover().await;
+    }
+    if wanted("scale") {
+        scale().await;
+    }
+}

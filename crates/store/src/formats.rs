@@ -1,0 +1,221 @@
+//! Pins the bytes of everything that is stored or sent at store level 1, and feeds the decoders rubbish.
+//!
+//! `formats.txt` has one line for each sample. A released line never changes; a new form adds one.
+
+use std::fmt::Debug;
+
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
+use proptest::prelude::*;
+use proptest::sample::Index;
+use proptest::test_runner::RngSeed;
+
+use crate::body::Body;
+use crate::codec::{Codec, decode, encode};
+use crate::command::{
+    Chunk, ChunkId, Command, Condition, Meta, Object, Operation, Outcome, Proposal, Query, Refusal,
+};
+use crate::disk::extent::Extent;
+use crate::disk::record::{self, Head};
+use crate::disk::replay::Checkpoint;
+use crate::disk::{FileId, Position, sealed};
+use crate::layout::{GroupId, Layout, Slot};
+use crate::peer::link;
+use crate::peer::message::{Health, Reply, Request, ToGroup};
+use crate::raft::{self, Ballot, LogId, Vote};
+use crate::roster::{Generation, Roster};
+use crate::state::State;
+
+const VOTE: Vote = Vote { leader_id: Ballot { term: 3, node_id: Slot(2) }, committed: true };
+const META: Meta = Meta { etag: 0x0102_0304, size: 2, modified: 1_800_000_000_000 };
+const AT: Position = Position { file: FileId::Log(4), offset: 100 };
+const HEALTH: Health =
+    Health { level: 1, caught_up: true, draining: false, low_on_space: true, snapshot_open: false };
+
+fn id(index: u64) -> LogId {
+    LogId { leader_id: VOTE.leader_id, index }
+}
+
+fn body() -> Body {
+    Body::new("hi".into())
+}
+
+fn commands() -> Vec<Command> {
+    let put = |condition| Command::Put { key: "k".into(), condition, meta: META, parts: vec![ChunkId(9)] };
+    let mut commands =
+        Vec::from([Condition::Always, Condition::Absent, Condition::Present, Condition::Matches(5)].map(put));
+    commands.extend([
+        Command::Stage,
+        Command::Delete { keys: vec!["x".into()] },
+        Command::Abandon { before: ChunkId(2) },
+        Command::Place { directory: "wal/1/".into(), candidates: vec![GroupId(2), GroupId(3)] },
+    ]);
+    commands
+}
+
+/// Pins what the commands do, as well as how a state is written.
+fn state() -> State {
+    let mut state = State::default();
+    for (command, index) in commands().into_iter().zip(1..) {
+        let body =
+            if matches!(command, Command::Put { .. } | Command::Stage) { body() } else { Body::default() };
+        state.apply(id(index), Some(&Proposal { command, body }), &mut Vec::new());
+    }
+    state
+}
+
+fn roster() -> Roster {
+    let (layout, addresses) = Layout::parse("a:1,b:1,c:1").unwrap();
+    let mut roster = Roster { store: Some(0xabcd), ..Roster::new(layout, addresses) };
+    roster.members[1].generation = Generation(2);
+    roster
+}
+
+fn operations() -> Vec<Operation> {
+    let queries = [
+        Query::Object { key: "k".into() },
+        Query::List { prefix: "p".into(), after: "a".into(), limit: 7 },
+        Query::Directory { directory: "d/".into() },
+        Query::Groups,
+        Query::Position,
+    ];
+    let writes = commands().into_iter().map(|command| Operation::Write(command.into()));
+    writes
+        .chain(queries.map(Operation::Read))
+        .chain([Operation::Pause, Operation::Resume, Operation::Recall(6)])
+        .collect()
+}
+
+fn requests() -> Vec<Request> {
+    let entries = vec![
+        raft::entry(id(2), None),
+        raft::entry(id(3), Some(Proposal { command: Command::Stage, body: body() })),
+    ];
+    let messages = [
+        ToGroup::Survey,
+        ToGroup::Confirm,
+        ToGroup::Append(AppendEntriesRequest {
+            vote: VOTE,
+            prev_log_id: Some(id(1)),
+            entries,
+            leader_commit: None,
+        }),
+        ToGroup::Vote { request: VoteRequest::new(VOTE, Some(id(1))), trial: true },
+        ToGroup::Snapshot { vote: VOTE, state: state() },
+        ToGroup::HandOver { from: VOTE, to: Slot(1), last: Some(id(1)) },
+        ToGroup::Fetch { chunk: ChunkId(8), start: 1, end: 2 },
+    ];
+    let messages = messages.into_iter().chain(operations().into_iter().map(ToGroup::Execute));
+    messages
+        .map(|message| Request::Group(GroupId(1), message))
+        .chain([Request::Greet(roster(), HEALTH)])
+        .collect()
+}
+
+fn replies() -> Vec<Reply> {
+    let outcomes = [
+        Outcome::Done,
+        Outcome::Missing,
+        Outcome::ConditionFailed,
+        Outcome::Expired,
+        Outcome::Staged(ChunkId(8)),
+        Outcome::Object(Object { meta: META, chunks: vec![Chunk { id: ChunkId(8), len: 2 }] }),
+        Outcome::Keys(vec![("k".into(), META)]),
+        Outcome::Placed(GroupId(2)),
+        Outcome::Groups(vec![GroupId(2)]),
+        Outcome::Position(6),
+        Outcome::State(Box::default()),
+    ];
+    let refusals = [Refusal::NotLeader(Some(Slot(1))), Refusal::NoMajority, Refusal::Full, Refusal::Unknown];
+    let others = [
+        Reply::Greeted(roster(), HEALTH),
+        Reply::Declined,
+        Reply::Done,
+        Reply::Standing { vote: VOTE, last: id(1) },
+        Reply::Matched(Some(id(1))),
+        Reply::Conflict { id: id(2), hint: Some(vec![id(1)]) },
+        Reply::Voted(VoteResponse::new(VOTE, Some(id(1)), true)),
+        Reply::Chunk(Some(body())),
+    ];
+    others.into_iter().chain(outcomes.map(Reply::Outcome)).chain(refusals.map(Reply::Refused)).collect()
+}
+
+fn entry_record() -> Vec<u8> {
+    record::write(AT, &Head::Entry { previous: id(4), id: id(5), command: Some(Command::Stage) }, &body())
+        .0
+        .concat()
+}
+
+/// Encodes a value, and checks that it comes back.
+fn round_trip<T: Codec + Debug>(value: &T) -> Vec<u8> {
+    let bytes = encode(value);
+    assert_eq!(format!("{:?}", decode::<T>(bytes.clone().into()).unwrap()), format!("{value:?}"));
+    bytes
+}
+
+fn samples() -> Vec<(&'static str, Vec<u8>)> {
+    let extents =
+        [(ChunkId(1), Extent { at: Position::start_of(FileId::Pack(6)), len: 2 })].into_iter().collect();
+    let mut samples = vec![
+        ("roster", sealed::seal(&(Slot(1), roster()))),
+        ("checkpoint", sealed::seal(&Checkpoint { vote: VOTE, replay_from: AT, state: state(), extents })),
+        ("vote", record::write(AT, &Head::Vote(VOTE), &Body::default()).0.concat()),
+        ("entry", entry_record()),
+        ("preamble", link::PREAMBLE.into()),
+        ("proof", link::proof("secret", (Slot(0), [1; 16]), (Slot(1), [2; 16]), true).into()),
+        ("frame", link::frame(&(Generation(2), Reply::Done)).unwrap().concat()),
+    ];
+    samples.extend(requests().iter().map(|request| ("request", round_trip(request))));
+    samples.extend(replies().iter().map(|reply| ("reply", round_trip(reply))));
+    samples
+}
+
+#[test]
+fn bytes_are_as_released() {
+    let lines: String =
+        samples().iter().map(|(name, bytes)| format!("{name} {}\n", hex::encode(bytes))).collect();
+    assert!(lines == include_str!("formats.txt"), "the formats are now:\n{lines}");
+}
+
+#[test]
+fn any_flipped_bit_or_cut_spoils_a_record() {
+    let record = entry_record();
+    assert_eq!(record::read(AT, record.clone().into()).unwrap().1, body());
+    assert!(record::read(AT.plus(1), record.clone().into()).is_none());
+    for at in 0..record.len() {
+        assert!(record::read(AT, record[..at].to_vec().into()).is_none());
+        for bit in 0..8 {
+            let mut spoiled = record.clone();
+            spoiled[at] ^= 1 << bit;
+            assert!(record::read(AT, spoiled.into()).is_none(), "bit {bit} of byte {at}");
+        }
+    }
+}
+
+#[test]
+fn a_file_of_a_later_level_is_refused_by_name() {
+    let (dir, mut bytes) = (tempfile::tempdir().unwrap(), encode(&(*b"WLST", crate::LEVEL + 1)));
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    std::fs::write(dir.path().join("roster"), bytes).unwrap();
+    let error = sealed::load::<Roster>(&dir.path().join("roster")).err().unwrap().to_string();
+    assert!(error.contains(&format!("needs store level {}", crate::LEVEL + 1)), "{error}");
+    assert!(Roster { level: crate::LEVEL + 1, ..roster() }.check_level().is_err());
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn mutated_bytes_never_panic_a_decoder(edits: Vec<(Index, u8)>, count in 1..4usize) {
+        for (_, mut bytes) in samples() {
+            for (at, byte) in edits.iter().take(count) {
+                *at.get_mut(&mut bytes) = *byte;
+            }
+            let bytes = Bytes::from(bytes);
+            _ = decode::<Request>(bytes.clone());
+            _ = decode::<Reply>(bytes.clone());
+            _ = Checkpoint::get(&mut bytes.slice(bytes.len().min(6)..));
+            _ = record::read(AT, bytes);
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Disks that come back empty, old, torn, damaged or full.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use windlass_blob::{Backend, BackendError, Condition};
+
+use crate::cluster::{Cluster, eventually, files};
+use crate::{check_samples, noise, put_samples};
+
+fn logs(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    files(dir).into_iter().filter(|path| path.extension().is_some_and(|it| it == "log"))
+}
+
+fn flip_middle_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 4;
+    fs::write(path, bytes).unwrap();
+}
+
+fn size(dir: &Path) -> u64 {
+    files(dir).iter().filter_map(|path| path.metadata().ok()).map(|it| it.len()).sum()
+}
+
+/// Commits objects on processes 0 and 1 alone, stops everything and spoils the disk of 0. On restart that
+/// process campaigns first, and with 2 it makes a majority that has never seen those objects.
+async fn survives(spoil: impl FnOnce(&Path, &Path)) {
+    let mut cluster = Cluster::running(3).await;
+    let (bucket, dir, old) =
+        (cluster.bucket(), cluster.processes[0].dir.clone(), cluster.root.path().join("old"));
+    put_samples(&bucket, 0..30).await;
+    cluster.stop(0).await;
+    assert!(Command::new("cp").arg("-r").args([&dir, &old]).status().unwrap().success());
+    cluster.start_all().await;
+    cluster.kill(2).await;
+    put_samples(&bucket, 30..60).await;
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+    spoil(&dir, &old);
+
+    cluster.start(0);
+    cluster.start(2);
+    eventually("process 0 answers", async || cluster.page(0, "/health").await.is_some()).await;
+    let unsure = cluster.client().get("catalog/log/32", None).await;
+    assert!(matches!(unsure, Err(BackendError::Unavailable(_))), "two restarted replicas must not answer");
+    cluster.start_all().await;
+    check_samples(&bucket, 0..60).await;
+
+    // The other two have made good copies of their own.
+    for at in [0, 2] {
+        eventually("repairs end", async || cluster.metric(at, "wanted_chunks").await == 0.0).await;
+    }
+    cluster.kill(1).await;
+    check_samples(&bucket, 0..60).await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_loses_nothing() {
+    survives(|dir, _| fs::remove_dir_all(dir).unwrap()).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_loses_nothing() {
+    survives(|dir, old| fs::remove_dir_all(dir).and_then(|()| fs::rename(old, dir)).unwrap()).await;
+}
+
+#[tokio::test]
+async fn torn_logs_lose_nothing() {
+    let tear = |path: PathBuf| {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        let len = file.metadata().unwrap().len();
+        file.set_len(len * 2 / 3).and_then(|()| file.set_len(len * 3 / 4)).unwrap();
+    };
+    survives(|dir, _| logs(dir).for_each(tear)).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_every_file_loses_nothing() {
+    survives(|dir, _| {
+        files(dir).iter().filter(|path| !path.ends_with("lock")).for_each(|path| flip_middle_bit(path))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_damaged_body_is_never_served_and_is_repaired_from_a_peer() {
+    let mut cluster = Cluster::running(3).await;
+    let body = noise(1, 1 << 20);
+    cluster.bucket().put("catalog/big", body.clone()).await.unwrap();
+    let group = |at: usize| cluster.processes[at].dir.join("group-0");
+    logs(&group(0)).for_each(|path| flip_middle_bit(&path));
+    assert!(cluster.client().get("catalog/big", None).await.unwrap().body == body);
+    eventually("the chunk is repaired", async || cluster.metric(0, "repaired_chunks").await == 1.0).await;
+
+    // Nobody reads it here: the scrub finds it.
+    let damaged = group(1);
+    cluster.stop(1).await;
+    logs(&damaged).for_each(|path| flip_middle_bit(&path));
+    cluster.start_all().await;
+    eventually("the scrub repairs it", async || cluster.metric(1, "repaired_chunks").await == 1.0).await;
+}
+
+#[tokio::test]
+async fn a_lone_process_drops_a_torn_tail_but_refuses_a_damaged_log() {
+    let mut cluster = Cluster::running(1).await;
+    put_samples(&cluster.bucket(), 1..20).await;
+    cluster.kill(0).await;
+    let log = logs(&cluster.processes[0].dir.join("group-0")).next().unwrap();
+    let whole = fs::read(&log).unwrap();
+    fs::write(&log, [&whole, &whole[..25]].concat()).unwrap();
+    cluster.start_all().await;
+    check_samples(&cluster.bucket(), 1..20).await;
+    cluster.kill(0).await;
+
+    flip_middle_bit(&log);
+    cluster.start(0);
+    assert!(!cluster.exited(0).await.success());
+    assert!(cluster.log(0).contains("there is no other replica"), "{}", cluster.log(0));
+}
+
+#[tokio::test]
+async fn one_full_disk_is_carried_and_two_refuse_puts_but_not_deletes() {
+    let mut cluster = Cluster::running(3).await;
+    let (bucket, client) = (cluster.bucket(), cluster.client());
+    let fill = async |cluster: &mut Cluster, at: usize, full: bool| {
+        cluster.stop(at).await;
+        cluster.processes[at].flags = if full { vec!["--min-free=1EB".into()] } else { Vec::new() };
+        cluster.start_all().await;
+    };
+    fill(&mut cluster, 0, true).await;
+    let before = size(&cluster.processes[0].dir);
+    put_samples(&bucket, 0..30).await;
+    assert!(size(&cluster.processes[0].dir) < before + 100_000, "a full replica takes no bodies");
+    fill(&mut cluster, 0, false).await;
+
+    fill(&mut cluster, 1, true).await;
+    fill(&mut cluster, 2, true).await;
+    let refused = async || matches!(client.put("wal/0/x", "x".into(), Condition::Always).await, Err(it) if it.to_string().contains("disk is full"));
+    eventually("puts are refused", refused).await;
+    bucket.delete("catalog/log/0").await.unwrap();
+    assert_eq!(bucket.get("catalog/log/0").await.unwrap(), None);
+    check_samples(&bucket, 1..30).await;
+}
+
+#[tokio::test]
+async fn deleted_space_comes_back_and_a_replica_that_missed_it_all_catches_up() {
+    const MIB: u64 = 1 << 20;
+    let mut cluster = Cluster::running(3).await;
+    let bucket = cluster.bucket();
+    cluster.kill(2).await;
+    let body = noise(0, MIB as usize);
+    for n in 0..140 {
+        bucket.put(&format!("wal/0/{n}"), body.clone()).await.unwrap();
+    }
+    assert!(size(&cluster.processes[0].dir) > 140 * MIB);
+    // The survivors pin most of the files, so deleting files that are empty is not enough.
+    let kept = [5, 40, 75];
+    for n in (0..140).filter(|n| !kept.contains(n)) {
+        bucket.delete(&format!("wal/0/{n}")).await.unwrap();
+    }
+    cluster.start_all().await;
+    for process in &cluster.processes {
+        eventually("space comes back", async || size(&process.dir) < 25 * MIB).await;
+    }
+    for at in 0..3 {
+        cluster.kill(at).await;
+    }
+    cluster.start_all().await;
+    for n in kept {
+        assert!(bucket.get(&format!("wal/0/{n}")).await.unwrap().unwrap().body == body);
+    }
+    assert_eq!(bucket.list("wal/", None).await.unwrap().len(), kept.len());
+    assert_eq!(cluster.metric(0, "repaired_chunks").await, 0.0, "the moved copies were durable");
+}

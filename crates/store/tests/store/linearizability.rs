@@ -1,0 +1,211 @@
+//! Records what clients see while processes are killed, paused and emptied, and checks the record.
+//!
+//! `WINDLASS_STORE_FAULTS=N` sets the number of faults, and `WINDLASS_STORE_SEED` their order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use nix::sys::signal::Signal;
+use porcupine_rs::{Model, Operation, check_operations};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+use windlass_blob::s3::S3;
+use windlass_blob::{Backend, BackendError, Condition, Version};
+
+use crate::cluster::Cluster;
+use crate::noise;
+
+const DIRECTORIES: [&str; 4] = ["catalog/log", "wal/0", "wal/1", "shard/0"];
+
+/// One key, holding a number that no other put uses, or nothing.
+#[derive(Clone, Debug)]
+struct Register;
+
+#[derive(Clone, Debug)]
+enum Step {
+    Read(Option<u64>),
+    /// `expected` is the condition, if there is one. `won` is `None` if the outcome is unknown.
+    Write {
+        expected: Option<Option<u64>>,
+        value: Option<u64>,
+        won: Option<bool>,
+    },
+}
+
+impl Model for Register {
+    type State = Option<u64>;
+    type Op = Step;
+    type Metadata = ();
+
+    fn init() -> Option<u64> {
+        None
+    }
+
+    fn step(state: &Option<u64>, step: &Step) -> (bool, Option<u64>) {
+        match *step {
+            Step::Read(seen) => (seen == *state, *state),
+            Step::Write { expected, value, won } => {
+                let holds = expected.is_none_or(|expected| expected == *state);
+                (won.is_none_or(|won| won == holds), if holds { value } else { *state })
+            }
+        }
+    }
+}
+
+fn operation(call_time: i64, return_time: i64, op: Step) -> Operation<Register> {
+    Operation { client_id: None, call_time, return_time, op, metadata: None }
+}
+
+fn body(value: u64) -> Bytes {
+    let len = if value.is_multiple_of(101) { 2_200_000 } else { value as usize % 30_000 };
+    [&value.to_le_bytes()[..], &noise(value, len)].concat().into()
+}
+
+/// Does one random thing to `key`. `known` is what this client last saw there.
+async fn act(store: &S3, key: &str, known: &mut Option<(u64, Version)>, rng: &mut SmallRng) -> Option<Step> {
+    let value = rng.random();
+    let (expected, condition) = match (rng.random_range(0..10), known.clone()) {
+        (0..5, _) => {
+            *known = match store.get(key, None).await {
+                Ok(found) => {
+                    let value = u64::from_le_bytes(found.body[..8].try_into().unwrap());
+                    assert!(found.body == body(value), "{key} has a body that nobody put");
+                    Some((value, found.version))
+                }
+                Err(BackendError::NotFound) => None,
+                Err(_) => return None,
+            };
+            return Some(Step::Read(known.as_ref().map(|(value, _)| *value)));
+        }
+        (5, _) => {
+            return Some(Step::Write {
+                expected: None,
+                value: None,
+                won: store.delete(key).await.ok().map(|()| true),
+            });
+        }
+        (6, _) => (None, Condition::Always),
+        (_, None) => (Some(None), Condition::Absent),
+        (_, Some((old, version))) => (Some(Some(old)), Condition::Holds(version)),
+    };
+    let won = match store.put(key, body(value), condition).await {
+        Ok(version) => {
+            *known = Some((value, version));
+            Some(true)
+        }
+        Err(BackendError::Precondition) => Some(false),
+        // The store promises that a 503 did nothing, so it is left out: seeing its value fails the check.
+        Err(error)
+            if ["503 Service Unavailable", "Connection refused"]
+                .iter()
+                .any(|it| error.to_string().contains(it)) =>
+        {
+            return None;
+        }
+        Err(_) => None,
+    };
+    Some(Step::Write { expected, value: Some(value), won })
+}
+
+async fn client(
+    store: S3,
+    seed: u64,
+    start: Instant,
+    done: Arc<AtomicBool>,
+) -> Vec<(String, Operation<Register>)> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let (mut history, mut known) = (Vec::new(), BTreeMap::new());
+    let now = || start.elapsed().as_nanos() as i64;
+    while !done.load(Ordering::Relaxed) {
+        // Keys are retired, because each unknown outcome doubles the checker's work on its key. Two
+        // generations overlap and last longer than a fault, so that every fault has keys that span it.
+        let generation = start.elapsed().as_secs() / 4 + rng.random_range(0..2);
+        let key = format!("{}/{generation}-{}", DIRECTORIES[rng.random_range(0..4)], rng.random_range(0..4));
+        let called = now();
+        let step = act(&store, &key, known.entry(key.clone()).or_default(), &mut rng).await;
+        let returned = if matches!(step, Some(Step::Write { won: None, .. })) { i64::MAX } else { now() };
+        let failed = step.is_none() || returned == i64::MAX;
+        history.extend(step.map(|step| (key, operation(called, returned, step))));
+        sleep(Duration::from_millis(if failed { 200 } else { 2 })).await;
+    }
+    history
+}
+
+async fn inject(cluster: &mut Cluster, fault: u64, at: usize) {
+    let outage = Duration::from_millis(1300);
+    match fault % 5 {
+        0 => {
+            cluster.signal(at, Signal::SIGSTOP);
+            sleep(outage).await;
+            cluster.signal(at, Signal::SIGCONT);
+        }
+        1 => {
+            cluster.kill(at).await;
+            sleep(outage).await;
+        }
+        2 => cluster.stop(at).await,
+        all => {
+            for each in 0..3 {
+                cluster.kill(each).await;
+            }
+            if all == 4 {
+                std::fs::remove_dir_all(&cluster.processes[at].dir).unwrap();
+            }
+        }
+    }
+    cluster.start_all().await;
+    sleep(Duration::from_millis(400)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_key_is_linearizable_under_kills_and_pauses() {
+    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let (faults, seed): (u64, u64) =
+        (setting("WINDLASS_STORE_FAULTS", 10), setting("WINDLASS_STORE_SEED", 1));
+    let mut cluster = Cluster::running(3).await;
+    let (start, done) = (Instant::now(), Arc::new(AtomicBool::new(false)));
+    // Most clients are tied to one process, so that a leader which wakes deposed has reads waiting for it.
+    let clients = [0..1, 1..2, 2..3, 0..1, 1..2, 2..3, 0..3, 0..3].into_iter().zip(100 * seed..);
+    let clients: Vec<_> = clients
+        .map(|(to, seed)| {
+            tokio::spawn(client(S3::new(&cluster.args(to)).unwrap(), seed, start, done.clone()))
+        })
+        .collect();
+    let mut rng = SmallRng::seed_from_u64(seed);
+    for fault in 0..faults {
+        inject(&mut cluster, fault, rng.random_range(0..3)).await;
+    }
+    done.store(true, Ordering::Relaxed);
+
+    let mut by_key: BTreeMap<String, Vec<Operation<Register>>> = BTreeMap::new();
+    for client in clients {
+        for (key, operation) in client.await.unwrap() {
+            by_key.entry(key).or_default().push(operation);
+        }
+    }
+    let (bucket, end) = (cluster.bucket(), start.elapsed().as_nanos() as i64);
+    for (key, history) in &mut by_key {
+        let last = bucket
+            .get(key)
+            .await
+            .unwrap()
+            .map(|found| u64::from_le_bytes(found.body[..8].try_into().unwrap()));
+        history.push(operation(end, end + 1, Step::Read(last)));
+        assert!(check_operations(history), "{key} is not linearizable: {history:?}");
+    }
+    let steps = || by_key.values().flatten().map(|operation| &operation.op);
+    let unknown = steps().filter(|step| matches!(step, Step::Write { won: None, .. })).count();
+    eprintln!("{} operations on {} keys, {unknown} of them unknown", steps().count(), by_key.len());
+    assert!(steps().count() - unknown > 200, "too little got through for the check to mean much");
+}
+
+#[test]
+fn the_checker_rejects_a_stale_read() {
+    let write = operation(0, 1, Step::Write { expected: None, value: Some(1), won: Some(true) });
+    assert!(!check_operations(&[write.clone(), operation(2, 3, Step::Read(None))]));
+    assert!(check_operations(&[write, operation(2, 3, Step::Read(Some(1)))]));
+}

@@ -1,0 +1,131 @@
+//! Processes that stop, restart, are replaced and are added.
+
+use std::cell::Cell;
+
+use nix::sys::signal::Signal;
+use windlass_blob::s3::S3;
+use windlass_blob::{Backend, BackendError, Condition};
+
+use crate::cluster::{Cluster, bucket_at, eventually};
+use crate::{check_samples, put_samples};
+
+#[tokio::test]
+async fn it_serves_with_any_one_of_three_down_and_refuses_with_two() {
+    let mut cluster = Cluster::running(3).await;
+    let bucket = cluster.bucket();
+    for at in 0..3 {
+        let done = 12 * at as u64;
+        cluster.kill(at).await;
+        put_samples(&bucket, done..done + 12).await;
+        check_samples(&bucket, 0..done + 12).await;
+        cluster.start_all().await;
+    }
+    cluster.signal(1, Signal::SIGSTOP);
+    cluster.kill(2).await;
+    let client = S3::new(&cluster.args([0])).unwrap();
+    assert!(matches!(client.get("catalog/log/0", None).await, Err(BackendError::Unavailable(_))));
+    assert!(matches!(
+        client.put("catalog/x", "x".into(), Condition::Always).await,
+        Err(BackendError::Unavailable(_))
+    ));
+    eventually("it is not ready", async || cluster.page(0, "/ready").await.unwrap().0 == 503).await;
+    cluster.signal(1, Signal::SIGCONT);
+    check_samples(&bucket, 0..36).await;
+}
+
+#[tokio::test]
+async fn a_planned_restart_fails_no_request_sent_to_another_process() {
+    let mut cluster = Cluster::running(3).await;
+    for at in 0..3 {
+        let (client, restarted) = (S3::new(&cluster.args([(at + 1) % 3])).unwrap(), Cell::new(false));
+        let work = async |directory: &str| {
+            let key = format!("{directory}/{at}");
+            let mut version = client.put(&key, "0".into(), Condition::Absent).await.unwrap();
+            for n in (1..).take_while(|_| !restarted.get()) {
+                version = client.put(&key, n.to_string().into(), Condition::Holds(version)).await.unwrap();
+                assert_eq!(client.get(&key, None).await.unwrap().body, n.to_string());
+            }
+        };
+        let restart = async {
+            cluster.stop(at).await;
+            cluster.start_all().await;
+            let usual = if at == 0 { 2.0 } else { 1.0 };
+            eventually("it leads its groups again", async || cluster.metric(at, "leader").await == usual)
+                .await;
+            restarted.set(true);
+        };
+        tokio::join!(
+            restart,
+            futures::future::join_all(["catalog/log", "wal/0", "wal/1", "wal/2"].map(work))
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_dead_replica_is_replaced_at_a_new_address_and_cannot_come_back() {
+    let mut cluster = Cluster::running(3).await;
+    let bucket = cluster.bucket();
+    put_samples(&bucket, 0..30).await;
+    cluster.signal(0, Signal::SIGSTOP);
+    // A restart while another replica is gone stops the groups until that one is replaced.
+    cluster.kill(1).await;
+    cluster.start(1);
+    let waits = async || {
+        cluster.page(1, "/ready").await == Some((503, format!("waiting for {}\n", cluster.address(0))))
+    };
+    eventually("the restarted process waits for the dead one", waits).await;
+
+    let new = cluster.add(0);
+    cluster.peers = cluster.peers.replace(&cluster.address(0), &cluster.address(new));
+    cluster.start(new);
+    cluster.ready(new).await;
+    cluster.ready(1).await;
+    put_samples(&bucket, 30..40).await;
+
+    cluster.signal(0, Signal::SIGCONT);
+    assert!(!cluster.exited(0).await.success());
+    assert!(cluster.log(0).contains("another process has taken --index 0"));
+    cluster.kill(2).await;
+    check_samples(&cluster.bucket(), 0..40).await;
+}
+
+#[tokio::test]
+async fn a_store_grows_while_it_runs() {
+    let mut cluster = Cluster::running(3).await;
+    let bucket = cluster.bucket();
+    put_samples(&bucket, 0..12).await;
+    cluster.add_ring(3);
+    cluster.start_all().await;
+    let mut added = 0;
+    let spreads = async || {
+        added += 1;
+        bucket.put(&format!("wal/1{added:04}/x"), "x".into()).await.unwrap();
+        cluster.metric(4, "objects").await >= 3.0
+    };
+    eventually("new directories go to the new processes", spreads).await;
+    // An old process, restarted with its old flags, still knows them.
+    cluster.stop(0).await;
+    cluster.peers.truncate(cluster.peers.find('+').unwrap());
+    cluster.start_all().await;
+    for at in [0, 5] {
+        let bucket = bucket_at(&cluster.args([at]));
+        check_samples(&bucket, 0..12).await;
+        assert_eq!(bucket.list("", None).await.unwrap().len(), 12 + added);
+    }
+}
+
+#[tokio::test]
+async fn a_folder_of_another_slot_or_store_is_refused() {
+    let (mut ours, mut theirs) = tokio::join!(Cluster::running(3), Cluster::running(3));
+    theirs.stop(2).await;
+    theirs.stop(1).await;
+    ours.stop(2).await;
+    ours.processes[2].dir = theirs.processes[1].dir.clone();
+    ours.start(2);
+    assert!(!ours.exited(2).await.success());
+    assert!(ours.log(2).contains("holds the data of --index 1"));
+    ours.processes[2].dir = theirs.processes[2].dir.clone();
+    ours.start(2);
+    eventually("it says why", async || ours.log(2).contains("belongs to another store")).await;
+    assert_eq!(ours.page(2, "/ready").await.unwrap().0, 503);
+}
