@@ -2,6 +2,8 @@
 //!
 //! An argument picks the cases whose names contain it.
 
+#![expect(clippy::disallowed_methods, reason = "a benchmark measures real time")]
+
 use std::collections::BTreeMap;
 use std::time::Instant;
 

@@ -56,7 +56,7 @@ impl Script {
     }
 
     #[track_caller]
-    fn is_allowed(self) {
+    fn passes(self) {
         assert_eq!(check(&self.0), Vec::<String>::new());
     }
 }
@@ -91,8 +91,8 @@ fn false_statuses_are_caught() {
 }
 
 #[test]
-fn what_the_promises_leave_open_is_allowed() {
-    Script::default().write(&["a"], 504).write(&["a"], 204).read(&[("a", 2)]).read(&[("a", 1)]).is_allowed();
-    saved(&["a"]).drop_table(false).read(&[("a", 1)]).read(&[]).is_allowed();
-    saved(&["a"]).write(&["ai"], 400).drop_table(true).write(&["ai"], 204).read(&[("a", 3)]).is_allowed();
+fn what_the_promises_leave_open_passes() {
+    Script::default().write(&["a"], 504).write(&["a"], 204).read(&[("a", 2)]).read(&[("a", 1)]).passes();
+    saved(&["a"]).drop_table(false).read(&[("a", 1)]).read(&[]).passes();
+    saved(&["a"]).write(&["ai"], 400).drop_table(true).write(&["ai"], 204).read(&[("a", 3)]).passes();
 }
