@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use windlass_base::{DatabaseId, Epoch, HashSet, Incarnation, Sequence, ShardId};
 use windlass_catalog::Catalog;
 
-use crate::layout::{Slot, WAL_ROOT, database_directory, parse_wal_key, wal_key};
+use crate::layout::{Slot, WAL_ROOT, database_directory, parse_wal_key, wal_directory, wal_key};
 use crate::owner::Owner;
 use crate::wal::format::{self, Identity};
 use crate::{Error, sweep};
@@ -22,15 +22,16 @@ use crate::{Error, sweep};
 const TRIM_EVERY: Duration = Duration::from_secs(2);
 /// One look in this many also asks after tenures that have ended here, which takes a get for each.
 const TRIMS_PER_INQUIRY: u32 = 8;
-/// The coordinator looks this often even if nobody has left, for the late puts of nodes that had been paused.
-const PATROL_EVERY: Duration = Duration::from_secs(3600);
+/// A put that was given up for a copy, or whose node was paused, can land after its slot was deleted. So
+/// WALs are also listed this often.
+const PATROL_EVERY: Duration = Duration::from_secs(240);
 /// Enough of a WAL object to hold its index, nearly always.
 const HEAD_BYTES: u64 = 4096;
 const READS_AT_ONCE: usize = 8;
 
 /// Deletes this incarnation's WAL from the front.
 pub(crate) async fn trim_own_wal(owner: Arc<Owner>) {
-    let mut deleted = Slot::FIRST;
+    let (mut deleted, mut listed_at) = (Slot::FIRST, Instant::now());
     for round in (0..TRIMS_PER_INQUIRY).cycle() {
         sleep(TRIM_EVERY.min(owner.config.flush_interval)).await;
         owner.refresh_gauges();
@@ -42,6 +43,16 @@ pub(crate) async fn trim_own_wal(owner: Arc<Owner>) {
         let floor = owner.holds.lock().floor();
         sweep::delete(&owner, (deleted.0..floor.0).map(|slot| wal_key(owner.me, Slot(slot))).collect()).await;
         deleted = floor;
+        if deleted > Slot::FIRST && listed_at.elapsed() >= PATROL_EVERY {
+            listed_at = Instant::now();
+            let listed = owner.bucket.list(&wal_directory(owner.me), None).await.unwrap_or_default();
+            let floor = wal_key(owner.me, floor);
+            sweep::delete(
+                &owner,
+                listed.into_iter().map(|late| late.key).filter(|key| *key < floor).collect(),
+            )
+            .await;
+        }
     }
 }
 

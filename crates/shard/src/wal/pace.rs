@@ -58,7 +58,8 @@ impl Pace {
             return now;
         }
         let all_back = self.regulars.is_some_and(|regulars| requests >= regulars);
-        let debt = self.paid_until.saturating_duration_since(now);
+        // A debt dies with the budget, should the store turn out to be nearby after all.
+        let debt = self.paid_until.saturating_duration_since(now).min(price * (BURST_PUTS + 1));
         let affordable = now + debt.saturating_sub(price * BURST_PUTS);
         if all_back { affordable } else { affordable.max(self.linger_until) }
     }
@@ -108,6 +109,19 @@ mod tests {
         pace.settled(2 * MS, 3, true);
         assert_eq!(pace.due(now, 2, 100), start + 40 * MS);
         assert_eq!(pace.due(now, 3, 100), now);
+    }
+
+    #[test]
+    fn a_first_fast_put_cancels_the_debt() {
+        let now = Instant::now();
+        let mut pace = Pace::new(&Config::default(), now);
+        for _ in 0..100 {
+            pace.began(now);
+            pace.settled(50 * MS, 1, true);
+        }
+        assert!(pace.due(now, 1, 100) > now + 500 * MS);
+        pace.settled(MS, 1, true);
+        assert_eq!(pace.due(now, 1, 100), now);
     }
 
     #[test]

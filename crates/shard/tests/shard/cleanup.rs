@@ -36,6 +36,20 @@ async fn a_dead_nodes_wal_waits_for_its_shards_to_find_an_owner() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_of_a_put_that_lands_after_its_slot_was_deleted_goes_too() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &[(1, 1, 1)]).await;
+    let key = cluster.keys("wal/").await.remove(0);
+    let body = cluster.store.get(&key, None).await.unwrap().body;
+    pass(100).await;
+    cluster.store.put(&key, body, Condition::Always).await.unwrap();
+    pass(300).await;
+    assert_eq!(cluster.keys("wal/").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_dropped_database_leaves_nothing_and_takes_nothing_else() {
     let cluster = Cluster::new().await;
     let a = cluster.node("a").await;

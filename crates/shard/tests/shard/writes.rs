@@ -21,6 +21,7 @@ async fn a_late_copy_does_not_undo_an_overwrite() {
     for batch in [&first, &second, &first] {
         assert_eq!(cluster.send(&a, batch).await.unwrap(), Verdict::Saved);
     }
+    assert_eq!(cluster.read(table).await, [(1, 1, 2)]);
     assert_eq!(cluster.send_above("a", &second, second.id).await.unwrap(), Verdict::Saved);
     assert!(matches!(cluster.send(&a, &first).await.unwrap(), Verdict::Unknown(_)));
     assert_eq!(cluster.read(table).await, [(1, 1, 2)]);
@@ -132,5 +133,5 @@ async fn many_shards_share_puts_and_one_replay_and_cost_nothing_when_idle() {
     };
     let before = requests();
     pass(1000).await;
-    assert_eq!(requests(), before);
+    assert!(requests() - before <= 5, "only the node's own look for late puts, every four minutes");
 }
