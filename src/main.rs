@@ -11,6 +11,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use windlass_store::{BackupArgs, Copied};
 
 use crate::client::admin;
 
@@ -37,6 +38,10 @@ enum Command {
     Table(admin::Args<admin::Table>),
     /// Watch and steer a rolling upgrade
     Upgrade(upgrade::Args),
+    /// Copy the bucket to a folder, while the cluster runs
+    Backup(BackupArgs),
+    /// Fill an empty bucket from a backup
+    Restore(BackupArgs),
 }
 
 fn main() -> ExitCode {
@@ -49,12 +54,20 @@ fn main() -> ExitCode {
         Command::Database(args) => on_this_thread(admin::database(args)),
         Command::Table(args) => on_this_thread(admin::table(args)),
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
+        Command::Backup(args) => on_this_thread(copy(windlass_store::backup(&args))),
+        Command::Restore(args) => on_this_thread(copy(windlass_store::restore(&args))),
     };
     outcome.map_or_else(report, |()| ExitCode::SUCCESS)
 }
 
 fn on_this_thread(command: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+async fn copy(work: impl Future<Output = Result<Copied>>) -> Result<()> {
+    let Copied { objects, bytes } = work.await?;
+    println!("copied {objects} objects, {}", bytesize::ByteSize(bytes));
+    Ok(())
 }
 
 fn report(error: anyhow::Error) -> ExitCode {

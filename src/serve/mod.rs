@@ -1,7 +1,6 @@
 //! `windlass serve`: one database node.
 
 mod args;
-mod tls;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -19,9 +18,9 @@ use windlass_node::{Node, NodeConfig};
 use windlass_peer::{PeerTls, TcpConfig, TcpNetwork};
 use windlass_server::{Config, Listener, Server, Tokens};
 use windlass_sql::{Engine, Limits};
+use windlass_store::tls_configs;
 
 pub use self::args::Args;
-use self::tls::tls_configs;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// Bulk work has threads of its own, and each further worker adds wake-ups to every request.

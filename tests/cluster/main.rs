@@ -1,6 +1,6 @@
 //! Tests of the real binary, as clusters of real processes.
 //!
-//! With `WINDLASS_TEST_MINIO` set to a MinIO binary, the clusters keep their data there.
+//! With `WINDLASS_MINIO` set to a MinIO binary, the clusters keep their data there.
 
 mod cases;
 mod commands;

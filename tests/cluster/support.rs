@@ -101,7 +101,7 @@ impl Fixture {
 
     pub async fn with(mut options: Options) -> Self {
         let _room = ROOM.acquire().await.unwrap();
-        let _minio = match std::env::var_os("WINDLASS_TEST_MINIO") {
+        let _minio = match std::env::var_os("WINDLASS_MINIO") {
             Some(binary) => Some(Minio::start(Path::new(&binary)).await.unwrap()),
             None => None,
         };

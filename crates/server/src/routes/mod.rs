@@ -3,6 +3,7 @@
 mod cluster;
 mod configure;
 mod console;
+mod flight;
 mod legacy;
 mod observe;
 mod query;
@@ -58,6 +59,7 @@ pub(crate) fn all(server: Arc<Server>) -> Router {
         .route("/api/traffic", observe::traffic())
         .merge(console::routes())
         .merge(guarded)
+        .merge(flight::routes(&server))
         .fallback(unknown_path)
         .layer(from_fn_with_state(server.clone(), close_if_draining))
         .with_state(server)

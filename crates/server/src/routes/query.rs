@@ -45,7 +45,7 @@ async fn answer(server: &Server, request: Request) -> ApiResult {
     let format = query.format.map_or(Ok(accepted), |name| name.parse())?;
     let request =
         windlass_sql::Request { database: query.db, sql: query.q, params: Params::from_json(&query.params)? };
-    let answer = server.engine.query(&server.session().await?.reader, request).await?;
+    let answer = server.engine.query(server, request).await?;
     let body = match answer.encode(format).await? {
         windlass_sql::Body::Whole(bytes) => Body::from(bytes),
         // The status has gone out by now. Breaking the connection is what tells the client that rows are missing.
