@@ -47,9 +47,11 @@ pub enum Change {
         database: DatabaseId,
         table: TableId,
     },
-    /// Adds a member, replacing any of the same name. `Log::join` sends it.
+    /// Adds a member, replacing any of the same name, if the roster's latest run of that name is still
+    /// `follows`. Otherwise the delayed join of a dead run could replace a live one. `Log::join` sends it.
     Join {
         node: NodeInfo,
+        follows: Option<Incarnation>,
         level: Level,
         joined_at: i64,
         nonce: u64,
@@ -135,6 +137,9 @@ pub enum Refusal {
     /// An operator holds the level.
     #[error("the feature level is on hold")]
     Held,
+    /// Another run of the joiner's name has joined since the joiner looked.
+    #[error("another node has just joined under this name")]
+    Overtaken,
 }
 
 /// A feature that the committed level does not allow yet.

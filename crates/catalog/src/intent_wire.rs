@@ -16,7 +16,7 @@ wire_enum!(Change {
     2 => EnsureTable { database, table, columns },
     3 => DropDatabase { database },
     4 => DropTable { database, table },
-    5 => Join { node, level, joined_at, nonce },
+    5 => Join { node, follows, level, joined_at, nonce },
     6 => Drain { member },
     7 => Leave { member },
     8 => Evict { member },
@@ -40,6 +40,7 @@ wire_enum!(Refusal {
     8 => BinaryTooOld { supported, committed },
     9 => RaiseBlocked { level, blockers },
     10 => Held,
+    11 => Overtaken,
 });
 
 impl Change {

@@ -127,7 +127,12 @@ impl Catalog {
     }
 
     pub fn member_named(&self, name: &str) -> Option<&Arc<Member>> {
-        self.member(self.roster.get(name)?.incarnation)
+        self.member(self.last_run_of(name)?)
+    }
+
+    /// The latest incarnation of a name on the roster, member or not.
+    pub fn last_run_of(&self, name: &str) -> Option<Incarnation> {
+        self.roster.get(name).map(|entry| entry.incarnation)
     }
 
     /// Whether this incarnation was a member and no longer is. False for one newer than this snapshot.

@@ -15,6 +15,9 @@ use crate::outbox::BATCH_INTENTS;
 use crate::replica::Replica;
 use crate::{CommitError, Halt, LogConfig, LogError, checkpoint, coordinator, open, outbox, tail};
 
+/// Each earlier run of a node may have left one join on its way, which can overtake this run's once.
+const MAX_JOIN_ATTEMPTS: usize = 16;
+
 /// One incarnation's view of the catalog. Clones share it.
 ///
 /// It runs until its `Env` is cancelled or it halts. Calls keep trying for several seconds, and may be
@@ -49,9 +52,15 @@ impl Log {
         self.serve_peers();
         let peer_address = replica.network.address().to_string();
         let node = NodeInfo { name: name.into(), url: url.into(), peer_address, version: version.into() };
-        let joined_at = replica.env.wall_nanos();
-        self.commit(Change::Join { node, level: replica.config.level, joined_at, nonce: replica.nonce })
-            .await?;
+        let (level, nonce, joined_at) = (replica.config.level, replica.nonce, replica.env.wall_nanos());
+        for attempt in 1.. {
+            let follows = self.current().last_run_of(name);
+            match self.commit(Change::Join { node: node.clone(), follows, level, joined_at, nonce }).await {
+                Ok(_) => break,
+                Err(CommitError::Refused(Refusal::Overtaken)) if attempt < MAX_JOIN_ATTEMPTS => {}
+                Err(error) => return Err(error),
+            }
+        }
         // Granted but not a member: a namesake joined in the same entry.
         Ok(replica.me().ok_or_else(|| replica.stop(Halt::Departed(Departure::Replaced)))?)
     }

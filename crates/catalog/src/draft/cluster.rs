@@ -12,13 +12,21 @@ impl Draft<'_> {
         Ok(self.catalog.member(incarnation).ok_or(Refusal::NotMember(incarnation))?)
     }
 
-    pub(super) fn join(&mut self, node: &NodeInfo, level: Level, joined_at: i64, nonce: u64) -> Step {
+    pub(super) fn join(
+        &mut self,
+        node: &NodeInfo,
+        follows: Option<Incarnation>,
+        level: Level,
+        joined_at: i64,
+        nonce: u64,
+    ) -> Step {
         check_length("node", &node.name)?;
         if level < self.catalog.level {
             return Err(Refusal::BinaryTooOld { supported: level, committed: self.catalog.level }.into());
         }
         match self.catalog.member_named(&node.name) {
             Some(member) if member.nonce == nonce => return Ok(()),
+            _ if self.catalog.last_run_of(&node.name) != follows => return Err(Refusal::Overtaken.into()),
             Some(member) => self.depart(member.incarnation, Departure::Replaced)?,
             None => {}
         }

@@ -140,7 +140,9 @@ impl<'a> Draft<'a> {
             }
             Change::DropDatabase { database } => self.drop_database(database),
             Change::DropTable { database, table } => self.drop_table(database, table),
-            Change::Join { ref node, level, joined_at, nonce } => self.join(node, level, joined_at, nonce),
+            Change::Join { ref node, follows, level, joined_at, nonce } => {
+                self.join(node, follows, level, joined_at, nonce)
+            }
             Change::Drain { member } => self.drain(member),
             Change::Leave { member } => self.depart(member, Departure::Left),
             Change::Evict { member } => self.depart(member, Departure::Evicted),

@@ -69,7 +69,7 @@ fn release_0_1_0() -> History {
     changes.iter().for_each(|change| model.commit(change.clone()).unwrap());
 
     let node = NodeInfo { name: "n".into(), url: "u".into(), peer_address: "p".into(), version: "v".into() };
-    changes.push(Change::Join { node, level: new, joined_at: -1, nonce: 300 });
+    changes.push(Change::Join { node, follows: Some(a), level: new, joined_at: -1, nonce: 300 });
     let blockers = vec![Blocker { name: "n".into(), version: "v".into(), level: old }];
     let (existing, wanted) = (ColumnKind::Tag, ColumnKind::Float);
     let refusals = vec![
@@ -89,6 +89,7 @@ fn release_0_1_0() -> History {
         Refusal::BinaryTooOld { supported: old, committed: new },
         Refusal::RaiseBlocked { level: new, blockers },
         Refusal::Held,
+        Refusal::Overtaken,
     ];
     History { release: "0.1.0", level: new, model, changes, refusals }
 }

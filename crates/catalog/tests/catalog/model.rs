@@ -51,9 +51,12 @@ impl Model {
             peer_address: format!("{name}:1"),
             version: format!("v{level}"),
         };
-        let nonce = self.catalog.sequence().0;
-        self.commit_as(None, vec![Change::Join { node, level, joined_at: nonce as i64 * 10, nonce }.into()])
-            .remove(0)
+        let (follows, nonce) = (self.catalog.last_run_of(name), self.catalog.sequence().0);
+        self.commit_as(
+            None,
+            vec![Change::Join { node, follows, level, joined_at: nonce as i64 * 10, nonce }.into()],
+        )
+        .remove(0)
     }
 
     /// Commits one intent for the coordinator.

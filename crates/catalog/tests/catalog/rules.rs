@@ -4,8 +4,8 @@ use windlass_base::ColumnKind::{Float, Tag};
 use windlass_base::{DatabaseId, Incarnation, Level, SealError, ShardId, TableId};
 use windlass_catalog::records::{DROP_DATABASE, SPLIT};
 use windlass_catalog::{
-    BASE_LEVEL, Change, Departure, Limits, Position, Record, RecordId, Refusal, ReplayError, SUPPORTED_LEVEL,
-    Scope, check_database_name,
+    BASE_LEVEL, Change, Departure, Limits, NodeInfo, Position, Record, RecordId, Refusal, ReplayError,
+    SUPPORTED_LEVEL, Scope, check_database_name,
 };
 
 use crate::history::note;
@@ -205,4 +205,19 @@ fn only_attachments_can_be_attached_and_only_to_what_exists() {
     };
     assert_eq!((gate.required, gate.blockers.len()), (Level(999), 2));
     assert!(matches!(model.commit(note(Scope::Table(DB, TableId(9)), "k", "v")), Err(Refusal::NotFound(_))));
+}
+
+#[test]
+fn the_delayed_join_of_a_dead_run_does_not_replace_a_live_one() {
+    let mut model = cluster();
+    let join = |nonce| {
+        let node = NodeInfo { name: "b".into(), ..NodeInfo::default() };
+        Change::Join { node, follows: Some(B), level: SUPPORTED_LEVEL, joined_at: 0, nonce }.into()
+    };
+    let (live, dead) = (100, 101);
+    assert_eq!(
+        model.commit_as(None, vec![join(live), join(dead), join(live)]),
+        [Ok(()), Err(Refusal::Overtaken), Ok(())]
+    );
+    assert_eq!(model.catalog.member_named("b").unwrap().nonce, live);
 }

@@ -190,3 +190,13 @@ async fn a_refusal_never_comes_from_a_stale_coordinator() {
     nodes[0].commit(typed_column("t", "c", ColumnKind::String)).await.unwrap();
     assert_ne!(table(&nodes[1], "t").await.unwrap().id, old.id);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_join_that_a_dead_run_overtook_tries_again() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(1).await;
+    let live = cluster.open("live", LogConfig::default()).await.unwrap();
+    cluster.join("twice").await.env.cancel();
+    let incarnation = live.join("twice", "", "").await.unwrap();
+    assert_eq!(nodes[0].current().last_run_of("twice"), Some(incarnation));
+}

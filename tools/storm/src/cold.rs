@@ -1,0 +1,114 @@
+//! How long a node with an empty disk takes to be of use, and how long a full replay takes.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
+use windlass_base::Sequence;
+use windlass_catalog::{Records, SUPPORTED_LEVEL, WholeCatalog};
+use windlass_load::client::{Body, Nodes, WRITE_TIMEOUT, rows};
+use windlass_load::data::Rng;
+use windlass_log::stored::read_entries;
+
+use crate::rig::Rig;
+use crate::traffic::{Mix, Traffic, spread};
+
+const POLL: Duration = Duration::from_millis(3);
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Not a multiple of the time between checkpoints, so that starts meet tails of all lengths.
+const BETWEEN_STARTS: Duration = Duration::from_millis(1700);
+const REPLAY_WINDOW: usize = 128;
+
+#[derive(clap::Args)]
+#[group(id = "cold")]
+#[command(next_help_heading = "Cold start")]
+pub struct Args {
+    /// New columns a second in the background
+    #[arg(long, default_value_t = 5000.0)]
+    rate: f64,
+    /// How many nodes start one after another
+    #[arg(long, default_value_t = 9)]
+    starts: u64,
+    /// How many then start at once
+    #[arg(long, default_value_t = 50)]
+    crowd: u64,
+    #[command(flatten)]
+    mix: Mix,
+}
+
+struct Start {
+    took: Duration,
+    memory: u64,
+}
+
+pub async fn run(rig: &Rig, args: &Args) -> Result<()> {
+    let (tally, measured) = Traffic::new(rig, args.mix).offer(args.rate, measure_starts(rig, args)).await;
+    measured?;
+    println!("storm meanwhile  {}", spread(&tally.adding));
+    ensure!(tally.wrong.is_empty(), "{} wrong outcomes, such as: {}", tally.wrong.len(), tally.wrong[0]);
+    try_join_all(rig.running_nodes().iter().map(|name| rig.cluster.kill(name))).await?;
+    replay(rig).await
+}
+
+async fn measure_starts(rig: &Rig, args: &Args) -> Result<()> {
+    let mut starts = Vec::new();
+    for number in 0..args.starts {
+        sleep(BETWEEN_STARTS).await;
+        starts.push(start(rig, number).await?);
+    }
+    print("one at a time", starts);
+    let crowd = (args.starts..).take(args.crowd as usize).map(|number| start(rig, number));
+    print("all at once", try_join_all(crowd).await?);
+    Ok(())
+}
+
+/// From the launch of a new node until it has acknowledged a write and read it back.
+async fn start(rig: &Rig, number: u64) -> Result<Start> {
+    let (name, estate) = (rig.cluster.define_node()?, &rig.estate);
+    let node = Nodes::new(vec![rig.cluster.process(&name)?.url], rig.cluster.token());
+    let index = Rng::new(rig.seed, u64::MAX - number).below(estate.size.tables);
+    let (database, table, field) = (estate.database(index), estate.table(index), estate.column(index, 1));
+    let line = Body::plain(format!("{table},device={name} {field}={number}"));
+    let sql =
+        format!("SELECT \"{field}\" AS v FROM {table} WHERE device = '{name}' ORDER BY time DESC LIMIT 1");
+
+    let began = Instant::now();
+    rig.cluster.spawn(&name)?;
+    while let Err(failure) = node.write(0, &database, &line, WRITE_TIMEOUT).await {
+        ensure!(began.elapsed() < PATIENCE && !failure.is_final(), "{name} takes no write: {failure:?}");
+        sleep(POLL).await;
+    }
+    let answer = node.query(0, &database, &sql).await;
+    let took = began.elapsed();
+    let found = answer.as_ref().ok().and_then(|result| rows(result).ok()?.first()?.get("v")?.as_f64());
+    ensure!(found == Some(number as f64), "{name} answered {answer:?}");
+    Ok(Start { took, memory: rig.cluster.usage(&name).memory })
+}
+
+fn print(what: &str, mut starts: Vec<Start>) {
+    starts.sort_by_key(|start| start.took);
+    let Some(memory) = starts.iter().map(|start| start.memory / 1_000_000).max() else { return };
+    let [least, median, most] = [0, starts.len() / 2, starts.len() - 1].map(|index| starts[index].took);
+    println!(
+        "{what:<16} {} nodes: median {median:.0?} ({least:.0?} to {most:.0?}), at most {memory} MB",
+        starts.len()
+    );
+}
+
+/// Reads every entry from the store and builds every table, with no help from a checkpoint.
+async fn replay(rig: &Rig) -> Result<()> {
+    let (began, mut whole, mut records) = (Instant::now(), None, 0);
+    let mut entries = std::pin::pin!(read_entries(&rig.bucket, Sequence(1), REPLAY_WINDOW));
+    while let Some(entry) = entries.try_next().await? {
+        whole.get_or_insert_with(|| WholeCatalog::empty(entry.cluster)).apply(&entry, SUPPORTED_LEVEL)?;
+        records += Records::new(&entry.records).count();
+    }
+    let (took, entries) = (began.elapsed(), whole.as_ref().map_or(0, |whole| whole.catalog.sequence().0));
+    let rate = records as f64 / took.as_secs_f64() / 1e6;
+    println!(
+        "full replay      {records} records in {entries} entries: {took:.2?}, {rate:.2} million records a second"
+    );
+    Ok(())
+}

@@ -1,0 +1,45 @@
+//! Benchmarks of the catalog on real processes: schema storms, cold starts and replay.
+
+mod cold;
+mod estate;
+mod rig;
+mod seed;
+mod storm;
+mod traffic;
+
+use anyhow::Result;
+use clap::Parser;
+
+use crate::rig::{Rig, RigArgs};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Benchmarks of the catalog. Each starts a cluster on this machine, and fails on any wrong answer.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Add columns at one rate after another, beside ordinary writes and queries
+    Storm {
+        #[command(flatten)]
+        rig: RigArgs,
+        #[command(flatten)]
+        storm: storm::Args,
+    },
+    /// Start nodes with empty disks during a storm, then replay the whole log
+    Cold {
+        #[command(flatten)]
+        rig: RigArgs,
+        #[command(flatten)]
+        cold: cold::Args,
+    },
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    windlass_load::local::raise_file_limit()?;
+    match Command::parse() {
+        Command::Storm { rig, storm } => storm::run(&Rig::start(&rig).await?, &storm).await,
+        Command::Cold { rig, cold } => cold::run(&Rig::start(&rig).await?, &cold).await,
+    }
+}

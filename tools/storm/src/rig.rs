@@ -1,0 +1,121 @@
+//! A running cluster with a large catalog behind it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::Value;
+use tokio::time::{Instant, sleep};
+use windlass_base::Env;
+use windlass_blob::Bucket;
+use windlass_blob::s3::{S3, S3Args};
+use windlass_harness::{Cluster, Options, Role};
+use windlass_load::local::ClusterArgs;
+
+use crate::estate::{Estate, Size};
+use crate::seed::seed;
+
+/// How many nodes are launched at a time while the cluster is set up.
+const LAUNCHES: usize = 25;
+
+#[derive(clap::Args)]
+pub struct RigArgs {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    #[command(flatten)]
+    size: Size,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How long the nodes are given to share the shards out
+    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    settle: Duration,
+}
+
+pub struct Rig {
+    pub cluster: Cluster,
+    pub estate: Arc<Estate>,
+    pub bucket: Bucket,
+    pub seed: u64,
+}
+
+impl Rig {
+    /// Starts the store, replaces the bucket's contents with a long history, and starts the nodes on that.
+    pub async fn start(args: &RigArgs) -> Result<Self> {
+        ensure!(args.cluster.minio.is_none(), "these benchmarks run on the bundled store");
+        let (options, _) = args.cluster.options().await?;
+        let cluster = Cluster::start(Options { nodes: 1, store_latency: None, ..options.clone() }).await?;
+        cluster.kill("node1").await?;
+        cluster.wipe("node1")?;
+        let bucket = bucket_of(&cluster)?;
+        for object in bucket.list("", None).await? {
+            bucket.delete(&object.key).await?;
+        }
+        let (estate, began) = (Arc::new(Estate::new(args.size.clone(), args.seed)), Instant::now());
+        seed(&bucket, &estate).await?;
+        eprintln!("wrote the history in {:.0?}", began.elapsed());
+        if let Some((put, get)) = options.store_latency {
+            for store in cluster.names(Role::Store) {
+                cluster.edit(&store, |process| process.set_flag("--latency", format!("{put},{get}")))?;
+                cluster.restart(&store).await?;
+            }
+        }
+        (1..options.nodes).try_for_each(|_| cluster.define_node().map(drop))?;
+        let names = cluster.names(Role::Node);
+        let launches = stream::iter(&names).map(|name| cluster.launch(name)).buffer_unordered(LAUNCHES);
+        launches.try_collect::<()>().await?;
+        sleep(args.settle).await;
+        Ok(Self { cluster, estate, bucket, seed: args.seed })
+    }
+
+    pub fn running_nodes(&self) -> Vec<String> {
+        self.cluster.names(Role::Node).into_iter().filter(|name| self.cluster.is_running(name)).collect()
+    }
+
+    /// A node's `/api/cluster`.
+    pub async fn status(&self, node: &str) -> Result<Value> {
+        Ok(serde_json::from_str(&self.get(node, "/api/cluster").await?)?)
+    }
+
+    /// Every running node's unlabelled metrics.
+    pub async fn metrics(&self) -> Result<Metrics> {
+        let read = async |node: String| {
+            let text = self.get(&node, "/metrics").await?;
+            let samples = text.lines().filter_map(|line| line.strip_prefix("windlass_")?.split_once(' '));
+            let samples =
+                samples.filter_map(|(name, value)| Some(((name.into(), node.clone()), value.parse().ok()?)));
+            anyhow::Ok(samples.collect::<Vec<_>>())
+        };
+        Ok(Metrics(
+            try_join_all(self.running_nodes().into_iter().map(read)).await?.into_iter().flatten().collect(),
+        ))
+    }
+
+    async fn get(&self, node: &str, path: &str) -> Result<String> {
+        let url = format!("{}{path}", self.cluster.process(node)?.url);
+        let answer = self.cluster.client().get(url).bearer_auth(self.cluster.token()).send().await?;
+        Ok(answer.error_for_status()?.text().await?)
+    }
+}
+
+/// Values by metric and node.
+pub struct Metrics(BTreeMap<(String, String), f64>);
+
+impl Metrics {
+    /// How much a counter has grown since `before`, on the nodes that are still running.
+    pub fn growth(&self, before: &Self, counter: &str) -> f64 {
+        let now = self.0.iter().filter(|((name, _), _)| name.strip_suffix("_total") == Some(counter));
+        now.map(|(key, value)| value - before.0.get(key).unwrap_or(&0.0)).sum()
+    }
+}
+
+fn bucket_of(cluster: &Cluster) -> Result<Bucket> {
+    let stores: Vec<_> =
+        cluster.processes().into_iter().filter(|process| process.role == Role::Store).collect();
+    let key = |name: &str| stores[0].env.get(name).with_context(|| format!("the store has no {name}"));
+    let urls = stores.iter().map(|store| store.url.clone()).collect();
+    let args = S3Args::new(urls, key("WINDLASS_STORE_ACCESS_KEY")?, key("WINDLASS_STORE_SECRET_KEY")?);
+    Ok(Bucket::new(&Env::system(), Arc::new(S3::new(&args)?)))
+}

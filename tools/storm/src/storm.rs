@@ -1,0 +1,176 @@
+//! Storms of new columns, and what they do to everything else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use futures::{FutureExt, TryStreamExt};
+use tokio::time::{Instant, sleep};
+use windlass_base::Sequence;
+use windlass_catalog::PartState;
+use windlass_harness::Role;
+use windlass_log::stored::read_entries;
+
+use crate::rig::Rig;
+use crate::traffic::{Mix, Tally, Traffic, spread};
+
+/// Long enough for the paused node to be evicted.
+const PAUSE: Duration = Duration::from_secs(5);
+const MAX_COMPARISONS: usize = 20;
+
+#[derive(clap::Args)]
+#[group(id = "storm")]
+#[command(next_help_heading = "Storm")]
+pub struct Args {
+    /// New columns a second, for one stretch after another
+    #[arg(long, value_delimiter = ',', default_value = "5000")]
+    rates: Vec<f64>,
+    /// How long each lasts
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// How long ordinary traffic runs first, once to warm up and once to be measured
+    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
+    calm: Duration,
+    /// Add two short stretches at the first rate, in which the coordinator is killed and then paused
+    #[arg(long)]
+    faults: bool,
+    #[command(flatten)]
+    mix: Mix,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    Pause,
+}
+
+pub async fn run(rig: &Rig, args: &Args) -> Result<()> {
+    let traffic = Traffic::new(rig, args.mix);
+    let watcher = traffic.clone();
+    tokio::spawn(async move { watcher.nodes.watch_readiness().await });
+    traffic.offer(0.0, sleep(args.calm)).await;
+    println!("calm");
+    let calm = stretch(rig, &traffic, 0.0, sleep(args.calm).map(Ok)).await?;
+    let mut added = 0;
+    for &rate in &args.rates {
+        println!("{rate} new columns a second for {:?}", args.duration);
+        let tally = stretch(rig, &traffic, rate, sleep(args.duration).map(Ok)).await?;
+        println!(
+            "  plain p99        {:.2} times the calm one",
+            tally.plain.millis(0.99) / calm.plain.millis(0.99)
+        );
+        added += tally.columns;
+    }
+    for fault in [Fault::Kill, Fault::Pause].into_iter().filter(|_| args.faults) {
+        println!("{} new columns a second; the coordinator's fate: {fault:?}", args.rates[0]);
+        added += stretch(rig, &traffic, args.rates[0], strike(rig, fault)).await?.columns;
+    }
+    check_agreement(rig, added).await
+}
+
+/// Offers one stretch of traffic and prints its figures.
+async fn stretch(
+    rig: &Rig,
+    traffic: &Arc<Traffic>,
+    rate: f64,
+    during: impl Future<Output = Result<()>>,
+) -> Result<Tally> {
+    let cpu =
+        |role| rig.cluster.names(role).iter().map(|name| rig.cluster.usage(name).cpu).collect::<Vec<_>>();
+    let (first, before) = (sequence(rig).await?.next(), rig.metrics().await?);
+    let (nodes_cpu, store_cpu, began) = (cpu(Role::Node), cpu(Role::Store), Instant::now());
+    let (tally, outcome) = traffic.offer(rate, during).await;
+    outcome?;
+    let seconds = began.elapsed().as_secs_f64();
+    let cores = |role, before: Vec<Duration>| -> Vec<f64> {
+        cpu(role).iter().zip(before).map(|(now, before)| (*now - before).as_secs_f64() / seconds).collect()
+    };
+    let (nodes, store) = (cores(Role::Node, nodes_cpu), cores(Role::Store, store_cpu).iter().sum::<f64>());
+    let after = rig.metrics().await?;
+    let per_second = |counter| after.growth(&before, counter) / seconds;
+
+    if rate > 0.0 {
+        println!("  added            {:.0} columns a second", tally.columns as f64 / seconds);
+        println!("  adding writes    {}", spread(&tally.adding));
+        let (entries, gap) = entries_and_longest_gap(rig, first).await?;
+        let puts = per_second("catalog_puts") / per_second("catalog_commits");
+        println!(
+            "  entries          {:.1} a second, {puts:.3} puts each, longest gap {gap:.0?}",
+            entries as f64 / seconds
+        );
+    }
+    println!("  plain writes     {}\n  queries          {}", spread(&tally.plain), spread(&tally.queries));
+    let [gets, puts, tails, loads] =
+        ["blob_gets", "blob_puts", "catalog_tail_reads", "catalog_schema_loads"].map(per_second);
+    println!(
+        "  each second      {gets:.0} gets, {puts:.0} puts, {tails:.0} tail reads of the store, {loads:.0} schema loads"
+    );
+    let (all, busiest) = (nodes.iter().sum::<f64>(), nodes.iter().copied().fold(0.0, f64::max));
+    let memory =
+        rig.running_nodes().iter().map(|name| rig.cluster.usage(name).memory).max().unwrap_or(0) / 1_000_000;
+    println!(
+        "  cores            nodes {all:.1} (busiest {busiest:.2}), store {store:.1}; largest node {memory} MB"
+    );
+    println!("  resends          {}", tally.resends);
+    ensure!(tally.wrong.is_empty(), "{} wrong outcomes, such as: {}", tally.wrong.len(), tally.wrong[0]);
+    Ok(tally)
+}
+
+/// Removes the coordinator in the middle of a stretch, and waits until it is a member again.
+async fn strike(rig: &Rig, fault: Fault) -> Result<()> {
+    sleep(PAUSE).await;
+    let status = rig.status("node1").await?;
+    let name = status["coordinator"].as_str().context("no coordinator is named")?;
+    match fault {
+        Fault::Kill => rig.cluster.kill(name).await?,
+        Fault::Pause => rig.cluster.pause(name)?,
+    }
+    sleep(PAUSE).await;
+    match fault {
+        Fault::Kill => rig.cluster.spawn(name)?,
+        Fault::Pause => rig.cluster.resume(name)?,
+    }
+    sleep(PAUSE).await;
+    rig.cluster.wait_ready(name).await
+}
+
+async fn sequence(rig: &Rig) -> Result<Sequence> {
+    rig.status("node1").await?["sequence"].as_u64().map(Sequence).context("no sequence is given")
+}
+
+/// Every node has this machine's clock, so the times in entries can be compared.
+async fn entries_and_longest_gap(rig: &Rig, first: Sequence) -> Result<(usize, Duration)> {
+    let entries = read_entries(&rig.bucket, first, 64);
+    let times: Vec<_> = entries.map_ok(|entry| entry.author.wall_time).try_collect().await?;
+    let gap = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
+    Ok((times.len(), Duration::from_nanos(gap.max(0) as u64)))
+}
+
+/// Checks that all nodes hold one catalog, and that a full replay has every column exactly once.
+async fn check_agreement(rig: &Rig, added: u64) -> Result<()> {
+    let names = rig.running_nodes();
+    for attempt in 1.. {
+        let all = try_join_all(names.iter().map(|name| rig.status(name))).await?;
+        // A shard may have moved between two of the answers.
+        if all.iter().all(|status| status["sequence"] == all[0]["sequence"]) {
+            ensure!(
+                all.iter().all(|status| status["digest"] == all[0]["digest"]),
+                "the nodes' digests differ"
+            );
+            break;
+        }
+        ensure!(attempt < MAX_COMPARISONS, "the nodes never stood at one sequence");
+    }
+    let audit = windlass_log::audit(&rig.bucket).await?;
+    let tables = audit.whole.parts.into_iter().filter(|(part, _)| part.table.is_some());
+    let tables = tables.filter_map(|(_, state)| PartState::into_table(state));
+    let columns: u64 = tables.map(|table| table.column_count() as u64).sum();
+    let expected = (rig.estate.width() * rig.estate.size.tables) as u64 + added;
+    ensure!(columns == expected, "the catalog has {columns} columns, not {expected}");
+    println!(
+        "all {} nodes have one digest; a full replay equals the checkpoint and has {columns} columns",
+        names.len()
+    );
+    Ok(())
+}

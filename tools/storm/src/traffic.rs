@@ -1,0 +1,177 @@
+//! Writes that add columns, writes that do not, and queries, each on a fixed schedule.
+//!
+//! Latency counts from when a request was due, resends included. A fifth of the new columns are raced for
+//! by three nodes, one of which has the wrong type: exactly one type must win.
+
+use std::fmt::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use windlass_load::client::{Body, Nodes, WRITE_TIMEOUT, rows};
+use windlass_load::data::Rng;
+use windlass_load::mix::Latency;
+
+use crate::estate::Estate;
+use crate::rig::Rig;
+
+const RACED: f64 = 0.2;
+const PLAIN_FIELDS: usize = 20;
+const QUERIES_PER_SECOND: f64 = 5.0;
+const MAX_ATTEMPTS: usize = 10;
+const RESEND_AFTER: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args, Clone, Copy)]
+#[command(next_help_heading = "Traffic")]
+pub struct Mix {
+    /// New columns in each write that adds any
+    #[arg(long, default_value_t = 20)]
+    pub columns_per_write: usize,
+    /// One-line writes a second that need no new schema
+    #[arg(long, default_value_t = 200.0)]
+    pub plain_writes: f64,
+}
+
+/// What happened in one stretch of traffic.
+#[derive(Default)]
+pub struct Tally {
+    pub adding: Latency,
+    pub plain: Latency,
+    pub queries: Latency,
+    pub columns: u64,
+    /// Attempts that got no answer, or one that asks for a resend.
+    pub resends: u64,
+    pub wrong: Vec<String>,
+}
+
+pub struct Traffic {
+    pub nodes: Nodes,
+    estate: Arc<Estate>,
+    mix: Mix,
+    seed: u64,
+    /// Numbers the requests, which makes their names and random draws distinct.
+    requests: AtomicU64,
+    tally: Mutex<Tally>,
+}
+
+impl Traffic {
+    pub fn new(rig: &Rig, mix: Mix) -> Arc<Self> {
+        let nodes = Nodes::new(rig.cluster.urls(), rig.cluster.token());
+        let (estate, requests, tally) = (rig.estate.clone(), AtomicU64::new(0), Mutex::default());
+        Arc::new(Self { nodes, estate, mix, seed: rig.seed, requests, tally })
+    }
+
+    /// Offers traffic with `rate` new columns a second for as long as `during` runs.
+    pub async fn offer<T>(self: &Arc<Self>, rate: f64, during: impl Future<Output = T>) -> (Tally, T) {
+        let (tasks, stop) = (TaskTracker::new(), CancellationToken::new());
+        self.schedule(&tasks, &stop, rate / self.mix.columns_per_write as f64, Self::add_columns);
+        self.schedule(&tasks, &stop, self.mix.plain_writes, Self::write_plainly);
+        self.schedule(&tasks, &stop, QUERIES_PER_SECOND, Self::query);
+        let outcome = during.await;
+        stop.cancel();
+        tasks.close();
+        tasks.wait().await;
+        (std::mem::take(&mut self.tally.lock()), outcome)
+    }
+
+    fn schedule<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        tasks: &TaskTracker,
+        stop: &CancellationToken,
+        per_second: f64,
+        request: fn(Arc<Self>, u64, Instant) -> F,
+    ) {
+        let (traffic, spawner, start) = (self.clone(), tasks.clone(), Instant::now());
+        tasks.spawn(stop.clone().run_until_cancelled_owned(async move {
+            for count in (0u32..).take_while(|_| per_second > 0.0) {
+                let due = start + Duration::from_secs_f64(f64::from(count) / per_second);
+                sleep_until(due).await;
+                spawner.spawn(request(traffic.clone(), traffic.requests.fetch_add(1, Relaxed), due));
+            }
+        }));
+    }
+
+    async fn add_columns(self: Arc<Self>, number: u64, due: Instant) {
+        let mut rng = Rng::new(self.seed, number + 1);
+        let (table, count) = (self.estate.draw_table(&mut rng), self.mix.columns_per_write);
+        let values = if rng.chance(RACED) { &["1.5", "2.5", "3i"][..] } else { &["1.5"] };
+        let write = async |value: &&str| {
+            let names = (0..count).map(|index| format!("WTUR_New{number}_{index}"));
+            let saved = self.write(table, number, names, value).await;
+            self.tally.lock().adding.record(due.elapsed());
+            saved
+        };
+        let saved = join_all(values.iter().map(write)).await;
+        let mut tally = self.tally.lock();
+        match saved[..] {
+            [Ok(())] | [Ok(()), Ok(()), Err(Some(400))] | [Err(Some(400)), Err(Some(400)), Ok(())] => {
+                tally.columns += count as u64;
+            }
+            _ => tally.wrong.push(format!("writes of {values:?} to table {table} ended in {saved:?}")),
+        }
+    }
+
+    async fn write_plainly(self: Arc<Self>, number: u64, due: Instant) {
+        let table = self.estate.draw_table(&mut Rng::new(self.seed, number + 1));
+        let names = (1..self.estate.width().min(PLAIN_FIELDS)).map(|index| self.estate.column(table, index));
+        let saved = self.write(table, number, names, "1.5").await;
+        let mut tally = self.tally.lock();
+        tally.plain.record(due.elapsed());
+        tally.wrong.extend(saved.err().map(|status| format!("a plain write ended in {status:?}")));
+    }
+
+    /// Reads the table that gets the most new columns.
+    async fn query(self: Arc<Self>, _: u64, due: Instant) {
+        let (field, table) = (self.estate.column(0, 1), self.estate.table(0));
+        let sql =
+            format!("SELECT \"{field}\" AS v FROM {table} WHERE device = 'd0' ORDER BY time DESC LIMIT 1");
+        let mut failure = String::new();
+        for _ in 0..MAX_ATTEMPTS {
+            match self.nodes.query(self.nodes.pick(), &self.estate.database(0), &sql).await {
+                Ok(result) if rows(&result).is_ok() => {
+                    return self.tally.lock().queries.record(due.elapsed());
+                }
+                other => failure = format!("a query ended in {other:?}"),
+            }
+            self.tally.lock().resends += 1;
+            sleep(RESEND_AFTER).await;
+        }
+        self.tally.lock().wrong.push(failure);
+    }
+
+    /// Writes one line to any node, again and again if need be. The error is the last status.
+    async fn write(
+        &self,
+        table: usize,
+        number: u64,
+        fields: impl Iterator<Item = String>,
+        value: &str,
+    ) -> Result<(), Option<u16>> {
+        let mut line = format!("{},device=d{}", self.estate.table(table), number % 10);
+        for (index, name) in fields.enumerate() {
+            let _ = write!(line, "{}{name}={value}", if index == 0 { ' ' } else { ',' });
+        }
+        let (body, database, mut status) = (Body::plain(line), self.estate.database(table), None);
+        for _ in 0..MAX_ATTEMPTS {
+            match self.nodes.write(self.nodes.pick(), &database, &body, WRITE_TIMEOUT).await {
+                Ok(()) => return Ok(()),
+                Err(failure) if failure.is_final() => return Err(failure.status),
+                Err(failure) => status = failure.status,
+            }
+            self.tally.lock().resends += 1;
+            sleep(RESEND_AFTER).await;
+        }
+        Err(status)
+    }
+}
+
+/// The median, the 99th percentile and the slowest.
+pub fn spread(latency: &Latency) -> String {
+    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| latency.millis(quantile));
+    format!("p50 {p50:.1} ms, p99 {p99:.1} ms, slowest {max:.0} ms, of {}", latency.count())
+}
