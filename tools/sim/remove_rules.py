@@ -129,7 +129,7 @@ RULES: dict[str, list[Edit]] = {
     "An inherited segment stays until every heir lets go": [
         ("shard/src/sweep.rs", "for heir in heirs {", "for heir in heirs.into_iter().take(1) {")
     ],
-    "A join must support the level": [("catalog/src/draft/members.rs", "if level < self.catalog.level {", "if false {")],
+    "A join must support the level": [("catalog/src/draft/cluster.rs", "if level < self.catalog.level {", "if false {")],
 }
 
 

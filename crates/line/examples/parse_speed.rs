@@ -5,7 +5,7 @@
 #![expect(clippy::disallowed_methods, reason = "a benchmark measures real time")]
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -17,7 +17,7 @@ use windlass_load::data::{Fleet, PeerData, Sender, Shape};
 
 const CLOCK: Clock = Clock { precision: Precision::Nanoseconds, now: 0 };
 const ORIGIN: i64 = 1_740_787_200;
-const RUNS: usize = 7;
+const RUNS: usize = 21;
 
 /// Request bodies, each with the number of its database.
 type Requests = Vec<(usize, Vec<u8>)>;
@@ -44,19 +44,22 @@ fn main() {
         ("one line a request", || split_lines(peers(10))),
     ];
     let filter = std::env::args().nth(1).unwrap_or_default();
-    println!("{:28} {:>22} {:>16}", "", "M points/s: median, range", "bytes a point: text, row");
+    println!("{:26} million points a second      bytes a point", "");
+    println!("{:26} median (range)   undisturbed           text    row", "");
     for (name, generate) in cases.into_iter().filter(|(name, _)| name.contains(&filter)) {
         measure(name, &generate());
     }
 }
 
+/// Besides whole runs, it sums each request's fastest time, which other work on the machine hardly moves.
 fn measure(name: &str, requests: &Requests) {
     let mut databases = learn_schemas(requests);
-    let (mut points, mut row_bytes) = (0, 0);
-    let mut rates: [f64; RUNS] = std::array::from_fn(|_| {
+    let (mut points, mut row_bytes, mut fastest) = (0, 0, vec![Duration::MAX; requests.len()]);
+    let mut runs: [Duration; RUNS] = std::array::from_fn(|_| {
         (points, row_bytes) = (0, 0);
-        let started = Instant::now();
-        for (database, body) in requests {
+        let run_started = Instant::now();
+        for ((database, body), fastest) in requests.iter().zip(&mut fastest) {
+            let started = Instant::now();
             let (mut encoder, mut rows) = (Encoder::default(), RowsBuilder::with_capacity(body.len() / 2));
             let (tables, mut next) = (databases.get_mut(database).unwrap(), first_line(body));
             while let Some(start) = next {
@@ -64,14 +67,16 @@ fn measure(name: &str, requests: &Requests) {
             }
             points += encoder.points();
             row_bytes += std::hint::black_box(rows).byte_len();
+            *fastest = started.elapsed().min(*fastest);
         }
-        points as f64 / started.elapsed().as_secs_f64() / 1e6
+        run_started.elapsed()
     });
-    rates.sort_by(f64::total_cmp);
+    runs.sort();
+    let times = [runs[RUNS / 2], runs[RUNS - 1], runs[0], fastest.iter().sum()];
+    let [median, low, high, quiet] = times.map(|time| points as f64 / time.as_secs_f64() / 1e6);
     let text_bytes: usize = requests.iter().map(|(_, body)| body.len()).sum();
     let [text, row] = [text_bytes, row_bytes].map(|bytes| bytes as f64 / points as f64);
-    let (low, median, high) = (rates[0], rates[RUNS / 2], rates[RUNS - 1]);
-    println!("{name:28} {median:8.0} {low:6.0} to {high:<6.0} {text:14.1} {row:6.1}");
+    println!("{name:26} {median:3.0} ({low:3.0} to {high:3.0}) {quiet:11.0} {text:14.1} {row:6.1}");
 }
 
 /// Numbers columns in order of first appearance, as the catalog does.

@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use windlass_base::{ColumnId, ColumnKind};
-use windlass_batch::{Fields, RowsBuilder, SeriesKey};
+use windlass_batch::{Fields, RowsBuilder, SeriesKey, Value};
 
 use crate::layout::Slot;
 use crate::line::field_value;
+use crate::number;
 use crate::text::{Token, byte, ends_value, skip_spaces};
 use crate::{Clock, Layout, MAX_LINE_BYTES, MAX_LINE_COLUMNS, MAX_TAG_BYTES, TAG_OVERHEAD_BYTES};
 
@@ -113,10 +114,13 @@ impl Encoder {
         let body = &body[..body.len().min(at + MAX_LINE_BYTES)];
         loop {
             (slot, at) = self.column(layout, slot, body, at)?;
-            let (value, end) = field_value(body, at, &mut self.text).ok()?;
-            if value.kind() != slot.kind || !self.fields.set(slot.column, value) {
-                return None;
+            if let Some((value, next)) = number::short(body, at) {
+                set(&mut self.fields, slot, value)?;
+                at = next;
+                continue;
             }
+            let (value, end) = field_value(body, at, &mut self.text).ok()?;
+            set(&mut self.fields, slot, value)?;
             if byte(body, end) != b',' {
                 return ends_value(body, end).then_some(end);
             }
@@ -156,4 +160,10 @@ impl Encoder {
         }
         Some((layout.slot(number), end + 1))
     }
+}
+
+/// Fails if the column has another kind, or was already set.
+#[inline(always)]
+fn set(fields: &mut Fields, slot: &Slot, value: Value<'_>) -> Option<()> {
+    (value.kind() == slot.kind && fields.set(slot.column, value)).then_some(())
 }

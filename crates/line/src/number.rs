@@ -21,24 +21,65 @@ pub(crate) enum BadValue {
     NotUtf8,
 }
 
+/// Each byte of `text` as a digit's value, and the high bit of each byte that is not a digit.
+#[inline(always)]
+fn classify(text: u64) -> (u64, u64) {
+    let values = text ^ (EACH_BYTE * 0x30);
+    (values, (values.wrapping_add(EACH_BYTE * 0x76) | values) & (EACH_BYTE * 0x80))
+}
+
+/// The number that the first `count` digit values spell. Three multiplications join them in pairs.
+#[inline(always)]
+fn fold(values: u64, count: u32) -> u64 {
+    let values = values.unbounded_shl(64 - 8 * count);
+    let pairs = (values.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
+    let fours = (pairs.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
+    fours.wrapping_mul(10_000 << 32 | 1) >> 32
+}
+
 /// Appends the digits at `at` to `number`, wrapping on overflow. Returns it and the offset after them.
 #[inline(always)]
 fn digits(body: &[u8], mut at: usize, mut number: u64) -> (u64, usize) {
     loop {
-        let values = word(body, at) ^ (EACH_BYTE * 0x30);
-        let above_nine = (values.wrapping_add(EACH_BYTE * 0x76) | values) & (EACH_BYTE * 0x80);
-        let count = above_nine.trailing_zeros() / 8;
-        // With the digits at the word's far end, three multiplications fold them in pairs.
-        let mut folded = values.unbounded_shl(64 - 8 * count);
-        folded = (folded.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
-        folded = (folded.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
-        folded = folded.wrapping_mul(10_000 << 32 | 1) >> 32;
-        number = number.wrapping_mul(POWERS_OF_TEN[count as usize]).wrapping_add(folded);
+        let (values, others) = classify(word(body, at));
+        let count = others.trailing_zeros() / 8;
+        number = number.wrapping_mul(POWERS_OF_TEN[count as usize]).wrapping_add(fold(values, count));
         at += count as usize;
         if count < 8 {
             return (number, at);
         }
     }
+}
+
+/// Reads the commonest values from a single word: a decimal or an integer of up to eight characters,
+/// not counting its sign, that a comma follows. Returns the offset after the comma.
+///
+/// [`unquoted`] reads the same values, and all others, in about twice as many instructions.
+#[inline(always)]
+pub(crate) fn short(body: &[u8], at: usize) -> Option<(Value<'static>, usize)> {
+    let text: &[u8; 11] = body.get(at..)?.first_chunk()?;
+    let negative = text[0] == b'-';
+    let sign = usize::from(negative);
+    let text: &[u8; 10] = text[sign..].first_chunk()?;
+    let (values, others) = classify(u64::from_le_bytes(*text.first_chunk()?));
+    let signed = |magnitude: u64| (magnitude as i32 ^ -i32::from(negative)) + i32::from(negative);
+    let whole = others.trailing_zeros() / 8;
+    let (value, end) = match text[whole as usize] {
+        _ if whole == 0 => return None,
+        b'.' => {
+            let end = (others & others.wrapping_sub(1)).trailing_zeros() / 8;
+            // The whole part moves up over the point.
+            let through_point = others ^ others.wrapping_sub(1);
+            let mantissa = fold((values << 8 & through_point) | (values & !through_point), end);
+            if end <= whole + 1 || (mantissa == 0) & negative {
+                return None;
+            }
+            (Value::Decimal { mantissa: signed(mantissa), scale: (end - whole - 1) as u8 & MAX_SCALE }, end)
+        }
+        b'i' => (Value::Integer(signed(fold(values, whole)).into()), whole + 1),
+        _ => return None,
+    };
+    (text[end as usize] == b',').then_some((value, at + sign + end as usize + 1))
 }
 
 /// Digits with an optional minus sign.

@@ -6,8 +6,11 @@ use rand::{RngExt, SeedableRng};
 use crate::{CLOCK, Database, Owned, cases};
 
 fn value(database: &mut Database, text: &str) -> Option<Owned> {
-    let point = database.read_line(format!("m v={text}").as_bytes(), 0, CLOCK).ok()?;
-    point.columns.into_values().next()
+    // Short values take another path when a comma and enough text follow.
+    let [last, inner] = [format!("m v={text}"), format!("m v={text},wxyz=123456")]
+        .map(|line| database.read_line(line.as_bytes(), 0, CLOCK).ok()?.columns.remove("v"));
+    assert_eq!(last, inner, "{text}");
+    last
 }
 
 fn check(database: &mut Database, text: &str) {
@@ -57,4 +60,18 @@ fn numbers_at_the_edges_of_each_form_are_exact() {
     for text in ["-0e0", "4.9e-324", "1e-400", "1.7976931348623157e308", "1.8e308", "-1e999"] {
         check(&mut database, text);
     }
+}
+
+/// `read_line` checks that the encoder accepts no more than `Line::parse` does.
+#[test]
+fn every_short_text_of_number_characters_is_judged_alike_on_both_paths() {
+    let (mut database, mut accepted) = (Database::default(), 0);
+    let mut texts = vec![String::new()];
+    for _ in 0..7 {
+        texts =
+            texts.iter().flat_map(|text| "-.07/".chars().map(move |next| format!("{text}{next}"))).collect();
+        accepted += texts.iter().filter_map(|text| value(&mut database, text)).count();
+    }
+    // Of each length n: 2^n plain numbers and (n - 2) 2^(n - 1) decimals, then the same after a minus sign.
+    assert_eq!(accepted, 1_092);
 }
