@@ -5,7 +5,7 @@
 //! in write order, and [`Cells::settle`] keeps the last for each row.
 
 use windlass_base::{ColumnId, ColumnKind, HashMap};
-use windlass_batch::Value;
+use windlass_batch::{Cell, Row, Value};
 use windlass_scan::{Datum, Texts};
 
 /// In a renumbering, a row that is left out.
@@ -37,22 +37,33 @@ impl Cells {
         self.texts.clear();
     }
 
-    /// Appends a written value. One of another kind is left out: the catalog never grants that.
-    #[inline(always)]
-    pub fn push(&mut self, row: u32, value: Value<'_>) {
-        let word = match (value, self.kind) {
-            (Value::Decimal { mantissa, scale }, ColumnKind::Float) => {
-                Value::decimal_to_f64(mantissa, scale).to_bits()
-            }
-            (Value::Float(float), ColumnKind::Float) => float.to_bits(),
-            (Value::Integer(integer), ColumnKind::Integer) => integer as u64,
-            (Value::Unsigned(unsigned), ColumnKind::Unsigned) => unsigned,
-            (Value::Boolean(boolean), ColumnKind::Boolean) => boolean.into(),
-            (Value::String(text), ColumnKind::String) => self.texts.push(text),
-            _ => return,
-        };
-        self.rows.push(row);
-        self.words.push(word);
+    /// Appends what `rows` hold in some of their cells, each given with the position of its row.
+    /// A value of another kind is left out: the catalog never grants that.
+    #[inline]
+    pub fn extend(&mut self, cells: &[(u32, Cell)], rows: &[Row<'_>]) {
+        let start = self.rows.len();
+        self.rows.resize(start + cells.len(), 0);
+        self.words.resize(start + cells.len(), 0);
+        let (new_rows, new_words, mut count) = (&mut self.rows[start..], &mut self.words[start..], 0);
+        for &(row, cell) in cells {
+            let word = match (cell.decimal(), self.kind) {
+                (Some((mantissa, scale)), ColumnKind::Float) => {
+                    Value::decimal_to_f64(mantissa, scale).to_bits()
+                }
+                _ => match (rows[row as usize].value(cell), self.kind) {
+                    (Some(Value::Float(float)), ColumnKind::Float) => float.to_bits(),
+                    (Some(Value::Integer(integer)), ColumnKind::Integer) => integer as u64,
+                    (Some(Value::Unsigned(unsigned)), ColumnKind::Unsigned) => unsigned,
+                    (Some(Value::Boolean(boolean)), ColumnKind::Boolean) => boolean.into(),
+                    (Some(Value::String(text)), ColumnKind::String) => self.texts.push(text),
+                    _ => continue,
+                },
+            };
+            (new_rows[count], new_words[count]) = (row, word);
+            count += 1;
+        }
+        self.rows.truncate(start + count);
+        self.words.truncate(start + count);
     }
 
     /// The value at a position in `words`.
@@ -86,17 +97,19 @@ impl Cells {
 
     /// Sorts by row, keeping for each the value that was appended last.
     pub fn settle(&mut self) {
-        // Without an early exit, the check vectorises.
-        if self.rows.iter().zip(self.rows.iter().skip(1)).fold(true, |rising, (a, b)| rising & (a < b)) {
-            return;
-        }
-        let mut pairs: Vec<_> = self.rows.drain(..).zip(self.words.drain(..)).collect();
+        // Late rows come first, so mostly only the start is out of order.
+        let Some(last_fall) = self.rows.windows(2).rposition(|pair| pair[0] >= pair[1]) else { return };
+        let highest = self.rows[..=last_fall].iter().copied().max().unwrap_or(0);
+        let end = last_fall + 1 + self.rows[last_fall + 1..].partition_point(|&row| row <= highest);
+        let mut pairs: Vec<_> = self.rows[..end].iter().copied().zip(self.words.iter().copied()).collect();
         pairs.sort_by_key(|pair| pair.0);
+        let mut kept = 0;
         for same in pairs.chunk_by(|a, b| a.0 == b.0) {
-            let (row, word) = same[same.len() - 1];
-            self.rows.push(row);
-            self.words.push(word);
+            (self.rows[kept], self.words[kept]) = same[same.len() - 1];
+            kept += 1;
         }
+        self.rows.drain(kept..end);
+        self.words.drain(kept..end);
     }
 }
 
@@ -120,7 +133,7 @@ impl Sheet {
     /// The cells of a column, created with `kind` if this is the first of them.
     #[inline(always)]
     pub fn column(&mut self, id: ColumnId, kind: ColumnKind) -> &mut Cells {
-        // Rows list the same columns in the same order, which mostly spares the hash lookup.
+        // Chunks list the same columns in the same order, which mostly spares the hash lookup.
         if self.guess >= self.used || self.columns[self.guess].0 != id {
             self.guess = self.look_up(id, kind);
         }
@@ -141,8 +154,8 @@ impl Sheet {
         })
     }
 
-    pub fn settle(&mut self) {
-        self.columns[..self.used].iter_mut().for_each(|(_, cells)| cells.settle());
+    pub fn cells_mut(&mut self) -> impl Iterator<Item = &mut Cells> {
+        self.columns[..self.used].iter_mut().map(|(_, cells)| cells)
     }
 
     pub fn columns(&self) -> &[(ColumnId, Cells)] {

@@ -2,15 +2,22 @@
 
 use std::sync::Arc;
 
-use windlass_base::TableId;
+use windlass_base::{ColumnId, TableId};
+use windlass_batch::{Cell, Row};
 use windlass_scan::TimeRange;
 
 use crate::cells::Sheet;
-use crate::format::{SegmentWriter, TEXT_BYTES_PER_ROW};
+use crate::format::SegmentWriter;
 use crate::memtable::{Series, Written};
 use crate::tags::Probes;
 use crate::timeline::STRETCH_WEIGHT;
 use crate::{Keep, Snapshot};
+
+/// Rows with long strings end a stretch early.
+const STRETCH_BYTES: usize = 4 << 20;
+/// How far ahead rows are fetched into the cache, and how much of each.
+const PREFETCH_ROWS: usize = 4;
+const PREFETCH_BYTES: usize = 1024;
 
 /// Writes what `keep` keeps of `memtables`.
 pub fn write(memtables: &[Snapshot], keep: &Keep) -> SegmentWriter {
@@ -40,37 +47,81 @@ pub fn write(memtables: &[Snapshot], keep: &Keep) -> SegmentWriter {
 }
 
 #[derive(Default)]
-struct Flush {
+struct Flush<'a> {
     writer: SegmentWriter,
     sheet: Sheet,
+    /// The stretch being gathered: its rows, for each the position of its time, and the times.
+    rows: Vec<Row<'a>>,
+    positions: Vec<u32>,
     times: Vec<i64>,
+    /// By column ID, the cells that are present with their rows; and the IDs that have any.
+    columns: Vec<Vec<(u32, Cell)>>,
+    used: Vec<u32>,
 }
 
-impl Flush {
+impl<'a> Flush<'a> {
     /// Transposes a series' sorted rows into columns, a stretch at a time.
-    fn write_series(&mut self, table: TableId, key: &[u8], rows: &[Written<'_>]) {
+    fn write_series(&mut self, table: TableId, key: &[u8], rows: &[Written<'a>]) {
         let mut bytes = 0;
-        for same_time in rows.chunk_by(|a, b| a.time == b.time) {
-            if self.times.len().max(bytes / TEXT_BYTES_PER_ROW / 4) >= STRETCH_WEIGHT {
-                self.write_stretch(table, key);
-                bytes = 0;
+        rows.iter().take(PREFETCH_ROWS).for_each(|row| row.prefetch(0));
+        for (index, written) in rows.iter().enumerate() {
+            if self.times.last() != Some(&written.time) {
+                if self.times.len() >= STRETCH_WEIGHT || bytes >= STRETCH_BYTES {
+                    self.write_stretch(table, key);
+                    bytes = 0;
+                }
+                self.times.push(written.time);
             }
-            for row in same_time.iter().map(|written| written.row()) {
-                bytes += row.as_bytes().len();
-                let position = self.times.len() as u32;
-                row.fields().for_each(|(column, value)| {
-                    self.sheet.column(column, value.kind()).push(position, value)
-                });
+            let row = written.row();
+            if let Some(ahead) = rows.get(index + PREFETCH_ROWS) {
+                (0..row.as_bytes().len().min(PREFETCH_BYTES))
+                    .step_by(64)
+                    .for_each(|offset| ahead.prefetch(offset));
             }
-            self.times.push(same_time[0].time);
+            bytes += row.as_bytes().len();
+            self.scatter(row);
         }
         self.write_stretch(table, key);
     }
 
+    #[inline]
+    fn scatter(&mut self, row: Row<'a>) {
+        let position = self.rows.len() as u32;
+        for run in row.runs() {
+            let ids = run.columns();
+            if self.columns.len() < ids.end as usize {
+                self.columns.resize(ids.end as usize, Vec::new());
+            }
+            let columns = &mut self.columns[ids.start as usize..ids.end as usize];
+            for ((column, cell), id) in columns.iter_mut().zip(run.cells()).zip(ids) {
+                if !cell.is_absent() {
+                    if column.is_empty() {
+                        self.used.push(id);
+                    }
+                    column.push((position, cell));
+                }
+            }
+        }
+        self.rows.push(row);
+        self.positions.push(self.times.len() as u32 - 1);
+    }
+
     fn write_stretch(&mut self, table: TableId, key: &[u8]) {
-        self.sheet.settle();
+        for id in self.used.drain(..) {
+            let column = &mut self.columns[id as usize];
+            let first = self.rows[column[0].0 as usize].value(column[0].1).expect("rows are validated");
+            let cells = self.sheet.column(ColumnId(id), first.kind());
+            cells.extend(column, &self.rows);
+            if self.rows.len() > self.times.len() {
+                cells.renumber(0, |row| self.positions[row as usize]);
+                cells.settle();
+            }
+            column.clear();
+        }
         self.writer.write(table, key, &self.times, &self.sheet, 0..self.times.len());
         self.sheet.clear();
+        self.rows.clear();
+        self.positions.clear();
         self.times.clear();
     }
 }

@@ -14,6 +14,7 @@
 mod cells;
 mod codec;
 mod compact;
+mod cpu;
 mod engine;
 mod flush;
 mod format;

@@ -17,6 +17,7 @@ use windlass_base::{Epoch, HashMap, Sequence, TableId};
 use windlass_batch::{Row, Rows};
 use windlass_scan::TimeRange;
 
+use crate::cpu::prefetch;
 use crate::tags::{Probes, pair_hashes};
 
 /// A table with no more series than this is searched without an index.
@@ -250,6 +251,12 @@ impl<'a> Written<'a> {
                 a.time.cmp(&b.time).then_with(|| (a.batch.order, a.offset).cmp(&(b.batch.order, b.offset)))
             });
         }
+    }
+
+    /// Starts fetching the cache line `offset` bytes into the row. A series' rows lie far apart.
+    #[inline]
+    pub fn prefetch(self, offset: usize) {
+        prefetch(self.batch.rows.as_bytes(), self.offset as usize + offset);
     }
 
     #[inline]

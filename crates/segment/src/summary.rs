@@ -6,6 +6,9 @@ use bytes::Bytes;
 use windlass_base::{DecodeError, Reader, Sequence, TableId, Writer};
 use windlass_scan::TimeRange;
 
+/// Far more than any segment, and little enough that sums of sizes cannot overflow.
+const MAX_BYTES: u64 = 1 << 40;
+
 /// A finished segment, ready to be stored.
 #[derive(Clone, Debug)]
 pub struct Built {
@@ -81,7 +84,8 @@ impl Summary {
             points: reader.varint()?,
             stamp: reader.varint()?,
         };
-        let sound = u64::from(summary.root_bytes) <= summary.bytes;
-        sound.then_some(summary).ok_or(DecodeError("a segment is smaller than its directory"))
+        let sound =
+            summary.series.max(summary.root_bytes.into()) <= summary.bytes && summary.bytes <= MAX_BYTES;
+        sound.then_some(summary).ok_or(DecodeError("a segment's sizes are impossible"))
     }
 }

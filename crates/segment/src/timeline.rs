@@ -40,7 +40,7 @@ pub fn for_each_by_time<P: Copy, E>(
 }
 
 /// Cuts the time of `pieces`, which are sorted by time, into stretches of bounded weight. Calls
-/// `visit` with each and the pieces that reach into it, in write order. Leaves `pieces` empty.
+/// `visit` with each and the pieces that reach into it, with overlapping ones in write order. Leaves `pieces` empty.
 pub fn for_each_stretch<P: Copy + Ord, E>(
     pieces: &mut Vec<Piece<P>>,
     mut visit: impl FnMut(TimeRange, &[Piece<P>]) -> Result<(), E>,
@@ -51,7 +51,7 @@ pub fn for_each_stretch<P: Copy + Ord, E>(
     for index in 0..pieces.len() {
         let piece = pieces[index];
         if weight >= STRETCH_WEIGHT && piece.time.min > latest_start {
-            pieces[..active].sort_unstable_by_key(|piece| piece.place);
+            sort_overlaps(&mut pieces[..active]);
             visit(TimeRange { min: start, max: piece.time.min - 1 }, &pieces[..active])?;
             (start, weight) = (piece.time.min, 0);
             for held in 0..std::mem::take(&mut active) {
@@ -64,11 +64,24 @@ pub fn for_each_stretch<P: Copy + Ord, E>(
         weight += piece.weight as usize;
     }
     if active > 0 {
-        pieces[..active].sort_unstable_by_key(|piece| piece.place);
+        sort_overlaps(&mut pieces[..active]);
         visit(TimeRange { min: start, max: i64::MAX }, &pieces[..active])?;
     }
     pieces.clear();
     Ok(())
+}
+
+/// Sorts by time, except that pieces which overlap go in write order.
+fn sort_overlaps<P: Copy + Ord>(pieces: &mut [Piece<P>]) {
+    pieces.sort_unstable_by_key(|piece| piece.time.min);
+    let (mut start, mut reached) = (0, i64::MIN);
+    for index in 0..pieces.len() {
+        reached = reached.max(pieces[index].time.max);
+        if pieces.get(index + 1).is_none_or(|next| next.time.min > reached) {
+            pieces[start..=index].sort_unstable_by_key(|piece| piece.place);
+            start = index + 1;
+        }
+    }
 }
 
 /// The merged times of some pieces, and where each piece's rows fall among them.
@@ -76,27 +89,35 @@ pub fn for_each_stretch<P: Copy + Ord, E>(
 pub struct Timeline {
     /// Strictly rising.
     pub times: Vec<i64>,
-    /// For each piece, its rows that are in the stretch.
-    inside: Vec<Range<u32>>,
-    /// For each piece, where those start: in `times`, or in `merged_rows` if there are any.
-    starts: Vec<u32>,
-    merged_rows: Vec<u32>,
+    pieces: Vec<Placement>,
+    /// False once a time was added that does not come after all before it.
+    rising: bool,
+    /// The pieces' times in the order of adding, and the merged row of each. Empty if `rising`.
     joined: Vec<i64>,
+    merged_rows: Vec<u32>,
+}
+
+struct Placement {
+    /// The piece's rows that are in the stretch.
+    inside: Range<u32>,
+    /// Where those start: in `times`, or in `merged_rows` if they are scattered.
+    start: u32,
+    scattered: bool,
 }
 
 impl Timeline {
     pub fn clear(&mut self) {
         self.times.clear();
-        self.inside.clear();
-        self.starts.clear();
-        self.merged_rows.clear();
+        self.pieces.clear();
+        self.rising = true;
     }
 
-    /// Adds the next piece in write order. `append` appends its times, which are sorted.
+    /// Adds a piece. `append` appends its times, which are sorted; and `distinct`, or not known to be.
     #[inline]
     pub fn add(
         &mut self,
         stretch: TimeRange,
+        distinct: bool,
         append: impl FnOnce(&mut Vec<i64>) -> Result<(), DecodeError>,
     ) -> Result<(), DecodeError> {
         let start = self.times.len();
@@ -110,20 +131,30 @@ impl Timeline {
             inside.end = times.partition_point(|&time| time <= stretch.max).max(inside.start);
         }
         self.times.truncate(start + inside.end);
-        self.times.drain(start..start + inside.start);
-        self.inside.push(inside.start as u32..inside.end as u32);
-        self.starts.push(start as u32);
+        if inside.start > 0 {
+            self.times.drain(start..start + inside.start);
+        }
+        let unchecked =
+            self.times[start.saturating_sub(1)..].iter().take(if distinct { 2 } else { usize::MAX });
+        self.rising &= unchecked.is_sorted_by(|a, b| a < b);
+        self.pieces.push(Placement {
+            inside: inside.start as u32..inside.end as u32,
+            start: start as u32,
+            scattered: false,
+        });
         Ok(())
     }
 
     /// Merges the times, once every piece has been added.
+    #[inline]
     pub fn merge(&mut self) {
-        if self.times.is_sorted_by(|a, b| a < b) {
+        if self.rising {
             return;
         }
         self.joined.clone_from(&self.times);
         self.times.sort();
         self.times.dedup();
+        self.merged_rows.clear();
         let mut row = 0;
         for &time in &self.joined {
             if self.times.get(row) != Some(&time) {
@@ -132,23 +163,31 @@ impl Timeline {
             self.merged_rows.push(row as u32);
             row += 1;
         }
+        for piece in &mut self.pieces {
+            let rows = &self.merged_rows[piece.start as usize..][..piece.inside.len()];
+            piece.scattered = !rows.is_sorted_by(|a, b| a + 1 == *b);
+            if let Some(&first) = rows.first().filter(|_| !piece.scattered) {
+                piece.start = first;
+            }
+        }
     }
 
     /// The rows of a piece that are in the stretch.
+    #[inline]
     pub fn inside(&self, piece: usize) -> Range<u32> {
-        self.inside[piece].clone()
+        self.pieces[piece].inside.clone()
     }
 
     /// Whether cells that were placed piece by piece may need [`Cells::settle`].
     pub fn is_interleaved(&self) -> bool {
-        !self.merged_rows.is_empty()
+        !self.rising
     }
 
     /// Turns the rows of `cells` from position `from` on, which are a piece's, into merged rows.
     #[inline]
     pub fn place(&self, piece: usize, cells: &mut Cells, from: usize) {
-        let (inside, start) = (&self.inside[piece], self.starts[piece]);
-        if self.is_interleaved() {
+        let Placement { ref inside, start, scattered } = self.pieces[piece];
+        if scattered {
             let merged = &self.merged_rows[start as usize..][..inside.len()];
             return cells.renumber(from, |row| {
                 merged.get(row.wrapping_sub(inside.start) as usize).map_or(DROPPED, |&r| r)
@@ -165,6 +204,8 @@ impl Timeline {
             cells.words.drain(before);
         }
         let shift = start.wrapping_sub(inside.start);
-        cells.rows[from..].iter_mut().for_each(|row| *row = row.wrapping_add(shift));
+        if shift != 0 {
+            cells.rows[from..].iter_mut().for_each(|row| *row = row.wrapping_add(shift));
+        }
     }
 }

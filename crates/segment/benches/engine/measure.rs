@@ -1,9 +1,10 @@
 //! Timing, in CPU time where the work may spread over threads.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use tokio::time::Instant;
 use windlass_batch::{Rows, Value};
 use windlass_load::data;
 use windlass_scan::Scan;
@@ -11,7 +12,7 @@ use windlass_segment::Effort;
 
 use crate::shard::Shard;
 
-const TIME_PER_SCAN_KIND: Duration = Duration::from_millis(600);
+const TIME_PER_SCAN_KIND: Duration = Duration::from_millis(300);
 
 fn cpu() -> Duration {
     let usage = getrusage(UsageWho::RUSAGE_SELF).expect("a process may ask about itself");

@@ -22,24 +22,38 @@ pub fn packed_bytes(count: usize, width: u32) -> usize {
     (count * width as usize).div_ceil(8)
 }
 
-/// Appends `numbers`, each of which fits in `width` bits.
+/// Appends the low `width` bits of each number's distance from `base`.
 #[inline]
-pub fn pack(numbers: impl ExactSizeIterator<Item = u64>, width: u32, out: &mut Vec<u8>) {
-    if width == u64::BITS {
-        return out.extend(numbers.flat_map(u64::to_le_bytes));
+pub fn pack(numbers: &[i64], base: i64, width: u32, out: &mut Vec<u8>) {
+    match width {
+        0 => {}
+        1..=7 => pack_by::<8>(numbers, base, width, out),
+        8..=14 => pack_by::<4>(numbers, base, width, out),
+        15..=MAX_PACKED_WIDTH => pack_by::<1>(numbers, base, width, out),
+        _ => out.extend(numbers.iter().flat_map(|number| number.wrapping_sub(base).to_le_bytes())),
     }
-    let (mut at, end) = (out.len(), out.len() + packed_bytes(numbers.len(), width));
-    out.resize(end + 8, 0);
-    let (mut pending, mut bits) = (0u64, 0);
-    for number in numbers {
-        pending |= number << bits;
-        bits += width;
-        out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
+}
+
+/// Joins `N` numbers before each store. They fit in [`MAX_PACKED_WIDTH`] bits.
+fn pack_by<const N: usize>(numbers: &[i64], base: i64, width: u32, out: &mut Vec<u8>) {
+    let (start, size) = (out.len(), packed_bytes(numbers.len(), width));
+    out.resize(start + size + 8, 0);
+    let (bytes, mask) = (&mut out[start..], (1u64 << width) - 1);
+    let join = |group: &[i64]| {
+        group.iter().rfold(0, |joined, number| joined << width | number.wrapping_sub(base) as u64 & mask)
+    };
+    let (mut at, mut pending, mut bits) = (0, 0u64, 0);
+    let (groups, rest) = numbers.as_chunks::<N>();
+    for group in groups {
+        pending |= join(group) << bits;
+        bytes[at..at + 8].copy_from_slice(&pending.to_le_bytes());
+        bits += width * N as u32;
         at += bits as usize / 8;
         pending >>= bits & !7;
         bits &= 7;
     }
-    out.truncate(end);
+    bytes[at..at + 8].copy_from_slice(&(pending | join(rest) << bits).to_le_bytes());
+    out.truncate(start + size);
 }
 
 /// Appends `count` numbers to `out`. `bytes` holds at least those; more spares a copy at the end.
@@ -93,7 +107,7 @@ mod tests {
                 let number = |index: u64| (!index).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - width);
                 let numbers: Vec<_> = (0..count).map(number).collect();
                 let (mut bytes, mut unpacked) = (Vec::new(), Vec::new());
-                pack(numbers.iter().copied(), width, &mut bytes);
+                pack(&numbers.iter().map(|&number| number as i64).collect::<Vec<_>>(), 0, width, &mut bytes);
                 assert_eq!(bytes.len(), packed_bytes(numbers.len(), width));
                 unpack(&bytes, width, numbers.len(), &mut unpacked);
                 assert_eq!(unpacked, numbers, "width {width}");

@@ -4,6 +4,8 @@
 //! so the encoding is lossless by construction. Division is needed: multiplying by a reciprocal
 //! rounds twice and misses many short decimals.
 
+use crate::cpu::vectorised;
+
 /// The most decimal places.
 pub const MAX_SCALE: u8 = 14;
 const POWERS: [f64; MAX_SCALE as usize + 1] =
@@ -26,24 +28,20 @@ pub struct Decimals {
 impl Decimals {
     /// Converts the bits of some floats and returns their scale, or `None` if too few are decimals.
     pub fn convert(&mut self, words: &[u64]) -> Option<u8> {
+        // The first value's scale is nearly always right.
+        if let Some(scale) =
+            places(words[0]).filter(|&scale| scale <= MAX_EXTRA_PLACES && self.scale_all(words, scale))
+        {
+            return Some(scale);
+        }
         let mut samples =
             [0, words.len() / 2, words.len() - 1].map(|index| places(words[index]).unwrap_or(u8::MAX));
         samples.sort_unstable();
         let typical = Some(samples[1]).filter(|&places| places <= MAX_SCALE)?;
         let plausible = |places: u8| places <= typical + MAX_EXTRA_PLACES;
         let mut scale = if plausible(samples[2]) { samples[2] } else { typical };
-        'scales: loop {
-            let (power, mut all_exact) = (POWERS[usize::from(scale)], true);
-            self.patches.clear();
-            self.mantissas.clear();
-            self.mantissas.extend(words.iter().map(|&word| {
-                let (mantissa, exact) = scaled(word, power);
-                all_exact &= exact;
-                mantissa
-            }));
-            if all_exact {
-                return Some(scale);
-            }
+        'scales: while !self.scale_all(words, scale) {
+            let power = POWERS[usize::from(scale)];
             for (index, &word) in words.iter().enumerate().filter(|&(_, &word)| !scaled(word, power).1) {
                 if let Some(places) = places(word).filter(|&places| places > scale && plausible(places)) {
                     scale = places;
@@ -55,8 +53,26 @@ impl Decimals {
                     return None;
                 }
             }
-            return Some(scale);
+            break;
         }
+        Some(scale)
+    }
+
+    /// True if every float has a mantissa at this scale.
+    fn scale_all(&mut self, words: &[u64], scale: u8) -> bool {
+        let power = POWERS[usize::from(scale)];
+        self.patches.clear();
+        self.mantissas.resize(words.len(), 0);
+        let mantissas = &mut self.mantissas[..];
+        vectorised(move || {
+            let mut misses = 0;
+            for (mantissa, &word) in mantissas.iter_mut().zip(words) {
+                let exact;
+                (*mantissa, exact) = scaled(word, power);
+                misses |= u64::from(!exact);
+            }
+            misses == 0
+        })
     }
 }
 
@@ -78,7 +94,9 @@ fn scaled(word: u64, power: f64) -> (u64, bool) {
 #[inline]
 pub fn restore(words: &mut [u64], scale: u8) {
     let power = POWERS[usize::from(scale)];
-    for word in words {
-        *word = ((f64::from_bits(word.wrapping_add(ROUNDER.to_bits())) - ROUNDER) / power).to_bits();
-    }
+    vectorised(move || {
+        for word in words {
+            *word = ((f64::from_bits(word.wrapping_add(ROUNDER.to_bits())) - ROUNDER) / power).to_bits();
+        }
+    });
 }

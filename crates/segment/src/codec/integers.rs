@@ -14,88 +14,71 @@
 //! width 0, a steady counter is stepped with width 0, and a signal that changes now and then is
 //! stepped with width 0 and a patch for each change, so none of them needs a form of its own.
 
-use windlass_base::{DecodeError, Reader, Writer, zigzag};
+use windlass_base::{DecodeError, Reader, Writer};
 
-use super::bits::{self, MAX_PACKED_WIDTH, packed_bytes, width_for};
+use super::bits::{self, MAX_PACKED_WIDTH, packed_bytes};
+use super::frame::{Frame, extremes};
+use crate::cpu::vectorised;
 
 const WIDTH_MASK: u8 = 63;
 const STEPPED: u8 = 64;
 const EXTRAS: u8 = 128;
-/// How many steps are looked at to find the typical one.
-const SAMPLES: usize = 9;
 
 /// Scratch space for encoding.
 #[derive(Default)]
 pub struct Encoder {
     steps: Vec<i64>,
-}
-
-/// The numbers from `base` that fit in `width` bits; the others are patches.
-#[derive(Clone, Copy)]
-struct Frame {
-    base: i64,
-    width: u32,
-    patches: usize,
+    /// Each value less the first.
+    levels: Vec<i64>,
 }
 
 impl Encoder {
     /// Appends `values`, which is not empty.
     pub fn encode(&mut self, values: &[u64], out: &mut Vec<u8>) {
         let first = values[0] as i64;
-        let steps = &mut self.steps;
-        steps.clear();
-        steps.extend(
-            values.iter().zip(&values[1..]).map(|(before, after)| after.wrapping_sub(*before) as i64),
-        );
-        let factor = common_factor(steps);
-        if factor == 0 {
+        let (steps, levels) =
+            (scratch(&mut self.steps, values.len() - 1), scratch(&mut self.levels, values.len()));
+        let varies = vectorised(|| {
+            let mut changes = 0;
+            for (step, (before, after)) in steps.iter_mut().zip(values.iter().zip(&values[1..])) {
+                *step = after.wrapping_sub(*before) as i64;
+                changes |= *step;
+            }
+            levels
+                .iter_mut()
+                .zip(values)
+                .for_each(|(level, &value)| *level = (value as i64).wrapping_sub(first));
+            changes != 0
+        });
+        if !varies {
             out.put_u8(0);
             return out.put_signed(first);
         }
+        let factor = common_factor(steps);
         if factor != 1 {
-            steps.iter_mut().for_each(|step| *step = step.wrapping_div(factor));
+            divide_exactly([steps, levels], factor);
         }
 
-        let (mut level, mut low, mut high, mut least, mut most) = (0i64, 0, 0, i64::MAX, i64::MIN);
-        for &step in steps.iter() {
-            level = level.wrapping_add(step);
-            (low, high, least, most) = (low.min(level), high.max(level), least.min(step), most.max(step));
-        }
-        let (plain, stepped) = (Frame::spanning(low, high), fit(steps, least, most));
-        if plain.bytes(values.len()) <= stepped.bytes(steps.len()) + 1 {
+        let plain = Frame::spanning(vectorised(|| extremes(levels.iter().copied())), levels.len());
+        let stepped = Frame::fitted(steps, vectorised(|| extremes(steps.iter().copied())));
+        if plain.bytes <= stepped.bytes + 1 {
             put_header(out, plain, 0, factor);
-            out.put_signed(first.wrapping_add(low.wrapping_mul(factor)));
-            let mut level = low.wrapping_neg();
-            let levels = (0..values.len()).map(|index| {
-                let current = level;
-                level = level.wrapping_add(steps.get(index).copied().unwrap_or(0));
-                current as u64
-            });
-            bits::pack(levels, plain.width, out);
+            out.put_signed(first.wrapping_add(plain.base.wrapping_mul(factor)));
+            put_numbers(out, levels, plain);
         } else {
             put_header(out, stepped, STEPPED, factor);
             out.put_signed(first);
             out.put_signed(stepped.base);
-            put_steps(out, steps, stepped);
+            put_numbers(out, steps, stepped);
         }
     }
 }
 
-impl Frame {
-    fn spanning(low: i64, high: i64) -> Self {
-        Self { base: low, width: width_for(high.wrapping_sub(low) as u64), patches: 0 }
-    }
-
-    /// An estimate, taking a patch as three bytes.
-    fn bytes(self, count: usize) -> usize {
-        packed_bytes(count, self.width) + 3 * self.patches
-    }
-
-    #[inline]
-    fn packed(self, step: i64) -> Option<u64> {
-        let number = step.wrapping_sub(self.base) as u64;
-        (number.checked_shr(self.width).unwrap_or(0) == 0).then_some(number)
-    }
+/// `length` numbers of `buffer`, holding anything.
+#[inline]
+fn scratch(buffer: &mut Vec<i64>, length: usize) -> &mut [i64] {
+    buffer.resize(buffer.len().max(length), 0);
+    &mut buffer[..length]
 }
 
 /// The greatest common divisor of `steps`: 0 if all are 0. It is a thousand million for times in
@@ -118,48 +101,15 @@ fn common_factor(steps: &[i64]) -> i64 {
     factor as i64
 }
 
-/// The cheapest frame for steps from `least` to `most`, leaving outliers to patches.
-fn fit(steps: &[i64], least: i64, most: i64) -> Frame {
-    let whole = Frame::spanning(least, most);
-    if whole.width == 0 || steps.len() < 4 {
-        return whole;
+/// Divides multiples of `factor` by it, with a shift and a multiplication by its inverse modulo 2^64.
+fn divide_exactly(lists: [&mut [i64]; 2], factor: i64) {
+    let shift = factor.trailing_zeros();
+    let odd = (factor as u64 >> shift) as i64;
+    // Newton's method: an odd number is its own inverse to 3 bits, and each round doubles that.
+    let inverse = (0..5).fold(odd, |x, _| x.wrapping_mul(2i64.wrapping_sub(odd.wrapping_mul(x))));
+    for numbers in lists {
+        numbers.iter_mut().for_each(|number| *number = (*number >> shift).wrapping_mul(inverse));
     }
-    let mut samples: [i64; SAMPLES] =
-        std::array::from_fn(|index| steps[index * (steps.len() - 1) / (SAMPLES - 1)]);
-    samples.sort_unstable();
-    let typical_spread = samples[SAMPLES - 2].wrapping_sub(samples[1]) as u64;
-    if typical_spread > (most.wrapping_sub(least) as u64) / 3 {
-        return whole;
-    }
-
-    let centre = samples[SAMPLES / 2];
-    let distance = |step: i64| u64::BITS - zigzag(step.wrapping_sub(centre)).leading_zeros();
-    let reach = cheapest_reach(steps.iter().map(|&step| distance(step)));
-    // The sampled centre may be off, so steps one bit further out may fit in the same width.
-    let (mut near, mut wider) = ((centre, centre), (centre, centre));
-    for &step in steps {
-        let within = |reach| if distance(step) <= reach { step } else { centre };
-        near = (near.0.min(within(reach)), near.1.max(within(reach)));
-        wider = (wider.0.min(within(reach + 1)), wider.1.max(within(reach + 1)));
-    }
-    let (near, wider) = (Frame::spanning(near.0, near.1), Frame::spanning(wider.0, wider.1));
-    let frame = if wider.width == near.width { wider } else { near };
-    if frame.width == whole.width {
-        return whole;
-    }
-    Frame { patches: steps.iter().filter(|&&step| frame.packed(step).is_none()).count(), ..frame }
-}
-
-/// The width that costs least if numbers of more bits than it become patches.
-fn cheapest_reach(lengths: impl ExactSizeIterator<Item = u32>) -> u32 {
-    let (count, mut histogram) = (lengths.len(), [0usize; 65]);
-    let longest = lengths.inspect(|&length| histogram[length as usize] += 1).max().unwrap_or(0) as usize;
-    let (mut best, mut patch_bits) = ((usize::MAX, 0), 0);
-    for width in (0..=longest).rev() {
-        best = best.min((count * width + patch_bits, width));
-        patch_bits += histogram[width] * 8 * (1 + width.div_ceil(7));
-    }
-    best.1 as u32
 }
 
 fn put_header(out: &mut Vec<u8>, frame: Frame, form: u8, factor: i64) {
@@ -173,16 +123,21 @@ fn put_header(out: &mut Vec<u8>, frame: Frame, form: u8, factor: i64) {
     }
 }
 
-fn put_steps(out: &mut Vec<u8>, steps: &[i64], frame: Frame) {
-    if frame.width > 0 {
-        bits::pack(steps.iter().map(|&step| frame.packed(step).unwrap_or(0)), frame.width, out);
+fn put_numbers(out: &mut Vec<u8>, numbers: &[i64], frame: Frame) {
+    bits::pack(numbers, frame.base, frame.width, out);
+    if frame.patches == 0 {
+        return;
     }
-    let outliers = steps.iter().enumerate().filter(|&(_, &step)| frame.packed(step).is_none());
     let mut next = 0;
-    for (index, step) in outliers.take(frame.patches) {
-        out.put_count(index - next);
-        out.put_signed(step.wrapping_sub(frame.base));
-        next = index + 1;
+    for (start, block) in (0..).step_by(64).zip(numbers.chunks(64)) {
+        let mark = |marks, (bit, &number): (usize, &i64)| marks | u64::from(!frame.holds(number)) << bit;
+        let mut outliers = vectorised(|| block.iter().enumerate().fold(0, mark));
+        while outliers != 0 {
+            let index = start + outliers.trailing_zeros() as usize;
+            out.put_count(index - next);
+            out.put_signed(numbers[index].wrapping_sub(frame.base));
+            (next, outliers) = (index + 1, outliers & (outliers - 1));
+        }
     }
 }
 
@@ -207,10 +162,15 @@ pub fn decode(reader: &mut Reader<'_>, count: usize, out: &mut Vec<u64>) -> Resu
     let numbers = &mut out[start..];
     patch(reader, extras >> 1, numbers, |reader| reader.signed().map(|number| number as u64))?;
     match base {
+        Some(base) if factor == 1 => numbers.iter_mut().for_each(|number| {
+            value = value.wrapping_add(number.wrapping_add_signed(base));
+            *number = value;
+        }),
         Some(base) => numbers.iter_mut().for_each(|number| {
             value = value.wrapping_add(number.wrapping_add_signed(base).wrapping_mul(factor));
             *number = value;
         }),
+        None if factor == 1 => numbers.iter_mut().for_each(|number| *number = value.wrapping_add(*number)),
         None => {
             numbers.iter_mut().for_each(|number| *number = value.wrapping_add(number.wrapping_mul(factor)))
         }

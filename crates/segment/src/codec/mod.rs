@@ -5,6 +5,9 @@
 
 mod bits;
 mod decimal;
+mod frame;
 pub(crate) mod integers;
 pub(crate) mod run;
 mod strings;
+#[cfg(test)]
+mod tests;

@@ -12,11 +12,12 @@
 use std::ops::Range;
 
 use windlass_base::{ColumnKind, DecodeError, Reader, Writer};
-use windlass_scan::rank;
 
 use super::decimal::{self, Decimals};
+use super::frame::extremes;
 use super::{bits, integers, strings};
 use crate::cells::Cells;
+use crate::cpu::vectorised;
 
 const UNSCALED: u8 = 15;
 const PATCHED: u8 = 1 << 4;
@@ -96,13 +97,13 @@ impl Encoder {
             self.listed.extend(present.iter().map(|row| u64::from(row - rows.start)));
             PRESENT_ROWS
         } else {
-            let mut next = rows.start;
-            for &row in present.iter().chain([&rows.end]) {
-                if row != next {
-                    self.listed.extend((next..row).map(|absent| u64::from(absent - rows.start)));
-                }
-                next = row + 1;
+            let (mut rest, mut next) = (present, rows.start);
+            while let Some(&first) = rest.first() {
+                self.listed.extend((next..first).map(|absent| u64::from(absent - rows.start)));
+                let length = consecutive(rest);
+                (rest, next) = (&rest[length..], first + length as u32);
             }
+            self.listed.extend((next..rows.end).map(|absent| u64::from(absent - rows.start)));
             ABSENT_ROWS
         };
         self.integers.encode(&self.listed, &mut self.body);
@@ -139,18 +140,27 @@ impl Encoder {
     }
 }
 
+/// How many of `rows`, which rise, follow the first without a gap.
+fn consecutive(rows: &[u32]) -> usize {
+    const STRIDE: usize = 8;
+    let follows = |&index: &usize| rows[index] - rows[0] == index as u32;
+    let last = (0..rows.len()).step_by(STRIDE).take_while(follows).last().unwrap_or(0);
+    last + (last..rows.len().min(last + STRIDE)).filter(follows).count()
+}
+
 /// The least and the greatest of some words, which are not text.
 #[inline]
 pub fn bounds(kind: ColumnKind, words: &[u64]) -> (u64, u64) {
-    const SIGN: u64 = 1 << 63;
-    // Ranking is its own inverse, except that a float's rank has the opposite sign.
-    let unrank = |ranked: u64| {
-        if kind == ColumnKind::Float { rank(kind, ranked ^ SIGN) ^ SIGN } else { rank(kind, ranked) }
-    };
-    let ranks = words.iter().map(|&word| rank(kind, word));
-    let (least, greatest) =
-        ranks.fold((u64::MAX, 0), |(least, greatest), rank| (least.min(rank), greatest.max(rank)));
-    (unrank(least), unrank(greatest))
+    // Each kind's words sort as signed integers after a change that is its own inverse.
+    fn by(words: &[u64], change: impl Fn(i64) -> i64) -> (u64, u64) {
+        let (least, greatest) = vectorised(|| extremes(words.iter().map(|&word| change(word as i64))));
+        (change(least) as u64, change(greatest) as u64)
+    }
+    match kind {
+        ColumnKind::Float => by(words, |bits| if bits < 0 { bits ^ i64::MAX } else { bits }),
+        ColumnKind::Integer => by(words, |integer| integer),
+        _ => by(words, |bits| bits ^ i64::MIN),
+    }
 }
 
 /// The sum of some words, in their own kind.

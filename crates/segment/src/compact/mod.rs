@@ -63,7 +63,7 @@ impl Compaction {
         segment_bytes: usize,
     ) -> Self {
         let sets = plan::sets(segments.iter().map(|segment| &segment.summary));
-        let merger = SeriesMerger::new(plan::late_cut(&sets.iter().collect::<Vec<_>>()));
+        let merger = SeriesMerger::new(plan::late_cut(&sets.iter().collect::<Vec<_>>(), segment_bytes));
         let input_set = |set: &plan::Set| {
             let mut unread: Vec<_> =
                 set.positions.iter().map(|&position| segments[position].clone()).collect();

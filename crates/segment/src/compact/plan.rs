@@ -10,20 +10,23 @@
 
 use windlass_scan::TimeRange;
 
+use super::SEGMENT_BYTES;
 use crate::Summary;
 
 /// A routine merge takes at least this many sets,
 const MIN_SETS: usize = 6;
 /// which together are this many times the largest. That bounds how often a point is rewritten.
-const MIN_GROWTH: u64 = 3;
+const MIN_GROWTH: u64 = 5;
+/// Flushes of very uneven size seldom reach that, so this many sets merge for less.
+const CROWD: usize = 12;
+const CROWD_GROWTH: u64 = 3;
 /// One segment of each input set is in memory at a time.
 const MAX_SETS: usize = 16;
 /// The most that one compaction reads.
 const MAX_INPUT_BYTES: u64 = 512 << 20;
 /// A series is never divided among segments, so few series must not make a huge one.
 const MAX_BYTES_PER_SERIES: u64 = 64 << 20;
-/// Late data is parted from no less than this much timely data. Below it, one file is cheaper.
-const MIN_TIMELY_BYTES: u64 = 8 << 20;
+
 /// Data is late if it is this many times thinner in time than what follows it.
 const LATE_THINNESS: f64 = 16.0;
 
@@ -145,11 +148,14 @@ impl<'a> Merge<'a> {
 
     fn plan(&self, effort: Effort) -> Option<Plan> {
         let sizes = || self.inputs.iter().map(|set| set.bytes);
+        let growth = if self.inputs.len() >= CROWD { CROWD_GROWTH } else { MIN_GROWTH };
         let worthwhile = match effort {
             Effort::Routine => {
-                self.inputs.len() >= MIN_SETS && sizes().sum::<u64>() >= MIN_GROWTH * sizes().max()?
+                self.inputs.len() >= MIN_SETS && sizes().sum::<u64>() >= growth * sizes().max()?
             }
-            Effort::Full => self.inputs.len() > 1 + usize::from(late_cut(&self.inputs).is_some()),
+            Effort::Full => {
+                self.inputs.len() > 1 + usize::from(late_cut(&self.inputs, SEGMENT_BYTES).is_some())
+            }
         };
         let mut inputs: Vec<_> = self.inputs.iter().flat_map(|set| &set.positions).copied().collect();
         inputs.sort_unstable();
@@ -161,15 +167,15 @@ impl<'a> Merge<'a> {
 /// The time before which the rows of `sets` are better kept apart from the rest, if there is one.
 ///
 /// Mixed with timely rows, late ones would make every set span the past month, and a scan of an
-/// old hour would open every set written since.
-pub(super) fn late_cut(sets: &[&Set]) -> Option<i64> {
+/// old hour would open every set written since. For less than half a segment, one file is cheaper.
+pub(super) fn late_cut(sets: &[&Set], segment_bytes: usize) -> Option<i64> {
     let earliest = sets.iter().map(|set| set.time.min).min()?;
     let latest = sets.iter().map(|set| set.bulk.max).max()?;
     let total: u64 = sets.iter().map(|set| set.bytes).sum();
     let parts_well = |&cut: &i64| {
         let timely: u64 = sets.iter().filter(|set| set.bulk.min >= cut).map(|set| set.bytes).sum();
         let (before, after) = (cut.abs_diff(earliest) as f64, latest.abs_diff(cut) as f64 + 1.0);
-        timely >= MIN_TIMELY_BYTES
+        timely >= segment_bytes as u64 / 2
             && before > after
             && (total - timely) as f64 / before * LATE_THINNESS < timely as f64 / after
     };

@@ -3,7 +3,7 @@
 use windlass_base::DecodeError;
 
 use super::input::Table;
-use crate::cells::Sheet;
+use crate::cells::{Cells, Sheet};
 use crate::codec::run::Run;
 use crate::format::{MAX_CHUNK_ROWS, SegmentWriter};
 use crate::timeline::{Piece, Timeline, for_each_by_time, for_each_stretch};
@@ -68,7 +68,8 @@ impl SeriesMerger {
             let chunks = || pieces.iter().map(|piece| (inputs[piece.place.0], piece.place.1));
             timeline.clear();
             for (table, chunk) in chunks() {
-                timeline.add(stretch, |times| table.index.chunks[chunk].times(table.times(chunk), times))?;
+                timeline
+                    .add(stretch, true, |times| table.index.chunks[chunk].times(table.times(chunk), times))?;
             }
             timeline.merge();
 
@@ -85,7 +86,7 @@ impl SeriesMerger {
                 }
             }
             if timeline.is_interleaved() {
-                sheet.settle();
+                sheet.cells_mut().for_each(Cells::settle);
             }
 
             let ((table, key), times) = (inputs[0].position(), &timeline.times);

@@ -45,6 +45,8 @@ impl Root {
                 out.put_signed(entry.time.max.wrapping_sub(time.max));
                 (table, time) = (entry.table.0, entry.time);
             });
+            // Lets a segment be read from its end, should its manifest ever be lost.
+            out.put_u32((out.len() + size_of::<u32>()) as u32);
         })
     }
 
@@ -68,8 +70,12 @@ impl Root {
             time.max = time.max.wrapping_add(reader.signed()?);
             Ok(TableEntry { table: TableId(table), index: pages.end..offset, pages, time })
         })?;
+        let size = reader.u32()?;
         reader.finish()?;
-        if offset != Self::range(summary).start || !tables.is_sorted_by(|a, b| a.table < b.table) {
+        if size != summary.root_bytes
+            || offset != Self::range(summary).start
+            || !tables.is_sorted_by(|a, b| a.table < b.table)
+        {
             return Err(DecodeError("the directory does not describe its segment").into());
         }
         Ok(Self { tables })

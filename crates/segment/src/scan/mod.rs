@@ -47,6 +47,8 @@ const MAX_SLICES_IN_FLIGHT: usize = 8;
 const MAX_INDEX_READS: usize = 30;
 /// Partial aggregates are passed on when there are this many groups.
 const MAX_GROUPS: usize = 64 << 10;
+/// With fewer groups than this, a frame costs more to send than to merge.
+const MANY_GROUPS: usize = 512;
 /// When the newest rows fall short, the next guess is for this many times as many.
 const HORIZON_GROWTH: usize = 8;
 /// Beyond this many rows no guess is made, and the rest of the time range is read.
@@ -67,6 +69,8 @@ pub struct Execution {
     slices: VecDeque<Slice>,
     running: FuturesOrdered<BoxFuture<'static, Result<Frame, SegmentError>>>,
     merger: Option<Merger>,
+    /// Whether slices' frames are returned as they are.
+    passes_through: bool,
     /// Kept, so that a caller who goes on after an error cannot get a partial answer.
     failure: Option<SegmentError>,
 }
@@ -87,6 +91,7 @@ impl Execution {
         let (unplanned, query) = (scan.time, Arc::new(Query::new(scan, hashes)));
         Self {
             horizon_rows: query.top_by_time().map_or(usize::MAX, |top| top.limit as usize),
+            passes_through: matches!(query.output, Output::Rows(_)),
             engine,
             query,
             segments,
@@ -129,12 +134,16 @@ impl Execution {
             if frame.is_empty() {
                 continue;
             }
-            if matches!(self.query.output, Output::Rows(_)) || (self.merger.is_none() && self.is_drained()) {
+            if self.passes_through || (self.merger.is_none() && self.is_drained()) {
                 return Ok(Some(frame));
             }
             let merger = self.merger.get_or_insert_with(|| Merger::new(&self.query.output));
+            let groups_before = merger.groups();
             merger.push(&frame).expect("a slice's frame has its scan's shape");
-            if merger.groups() >= MAX_GROUPS {
+            // Slices that share no groups, as when each series is one, gain nothing from being merged.
+            self.passes_through =
+                groups_before >= MANY_GROUPS && merger.groups() == groups_before + frame.len();
+            if self.passes_through || merger.groups() >= MAX_GROUPS {
                 break;
             }
         }

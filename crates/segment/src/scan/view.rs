@@ -1,6 +1,7 @@
 //! A stretch of one series with overwrites applied, decoded a column at a time as it is asked for.
 
 use windlass_base::{ColumnKind, DecodeError};
+use windlass_batch::{Cell, Row};
 use windlass_scan::{Datum, TimeRange};
 
 use super::pages::Pages;
@@ -40,6 +41,10 @@ pub struct View<'a> {
     pub key: &'a [u8],
     /// The series' rows in all memtables, sorted.
     pub written: Vec<Written<'a>>,
+    /// The range of `written` that is in `rows`.
+    parsed: (u32, u32),
+    rows: Vec<Row<'a>>,
+    row_cells: Vec<(u32, Cell)>,
     places: Vec<Place>,
     timeline: Timeline,
     /// For each of the timeline's rows, its row now. Empty if all are kept.
@@ -55,6 +60,9 @@ impl<'a> View<'a> {
             pages,
             key: &[],
             written: Vec::new(),
+            parsed: (0, 0),
+            rows: Vec::new(),
+            row_cells: Vec::new(),
             places: Vec::new(),
             timeline: Timeline::default(),
             kept_rows: Vec::new(),
@@ -76,19 +84,24 @@ impl<'a> View<'a> {
         bytes.map_or(Ok(Statistics::default()), |bytes| Run { bytes, rows }.statistics())
     }
 
-    /// Brings into view the rows in `stretch` of `pieces`, which are in write order.
+    /// Brings into view the rows in `stretch` of `pieces`, as [`crate::timeline::for_each_stretch`] gives them.
     pub fn show(&mut self, stretch: TimeRange, pieces: &[Piece<Place>]) -> Result<(), DecodeError> {
         self.places.clear();
+        self.parsed = (0, 0);
         self.kept_rows.clear();
         self.loaded.fill(false);
         self.timeline.clear();
         for piece in pieces {
             self.places.push(piece.place);
-            self.timeline.add(stretch, |times| match piece.place {
-                Place::Stored(at) => self.pages[at.part as usize].times(at.slot, at.chunk as usize, times),
-                Place::Memory { start, end } => {
-                    times.extend(self.written[start as usize..end as usize].iter().map(|row| row.time));
-                    Ok(())
+            self.timeline.add(stretch, matches!(piece.place, Place::Stored(_)), |times| {
+                match piece.place {
+                    Place::Stored(at) => {
+                        self.pages[at.part as usize].times(at.slot, at.chunk as usize, times)
+                    }
+                    Place::Memory { start, end } => {
+                        times.extend(self.written[start as usize..end as usize].iter().map(|row| row.time));
+                        Ok(())
+                    }
                 }
             })?;
         }
@@ -134,12 +147,17 @@ impl<'a> View<'a> {
                     let Some(bytes) = pages.run(column, at.slot, at.chunk as usize)? else { continue };
                     Run { bytes, rows }.decode(cells)?;
                 }
-                Place::Memory { start, .. } => {
-                    for row in inside {
-                        if let Some(value) = self.written[(start + row) as usize].row().get(id) {
-                            cells.push(row, value);
-                        }
+                Place::Memory { start, end } => {
+                    // Each step is a short loop of independent loads, so that cache misses overlap.
+                    if self.parsed != (start, end) {
+                        self.parsed = (start, end);
+                        self.rows.clear();
+                        self.rows
+                            .extend(self.written[start as usize..end as usize].iter().map(|row| row.row()));
                     }
+                    self.row_cells.clear();
+                    self.row_cells.extend(inside.map(|row| (row, self.rows[row as usize].cell(id))));
+                    cells.extend(&self.row_cells, &self.rows);
                 }
             }
             self.timeline.place(piece, cells, from);

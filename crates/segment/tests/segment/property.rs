@@ -99,13 +99,9 @@ impl History {
     }
 }
 
-/// `SEEDS=first..end` runs other seeds.
 #[tokio::test]
 async fn every_scan_agrees_with_a_naive_model() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..24".into());
-    let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
-    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
-        println!("seed {seed}");
+    for seed in crate::seeds(24) {
         History::new(seed).run().await;
     }
 }

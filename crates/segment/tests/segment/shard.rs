@@ -60,8 +60,9 @@ impl Shard {
         plan_compaction(&self.segments.iter().map(|segment| &segment.summary).collect::<Vec<_>>(), effort)
     }
 
+    /// One merge only: with shrunken sizes, the planner cannot foresee which merges part late rows.
     pub async fn compact(&mut self, effort: Effort) {
-        while let Some(plan) = self.plan(effort) {
+        if let Some(plan) = self.plan(effort) {
             self.merge(&plan).await.unwrap();
         }
     }

@@ -1,0 +1,103 @@
+//! Choosing the base and width at which numbers are packed.
+
+use super::bits::{MAX_PACKED_WIDTH, packed_bytes, width_for};
+use crate::cpu::vectorised;
+
+/// How many numbers are looked at to find the typical ones.
+const SAMPLES: usize = 9;
+/// Numbers within this many times the samples' inner spread of their median are not outliers.
+const REACH: i64 = 3;
+
+/// The numbers from `base` that fit in `width` bits; the others are patches.
+#[derive(Clone, Copy)]
+pub struct Frame {
+    pub base: i64,
+    pub width: u32,
+    pub patches: usize,
+    /// An estimate of the size.
+    pub bytes: usize,
+}
+
+/// The least and the greatest of `numbers`.
+#[inline(always)]
+pub fn extremes(numbers: impl Iterator<Item = i64>) -> (i64, i64) {
+    numbers.fold((i64::MAX, i64::MIN), |(low, high), number| (low.min(number), high.max(number)))
+}
+
+impl Frame {
+    /// The frame without patches for `count` numbers from `low` to `high`.
+    pub fn spanning((low, high): (i64, i64), count: usize) -> Self {
+        let width = width_for(high.wrapping_sub(low) as u64);
+        Self { base: low, width, patches: 0, bytes: packed_bytes(count, width) }
+    }
+
+    /// A cheap frame for `numbers`. Narrower than their span if a few outliers make that wide.
+    pub fn fitted(numbers: &[i64], (low, high): (i64, i64)) -> Self {
+        let whole = Self::spanning((low, high), numbers.len());
+        // Even one patch would cost more than it saved.
+        if whole.bytes <= 4 {
+            return whole;
+        }
+        let samples = sorted_samples(numbers);
+        let spread = |from: usize| samples[SAMPLES - 1 - from].saturating_sub(samples[from]);
+        if spread(1) > high.saturating_sub(low) / 2 {
+            return whole;
+        }
+
+        let (median, reach) = (samples[SAMPLES / 2], spread(2).saturating_mul(REACH));
+        let patch_bytes = 1 + (whole.width as usize).div_ceil(7).min(2);
+        let with_patches = |base: i64, width: u32| {
+            let frame = Self { base, width, patches: 0, bytes: 0 };
+            let patches =
+                vectorised(|| numbers.iter().map(|&number| usize::from(!frame.holds(number))).sum());
+            Self { patches, bytes: packed_bytes(numbers.len(), width) + patches * patch_bytes, ..frame }
+        };
+        let cheaper = |best: Self, other: Self| if other.bytes < best.bytes { other } else { best };
+        if reach == 0 {
+            return cheaper(whole, with_patches(median, 0));
+        }
+        let ((low, high), mean) = describe_near(numbers, median, reach);
+        let widest = Self::spanning((low, high), 0).width;
+        let narrowed = (widest.saturating_sub(2)..=widest)
+            .filter(|&width| width < whole.width && width <= MAX_PACKED_WIDTH)
+            .map(|width| {
+                let size = 1i64 << width;
+                with_patches(mean.saturating_sub(size / 2).min(high.saturating_sub(size - 1)).max(low), width)
+            });
+        narrowed.fold(whole, cheaper)
+    }
+
+    #[inline(always)]
+    pub fn holds(self, number: i64) -> bool {
+        let above = u64::MAX.checked_shl(self.width).unwrap_or(0);
+        number.wrapping_sub(self.base) as u64 & above == 0
+    }
+}
+
+/// Sorted by a fixed network, since branches on noise would all be guessed wrong.
+fn sorted_samples(numbers: &[i64]) -> [i64; SAMPLES] {
+    let mut samples: [i64; SAMPLES] =
+        std::array::from_fn(|index| numbers[index * (numbers.len() - 1) / (SAMPLES - 1)]);
+    for round in 0..SAMPLES {
+        for pair in 0..SAMPLES / 2 {
+            let left = 2 * pair + round % 2;
+            let (a, b) = (samples[left], samples[left + 1]);
+            (samples[left], samples[left + 1]) = (a.min(b), a.max(b));
+        }
+    }
+    samples
+}
+
+/// The extremes and about the mean of the numbers within `reach` of `median`.
+fn describe_near(numbers: &[i64], median: i64, reach: i64) -> ((i64, i64), i64) {
+    let (from, to) = (median.saturating_sub(reach), median.saturating_add(reach));
+    vectorised(|| {
+        let (mut low, mut high, mut excess) = (median, median, 0i64);
+        for &number in numbers {
+            let near = if (from <= number) & (number <= to) { number } else { median };
+            (low, high, excess) =
+                (low.min(near), high.max(near), excess.wrapping_add(near.wrapping_sub(median)));
+        }
+        ((low, high), median.saturating_add(excess / numbers.len() as i64))
+    })
+}

@@ -1,0 +1,33 @@
+//! Getting more out of the processor than a portable build assumes.
+
+/// Runs a short loop compiled for AVX2 if this processor has it. The result is the same either way.
+///
+/// A portable x86-64 build cannot even compare two vectors of 64-bit integers.
+#[inline(always)]
+pub fn vectorised<R>(work: impl FnOnce() -> R) -> R {
+    #[cfg(target_arch = "x86_64")]
+    {
+        #[target_feature(enable = "avx2")]
+        fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
+            work()
+        }
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the processor has just been found to have the one feature that is enabled.
+            return unsafe { with_avx2(work) };
+        }
+    }
+    work()
+}
+
+/// Asks for the memory at `offset` in `bytes` to be brought into the cache. Any offset will do.
+#[inline(always)]
+pub fn prefetch(bytes: &[u8], offset: usize) {
+    #[cfg(target_arch = "x86_64")]
+    {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 processor has the instruction, and it faults on no address.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_add(offset).cast()) }
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    std::hint::black_box(bytes.get(offset).copied());
+}
