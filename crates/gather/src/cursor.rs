@@ -5,12 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::Stream;
 use tokio::time::{sleep, timeout};
-use windlass_base::{Incarnation, Sequence};
-use windlass_catalog::{Catalog, Shard};
+use windlass_base::Incarnation;
+use windlass_catalog::Member;
 use windlass_peer::{Address, Service};
-use windlass_scan::{Frame, Scan};
+use windlass_scan::Frame;
 
-use crate::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request};
+use crate::message::{CursorId, HEARTBEAT, Page, Reply, Request};
 use crate::{Error, Reader};
 
 /// How long a reply may take: the owner's heartbeat, and time for a page to cross a slow network.
@@ -38,23 +38,16 @@ pub(crate) struct Cursor {
 }
 
 impl Cursor {
-    /// Starts a scan and waits for its first page.
+    /// Sends a request that opens the cursor `id`, and waits for its first page.
     pub async fn open(
         reader: &Reader,
-        query: QueryId,
-        catalog: &Catalog,
-        shard: &Shard,
-        keep_above: Sequence,
-        scan: &Scan,
+        at: &Member,
+        id: CursorId,
+        open: Request,
     ) -> Result<(Self, Page), Setback> {
-        let member = shard.owner.and_then(|owner| catalog.member(owner));
-        let member = member.ok_or_else(|| Setback::Passing("it has no owner".into()))?;
-        let (owner, address) = (member.incarnation, member.peer_address.as_str().into());
-        let id = CursorId(reader.env.random());
+        let (owner, address) = (at.incarnation, at.peer_address.as_str().into());
         let mut cursor = Self { reader: reader.clone(), owner, address, id, next_page: 0, open: true };
-        let (asker, epoch, scan) = (reader.log.incarnation(), shard.epoch, scan.clone());
-        let open = Open { cursor: id, query, asker, shard: shard.id, epoch, keep_above, scan };
-        let reply = cursor.call(Request::Open(open).encode()).await?;
+        let reply = cursor.call(open.encode()).await?;
         // An owner closes a cursor whose first reply is its last.
         cursor.open = matches!(reply, Reply::Working | Reply::Page(Page { last: false, .. }));
         cursor.next_page = 1;

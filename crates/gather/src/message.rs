@@ -7,10 +7,11 @@
 //! An owner with no page ready after [`HEARTBEAT`] replies [`Reply::Working`], which uses up a page number.
 //! That is how an asker tells a long scan from a dead owner.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use windlass_base::{DecodeError, Epoch, Incarnation, Reader, Sequence, ShardId, Writer};
+use windlass_base::{DatabaseId, DecodeError, Epoch, Incarnation, Reader, Sequence, ShardId, Writer};
 use windlass_scan::{Frame, Scan, TimeRange};
 
 /// The longest that an owner keeps a request waiting.
@@ -34,6 +35,8 @@ pub enum Request {
     Close {
         cursor: CursorId,
     },
+    /// Like [`Request::Open`], from an owner that shares a long scan.
+    Help(Help),
     /// Asks for [`Reply::Segments`].
     Segments {
         shard: ShardId,
@@ -51,6 +54,18 @@ pub struct Open {
     /// A snapshot with a higher stamp than this may make the query plan again, so the owner keeps it a
     /// while for that query's next scan of the table.
     pub keep_above: Sequence,
+    pub scan: Scan,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Help {
+    pub cursor: CursorId,
+    pub asker: Incarnation,
+    pub database: DatabaseId,
+    /// The series of the table that belong to the shard.
+    pub hashes: RangeInclusive<u64>,
+    /// The segments to read, listed as in a manifest.
+    pub segments: Vec<u8>,
     pub scan: Scan,
 }
 
@@ -121,6 +136,16 @@ impl Request {
                 out.put_u8(3);
                 out.put_u64(cursor.0);
             }
+            Self::Help(help) => {
+                out.put_u8(5);
+                out.put_u64(help.cursor.0);
+                out.put_varint(help.asker);
+                out.put_varint(help.database);
+                out.put_u64(*help.hashes.start());
+                out.put_u64(*help.hashes.end());
+                out.put_bytes(&help.segments);
+                help.scan.encode(&mut out);
+            }
             Self::Segments { shard, epoch } => {
                 out.put_u8(4);
                 out.put_varint(*shard);
@@ -145,6 +170,14 @@ impl Request {
             2 => Self::Next { cursor: CursorId(input.u64()?), page: input.varint()? },
             3 => Self::Close { cursor: CursorId(input.u64()?) },
             4 => Self::Segments { shard: input.varint()?, epoch: input.varint()? },
+            5 => Self::Help(Help {
+                cursor: CursorId(input.u64()?),
+                asker: input.varint()?,
+                database: input.varint()?,
+                hashes: input.u64()?..=input.u64()?,
+                segments: input.bytes()?.to_vec(),
+                scan: Scan::decode(input)?,
+            }),
             _ => return Err(DecodeError("unknown kind of scan request")),
         };
         input.finish().map(|()| request)

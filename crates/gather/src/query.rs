@@ -10,14 +10,14 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use windlass_base::{DatabaseId, Env, HashMap, Sequence, TableId};
-use windlass_catalog::{Catalog, Directory, Shard, TableSchema};
+use windlass_catalog::{Catalog, Directory, Member, Shard, TableSchema};
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
 use windlass_scan::{Frame, Scan};
 
 use crate::Error;
 use crate::cursor::{Cursor, REPLY_PATIENCE, Setback};
-use crate::message::{Page, QueryId, Reply, Request, SegmentInfo};
+use crate::message::{CursorId, Help, Open, Page, QueryId, Reply, Request, SegmentInfo};
 
 /// How long a scan keeps looking for a shard's owner after its first setback. A paused node's shards
 /// are served again in about three seconds.
@@ -59,6 +59,12 @@ impl Reader {
 
     pub fn log(&self) -> &Log {
         &self.log
+    }
+
+    /// Has another node run part of a scan. `None` if it could not start, so that the caller still can.
+    pub async fn delegate(&self, to: &Member, help: Help) -> Option<Frames> {
+        let (cursor, first) = Cursor::open(self, to, help.cursor, Request::Help(help)).await.ok()?;
+        Some(cursor.frames(first).boxed())
     }
 
     /// Begins a query that sees every write acknowledged before this call.
@@ -159,6 +165,22 @@ impl Query {
         Ok(try_join_all(opens).await?.into_iter().flatten().collect())
     }
 
+    async fn try_open(
+        &self,
+        catalog: &Catalog,
+        shard: &Shard,
+        scan: &Scan,
+        keep_above: Sequence,
+    ) -> Result<(Cursor, Page), Setback> {
+        let State { id: query, reader, .. } = &*self.0;
+        let owner = shard.owner.and_then(|owner| catalog.member(owner));
+        let owner = owner.ok_or_else(|| Setback::Passing("it has no owner".into()))?;
+        let (cursor, asker, scan) = (CursorId(reader.env.random()), reader.log.incarnation(), scan.clone());
+        let open =
+            Open { cursor, query: *query, asker, shard: shard.id, epoch: shard.epoch, keep_above, scan };
+        Cursor::open(reader, owner, cursor, Request::Open(open)).await
+    }
+
     /// Gets the first page from whoever has a shard's rows now: its owner, the next, or its heirs' owners.
     fn open<'a>(
         &'a self,
@@ -171,7 +193,7 @@ impl Query {
         let opening = async move {
             let (mut pause, mut deadline) = (FIRST_PAUSE, None);
             loop {
-                let reason = match Cursor::open(reader, self.0.id, &catalog, &shard, keep_above, scan).await {
+                let reason = match self.try_open(&catalog, &shard, scan, keep_above).await {
                     Ok(opened) => return Ok(vec![opened]),
                     Err(Setback::Final(error)) => return Err(error),
                     Err(Setback::Passing(reason)) => reason,

@@ -27,6 +27,8 @@ pub struct Config {
     pub flush_bytes: usize,
     /// How long a replaced segment stays in the store, for scans that run on a former owner.
     pub deletion_delay: Duration,
+    /// A slow scan is shared with other nodes if the segments that it may read hold this many points.
+    pub shared_scan_points: u64,
 }
 
 /// A limit on WAL puts, which are most of the bill on a store that charges by the request.
@@ -59,6 +61,7 @@ impl Config {
             flush_interval: Duration::from_secs(60),
             flush_bytes: 96 << 20,
             deletion_delay: Duration::from_secs(30),
+            shared_scan_points: 1 << 30,
         }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::timeout;
+use windlass_base::Task;
 
 use crate::error::Fenced;
 use crate::manifest::{Manifest, Unflushed};
@@ -33,9 +34,15 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>, inherited: bool)
     }
 }
 
+/// Flushes now. Dropping the task does not stop it.
+pub(crate) fn spawn(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Task<Result<(), Fenced>> {
+    let (owner, tenure, env) = (owner.clone(), tenure.clone(), &tenure.env);
+    env.spawn(async move { flush(&owner, &tenure).await })
+}
+
 /// Moves the watermark to the end of the settled WAL, even if the shard has had no writes: its next
 /// owner then has nothing to look through. Must run to its end, or until the tenure's.
-pub(crate) async fn flush(owner: &Owner, tenure: &Tenure) -> Result<(), Fenced> {
+async fn flush(owner: &Owner, tenure: &Tenure) -> Result<(), Fenced> {
     tenure.reached(Phase::Serving).await?;
     let _alone = tenure.flushing.lock().await;
     let _turn = owner.flushes.acquire().await;

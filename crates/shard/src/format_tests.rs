@@ -6,7 +6,7 @@ use windlass_base::{
 };
 use windlass_batch::{Batch, BatchId, RowsBuilder, SeriesKey, Value};
 use windlass_gather::SegmentInfo;
-use windlass_gather::message::{CursorId, Open, Page, QueryId, Reply, Request};
+use windlass_gather::message::{CursorId, Help, Open, Page, QueryId, Reply, Request};
 use windlass_scan::{Column, Frame, Scan, TimeRange};
 use windlass_segment::{SegmentId, Summary};
 
@@ -28,7 +28,9 @@ const MANIFEST: &str = "\
     03840741";
 const REQUESTS: &str = "\
     0111000000000000002200000000000000030546c801010000000000000080ffffffffffffff7f0000010000 02110000000\
-    000000002 031100000000000000 040546";
+    000000002 031100000000000000 040546 0511000000000000000302000000000000000009000000000000004501043ccd\
+    ab00000000000001a01f6401090500000000000000fffffffffffffffffbffffffffffffffd007000000000000e803000000\
+    000000d00700000000000003840741010000000000000080ffffffffffffff7f0000010000";
 const REPLIES: &str = "\
     013300000000000000c801010101070000000000000000 02 03c801 04 05 06 070172 080166 090105016b010203fbff\
     ffffffffffffd007000000000000";
@@ -70,15 +72,17 @@ fn manifest() -> Manifest {
     }
 }
 
-fn requests() -> [Request; 4] {
+fn requests() -> [Request; 5] {
     let (cursor, shard, epoch) = (CursorId(0x11), ShardId(5), Epoch(70));
     let scan = Scan::rows(TableId(1), vec![Column::tag(ColumnId(0))]);
+    let segments = Listing::encode_all(manifest().segments.iter());
     let (query, asker, keep_above) = (QueryId(0x22), Incarnation(3), Sequence(200));
     [
-        Request::Open(Open { cursor, query, asker, shard, epoch, keep_above, scan }),
+        Request::Open(Open { cursor, query, asker, shard, epoch, keep_above, scan: scan.clone() }),
         Request::Next { cursor, page: 2 },
         Request::Close { cursor },
         Request::Segments { shard, epoch },
+        Request::Help(Help { cursor, asker, database: DatabaseId(2), hashes: 0..=9, segments, scan }),
     ]
 }
 

@@ -114,6 +114,19 @@ impl Listing {
         FileId { shard: self.shard, epoch: self.epoch, segment: self.summary.id }
     }
 
+    /// A list of segments by itself, for a node that helps to scan them.
+    pub fn encode_all<'a>(listings: impl ExactSizeIterator<Item = &'a Self>) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.put_list(listings, |out, listing| listing.encode(out));
+        out
+    }
+
+    pub fn decode_all(bytes: &[u8]) -> Result<Vec<Self>, DecodeError> {
+        let mut input = Reader::new(bytes);
+        let listings = input.list(Self::decode)?;
+        input.finish().map(|()| listings)
+    }
+
     fn encode(&self, out: &mut Vec<u8>) {
         out.put_varint(self.shard);
         out.put_varint(self.epoch);

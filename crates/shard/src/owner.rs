@@ -9,7 +9,9 @@ use windlass_base::{Budget, ClusterId, DatabaseId, Env, Epoch, Incarnation, Sequ
 use windlass_batch::Verdict;
 use windlass_blob::Bucket;
 use windlass_catalog::Catalog;
+use windlass_gather::Reader;
 use windlass_log::{Log, LogError};
+use windlass_peer::Network;
 use windlass_segment::{Effort, Engine};
 
 use crate::cache::Cache;
@@ -32,6 +34,7 @@ pub(crate) struct Owner {
     pub env: Env,
     pub bucket: Bucket,
     pub log: Log,
+    pub reader: Reader,
     pub config: Config,
     pub cluster: ClusterId,
     pub me: Incarnation,
@@ -57,12 +60,13 @@ struct Tenures {
 }
 
 impl Owner {
-    pub fn new(env: &Env, bucket: Bucket, log: Log, config: Config) -> Self {
+    pub fn new(env: &Env, bucket: Bucket, network: Arc<dyn Network>, log: Log, config: Config) -> Self {
         let cluster = log.current().cluster();
         Self {
             env: env.clone(),
             cluster,
             me: log.incarnation(),
+            reader: Reader::new(env, network, log.clone()),
             engine: Engine::new(env.clone(), cluster, config.index_cache_bytes),
             cache: Arc::new(Cache::new(env, bucket.clone(), cluster, &config)),
             metrics: ShardMetrics::new(env.metrics()),

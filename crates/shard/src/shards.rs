@@ -56,7 +56,7 @@ impl Shards {
     /// Owns whatever the log assigns to its incarnation, and serves writes and scans, until `env` is
     /// cancelled. The log must have joined.
     pub fn start(env: &Env, bucket: Bucket, network: Arc<dyn Network>, log: Log, config: Config) -> Self {
-        let owner = Arc::new(Owner::new(env, bucket, log, config));
+        let owner = Arc::new(Owner::new(env, bucket, network.clone(), log, config));
         env.spawn(owner.clone().follow_log());
         env.spawn(wal::writer::run(owner.clone()));
         env.spawn(janitor::trim_own_wal(owner.clone()));
@@ -162,11 +162,7 @@ impl Shards {
     }
 
     async fn flush_tenures(&self, tenures: Vec<Arc<Tenure>>) {
-        let flushes = tenures.into_iter().map(|tenure| {
-            let owner = self.0.clone();
-            tenure.env.clone().spawn(async move { flush::flush(&owner, &tenure).await })
-        });
-        join_all(flushes).await;
+        join_all(tenures.iter().map(|tenure| flush::spawn(&self.0, tenure))).await;
         self.0.refresh_gauges();
     }
 }

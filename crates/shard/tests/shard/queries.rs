@@ -1,11 +1,13 @@
 //! Scans across failovers, schema changes and pages.
 
 use futures::{FutureExt, StreamExt};
-use windlass_base::ColumnKind;
+use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::Change;
 use windlass_gather::Error;
+use windlass_scan::{Aggregate, Column, Datum, Function, Merger, Output, Scan};
+use windlass_shard::Config;
 
-use crate::harness::{Cluster, Point, pass, points, scan, settle};
+use crate::harness::{Cluster, Point, fleet, pass, points, scan, settle};
 
 fn add_tag(name: &str) -> Change {
     Change::EnsureTable {
@@ -111,4 +113,34 @@ async fn a_scan_is_cancelled_by_a_drop_and_fails_if_its_owner_dies() {
     assert!(frames.next().await.unwrap().is_ok());
     cluster.kill(&a).await;
     assert!(matches!(points(frames).await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_scan_is_shared_and_counts_each_row_once() {
+    let cluster = Cluster::with_config(Config { shared_scan_points: 1, ..Config::default() }).await;
+    let (a, b, c) = (cluster.node("a").await, cluster.node("b").await, cluster.node("c").await);
+    let table = cluster.table("db", &b).await;
+    for time in 0..5 {
+        cluster.write(table, &fleet(time * 1000, 1)).await;
+        b.shards.flush_all().await;
+    }
+    cluster.hand(table, &a).await;
+    cluster.write(table, &[(0, 0, 11), (0, -5, 100)]).await;
+    cluster.hub.cut("a", "b");
+    let sets = format!("get shard/{}/{}/", table.database, cluster.shard(table).id);
+    a.link.hold(&sets);
+    let sum = Aggregate::Of(Function::Sum, Column { id: ColumnId(1), kind: ColumnKind::Integer });
+    let output = Output::Aggregate { group_by: Vec::new(), bucket: None, aggregates: vec![sum] };
+    let mut merger = Merger::new(&output);
+    let query = cluster.reader().begin().await.unwrap();
+    let release = async {
+        pass(1).await;
+        a.link.release(&sets);
+    };
+    let (frames, ()) = tokio::join!(query.scan(table.database, Scan { output, ..scan(table) }), release);
+    for frame in frames.unwrap().collect::<Vec<_>>().await {
+        merger.push(&frame.unwrap()).unwrap();
+    }
+    assert_eq!(merger.finish().vectors[0].get(0), Datum::Word(500 + 10 + 100));
+    assert!(c.link.count(&sets) > 0, "c helped, and a did the part of b, which it cannot reach");
 }

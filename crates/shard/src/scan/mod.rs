@@ -1,0 +1,161 @@
+//! The owner's half of a scan. The protocol is described in [`windlass_gather::message`].
+
+mod run;
+mod share;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use windlass_base::{Env, Epoch, HashMap, Incarnation, ShardId, TableId};
+use windlass_gather::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request};
+
+use crate::owner::Owner;
+use crate::tenure::Pin;
+
+/// Each open cursor holds a snapshot and up to three frames.
+const MAX_CURSORS: usize = 512;
+/// A cursor that has not been asked for a page for this long is closed. A join may leave one side unread
+/// for as long as the other takes.
+const CURSOR_LIFETIME: Duration = Duration::from_secs(300);
+/// How long a snapshot waits for its query to plan again.
+const PIN_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Scans {
+    cursors: Mutex<HashMap<CursorId, Arc<Cursor>>>,
+    pins: Mutex<HashMap<PinKey, (Pin, Instant)>>,
+    /// Held while this node shares a scan, and while it helps with another's.
+    sharing: tokio::sync::Mutex<()>,
+    helping: tokio::sync::Mutex<()>,
+}
+
+type PinKey = (QueryId, ShardId, Epoch, TableId);
+
+fn pin_key(open: &Open) -> PinKey {
+    (open.query, open.shard, open.epoch, open.scan.table)
+}
+
+/// A running scan.
+struct Cursor {
+    asker: Incarnation,
+    /// The scope of the task that makes its replies.
+    env: Env,
+    asked_at: Mutex<Instant>,
+    pages: tokio::sync::Mutex<Pages>,
+}
+
+struct Pages {
+    replies: mpsc::Receiver<Reply>,
+    /// The number and bytes of the last reply, in case it was lost.
+    last: Option<(u64, Bytes)>,
+}
+
+impl Drop for Cursor {
+    fn drop(&mut self) {
+        self.env.cancel();
+    }
+}
+
+impl Scans {
+    pub fn open_count(&self) -> usize {
+        self.cursors.lock().len()
+    }
+
+    fn close(&self, id: CursorId) {
+        let cursor = self.cursors.lock().remove(&id);
+        cursor.inspect(|cursor| cursor.env.cancel());
+    }
+}
+
+/// Closes what askers have abandoned.
+pub(crate) async fn expire(owner: Arc<Owner>) {
+    loop {
+        sleep(PIN_LIFETIME / 2).await;
+        let catalog = owner.log.current();
+        owner.scans.pins.lock().retain(|_, (_, since)| since.elapsed() < PIN_LIFETIME);
+        owner.scans.cursors.lock().retain(|_, cursor| {
+            cursor.asked_at.lock().elapsed() < CURSOR_LIFETIME && !catalog.has_departed(cursor.asker)
+        });
+    }
+}
+
+pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
+    let started = match Request::decode(&message) {
+        Ok(Request::Open(open)) => start(owner, open.cursor, open.asker, |owner, replies| async move {
+            run::open(&owner, open, &replies).await
+        }),
+        Ok(Request::Help(help)) => start(owner, help.cursor, help.asker, |owner, replies| async move {
+            run::help(&owner, help, &replies).await
+        }),
+        Ok(Request::Next { cursor, page }) => return turn_to(owner, cursor, page).await,
+        Ok(Request::Close { cursor }) => {
+            owner.scans.close(cursor);
+            Err(Reply::Gone)
+        }
+        Ok(Request::Segments { shard, epoch }) => {
+            let listed = run::serving(owner, (shard, epoch)).await.map(|tenure| tenure.segment_infos());
+            Err(listed.map_or_else(|reply| reply, Reply::Segments))
+        }
+        Err(error) => Err(Reply::Failed(error.to_string())),
+    };
+    match started {
+        Ok(cursor) => turn_to(owner, cursor, 0).await,
+        Err(reply) => reply.encode(),
+    }
+}
+
+/// The reply for one page of a cursor: the next, or the last one again.
+async fn turn_to(owner: &Owner, id: CursorId, number: u64) -> Bytes {
+    let cursor = owner.scans.cursors.lock().get(&id).cloned();
+    let Some(cursor) = cursor else { return Reply::Gone.encode() };
+    *cursor.asked_at.lock() = Instant::now();
+    let mut pages = cursor.pages.lock().await;
+    match &pages.last {
+        Some((last, bytes)) if *last == number => return bytes.clone(),
+        last if last.as_ref().map_or(0, |(last, _)| last + 1) == number => {}
+        _ => return Reply::Gone.encode(),
+    }
+    let reply = timeout(HEARTBEAT, pages.replies.recv()).await.unwrap_or(Some(Reply::Working));
+    let reply = reply.unwrap_or(Reply::Gone);
+    let bytes = reply.encode();
+    pages.last = Some((number, bytes.clone()));
+    // Keeping a finished cursor for a resend would cost every small scan a second message. One that
+    // took several pages is worth it, and its asker closes it.
+    if number == 0 && !matches!(reply, Reply::Working | Reply::Page(Page { last: false, .. })) {
+        owner.scans.close(id);
+    }
+    bytes
+}
+
+/// Opens a cursor, unless a copy of the request has. An error from `produce` is its last reply.
+fn start<F>(
+    owner: &Arc<Owner>,
+    id: CursorId,
+    asker: Incarnation,
+    produce: impl FnOnce(Arc<Owner>, mpsc::Sender<Reply>) -> F,
+) -> Result<CursorId, Reply>
+where
+    F: Future<Output = Result<(), Reply>> + Send + 'static,
+{
+    let mut cursors = owner.scans.cursors.lock();
+    if cursors.contains_key(&id) {
+        return Ok(id);
+    }
+    if cursors.len() >= MAX_CURSORS {
+        return Err(Reply::Busy);
+    }
+    let (sender, replies) = mpsc::channel(1);
+    let (env, producing) = (owner.env.child(), produce(owner.clone(), sender.clone()));
+    env.spawn(async move {
+        if let Err(reply) = producing.await {
+            let _ = sender.send(reply).await;
+        }
+    });
+    let pages = tokio::sync::Mutex::new(Pages { replies, last: None });
+    cursors.insert(id, Arc::new(Cursor { asker, env, asked_at: Mutex::new(Instant::now()), pages }));
+    Ok(id)
+}

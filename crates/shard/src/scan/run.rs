@@ -1,0 +1,195 @@
+//! What a cursor's task does: pin a snapshot, run the scan, and send its pages.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use windlass_base::{DatabaseId, Epoch, Sequence, ShardId};
+use windlass_gather::message::{Help, Open, Page, Reply};
+use windlass_scan::{Frame, Scan, TimeRange};
+use windlass_segment::{Execution, SegmentError, Snapshot};
+
+use super::share;
+use crate::cache::StoredSegment;
+use crate::flush;
+use crate::manifest::Listing;
+use crate::owner::Owner;
+use crate::tenure::{Phase, Pin, Tenure};
+
+/// How long a scan waits for a takeover, which a damaged WAL object holds up for good, or for a flush.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// A scan and what it reads.
+#[derive(Clone)]
+pub(super) struct Run {
+    pub scan: Scan,
+    pub database: DatabaseId,
+    pub hashes: RangeInclusive<u64>,
+    pub segments: Vec<Arc<StoredSegment>>,
+    pub memtables: Vec<Snapshot>,
+}
+
+pub(super) struct Running {
+    execution: Execution,
+    segments: Vec<Arc<StoredSegment>>,
+}
+
+/// Sends the pages of one run.
+struct Pager<'a> {
+    replies: &'a mpsc::Sender<Reply>,
+    run: u64,
+    stamp: Sequence,
+}
+
+/// Scans a shard. An error is the reply that ends the scan.
+pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<Reply>) -> Result<(), Reply> {
+    let kept = owner.scans.pins.lock().get(&super::pin_key(&open)).map(|(pin, _)| pin.clone());
+    let pin = match kept {
+        Some(pin) => pin,
+        None => keep(owner, &open, serving(owner, (open.shard, open.epoch)).await?.pin()),
+    };
+    let mut pager = Pager { replies, run: owner.env.random(), stamp: pin.stamp };
+    let mut run = Run::of(owner, &open.scan, pin)?;
+    let helpers = share::helpers(owner, &run);
+    let mut running = run.clone().start(owner);
+    if helpers.is_empty() {
+        return pager.drain(running).await;
+    }
+    let turn_to_share = async {
+        sleep(share::ALONE_FOR).await;
+        // One at a time, so that a node that is merely overloaded does not spread that to the rest.
+        owner.scans.sharing.lock().await
+    };
+    let _turn = tokio::select! {
+        biased;
+        first = running.next() => {
+            return if pager.send(first?, &running).await { pager.drain(running).await } else { Ok(()) };
+        }
+        turn = turn_to_share => turn,
+    };
+    drop(running);
+    if !run.memtables.is_empty() {
+        let pin = keep(owner, &open, flushed(owner, &open).await?);
+        pager.stamp = pin.stamp;
+        run = Run::of(owner, &open.scan, pin)?;
+    }
+    let mut frames = share::frames(owner, &run, helpers);
+    while let Some(frame) = frames.try_next().await? {
+        pager.page(Some(frame), false).await;
+    }
+    pager.page(None, true).await;
+    Ok(())
+}
+
+/// Scans segments for their shard's owner, which keeps them from being deleted meanwhile.
+pub(super) async fn help(owner: &Owner, help: Help, replies: &mpsc::Sender<Reply>) -> Result<(), Reply> {
+    let _turn = owner.scans.helping.try_lock().map_err(|_| Reply::Busy)?;
+    let Help { database, hashes, scan, .. } = help;
+    scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
+    let listings = Listing::decode_all(&help.segments).map_err(|error| Reply::Failed(error.to_string()))?;
+    let stored = |listing| Arc::new(StoredSegment::new(owner.cache.clone(), database, listing));
+    let run = Run {
+        scan,
+        database,
+        hashes,
+        segments: listings.into_iter().map(stored).collect(),
+        memtables: vec![],
+    };
+    Pager { replies, run: owner.env.random(), stamp: Sequence(0) }.drain(run.start(owner)).await
+}
+
+/// Exactly the tenure that the asker names. An earlier one may lack writes that the query must see.
+pub(super) async fn serving(owner: &Arc<Owner>, id: (ShardId, Epoch)) -> Result<Arc<Tenure>, Reply> {
+    let moved = || Reply::Moved(owner.log.current().sequence());
+    let tenure =
+        owner.tenure(id).await.map_err(|error| Reply::Retry(error.to_string()))?.ok_or_else(moved)?;
+    let reached = timeout(PATIENCE, tenure.reached(Phase::Serving)).await;
+    reached
+        .map_err(|_| Reply::Retry("its owner has not finished taking it over".into()))?
+        .map_err(|_| moved())?;
+    Ok(tenure)
+}
+
+/// A snapshot of segments only. What reaches a memtable after this flush began is newer than the query.
+async fn flushed(owner: &Arc<Owner>, open: &Open) -> Result<Pin, Reply> {
+    let tenure = serving(owner, (open.shard, open.epoch)).await?;
+    match timeout(PATIENCE, flush::spawn(owner, &tenure)).await {
+        Ok(Ok(Ok(()))) => Ok(Pin { memtables: Vec::new(), ..tenure.pin() }),
+        _ => Err(Reply::Retry("it could not be flushed for a shared scan".into())),
+    }
+}
+
+/// Keeps a snapshot for the query's next scan, if it may have to plan again.
+fn keep(owner: &Owner, open: &Open, pin: Pin) -> Pin {
+    if pin.stamp > open.keep_above {
+        owner.scans.pins.lock().insert(super::pin_key(open), (pin.clone(), Instant::now()));
+    }
+    pin
+}
+
+impl Run {
+    fn of(owner: &Owner, scan: &Scan, Pin { shard, segments, memtables, .. }: Pin) -> Result<Self, Reply> {
+        scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
+        // Asked after pinning: a flush or compaction that left out the table's rows knew of its drop.
+        if owner.log.current().is_table_dropped(shard.database, scan.table) {
+            return Err(Reply::Dropped);
+        }
+        let hashes = shard.range.hashes_of(scan.table);
+        let hashes = hashes.ok_or_else(|| Reply::Failed("a scan names a shard without its table".into()))?;
+        let relevant =
+            |segment: &&Arc<StoredSegment>| segment.listing.summary.may_hold(scan.table, scan.time);
+        let segments = segments.iter().filter(relevant).cloned().collect();
+        Ok(Self { scan: scan.clone(), database: shard.database, hashes, segments, memtables })
+    }
+
+    pub fn within(mut self, time: TimeRange) -> Self {
+        self.scan.time = time;
+        self.segments.retain(|segment| segment.listing.summary.time.overlaps(time));
+        self
+    }
+
+    pub fn start(self, owner: &Owner) -> Running {
+        let Self { scan, hashes, segments, memtables, .. } = self;
+        let for_engine = segments.iter().map(StoredSegment::for_engine).collect();
+        Running { execution: owner.engine.scan(scan, hashes, for_engine, memtables), segments }
+    }
+}
+
+impl Running {
+    pub async fn next(&mut self) -> Result<Option<Frame>, Reply> {
+        let error = match self.execution.next().await {
+            Ok(frame) => return Ok(frame),
+            Err(error) => error,
+        };
+        StoredSegment::distrust(&self.segments, &error).await;
+        if matches!(error, SegmentError::Gone | SegmentError::Unavailable(_)) {
+            return Err(Reply::Retry(error.to_string()));
+        }
+        tracing::error!(%error, "a scan failed");
+        Err(Reply::Failed(error.to_string()))
+    }
+}
+
+impl Pager<'_> {
+    async fn drain(&self, mut running: Running) -> Result<(), Reply> {
+        while self.send(running.next().await?, &running).await {}
+        Ok(())
+    }
+
+    /// Returns whether more pages follow.
+    fn send(&self, frame: Option<Frame>, running: &Running) -> impl Future<Output = bool> + use<'_> {
+        let last = frame.is_none() || running.execution.is_finished();
+        async move {
+            self.page(frame, last).await;
+            !last
+        }
+    }
+
+    /// Waits while the asker is a page behind. If the cursor is closed, this task is about to be dropped.
+    async fn page(&self, frame: Option<Frame>, last: bool) {
+        let _ = self.replies.send(Reply::Page(Page { run: self.run, stamp: self.stamp, frame, last })).await;
+    }
+}
