@@ -1,5 +1,6 @@
 //! The `windlass` command.
 
+mod catalog;
 mod client;
 mod daemon;
 mod logging;
@@ -38,6 +39,8 @@ enum Command {
     Table(admin::Args<admin::Table>),
     /// Watch and steer a rolling upgrade
     Upgrade(upgrade::Args),
+    /// Print and verify the catalog log and its checkpoint
+    Catalog(catalog::Args),
     /// Copy the bucket to a folder, while the cluster runs
     Backup(BackupArgs),
     /// Fill an empty bucket from a backup
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
         Command::Database(args) => on_this_thread(admin::database(args)),
         Command::Table(args) => on_this_thread(admin::table(args)),
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
+        Command::Catalog(args) => on_this_thread(catalog::run(args)),
         Command::Backup(args) => on_this_thread(copy(windlass_store::backup(&args))),
         Command::Restore(args) => on_this_thread(copy(windlass_store::restore(&args))),
     };

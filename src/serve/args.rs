@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use humantime::parse_duration;
+use windlass_base::ClusterId;
 use windlass_blob::s3::S3Args;
 use windlass_node::NodeConfig;
 use windlass_shard::PutBudget;
@@ -21,6 +22,10 @@ pub struct Args {
     /// A folder for the disk cache. Nothing is lost with it [default: cache in memory only]
     #[arg(long, env = "WINDLASS_DIR")]
     pub dir: Option<PathBuf>,
+
+    /// Refuse a bucket that does not hold this cluster [default: the one that --dir was last used with]
+    #[arg(long, env = "WINDLASS_CLUSTER_ID", value_parser = super::identity::parse)]
+    pub cluster_id: Option<ClusterId>,
 
     /// All the memory that the node may use
     #[arg(long, env = "WINDLASS_MEMORY", default_value = "2GiB")]

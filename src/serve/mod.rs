@@ -1,6 +1,7 @@
 //! `windlass serve`: one database node.
 
 mod args;
+mod identity;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -21,6 +22,7 @@ use windlass_sql::{Engine, Limits};
 use windlass_store::tls_configs;
 
 pub use self::args::Args;
+use self::identity::Identity;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// Bulk work has threads of its own, and each further worker adds wake-ups to every request.
@@ -70,6 +72,8 @@ async fn serve(args: Args) -> Result<()> {
     tracing::info!(name, url, version = VERSION, "starting");
     let mut config = NodeConfig::new(name, url, VERSION.into(), memory.node);
     config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));
+    let identity = Identity::recall(args.cluster_id, args.dir.as_deref())?;
+    config.log.cluster = identity.expected;
     args.tuning.apply(&mut config);
     let node = Node::start(&env, bucket, network, config);
 
@@ -79,8 +83,20 @@ async fn serve(args: Args) -> Result<()> {
     let server = Server::new(&env, node.clone(), Engine::new(&env, limits), config);
     tokio::select! {
         () = server.run(listener, stop) => Ok(()),
-        fatal = node.fatal() => Err(fatal.into()),
+        error = watch(&node, &identity) => Err(error),
     }
+}
+
+/// Notes the cluster once the node has joined it, and returns why the node cannot go on.
+async fn watch(node: &Node, identity: &Identity) -> anyhow::Error {
+    match (node.joined().await, identity.expected) {
+        (Ok(session), _) => identity.remember(session.log.current().cluster()),
+        (Err(fatal), Some(cluster)) if fatal.0.contains(&cluster.to_string()) => {
+            return anyhow::anyhow!("{fatal}; {}", identity.advice);
+        }
+        (Err(_), _) => {}
+    }
+    node.fatal().await.into()
 }
 
 /// Resolves to the grace time once the process is told to stop.

@@ -39,6 +39,8 @@ async fn databases_tables_and_the_level_are_managed_from_the_command_line() {
     command("database drop grid").await.ok();
     assert!(command("database drop grid").await.failed().contains("not found"));
 
+    assert!(command("catalog verify --dir .").await.ok().contains("every link holds"));
+
     assert!(command("upgrade hold").await.ok().contains("on hold"));
     assert_eq!(cluster.get(1, "/api/cluster").await.json()["held"], true);
     command("upgrade resume").await.ok();

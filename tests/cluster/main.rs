@@ -2,10 +2,12 @@
 //!
 //! With `WINDLASS_MINIO` set to a MinIO binary, the clusters keep their data there.
 
+mod buckets;
 mod cases;
 mod commands;
 mod http;
 mod limits;
+mod promises;
 mod restarts;
 mod support;
 mod tls;

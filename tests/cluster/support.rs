@@ -1,7 +1,7 @@
 //! A cluster, and short ways to talk to it.
 
 use std::ops::Deref;
-use std::path::Path;
+use std::path::PathBuf;
 use std::process::Stdio;
 
 use reqwest::header::HeaderMap;
@@ -10,16 +10,16 @@ use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use windlass_harness::{Cluster, Minio, Options};
+use windlass_harness::{Cluster, Minio, Options, Role};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_windlass");
 
 /// Each cluster is up to nine processes, and the machine may have two cores.
-static ROOM: Semaphore = Semaphore::const_new(2);
+pub static ROOM: Semaphore = Semaphore::const_new(2);
 
 pub struct Fixture {
     cluster: Cluster,
-    _minio: Option<Minio>,
+    own_minio: Option<Minio>,
     _room: SemaphorePermit<'static>,
 }
 
@@ -87,6 +87,10 @@ pub async fn run(command: &mut Command, input: &[u8]) -> Ran {
     Ran { succeeded: output.status.success(), stdout: text(&output.stdout), stderr: text(&output.stderr) }
 }
 
+pub fn minio() -> Option<PathBuf> {
+    std::env::var_os("WINDLASS_MINIO").map(PathBuf::from)
+}
+
 pub fn gzip(bytes: &[u8]) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
     std::io::Write::write_all(&mut encoder, bytes).unwrap();
@@ -101,12 +105,30 @@ impl Fixture {
 
     pub async fn with(mut options: Options) -> Self {
         let _room = ROOM.acquire().await.unwrap();
-        let _minio = match std::env::var_os("WINDLASS_MINIO") {
-            Some(binary) => Some(Minio::start(Path::new(&binary)).await.unwrap()),
+        let own_minio = match minio() {
+            Some(binary) => Some(Minio::start(&binary).await.unwrap()),
             None => None,
         };
-        options.s3 = _minio.as_ref().map(|minio| minio.s3.clone());
-        Self { cluster: Cluster::start(options).await.unwrap(), _minio, _room }
+        options.s3 = own_minio.as_ref().map(|minio| minio.s3.clone());
+        Self { cluster: Cluster::start(options).await.unwrap(), own_minio, _room }
+    }
+
+    /// Gives a stopped cluster's nodes an empty bucket.
+    pub async fn start_empty_store(&mut self) {
+        if let Some(binary) = minio() {
+            let s3 = self.own_minio.insert(Minio::start(&binary).await.unwrap()).s3.clone();
+            for node in self.names(Role::Node) {
+                let point = |node: &mut windlass_harness::Process| {
+                    node.set_flag("--store", &s3.url);
+                    node.env.insert("WINDLASS_STORE_SECRET_KEY".into(), s3.secret_key.clone());
+                };
+                self.edit(&node, point).unwrap();
+            }
+        }
+        for store in self.names(Role::Store) {
+            self.wipe(&store).unwrap();
+        }
+        self.names(Role::Store).iter().for_each(|store| self.spawn(store).unwrap());
     }
 
     /// A request without a token to node number `node`, counted from zero and round.
