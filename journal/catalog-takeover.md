@@ -1,0 +1,42 @@
+# Moving the coordinator's role, and what a resend can break
+
+The conditional put makes any number of committers safe for the log. It does not make resends safe for the user, nor
+stop the role from going back and forth. Both needed rules.
+
+## Stale copies
+
+A batch that timed out is sent again, and the first copy may surface later: in a paused coordinator's queue, or on a slow
+link. Every change is idempotent, but not against what happened in between. A stale `Resume` ends a later hold, and a
+stale `EnsureTable` brings a dropped table back.
+
+| Option | Verdict |
+|---|---|
+| Refuse an intent if anything was dropped since the sequence it was based on | Starves writers to a database whose tables are dropped steadily |
+| Keep request IDs in the log | Every entry pays, and checkpoints need a rule for forgetting them |
+| Bind a batch to one member and one term, and to a number that rises for each sender | Chosen. It needs only memory, and a stand-in always puts an entry, even an empty one, to end the term |
+
+**That left a hole, which the simulation found.** A dead process sends no later batch, so its delayed `Join` stayed
+valid. It replaced its own restarted successor, which exited as if a namesake had joined. `Join` now names the run it
+follows, and a live joiner that is overtaken tries again.
+
+## Who takes over
+
+The newest active member does, because a rolling restart has already passed it, so the role moves once or twice in a
+rollout instead of once for each node. The successor is a function of the catalog, so all senders pick the same one and
+there is no race to stagger.
+
+Silence alone never makes a node take the role itself. If it is the one cut off, the others cannot reach their new
+coordinator, take the role back after a time-out, and so on, with a second's stall each time. It commits as a guest.
+Only the failure detector, which asks other members first, can tell a node to take over at once.
+
+A challenger learns of entry N one get after it lands, so it loses to back-to-back puts every time. A gap after every
+entry would have cost a third of the commits. A busy coordinator instead pauses once a second, for one and a half puts.
+
+## Bugs found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| After a store outage the role moved although the coordinator was well: the sender's tail read returned just before the coordinator's put | `a_store_outage_moves_no_role` | Silence does not count if the sender's own read was slow |
+| A put into an emptied bucket wins, and the entry it leaves would have satisfied every later check | Reasoning about the check of entry N | The committer checks entry N beside its put, before it tells anybody |
+| A log with one entry deleted opened as if it ended there, and the next commit would have forked it | Rereading the start-up path | A listing runs beside the replay. Run after it, it added a round trip, which the cold-start test caught |
+| A dead process's join replaced a live one | The simulation, seed 395 of that day's version | Above |
