@@ -1,5 +1,7 @@
 //! Writing rows.
 
+use std::ops::Range;
+
 use windlass_base::{ColumnId, TableId};
 
 use crate::row::HEADER_BYTES;
@@ -9,20 +11,36 @@ use crate::{Cell, Row, Rows, Value};
 /// are cut wherever this many cells in a row are absent, which bounds a row's size by its fields.
 const MAX_GAP: usize = 4;
 
+/// Columns below this are placed by their IDs. Those above go in a list, so that the cost of a
+/// line follows its own fields even in a table of a million columns.
+const NEAR_COLUMNS: usize = 512;
+
+type CellBytes = [u8; 4];
+const ABSENT: CellBytes = [0; 4];
+
 /// The fields of the row being built, set in any order. Reusable, so that a line allocates nothing.
 #[derive(Debug)]
 pub struct Fields {
     /// By column ID. All absent outside `low..high`.
-    cells: Vec<[u8; 4]>,
-    tail: Vec<u8>,
+    near: [CellBytes; NEAR_COLUMNS],
     low: usize,
     high: usize,
+    /// In order of column ID.
+    far: Vec<(usize, CellBytes)>,
+    tail: Vec<u8>,
     present: usize,
 }
 
 impl Default for Fields {
     fn default() -> Self {
-        Self { cells: Vec::new(), tail: Vec::new(), low: usize::MAX, high: 0, present: 0 }
+        Self {
+            near: [ABSENT; NEAR_COLUMNS],
+            low: usize::MAX,
+            high: 0,
+            far: Vec::new(),
+            tail: Vec::new(),
+            present: 0,
+        }
     }
 }
 
@@ -32,12 +50,10 @@ impl Fields {
     pub fn set(&mut self, column: ColumnId, value: Value<'_>) -> bool {
         let index = column.0 as usize;
         let cell = Cell::encode(value, &mut self.tail).0.to_le_bytes();
-        if index >= self.cells.len() {
-            self.grow(index);
-        }
-        (self.low, self.high) = (self.low.min(index), self.high.max(index + 1));
         self.present += 1;
-        std::mem::replace(&mut self.cells[index], cell) == [0; 4]
+        let Some(place) = self.near.get_mut(index) else { return self.set_far(index, cell) };
+        (self.low, self.high) = (self.low.min(index), self.high.max(index + 1));
+        std::mem::replace(place, cell) == ABSENT
     }
 
     /// The number of fields set.
@@ -50,22 +66,26 @@ impl Fields {
     }
 
     pub fn clear(&mut self) {
-        self.cells[self.low.min(self.high)..self.high].fill([0; 4]);
+        self.near[self.low.min(self.high)..self.high].fill(ABSENT);
+        self.far.clear();
         self.tail.clear();
         (self.low, self.high, self.present) = (usize::MAX, 0, 0);
     }
 
-    #[cold]
-    fn grow(&mut self, index: usize) {
-        self.cells.resize(index + 1, [0; 4]);
+    #[inline(never)]
+    fn set_far(&mut self, index: usize, cell: CellBytes) -> bool {
+        let place = match self.far.last() {
+            Some(last) if last.0 >= index => self.far.binary_search_by_key(&index, |far| far.0).err(),
+            _ => Some(self.far.len()),
+        };
+        place.map(|place| self.far.insert(place, (index, cell))).is_some()
     }
 
-    /// The ranges of column IDs to store.
-    fn runs(&self) -> impl Iterator<Item = std::ops::Range<usize>> {
+    fn near_runs(&self) -> impl Iterator<Item = Range<usize>> {
         let mut next = self.low;
-        let dense = self.high.saturating_sub(self.low) <= self.present * MAX_GAP;
+        let dense = self.high.saturating_sub(self.low) <= (self.present - self.far.len()) * MAX_GAP;
         std::iter::from_fn(move || {
-            let present = |&index: &usize| self.cells[index] != [0; 4];
+            let present = |&index: &usize| self.near[index] != ABSENT;
             let start = (next..self.high).find(present)?;
             next = if dense { self.high } else { start + 1 };
             while let Some(index) = (next..self.high.min(next + MAX_GAP)).find(present) {
@@ -73,6 +93,30 @@ impl Fields {
             }
             Some(start..next)
         })
+    }
+
+    fn far_runs(&self) -> impl Iterator<Item = (Range<usize>, &[(usize, CellBytes)])> {
+        self.far.chunk_by(|a, b| b.0 - a.0 <= MAX_GAP).map(|run| (run[0].0..run[run.len() - 1].0 + 1, run))
+    }
+
+    /// Appends the runs, the cells and the tail. Returns the number of runs.
+    fn write(&self, out: &mut Vec<u8>) -> usize {
+        let mut run_count = 0;
+        for run in self.near_runs().chain(self.far_runs().map(|(run, _)| run)) {
+            out.extend_from_slice(&(run.start as u64 | (run.len() as u64) << 32).to_le_bytes());
+            run_count += 1;
+        }
+        for run in self.near_runs() {
+            out.extend_from_slice(self.near[run].as_flattened());
+        }
+        for (run, present) in self.far_runs() {
+            let start = out.len();
+            out.resize(start + run.len() * size_of::<CellBytes>(), 0);
+            let cells = out[start..].as_chunks_mut().0;
+            present.iter().for_each(|&(index, cell)| cells[index - run.start] = cell);
+        }
+        out.extend_from_slice(&self.tail);
+        run_count
     }
 }
 
@@ -108,15 +152,7 @@ impl RowsBuilder {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
         self.bytes.extend_from_slice(key);
-        let mut run_count = 0usize;
-        for run in fields.runs() {
-            self.bytes.extend_from_slice(&(run.start as u64 | (run.len() as u64) << 32).to_le_bytes());
-            run_count += 1;
-        }
-        for run in fields.runs() {
-            self.bytes.extend_from_slice(fields.cells[run].as_flattened());
-        }
-        self.bytes.extend_from_slice(&fields.tail);
+        let run_count = fields.write(&mut self.bytes);
 
         let length = u32::try_from(self.bytes.len() - start).expect("a row is under 4 GiB");
         let header = &mut self.bytes[start..][..HEADER_BYTES];

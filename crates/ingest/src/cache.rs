@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
-use windlass_base::{DatabaseId, HashMap, Hasher, Sequence};
+use windlass_base::{ColumnId, DatabaseId, HashMap, Hasher, Sequence};
 use windlass_catalog::{Database, TableSchema};
 use windlass_line::{Layout, Layouts};
 
-/// Fixed, so that what is evicted does not depend on the machine.
-const LOCK_SHARDS: usize = 32;
+/// Fixed, so that what is evicted does not depend on the machine. Few, because a layout must fit in one.
+const LOCK_SHARDS: usize = 4;
 const TYPICAL_LAYOUT_BYTES: usize = 2 << 10;
 const ENTRY_OVERHEAD_BYTES: usize = 200;
 
@@ -25,9 +25,9 @@ pub(crate) struct LayoutCache {
 pub(crate) struct Entry {
     pub layout: Layout,
     table: Arc<str>,
-    /// Of the schema it was built from.
-    version: Sequence,
-    /// Its database's last invalidation at that time, or an earlier one.
+    /// It has every column below this.
+    next_column: ColumnId,
+    /// Its database's last invalidation when it was built, or an earlier one.
     era: Sequence,
 }
 
@@ -78,19 +78,18 @@ impl LayoutCache {
     /// The layout of `schema`, which was loaded no earlier than `database`.
     pub fn arrange(&self, database: &Database, schema: &TableSchema) -> Arc<Entry> {
         let name = schema.name.as_bytes();
-        let current =
-            |entry: &Arc<Entry>| entry.layout.table() == schema.id && entry.version >= schema.version;
-        self.get(database, name).filter(current).unwrap_or_else(|| {
-            let columns = schema.columns().map(|column| (column.name, column.id, column.kind));
-            let entry = Arc::new(Entry {
-                layout: Layout::new(schema.id, columns, self.seed),
-                table: schema.name.clone(),
-                version: schema.version,
-                era: database.invalidated,
-            });
-            self.entries.insert(Key(database.id, name.into()), entry.clone());
-            entry
-        })
+        let cached = self.get(database, name).filter(|entry| entry.layout.table() == schema.id);
+        let columns = |first| schema.columns_from(first).map(|column| (column.name, column.id, column.kind));
+        let layout = match cached {
+            Some(entry) if entry.next_column >= schema.next_column() => return entry,
+            // Any change but the adding of columns would have begun a new era.
+            Some(entry) => entry.layout.with(columns(entry.next_column)),
+            None => Layout::new(schema.id, self.seed).with(columns(ColumnId(0))),
+        };
+        let (table, next_column) = (schema.name.clone(), schema.next_column());
+        let entry = Arc::new(Entry { layout, table, next_column, era: database.invalidated });
+        self.entries.insert(Key(database.id, name.into()), entry.clone());
+        entry
     }
 }
 

@@ -103,7 +103,7 @@ fn learn_schemas(requests: &Requests) -> BTreeMap<usize, Tables> {
             .entry(database)
             .or_default()
             .0
-            .insert(table.as_bytes().into(), Layout::new(TableId(1), columns, 0));
+            .insert(table.as_bytes().into(), Layout::new(TableId(1), 0).with(columns));
     }
     databases
 }

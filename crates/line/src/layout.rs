@@ -8,7 +8,7 @@
 //! three flat arrays, two of them read front to back.
 
 use std::hash::Hasher;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use foldhash::SharedSeed;
 use foldhash::fast::FoldHasher;
@@ -28,7 +28,7 @@ pub struct Layout {
     /// Each name as a line would spell it, then `=`. [`WINDOW`] bytes of padding end it.
     spellings: Box<[u8]>,
     /// Slot numbers by the hash of their spelling, probed linearly; zero is vacant.
-    index: Box<[u16]>,
+    index: Box<[u32]>,
     seed: u64,
 }
 
@@ -40,41 +40,55 @@ pub(crate) struct Slot {
     /// The length of the spelling, with its `=`.
     length: u16,
     /// Only ever a guess, so threads may race on it.
-    next: AtomicU16,
+    next: AtomicU32,
 }
 
 impl Layout {
-    /// Arranges `columns`, best given in the order that lines use. `seed` keys the hash table, so
-    /// that names cannot be chosen to collide.
-    ///
-    /// # Panics
-    /// If there are 65,535 columns or more.
-    pub fn new<'a>(
-        table: TableId,
-        columns: impl IntoIterator<Item = (&'a str, ColumnId, ColumnKind)>,
-        seed: u64,
-    ) -> Self {
-        let mut spellings = vec![b'\n'];
+    /// A layout without columns. `seed` keys its hash table, so that names cannot be chosen to collide.
+    pub fn new(table: TableId, seed: u64) -> Self {
         let start = Slot { column: ColumnId(0), kind: ColumnKind::Tag, offset: 0, length: 1, next: 0.into() };
-        let mut slots = vec![start];
+        Self { table, slots: [start].into(), spellings: [b'\n'; 1 + WINDOW].into(), index: [0].into(), seed }
+    }
+
+    /// A copy with more columns, best given in the order that lines use. It keeps what has been
+    /// learnt, and the old columns are only copied, which matters when a wide table keeps growing.
+    #[must_use]
+    pub fn with<'a>(&self, columns: impl IntoIterator<Item = (&'a str, ColumnId, ColumnKind)>) -> Self {
+        let (old_spellings, padding) = self.spellings.split_at(self.spellings.len() - WINDOW);
+        let (mut slots, mut spellings) = (Vec::new(), Vec::new());
         for (name, column, kind) in columns {
-            let offset = spellings.len();
+            let start = spellings.len();
             spell(name.as_bytes(), &mut spellings);
-            if !reads_back(&spellings[offset..], name) {
-                spellings.truncate(offset);
+            if !reads_back(&spellings[start..], name) {
+                spellings.truncate(start);
                 continue;
             }
-            let number = u16::try_from(slots.len()).expect("a table has under 65,535 columns");
-            *slots[usize::from(number) - 1].next.get_mut() = number;
-            let length = (spellings.len() - offset) as u16;
-            slots.push(Slot { column, kind, offset: offset as u32, length, next: 0.into() });
+            let offset = u32::try_from(old_spellings.len() + start).expect("a table's names are under 4 GiB");
+            let next = ((self.slots.len() + slots.len() + 1) as u32).into();
+            slots.push(Slot { column, kind, offset, length: (spellings.len() - start) as u16, next });
         }
-        spellings.extend_from_slice(&[0; WINDOW]);
-        let index = vec![0; (slots.len() * 2).next_power_of_two()].into();
-        let mut layout = Self { table, slots: slots.into(), spellings: spellings.into(), index, seed };
-        for number in 1..layout.slots.len() {
+        if let Some(last) = slots.last() {
+            last.next.store(0, Relaxed);
+        }
+        let copy = |slot: &Slot| Slot { next: slot.next.load(Relaxed).into(), ..*slot };
+        let slots: Box<[_]> = self.slots.iter().map(copy).chain(slots).collect();
+        if slots.len() > self.slots.len() {
+            let _ = slots[self.slots.len() - 1].next.compare_exchange(
+                0,
+                self.slots.len() as u32,
+                Relaxed,
+                Relaxed,
+            );
+        }
+        let (index, indexed) = match (slots.len() * 3 / 2).next_power_of_two() {
+            size if size == self.index.len() => (self.index.clone(), self.slots.len()),
+            size => (vec![0; size].into(), 1),
+        };
+        let spellings = [old_spellings, &spellings, padding].concat().into();
+        let mut layout = Self { slots, spellings, index, ..*self };
+        for number in indexed..layout.slots.len() {
             let vacant = layout.probe(layout.spelling(&layout.slots[number]));
-            layout.index[vacant] = number as u16;
+            layout.index[vacant] = number as u32;
         }
         layout
     }
@@ -94,8 +108,8 @@ impl Layout {
     }
 
     #[inline(always)]
-    pub(crate) fn slot(&self, number: u16) -> &Slot {
-        &self.slots[usize::from(number)]
+    pub(crate) fn slot(&self, number: u32) -> &Slot {
+        &self.slots[number as usize]
     }
 
     /// If the column that last followed `previous` is named at `at`: its slot, and where its value starts.
@@ -113,18 +127,18 @@ impl Layout {
     }
 
     /// Makes `number` the guess after `previous`.
-    pub(crate) fn learn(&self, previous: &Slot, number: u16) {
+    pub(crate) fn learn(&self, previous: &Slot, number: u32) {
         previous.next.store(number, Relaxed);
     }
 
     /// Finds a column by text that ends in `=`, if it is spelt the usual way.
     #[inline]
-    pub(crate) fn find_spelling(&self, spelling: &[u8]) -> Option<u16> {
+    pub(crate) fn find_spelling(&self, spelling: &[u8]) -> Option<u32> {
         Some(self.index[self.probe(spelling)]).filter(|&number| number != 0)
     }
 
     /// Finds a column by its unescaped name.
-    pub(crate) fn find_name(&self, name: &[u8], scratch: &mut Vec<u8>) -> Option<u16> {
+    pub(crate) fn find_name(&self, name: &[u8], scratch: &mut Vec<u8>) -> Option<u32> {
         scratch.clear();
         spell(name, scratch);
         self.find_spelling(scratch)

@@ -7,8 +7,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use windlass_base::{ColumnId, DatabaseId, Epoch, Incarnation, Sequence, ShardId, TableId};
 use windlass_batch::{
-    Batch, BatchId, Cause, Row, Rows, RowsBuilder, SeriesKey, Value, Verdict, WriteReply, WriteRequest,
-    series_hash,
+    Batch, BatchId, Cause, Fields, Row, Rows, RowsBuilder, SeriesKey, Value, Verdict, WriteReply,
+    WriteRequest, series_hash,
 };
 
 fn random_value(rng: &mut SmallRng) -> Value<'static> {
@@ -52,9 +52,10 @@ fn sample_request() -> WriteRequest {
 fn dense_and_sparse_rows_read_back() {
     let mut rng = SmallRng::seed_from_u64(1);
     for _ in 0..2_000 {
-        let width = [8, 60, 2_000][rng.random_range(0..3)];
+        let width = [8, 60, 540, 2_000][rng.random_range(0..4)];
+        let floor = if width == 540 { 490 } else { 0 };
         let fields: BTreeMap<_, _> = (0..rng.random_range(1..40))
-            .map(|_| (ColumnId(rng.random_range(0..width)), random_value(&mut rng)))
+            .map(|_| (ColumnId(rng.random_range(floor..width)), random_value(&mut rng)))
             .collect();
         let (key, time) = (SeriesKey::encode([(ColumnId(width), "x")]), rng.random());
         let mut builder = RowsBuilder::default();
@@ -69,6 +70,14 @@ fn dense_and_sparse_rows_read_back() {
         assert!((0..=width).map(ColumnId).all(|column| row.get(column) == fields.get(&column).copied()));
         assert!(row.as_bytes().len() <= 32 + 28 * fields.len(), "size follows fields, not width");
     }
+}
+
+#[test]
+fn a_column_set_twice_is_noticed_wherever_it_lies() {
+    let mut fields = Fields::default();
+    let mut set = |column| fields.set(ColumnId(column), Value::Boolean(false));
+    assert_eq!([3, 900_000, 600, 700].map(&mut set), [true; 4]);
+    assert_eq!([3, 900_000, 600, 700].map(&mut set), [false; 4]);
 }
 
 #[test]

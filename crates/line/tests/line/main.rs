@@ -107,7 +107,12 @@ impl Database {
         let changed = *columns != before;
         if changed {
             let numbered = (0..).zip(&*columns).map(|(id, (name, kind))| (&**name, ColumnId(id), *kind));
-            self.layouts.insert(line.table.as_bytes().to_vec(), Layout::new(TableId(1), numbered, 7));
+            let table = line.table.as_bytes();
+            let layout = match self.layouts.get(table).filter(|_| columns.starts_with(&before)) {
+                Some(narrower) => narrower.with(numbered.skip(before.len())),
+                None => Layout::new(TableId(1), 7).with(numbered),
+            };
+            self.layouts.insert(table.to_vec(), layout);
         }
         changed
     }

@@ -1,9 +1,10 @@
 //! The rules that the oracle lacks or gets wrong, and the limits.
 
+use windlass_base::{ColumnId, ColumnKind, TableId};
 use windlass_line::SyntaxError::{self, *};
 use windlass_line::{
-    Clock, MAX_LINE_BYTES, MAX_LINE_COLUMNS, MAX_NAME_BYTES, MAX_STRING_BYTES, MAX_TAG_BYTES, Precision,
-    TAG_OVERHEAD_BYTES,
+    Clock, Layout, MAX_LINE_BYTES, MAX_LINE_COLUMNS, MAX_NAME_BYTES, MAX_STRING_BYTES, MAX_TAG_BYTES,
+    Precision, TAG_OVERHEAD_BYTES,
 };
 
 use crate::{CLOCK, Database, Owned, read};
@@ -102,4 +103,22 @@ fn limits_hold_exactly() {
     assert_eq!([0, 1].map(|over| error(padded(MAX_LINE_BYTES + over))), [None, Some(LineTooLong)]);
     let columns = |n| format!("m {}", (0..n).map(|i| format!("f{i}=1")).collect::<Vec<_>>().join(","));
     check(&columns, MAX_LINE_COLUMNS, TooManyColumns);
+}
+
+#[test]
+fn a_table_may_have_far_more_columns_than_a_line() {
+    let line = |first: usize| {
+        (first..first + 7_000).map(|index| format!("f{index}=1")).collect::<Vec<_>>().join(",")
+    };
+    let names: Vec<_> = (0..70_000).map(|index| format!("f{index}")).collect();
+    let columns = (0..).zip(&names).map(|(id, name)| (&**name, ColumnId(id), ColumnKind::Float));
+    let mut database = Database::default();
+    database.layouts.insert(b"m".into(), Layout::new(TableId(1), 0).with(columns));
+    let (rows, _) = database.encode(format!("m f9=1,{}", line(63_000)).as_bytes(), 0, CLOCK).unwrap();
+    assert!(
+        rows.iter()
+            .flat_map(|row| row.fields())
+            .map(|field| field.0.0)
+            .eq([9].into_iter().chain(63_000..70_000))
+    );
 }
