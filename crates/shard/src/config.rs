@@ -42,8 +42,8 @@ pub enum PutBudget {
 }
 
 impl PutBudget {
-    /// Costs $25 a month for each node on S3 Standard.
-    pub const METERED: f64 = 1.9;
+    /// Costs $24 a month for each node on S3 Standard.
+    pub const METERED: f64 = 1.7;
 }
 
 impl Config {

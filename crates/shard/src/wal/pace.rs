@@ -138,7 +138,7 @@ mod tests {
             }
             puts
         };
-        assert!((1900..1960).contains(&puts_in_1000_seconds(50 * MS)));
+        assert!((1700..1760).contains(&puts_in_1000_seconds(50 * MS)));
         assert_eq!(puts_in_1000_seconds(3 * MS), 20_000);
     }
 }

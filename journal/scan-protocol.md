@@ -1,0 +1,30 @@
+# The scan protocol
+
+## Seeing a new enough catalog in one round trip
+
+**Problem.** An owner may hold rows written under a newer catalog than the planner saw. If that catalog added a tag, two
+series look like one. The starting design pinned a snapshot first and planned afterwards, which costs every query a second
+round trip and a pin to release, for a case that needs a whole write to be acknowledged during the query's first millisecond.
+
+| Option | Why not, or why |
+|---|---|
+| Pin, then plan, then scan | Two round trips for all |
+| Hide rows whose stamp is above the query's | Correct, since they were sent after the query began. But a flush merges them with the rest, so it needs a fallback anyway |
+| Plan again from scratch | A storm can overtake every try |
+| **Scan at once, and keep the snapshot only if its stamp is too high** | Chosen. The usual query is one request and leaves no state |
+
+The first version promised one replan. That was wrong for a table on several shards: a shard whose stamp was low the first
+time keeps nothing, and can overtake the second try. After one replan the asker now has every owner keep its snapshot.
+
+## Telling a long scan from a dead owner
+
+A time-out on the first page would have to be as long as the longest aggregate. An owner instead replies "working" after a
+second, so the asker can give up on 5 s of silence whatever the scan.
+
+## Sharing long scans
+
+Segments are sorted by series key, not by hash, so cutting by hash would have every helper read every page. Parts are cut by
+time. The memtable was the obstacle: with 2% of points up to a month late it overlaps every part, and its rows must be merged
+with the segments' before filters run. Sending each helper its rows would cost an encoding as large as a flush, so the owner
+just flushes. A manifest says how many points a segment has, but not how many a filter will touch, so a scan is shared only
+after it has run alone for half a second.
