@@ -106,7 +106,7 @@ RULES: dict[str, list[Edit]] = {
     ],
     "A scan names its epoch": [
         (
-            "shard/src/scan.rs",
+            "shard/src/scan/run.rs",
             "let moved = ||",
             "let id = owner.tenures().iter().map(|it| it.id()).find(|it| it.0 == id.0).unwrap_or(id);"
             "let moved = ||",

@@ -11,7 +11,7 @@ use windlass_gather::Error;
 use windlass_ingest::{Outcome, Precision, WriteOptions};
 use windlass_log::{CommitError, LogError};
 use windlass_node::Session;
-use windlass_scan::{Column, Datum, Frame, Scan};
+use windlass_scan::{Aggregate, Column, Datum, Frame, Function, Output, Scan, TimeBucket};
 
 use crate::Sim;
 use crate::history::{Contents, Field, Line, NEVER, Place, Read, Removal, Span, Table, Tick, Write};
@@ -59,7 +59,9 @@ impl Sim {
     pub async fn read(&self, node: NodeId, table: Table) -> Result<Contents, Error> {
         let start = self.tick();
         tracing::info!(target: "sim", "query {start} to node {node}: {table}");
-        let answer = self.on(node, move |session| timeout(CLIENT_TIMEOUT, query(session, table))).await;
+        let grouped = self.world.chance(0.3);
+        let answer =
+            self.on(node, move |session| timeout(CLIENT_TIMEOUT, query(session, table, grouped))).await;
         let answer =
             answer.and_then(Result::ok).unwrap_or_else(|| Err(Error::Unavailable("no answer".into())));
         tracing::info!(target: "sim", "query {start}: {:?}", answer.as_ref().map(|contents| contents.rows.len()));
@@ -125,8 +127,9 @@ async fn remove(session: Arc<Session>, database: &str, table: Option<&str>) -> R
     session.log.commit(change).await.map(drop)
 }
 
-/// `SELECT *`, planned as the SQL engine plans it.
-async fn query(session: Arc<Session>, table: Table) -> Result<Contents, Error> {
+/// `SELECT *`, planned as the SQL engine plans it. If `grouped`, the same rows come by way of partial
+/// aggregates: sums over each series and nanosecond, in which a point counted twice would show.
+async fn query(session: Arc<Session>, table: Table, grouped: bool) -> Result<Contents, Error> {
     let query = session.reader.begin().await?;
     let Some(database) = query.catalog().database_named(table.database) else {
         return Ok(Contents::default());
@@ -135,12 +138,26 @@ async fn query(session: Arc<Session>, table: Table) -> Result<Contents, Error> {
         let Some(schema) = query.table(database.id, table.name).await? else {
             return Ok(Contents::default());
         };
-        let columns = schema.columns().map(|column| Column { id: column.id, kind: column.kind }).collect();
-        match query.scan(database.id, Scan::rows(schema.id, columns)).await {
+        let columns = tags_then_fields(&schema).map(|column| Column { id: column.id, kind: column.kind });
+        let mut scan = Scan::rows(schema.id, columns.clone().collect());
+        if grouped {
+            let (tags, fields): (Vec<_>, Vec<_>) = columns.partition(|column| column.kind == ColumnKind::Tag);
+            scan.output = Output::Aggregate {
+                group_by: tags.iter().map(|tag| tag.id).collect(),
+                bucket: Some(TimeBucket { width: 1, origin: 0 }),
+                aggregates: fields.into_iter().map(|field| Aggregate::Of(Function::Sum, field)).collect(),
+            };
+        }
+        match query.scan(database.id, scan).await {
             Err(Error::Replan) => {}
             frames => return Ok(contents(&schema, &frames?.try_collect::<Vec<_>>().await?)),
         }
     }
+}
+
+fn tags_then_fields(schema: &TableSchema) -> impl Iterator<Item = windlass_catalog::Column<'_>> + Clone {
+    let of = |tags: bool| schema.columns().filter(move |column| (column.kind == ColumnKind::Tag) == tags);
+    of(true).chain(of(false))
 }
 
 fn contents(schema: &TableSchema, frames: &[Frame]) -> Contents {
@@ -149,7 +166,7 @@ fn contents(schema: &TableSchema, frames: &[Frame]) -> Contents {
         Contents { fields: fields.map(|column| column.name.into()).collect(), rows: Vec::new() };
     for (frame, row) in frames.iter().flat_map(|frame| (0..frame.len()).map(move |row| (frame, row))) {
         let (mut place, mut values) = (Place { series: u32::MAX, time: frame.time[row] }, Vec::new());
-        for (column, vector) in schema.columns().zip(&frame.vectors) {
+        for (column, vector) in tags_then_fields(schema).zip(&frame.vectors) {
             match (vector.get(row), column.kind) {
                 (Datum::Null, _) => {}
                 (Datum::Text(series), _) => place.series = series.parse().unwrap_or(u32::MAX),

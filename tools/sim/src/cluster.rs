@@ -11,10 +11,11 @@ use windlass_base::Level;
 use windlass_blob::Bucket;
 use windlass_catalog::{Catalog, SUPPORTED_LEVEL};
 use windlass_node::{Node, NodeConfig, Session};
+use windlass_peer::Service;
 
 use crate::check::Catalogs;
 use crate::history::History;
-use crate::world::{NodeId, Process, World};
+use crate::world::{Moment, NodeId, Process, Step, Trap, World};
 
 const NODE_MEMORY_BYTES: usize = 64 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -96,6 +97,15 @@ impl Sim {
         });
         let _ = drained.await;
         process.kill();
+    }
+
+    /// Keeps new log entries from a node until the result is dropped.
+    pub fn deafen(&self, id: NodeId) -> [Trap; 3] {
+        [
+            self.world.trap(None, Moment::Before, Step::Call(Service::Log), &World::address(id)),
+            self.world.trap(id, Moment::Before, Step::Call(Service::Tail), ""),
+            self.world.trap(id, Moment::Before, Step::Get, "catalog/log/"),
+        ]
     }
 
     pub fn name(id: NodeId) -> String {

@@ -1,14 +1,15 @@
 //! The faults of a random run. Each is a task that does some harm, waits, and undoes it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use windlass_base::TableId;
-use windlass_catalog::{BASE_LEVEL, Change, Position, SUPPORTED_LEVEL};
+use windlass_catalog::{BASE_LEVEL, Change, Position, SUPPORTED_LEVEL, Shard};
 use windlass_peer::Service;
 
 use crate::Sim;
-use crate::world::{Moment, NodeId, Outage, Step};
+use crate::world::{Moment, NodeId, Outage, Step, Trap};
 
 /// Past every time-out and every delay before a deletion.
 pub const LONG_PAUSE: Duration = Duration::from_secs(90);
@@ -16,23 +17,25 @@ const LONGEST_FAULT_MILLIS: u64 = 12_000;
 /// How long a trap waits for its request.
 const AMBUSH: Duration = Duration::from_secs(3);
 
-/// The requests at which a fault is most likely to matter.
+/// The requests at which a fault is most likely to matter. The first [`SHARD_SPOTS`] race with moves.
 const TENDER_SPOTS: &[(Step, &str)] = &[
     (Step::Put, "wal/"),
+    (Step::Get, "wal/"),
+    (Step::List, "wal/"),
     (Step::Put, "manifest"),
+    (Step::Get, "manifest"),
+    (Step::Call(Service::Write), ""),
+    (Step::Call(Service::Scan), ""),
     (Step::Put, "shard/"),
     (Step::Put, "catalog/log/"),
     (Step::Put, "catalog/"),
-    (Step::Get, "catalog/log/"),
-    (Step::Get, "manifest"),
-    (Step::Get, "wal/"),
+    (Step::Get, "catalog/"),
     (Step::List, ""),
     (Step::Delete, ""),
-    (Step::Call(Service::Write), ""),
-    (Step::Call(Service::Scan), ""),
     (Step::Call(Service::Log), ""),
     (Step::Call(Service::Tail), ""),
 ];
+const SHARD_SPOTS: usize = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -43,6 +46,10 @@ pub(crate) enum Fault {
     Drain,
     /// One request is held up, perhaps after being reported as failed.
     Linger,
+    /// As `Linger`, while shards move under the request and some nodes do not hear of it.
+    Overtake,
+    /// A node gets no new log entries.
+    Deafen,
     Partition,
     StoreOutage,
     ClockJump,
@@ -56,7 +63,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 15] = {
+    pub const ALL: [Self; 17] = {
         use Fault::*;
         [
             Crash,
@@ -65,6 +72,8 @@ impl Fault {
             LongPause,
             Drain,
             Linger,
+            Overtake,
+            Deafen,
             Partition,
             StoreOutage,
             ClockJump,
@@ -105,11 +114,12 @@ impl Fault {
                 restart_after(&sim, &[node], lasts).await;
             }
             Self::Linger => {
-                let (step, target) = world.pick(TENDER_SPOTS);
-                let trap =
-                    world.trap(None, world.pick(&[Moment::Before, Moment::After]), step, target).once();
-                let trap = if world.chance(0.5) { trap.failing() } else { trap };
-                let _ = timeout(AMBUSH, trap.sprung()).await;
+                let _trap = ambush(&sim, TENDER_SPOTS).await;
+                sleep(lasts).await;
+            }
+            Self::Overtake => overtake(&sim).await,
+            Self::Deafen => {
+                let _deaf = sim.deafen(node);
                 sleep(lasts).await;
             }
             Self::Partition => partition(&sim, &some(), lasts).await,
@@ -164,6 +174,49 @@ impl Fault {
             _ => Change::Raise { level: SUPPORTED_LEVEL, despite_hold: true },
         })
     }
+}
+
+/// Catches one request of any node at one of `spots`.
+async fn ambush(sim: &Sim, spots: &[(Step, &str)]) -> Trap {
+    let world = &sim.world;
+    let (step, target) = world.pick(spots);
+    let trap = world.trap(None, world.pick(&[Moment::Before, Moment::After]), step, target).once();
+    let trap = if world.chance(0.3) { trap.failing() } else { trap };
+    let _ = timeout(AMBUSH, trap.sprung()).await;
+    trap
+}
+
+/// Most races need all of these at once, which independent faults would take millions of seeds to hit.
+async fn overtake(sim: &Sim) {
+    let world = &sim.world;
+    let trap = ambush(sim, if world.chance(0.7) { &TENDER_SPOTS[..SHARD_SPOTS] } else { TENDER_SPOTS }).await;
+    let (before, nodes) = (sim.catalog(), sim.nodes());
+    let coordinates = |&&node: &&NodeId| {
+        before.member_named(&Sim::name(node)).map(|it| it.incarnation) == before.coordinator()
+    };
+    let admin = nodes.iter().find(coordinates).copied().unwrap_or(0);
+    let deaf: Vec<_> = nodes
+        .iter()
+        .filter(|&&node| node != admin && world.chance(0.4))
+        .map(|&node| sim.deafen(node))
+        .collect();
+    // Every shard goes away and, half the time, back.
+    for back in [false, true].into_iter().take(world.range(1..=2)) {
+        let catalog = sim.catalog();
+        let members: Vec<_> = catalog.members().collect();
+        let assign = |shard: &Arc<Shard>| {
+            let former =
+                before.shard(shard.id).and_then(|shard| catalog.member(shard.owner?)).filter(|_| back);
+            let member = former.or_else(|| (!members.is_empty()).then(|| world.pick(&members)))?;
+            let (owner, home) = (member.incarnation, Some(member.name.clone()));
+            Some(Change::Assign { shard: shard.id, expected: shard.epoch, owner, home })
+        };
+        let _ = sim.commit(admin, catalog.shards().filter_map(assign).collect::<Vec<_>>()).await;
+        sleep(world.any_scale(3_000)).await;
+    }
+    drop(trap);
+    sleep(world.any_scale(500)).await;
+    drop(deaf);
 }
 
 /// Strikes at once, or while one of the node's requests is in the air.

@@ -2,7 +2,8 @@
 //!
 //! Most seeds are a *storm*: random settings, a random subset of the faults, and clients throughout.
 //! Leaving faults out matters as much as putting them in, since a crash every second would never let
-//! a compaction finish. One seed in eight is an *upgrade*, with no faults and no failed request.
+//! a compaction finish. One seed in eight is an *upgrade*, with no faults and no failed request, and
+//! another has exactly *one failure*, which the rest of the cluster must hide.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -19,7 +20,7 @@ use crate::Sim;
 use crate::faults::{Fault, LONG_PAUSE};
 use crate::history::Place;
 use crate::workload::{FLEETING, LASTING, Workload};
-use crate::world::Weather;
+use crate::world::{Outage, Weather};
 
 /// How long a healed cluster may take to serve everything again.
 const RECOVERY: Duration = Duration::from_secs(60);
@@ -29,10 +30,10 @@ const CLEAN_UP: Duration = Duration::from_secs(600);
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
-    if seed.is_multiple_of(8) {
-        upgrade(&sim).await
-    } else {
-        storm(&sim).await
+    match seed % 8 {
+        0 => upgrade(&sim).await,
+        4 => one_failure(&sim).await,
+        _ => storm(&sim).await,
     }
     recover(&sim).await;
     if sim.world.chance(0.25) {
@@ -54,6 +55,7 @@ fn choose_settings(sim: &Sim) {
     config.shards.deletion_delay = Duration::from_millis(world.pick(&[0, 1_000, 30_000]));
     config.shards.index_cache_bytes = world.pick(&[1, 1 << 20]);
     config.shards.memory_cache_bytes = world.pick(&[1, 1 << 20]);
+    config.shards.shared_scan_points = world.pick(&[1, 1 << 30]);
     config.cluster.split_above = world.pick(&[1, 50_000]);
     let mut weather = Weather { lax_swaps: world.chance(0.3), ..Weather::default() };
     weather.store_latency = world.pick(&[0..=2, 1..=10, 5..=40]);
@@ -81,8 +83,12 @@ async fn storm(sim: &Sim) {
     faults.push(Fault::Move);
 
     let end = Instant::now() + world.millis(4_000..=16_000);
-    let workload =
-        Workload { think: world.pick(&[100, 400, 1_500]), drops: world.chance(0.5), strict: false };
+    let workload = Workload {
+        think: world.pick(&[100, 400, 1_500]),
+        drops: world.chance(0.5),
+        strict: false,
+        avoid: None,
+    };
     let mut tasks = JoinSet::new();
     for _ in 0..world.range(2..=4) {
         tasks.spawn(workload.client(sim.clone(), move |now| now > end));
@@ -102,6 +108,45 @@ async fn storm(sim: &Sim) {
     *world.weather() = calm;
 }
 
+/// One node is lost, and clients of the others must not notice. Or the store is lost for a while. Either
+/// way no healthy node may be evicted.
+async fn one_failure(sim: &Sim) {
+    const LASTS: Duration = Duration::from_secs(10);
+    let world = &sim.world;
+    sim.start_cluster(world.range(3..=6), SUPPORTED_LEVEL).await;
+    let (nodes, before, failure) = (sim.nodes(), sim.catalog(), world.range(0..5));
+    let victim = (failure < 4).then(|| world.pick(&nodes));
+    let (mut clients, end) = (JoinSet::new(), Instant::now() + LASTS);
+    for _ in 0..3 {
+        let workload = Workload { think: 400, drops: false, strict: victim.is_some(), avoid: victim };
+        clients.spawn(workload.client(sim.clone(), move |now| now > end));
+    }
+    sleep(world.millis(0..=4_000)).await;
+    let links = || {
+        victim
+            .into_iter()
+            .flat_map(|victim| nodes.iter().flat_map(move |&other| [(victim, other), (other, victim)]))
+    };
+    let process = sim.instance(victim.unwrap_or(0)).process;
+    tracing::info!(target: "sim", "failure {failure} strikes {victim:?}");
+    match failure {
+        0 => process.kill(),
+        1 => process.pause(),
+        2 => world.wires.cut(links()),
+        3 => world.wires.cut(links().skip(world.range(0..2)).step_by(2)),
+        _ => world.store.set_outage(sim.nodes(), Some(world.pick(&[Outage::Refusing, Outage::Silent]))),
+    }
+    clients.join_all().await;
+    process.resume();
+    world.wires.mend(links());
+    world.store.set_outage(sim.nodes(), None);
+    sleep(LASTS / 2).await;
+    let healthy = before.members().filter(|member| victim.map(Sim::name).as_ref() != Some(&member.name));
+    for member in healthy.filter(|member| sim.catalog().has_departed(member.incarnation)) {
+        world.violate(format_args!("failover: {} was healthy and was evicted", member.name));
+    }
+}
+
 /// Rolls forward, perhaps back and forward again, and raises the level, all under load.
 async fn upgrade(sim: &Sim) {
     let world = &sim.world;
@@ -109,7 +154,7 @@ async fn upgrade(sim: &Sim) {
     let done = Arc::new(AtomicBool::new(false));
     let mut clients = JoinSet::new();
     for done in [(); 3].map(|()| done.clone()) {
-        let workload = Workload { think: 200, drops: false, strict: true };
+        let workload = Workload { think: 200, drops: false, strict: true, avoid: None };
         clients.spawn(workload.client(sim.clone(), move |_| done.load(Relaxed)));
     }
     if world.chance(0.5) {

@@ -8,6 +8,7 @@ use windlass_ingest::Outcome;
 
 use crate::Sim;
 use crate::history::{Field, Line, Place, Table};
+use crate::world::NodeId;
 
 /// Never dropped, so every check applies in full.
 pub const LASTING: [Table; 3] = [
@@ -31,6 +32,8 @@ pub(crate) struct Workload {
     pub drops: bool,
     /// Whether requests go only to ready nodes, and must all succeed.
     pub strict: bool,
+    /// A node that gets no requests.
+    pub avoid: Option<NodeId>,
 }
 
 impl Workload {
@@ -38,11 +41,14 @@ impl Workload {
     pub async fn client(self, sim: Sim, until: impl Fn(Instant) -> bool) {
         let world = &sim.world;
         while !until(Instant::now()) {
-            let nodes = if self.strict || world.chance(0.8) { sim.ready_nodes() } else { sim.nodes() };
+            let mut nodes = if self.strict || world.chance(0.8) { sim.ready_nodes() } else { sim.nodes() };
+            nodes.retain(|&node| Some(node) != self.avoid);
             if !nodes.is_empty() {
                 let node = world.pick(&nodes);
                 if let Some(failure) = self.request(&sim, node).await.filter(|_| self.strict) {
-                    world.violate(format_args!("P7: a request to ready node {node} failed: {failure}"));
+                    let promise = if self.avoid.is_some() { "failover" } else { "P7" };
+                    world
+                        .violate(format_args!("{promise}: a request to ready node {node} failed: {failure}"));
                 }
             }
             sleep(world.any_scale(self.think)).await;
@@ -50,7 +56,7 @@ impl Workload {
     }
 
     /// Gives the reason if the request fails.
-    async fn request(self, sim: &Sim, node: usize) -> Option<String> {
+    async fn request(self, sim: &Sim, node: NodeId) -> Option<String> {
         let world = &sim.world;
         let table = if world.chance(0.25) { world.pick(&FLEETING) } else { world.pick(&LASTING) };
         if self.drops && world.chance(0.03) {

@@ -12,11 +12,9 @@ use tokio::time::sleep;
 use windlass_base::Level;
 use windlass_catalog::{Change, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
-use windlass_peer::Service;
 use windlass_sim::Sim;
 use windlass_sim::history::{Place, Table};
-use windlass_sim::world::Moment::Before;
-use windlass_sim::world::{NodeId, Step, Trap, World};
+use windlass_sim::world::NodeId;
 
 /// The first owner of the only shard.
 const A: NodeId = 0;
@@ -108,14 +106,6 @@ impl Stage {
 
     async fn flush(&self, node: NodeId) {
         self.on(node, async |session| session.shards.flush_all().await).await;
-    }
-
-    /// Keeps new log entries from a node until the result is dropped.
-    fn deafen(&self, node: NodeId) -> [Trap; 2] {
-        [
-            self.world.trap(None, Before, Step::Call(Service::Log), &World::address(node)),
-            self.world.trap(node, Before, Step::Get, "catalog/log/"),
-        ]
     }
 
     async fn restart(&self, node: NodeId) {
