@@ -60,7 +60,10 @@ async fn open_source(args: &S3Args) -> anyhow::Result<(Bucket, Option<String>)> 
         let bucket = connect(&S3Args { endpoints: vec![endpoint.clone()], ..args.clone() })?;
         match bucket.with_patience(SNAPSHOT_PATIENCE).get(snapshot::TAKE).await {
             Ok(name) => {
-                return Ok((bucket, name.map(|it| format!("{}{}", snapshot::FOLDER, it.body.escape_ascii()))));
+                return Ok((
+                    bucket,
+                    name.map(|it| format!("{}{}", snapshot::FOLDER, it.body.escape_ascii())),
+                ));
             }
             Err(error) => failure = Some(error),
         }

@@ -35,6 +35,7 @@ pub struct Metrics {
     pub moved_bytes: Counter,
     pub damaged_chunks: Counter,
     pub repaired_chunks: Counter,
+    pub snapshots_received: Counter,
     pub free_bytes: Gauge,
 }
 
@@ -61,6 +62,11 @@ impl Metrics {
             ("syncs", "Syncs of a log file", &self.syncs),
             ("read_rounds", "Rounds that confirmed the lead for reads", &self.read_rounds),
             ("moved_bytes", "Bytes copied to free the files they lay in", &self.moved_bytes),
+            (
+                "snapshots_received",
+                "Times a replica here was too far behind for the log",
+                &self.snapshots_received,
+            ),
             ("damaged_chunks", "Chunks that could not be read from this disk", &self.damaged_chunks),
             ("repaired_chunks", "Chunks copied from another replica", &self.repaired_chunks),
         ] {

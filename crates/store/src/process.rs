@@ -27,7 +27,7 @@ const DRAIN_GRACE: Duration = Duration::from_millis(300);
 /// The longest wait for the requests in flight after that.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
-const WATCH_EVERY: Duration = Duration::from_millis(50);
+const WATCH_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn serve(args: Args) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -101,6 +101,6 @@ async fn watch(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
         let caught_up = router.groups.values().all(|group| group.is_caught_up());
         let snapshot_open = router.snapshots.any_in_use();
         router.peers.report(|health| (health.caught_up, health.snapshot_open) = (caught_up, snapshot_open));
-        sleep(WATCH_EVERY).await;
+        sleep(if caught_up { WATCH_EVERY } else { WATCH_EVERY / 10 }).await;
     }
 }

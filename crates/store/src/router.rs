@@ -184,9 +184,17 @@ impl Router {
 
     /// Reads part of a chunk. Chunks never change, so any replica's copy will do.
     pub async fn read(&self, group: GroupId, chunk: ChunkId, range: Range<usize>) -> Option<Bytes> {
-        match self.groups.get(&group) {
-            Some(group) => group.read(chunk, range).await,
-            None => self.peers.fetch(group, chunk, range).await.ok(),
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let bytes = match self.groups.get(&group) {
+                Some(group) => group.read(chunk, range.clone()).await,
+                None => self.peers.fetch(group, chunk, range.clone()).await.ok(),
+            };
+            // If the leader's copy is bad, the followers offer theirs only once they hear that it is committed.
+            if bytes.is_some() || Instant::now() >= deadline {
+                return bytes;
+            }
+            tokio::time::sleep(LONGEST_PAUSE).await;
         }
     }
 

@@ -9,7 +9,9 @@ use imbl::OrdMap;
 use crate::codec::codec;
 use crate::command::{Chunk, ChunkId, Command, Condition, Meta, Object, Outcome, Proposal, Query};
 use crate::layout::GroupId;
-use crate::raft::{LogId, ORIGIN};
+use crate::raft::{Ballot, LogId, ORIGIN};
+
+const MAX_BALLOTS: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
@@ -21,8 +23,10 @@ pub struct State {
     directories: OrdMap<String, GroupId>,
     /// For each group with a directory, the index of the entry that gave it its newest.
     last_placed: OrdMap<GroupId, u64>,
+    /// The index of the first entry of each recent leader.
+    ballots: OrdMap<u64, Ballot>,
 }
-codec!(struct State { applied, objects, staged, directories, last_placed });
+codec!(struct State { applied, objects, staged, directories, last_placed, ballots });
 
 impl Default for State {
     fn default() -> Self {
@@ -32,6 +36,7 @@ impl Default for State {
             staged: OrdMap::new(),
             directories: OrdMap::new(),
             last_placed: OrdMap::new(),
+            ballots: OrdMap::new(),
         }
     }
 }
@@ -40,6 +45,12 @@ impl State {
     /// Applies an entry, and adds to `freed` the chunks that nothing refers to any more.
     pub fn apply(&mut self, id: LogId, proposal: Option<&Proposal>, freed: &mut Vec<ChunkId>) -> Outcome {
         assert_eq!(id.index, self.applied.index + 1, "entries apply in order");
+        if id.leader_id != self.applied.leader_id {
+            self.ballots.insert(id.index, id.leader_id);
+            if self.ballots.len() > MAX_BALLOTS {
+                self.ballots = self.ballots.without_min().1;
+            }
+        }
         self.applied = id;
         let Some(Proposal { command, body }) = proposal else { return Outcome::Done };
         let own = Chunk { id: ChunkId(id.index), len: body.data().len() as u32 };
@@ -134,6 +145,12 @@ impl State {
     pub fn chunks(&self) -> impl Iterator<Item = Chunk> {
         let staged = self.staged.iter().map(|(id, len)| Chunk { id: *id, len: *len });
         self.objects.values().flat_map(|object| object.chunks.iter().copied()).chain(staged)
+    }
+
+    /// Whether this very entry, and not a rival at its index, is known to have gone into this state.
+    pub fn includes(&self, id: LogId) -> bool {
+        id.index <= self.applied.index
+            && self.ballots.get_prev(&id.index).is_some_and(|(_, ballot)| *ballot == id.leader_id)
     }
 
     pub fn oldest_staged(&self) -> Option<ChunkId> {

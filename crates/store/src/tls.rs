@@ -58,6 +58,8 @@ impl Tls {
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Stream> {
         tcp.set_nodelay(true)?;
+        // Frees the connections of machines that vanished.
+        rustix::net::sockopt::set_socket_keepalive(&tcp, true)?;
         Ok(BufReader::new(match &self.0 {
             Some((acceptor, _)) => Box::new(acceptor.accept(tcp).await?),
             None => Box::new(tcp),

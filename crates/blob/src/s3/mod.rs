@@ -22,6 +22,7 @@ use object_store::{
 };
 use parking_lot::Mutex;
 use reqwest::{StatusCode, Url};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::args::S3Args;
@@ -40,6 +41,9 @@ pub const CHECKSUM_METADATA: &str = "xxh3";
 const PROBE_EVERY: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Each request in flight is a connection. Without a bound, a stalled store would use up a node's descriptors.
+const MAX_REQUESTS_PER_ENDPOINT: usize = 200;
+
 /// The unit that `windlass store` places on a group: up to two folders of a key.
 ///
 /// ```
@@ -54,6 +58,7 @@ struct Endpoint {
     url: String,
     address: String,
     store: AmazonS3,
+    room: Semaphore,
     /// When the latest probe ended, and whether it was answered. Waiting requests share probes.
     probed: tokio::sync::Mutex<Option<(Instant, bool)>>,
 }
@@ -103,7 +108,13 @@ impl S3 {
                 url.zip(address).ok_or(format!("--store takes http(s)://HOST:PORT, not {text:?}"))?;
             let url = url.origin().ascii_serialization();
             let store = builder.clone().with_endpoint(&url).build().map_err(|error| describe(&error))?;
-            Ok(Endpoint { url, address, store, probed: None.into() })
+            Ok(Endpoint {
+                url,
+                address,
+                store,
+                room: Semaphore::new(MAX_REQUESTS_PER_ENDPOINT),
+                probed: None.into(),
+            })
         };
         let endpoints = args.endpoints.iter().map(endpoint).collect::<Result<Vec<_>, String>>()?;
         if endpoints.is_empty() {
@@ -122,9 +133,13 @@ impl S3 {
     {
         let chosen = self.routes.lock().choose(key);
         let endpoint = &self.endpoints[chosen];
+        let send = async {
+            let _room = endpoint.room.acquire().await;
+            request(&endpoint.store).await
+        };
         let result = tokio::select! {
             biased;
-            (result, seen) = observe(request(&endpoint.store)) => {
+            (result, seen) = observe(send) => {
                 if let Some(leader) = self.endpoints.iter().position(|it| Some(&it.address) == seen.leader.as_ref()) {
                     self.routes.lock().advise(key, leader);
                 }

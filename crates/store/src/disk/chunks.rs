@@ -42,6 +42,7 @@ impl Chunks {
     }
 
     pub fn insert(&mut self, id: ChunkId, extent: Extent) {
+        self.remove(id);
         *self.live_bytes.entry(extent.at.file).or_default() += extent.stored_len();
         self.extents.insert(id, extent);
     }

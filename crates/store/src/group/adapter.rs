@@ -13,6 +13,7 @@ use openraft::{LogState, Membership, RaftLogReader, RaftSnapshotBuilder, StoredM
 use super::storage::Storage;
 use crate::command::ChunkId;
 use crate::disk::chunks::Chunks;
+use crate::metrics::METRICS;
 use crate::raft::{self, Entry, LogId, ORIGIN, Types, Vote};
 use crate::state::State;
 
@@ -186,6 +187,7 @@ impl RaftStateMachine<Types> for Adapter {
             *self.storage.snapshot.lock() = state.clone();
             applied.state = state;
         }
+        METRICS.snapshots_received.inc();
         self.storage.checkpoint(Vec::new()).await
     }
 

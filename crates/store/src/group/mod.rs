@@ -3,6 +3,7 @@
 mod adapter;
 mod leader;
 mod network;
+mod pacing;
 mod recovery;
 mod space;
 pub mod storage;
@@ -36,6 +37,7 @@ pub struct Group {
     /// Held shared by each write and exclusively by a hand-over or a pause, so no write is caught in one.
     writing: Arc<tokio::sync::RwLock<()>>,
     paused: Mutex<Option<leader::Paused>>,
+
     rounds_begun: AtomicU64,
     last_round: tokio::sync::Mutex<leader::Round>,
     caught_up: AtomicBool,
@@ -71,6 +73,7 @@ impl Group {
             floor: Mutex::new(ORIGIN),
             writing: Arc::default(),
             paused: Mutex::default(),
+
             rounds_begun: AtomicU64::new(0),
             last_round: tokio::sync::Mutex::default(),
             caught_up: AtomicBool::new(false),

@@ -3,6 +3,9 @@
 use std::future::Future;
 use std::sync::Arc;
 
+use futures::Stream;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::network::v2::RaftNetworkV2;
@@ -14,6 +17,7 @@ use openraft::type_config::alias::SnapshotOf;
 use openraft::{EmptyNode, RaftNetworkFactory};
 
 use super::adapter::Adapter;
+use super::pacing::Pace;
 use super::{Group, Raft};
 use crate::body::Body;
 use crate::layout::Slot;
@@ -27,7 +31,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Follower;
 
     async fn new_client(&mut self, slot: Slot, _: &EmptyNode) -> Follower {
-        Follower { group: self.0.clone(), slot }
+        Follower { group: self.0.clone(), slot, pace: Pace::default() }
     }
 }
 
@@ -35,6 +39,7 @@ impl RaftNetworkFactory<Types> for Network {
 pub struct Follower {
     group: Arc<Group>,
     slot: Slot,
+    pace: Pace,
 }
 
 fn declined() -> Unreachable<Types> {
@@ -71,14 +76,33 @@ impl RaftNetworkV2<Types> for Follower {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        if self.pace.can_skip(&request) {
+            return Ok(Ok(request.prev_log_id));
+        }
+        let (vote, light) = (request.vote, Pace::is_light(&request));
         match self.call(ToGroup::Append(request)).await? {
-            Reply::Matched(id) => Ok(Ok(id)),
+            Reply::Matched(id) => {
+                self.pace.matched(vote, id, light && self.group.can_wait(self.slot));
+                Ok(Ok(id))
+            }
             Reply::Conflict { id, hint } => {
                 Ok(Err(AppendError::Conflict { log_id: id, hint: hint.map(ConflictHint::new) }))
             }
             Reply::Standing { vote, .. } => Ok(Err(AppendError::HigherVote(vote))),
             _ => Err(declined().into()),
         }
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let requests = self.pace.space_out(requests);
+        openraft::network::stream_append_sequential(self, requests, option)
     }
 
     async fn vote(
@@ -171,6 +195,7 @@ impl Group {
             ToGroup::Vote { request, trial: true } => Reply::Voted(raft.pre_vote(request).await.ok()?),
             ToGroup::Vote { request, trial: false } => Reply::Voted(raft.vote(request).await.ok()?),
             ToGroup::Snapshot { vote, state } => {
+                self.storage.salvage(&state).await;
                 let snapshot = Adapter::new(&self.storage).snapshot_of(state);
                 self.standing(raft.install_full_snapshot(vote, snapshot).await.ok()?.vote)
             }

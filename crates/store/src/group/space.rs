@@ -23,6 +23,7 @@ use crate::disk::{self, Appender, FileId, Position};
 use crate::metrics::METRICS;
 
 const TICK: Duration = Duration::from_millis(100);
+const IDLE_TICK: Duration = Duration::from_millis(500);
 const RECLAIM_EVERY: Duration = Duration::from_secs(2);
 
 /// A file that is under half full is emptied once it has stopped shrinking for this long.
@@ -86,7 +87,8 @@ impl<'a> Space<'a> {
         let mut reclaimed = Instant::now();
         loop {
             if !self.repair().await? {
-                tokio::time::sleep(TICK).await;
+                let scrubbing = self.scrub_at <= Instant::now();
+                tokio::time::sleep(if scrubbing { TICK } else { IDLE_TICK }).await;
                 self.scrub().await;
             }
             if reclaimed.elapsed() >= RECLAIM_EVERY {
@@ -184,11 +186,11 @@ impl<'a> Space<'a> {
         let (garbage, due) = {
             let applied = storage.applied.lock();
             let garbage: Vec<_> = files.iter().filter(|(file, _)| applied.is_garbage(*file)).collect();
-            let unreplayed = (self.checkpointed.file..applied.replay_from.file, self.checkpointed.offset);
+            let to_replay = self.checkpointed.file..applied.replay_from.file;
             let log_bytes: u64 =
-                files.iter().filter(|(file, _)| unreplayed.0.contains(file)).map(|(_, size)| size).sum();
-            let bytes =
-                log_bytes.saturating_sub(unreplayed.1) + garbage.iter().map(|(_, size)| size).sum::<u64>();
+                files.iter().filter(|(file, _)| to_replay.contains(file)).map(|(_, size)| size).sum();
+            let bytes = log_bytes.saturating_sub(self.checkpointed.offset)
+                + garbage.iter().map(|(_, size)| size).sum::<u64>();
             let price = if self.group.peers.should_not_lead() { 0 } else { CHECKPOINT_BYTES_PER_KEY };
             let due = bytes > price * applied.state.object_count() as u64
                 || (self.repaired && applied.chunks.wanted_count() == 0);

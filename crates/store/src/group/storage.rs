@@ -125,6 +125,21 @@ impl Storage {
         }
     }
 
+    /// Takes in the bodies of the entries that `snapshot` is about to supersede before they were applied.
+    /// This replica may be one of only two that hold them.
+    pub async fn salvage(&self, snapshot: &State) {
+        let covered: Vec<(ChunkId, Extent)> = (self.log.lock().entries.iter())
+            .filter(|(entry, extent)| extent.len > 0 && snapshot.includes(entry.log_id))
+            .map(|(entry, extent)| (ChunkId(entry.log_id.index), *extent))
+            .collect();
+        let Some((_, last)) = covered.last() else { return };
+        self.synced(last.end()).await;
+        let applied = &mut *self.applied.lock();
+        for (id, extent) in covered.into_iter().filter(|(id, _)| id.0 > applied.state.applied.index) {
+            applied.chunks.insert(id, extent);
+        }
+    }
+
     /// Reads part of a chunk from this replica's disk. Damage is noted for repair.
     pub async fn read(self: &Arc<Self>, id: ChunkId, range: Range<usize>) -> Option<Bytes> {
         let storage = self.clone();

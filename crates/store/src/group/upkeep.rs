@@ -11,7 +11,9 @@ use super::adapter::ENTRY_OVERHEAD;
 use super::space::Space;
 use super::{Group, Raft};
 use crate::command::{ChunkId, Command, Operation, Outcome, Query};
+use crate::peer::Unfetched;
 use crate::peer::message::{Reply, Request, ToGroup};
+use crate::raft::LogId;
 
 /// The log in memory is trimmed to this size,
 const KEEP_BYTES: usize = 8 << 20;
@@ -85,7 +87,7 @@ impl Group {
         loop {
             let wanted = self.storage.applied.lock().chunks.wanted_from(next).next();
             let Some(chunk) = wanted.filter(|chunk| chunk.id >= next) else { return false };
-            if self.peers.fetch(self.id, chunk.id, 0..1).await != Err(crate::peer::Unfetched::Nowhere) {
+            if self.peers.fetch(self.id, chunk.id, 0..1).await != Err(Unfetched::Nowhere) {
                 return true;
             }
             next = ChunkId(chunk.id.0 + 1);
@@ -103,7 +105,7 @@ impl Group {
             // openraft purges only what a snapshot covers. Ours is a clone of a few pointers.
             raft.trigger().snapshot().await?;
             let covered = |metrics: &openraft::RaftMetrics<_>| {
-                metrics.snapshot.is_some_and(|id: crate::raft::LogId| id.index >= upto)
+                metrics.snapshot.is_some_and(|id: LogId| id.index >= upto)
             };
             if raft.wait(Some(TICK)).metrics(covered, "snapshot").await.is_ok() {
                 raft.trigger().purge_log(upto).await?;

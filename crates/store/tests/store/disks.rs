@@ -174,3 +174,26 @@ async fn deleted_space_comes_back_and_a_replica_that_missed_it_all_catches_up() 
     assert_eq!(bucket.list("wal/", None).await.unwrap().len(), kept.len());
     assert_eq!(cluster.metric(0, "repaired_chunks").await, 0.0, "the moved copies were durable");
 }
+
+/// A replica that was one of the two to hold a body must not drop it for a snapshot and fetch it again:
+/// meanwhile the loss of one disk would lose it.
+#[tokio::test]
+async fn a_snapshot_does_not_discard_bodies_that_were_logged_but_not_applied() {
+    let mut cluster = Cluster::running(3).await;
+    let bucket = cluster.bucket();
+    cluster.kill(2).await;
+    bucket.put("catalog/kept", "x".into()).await.unwrap();
+    cluster.start(2);
+    cluster.ready(2).await;
+    // Killed before any checkpoint, it will not know that the entry is committed.
+    cluster.kill(1).await;
+    let missed = async || cluster.metric(0, "process_level{index=\"1\"}").await == 0.0;
+    eventually("the leader stops keeping its log for it", missed).await;
+    // Puts that lose fill the log and leave nothing to fetch.
+    for _ in 0..30 {
+        bucket.create("catalog/kept", noise(0, 1 << 20)).await.unwrap();
+    }
+    cluster.start_all().await;
+    assert!(cluster.metric(1, "snapshots_received").await >= 1.0);
+    assert_eq!(cluster.metric(1, "repaired_chunks").await + cluster.metric(1, "wanted_chunks").await, 0.0);
+}

@@ -1,4 +1,4 @@
-//! Records what clients see while processes are killed, paused and emptied, and checks the record.
+//! Records what clients see while processes are killed, paused, cut off and emptied, and checks the record.
 //!
 //! `WINDLASS_STORE_FAULTS=N` sets the number of faults, and `WINDLASS_STORE_SEED` their order.
 
@@ -12,12 +12,13 @@ use nix::sys::signal::Signal;
 use porcupine_rs::{Model, Operation, check_operations};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::watch;
 use tokio::time::sleep;
 use windlass_blob::s3::S3;
 use windlass_blob::{Backend, BackendError, Condition, Version};
 
 use crate::cluster::Cluster;
-use crate::noise;
+use crate::{noise, relay};
 
 const DIRECTORIES: [&str; 4] = ["catalog/log", "wal/0", "wal/1", "shard/0"];
 
@@ -135,9 +136,9 @@ async fn client(
     history
 }
 
-async fn inject(cluster: &mut Cluster, fault: u64, at: usize) {
+async fn inject(cluster: &mut Cluster, cut: &watch::Sender<Option<usize>>, fault: u64, at: usize) {
     let outage = Duration::from_millis(1300);
-    match fault % 5 {
+    match fault % 6 {
         0 => {
             cluster.signal(at, Signal::SIGSTOP);
             sleep(outage).await;
@@ -148,6 +149,11 @@ async fn inject(cluster: &mut Cluster, fault: u64, at: usize) {
             sleep(outage).await;
         }
         2 => cluster.stop(at).await,
+        5 => {
+            cut.send_replace(Some(at));
+            sleep(2 * outage).await;
+            cut.send_replace(None);
+        }
         all => {
             for each in 0..3 {
                 cluster.kill(each).await;
@@ -162,11 +168,13 @@ async fn inject(cluster: &mut Cluster, fault: u64, at: usize) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_key_is_linearizable_under_kills_and_pauses() {
+async fn every_key_is_linearizable_under_kills_pauses_and_partitions() {
     let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let (faults, seed): (u64, u64) =
-        (setting("WINDLASS_STORE_FAULTS", 10), setting("WINDLASS_STORE_SEED", 1));
-    let mut cluster = Cluster::running(3).await;
+        (setting("WINDLASS_STORE_FAULTS", 12), setting("WINDLASS_STORE_SEED", 1));
+    let mut cluster = Cluster::new(3);
+    let cut = relay::interpose(&mut cluster).await;
+    cluster.start_all().await;
     let (start, done) = (Instant::now(), Arc::new(AtomicBool::new(false)));
     // Most clients are tied to one process, so that a leader which wakes deposed has reads waiting for it.
     let clients = [0..1, 1..2, 2..3, 0..1, 1..2, 2..3, 0..3, 0..3].into_iter().zip(100 * seed..);
@@ -177,7 +185,7 @@ async fn every_key_is_linearizable_under_kills_and_pauses() {
         .collect();
     let mut rng = SmallRng::seed_from_u64(seed);
     for fault in 0..faults {
-        inject(&mut cluster, fault, rng.random_range(0..3)).await;
+        inject(&mut cluster, &cut, fault, rng.random_range(0..3)).await;
     }
     done.store(true, Ordering::Relaxed);
 

@@ -8,6 +8,7 @@ mod disks;
 mod linearizability;
 mod membership;
 mod minio;
+mod relay;
 
 use std::ops::Range;
 
@@ -27,7 +28,7 @@ fn noise(seed: u64, len: usize) -> Bytes {
 /// The `n`th of a series of objects that covers every group, and sizes from a few bytes to several chunks.
 fn sample(n: u64) -> (String, Bytes) {
     let directory = ["catalog/log", "wal/0", "wal/1", "wal/2"][n as usize % 4];
-    let len = if n % 23 == 0 { 5 << 20 } else { [9, 3000, 70_000][n as usize % 3] };
+    let len = if n.is_multiple_of(23) { 5 << 20 } else { [9, 3000, 70_000][n as usize % 3] };
     (format!("{directory}/{n}"), noise(n, len))
 }
 

@@ -129,3 +129,18 @@ async fn a_folder_of_another_slot_or_store_is_refused() {
     eventually("it says why", async || ours.log(2).contains("belongs to another store")).await;
     assert_eq!(ours.page(2, "/ready").await.unwrap().0, 503);
 }
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_gives_no_stale_read() {
+    let mut cluster = Cluster::new(3);
+    let cut = crate::relay::interpose(&mut cluster).await;
+    cluster.start_all().await;
+    cluster.bucket().put("catalog/x", "old".into()).await.unwrap();
+    eventually("process 0 leads", async || cluster.metric(0, "leader{group=\"0\"}").await == 1.0).await;
+    cut.send_replace(Some(0));
+    bucket_at(&cluster.args([1])).put("catalog/x", "new".into()).await.unwrap();
+    let read = S3::new(&cluster.args([0])).unwrap().get("catalog/x", None).await;
+    assert!(matches!(read, Err(BackendError::Unavailable(_))), "{read:?}");
+    cut.send_replace(None);
+    assert_eq!(bucket_at(&cluster.args([0])).get("catalog/x").await.unwrap().unwrap().body, "new");
+}

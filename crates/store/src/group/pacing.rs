@@ -1,0 +1,74 @@
+//! Two ways of sending and syncing less often. At a few hundred writes a second the store's CPU goes on
+//! waking threads, not on bytes, so each saved message counts. Neither bears on safety: they only
+//! delay, or leave out a message that carries nothing new but the commit index.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
+use openraft::raft::AppendEntriesRequest;
+use tokio::time::sleep;
+
+use super::Group;
+use crate::layout::Slot;
+use crate::raft::{self, LogId, Types, Vote};
+
+/// The gap between messages to the follower that commits do not wait for. If the other one stalls, this is
+/// what a write can lose.
+const THIRD_REPLICA_GAP: Duration = Duration::from_millis(25);
+
+/// After a message this large there is no gap, so that the follower keeps up with any load.
+const HEAVY_ENTRIES: usize = 128;
+const HEAVY_BYTES: usize = 2 << 20;
+
+/// For this long after a real message, one that only advances the commit index is left out. The next
+/// entry or heartbeat carries the index instead.
+const QUIET: Duration = Duration::from_millis(80);
+
+impl Group {
+    /// Whether commits can do without this follower, because the first is in good order.
+    pub(super) fn can_wait(&self, follower: Slot) -> bool {
+        let carries = |first| first != follower && self.peers.is_ready(first) && self.peers.can_lead(first);
+        // A hand-over, which holds `writing`, waits for its successor to have everything.
+        self.others().next().is_some_and(carries) && self.writing.try_read().is_ok()
+    }
+}
+
+/// What the leader last sent to one follower.
+#[derive(Default)]
+pub struct Pace {
+    matched: Option<(Vote, Option<LogId>, Instant)>,
+    rest: Arc<AtomicBool>,
+}
+
+impl Pace {
+    pub fn can_skip(&self, request: &AppendEntriesRequest<Types>) -> bool {
+        let repeats = |(vote, id, at): (Vote, _, Instant)| {
+            (vote, id) == (request.vote, request.prev_log_id) && at.elapsed() < QUIET
+        };
+        request.entries.is_empty() && self.matched.is_some_and(repeats)
+    }
+
+    pub fn is_light(request: &AppendEntriesRequest<Types>) -> bool {
+        (1..HEAVY_ENTRIES).contains(&request.entries.len())
+            && request.entries.iter().map(raft::body_len).sum::<usize>() < HEAVY_BYTES
+    }
+
+    pub fn matched(&mut self, vote: Vote, id: Option<LogId>, rest: bool) {
+        self.matched = Some((vote, id, Instant::now()));
+        self.rest.store(rest, Ordering::Relaxed);
+    }
+
+    /// Rests before a request is taken, not after, so that it holds all the entries that came meanwhile.
+    pub fn space_out<S: Stream + Send + Unpin + 'static>(&self, requests: S) -> BoxStream<'static, S::Item> {
+        let next = |(mut requests, rest): (S, Arc<AtomicBool>)| async move {
+            if rest.swap(false, Ordering::Relaxed) {
+                sleep(THIRD_REPLICA_GAP).await;
+            }
+            Some((requests.next().await?, (requests, rest)))
+        };
+        stream::unfold((requests, self.rest.clone()), next).boxed()
+    }
+}
