@@ -52,6 +52,14 @@ fn file_of(folder: &Path, key: &str) -> anyhow::Result<PathBuf> {
     Ok(folder.join("objects").join(key))
 }
 
+/// The objects under `root`, but for those that a starting node leaves when it tests the store. It does so
+/// even in an emptied bucket that it then refuses, which must still count as empty.
+async fn contents(bucket: &Bucket, root: &str) -> Result<Vec<Listed>, StoreError> {
+    let mut listed = bucket.list(root, None).await?;
+    listed.retain(|it| !it.key[root.len()..].starts_with("cluster/trial-"));
+    Ok(listed)
+}
+
 /// The bucket to read and, if it is a `windlass store`, the name of a fresh snapshot in it.
 async fn open_source(args: &S3Args) -> anyhow::Result<(Bucket, Option<String>)> {
     let mut failure = None;
@@ -79,7 +87,7 @@ pub async fn backup(args: &BackupArgs) -> anyhow::Result<Copied> {
     ensure!(fs::read_dir(folder)?.next().is_none(), "{} is not empty", folder.display());
     let (bucket, snapshot) = open_source(&args.store).await?;
     let root = snapshot.as_ref().map_or(String::new(), |name| format!("{name}/"));
-    let listed = bucket.list(&root, None).await?;
+    let listed = contents(&bucket, &root).await?;
     let changed = "the bucket changed during the backup; stop the database nodes first";
     let save = async |listed: &Listed| {
         let (key, object) = (&listed.key[root.len()..], bucket.get(&listed.key).await?.context(changed)?);
@@ -103,7 +111,7 @@ pub async fn backup(args: &BackupArgs) -> anyhow::Result<Copied> {
             .map(Ok)
             .try_for_each_concurrent(CONCURRENT_COPIES, unchanged)
             .await?;
-        ensure!(bucket.list("", None).await? == listed, changed);
+        ensure!(contents(&bucket, "").await? == listed, changed);
     }
     // The index says that the backup is whole, so everything else is synced first.
     let sync = || rustix::fs::syncfs(File::open(folder)?).map_err(std::io::Error::from);
@@ -121,7 +129,7 @@ pub async fn restore(args: &BackupArgs) -> anyhow::Result<Copied> {
     let lines = lines.context("the backup's index is damaged")?;
     let bucket = connect(&args.store)?;
     let keys: BTreeSet<&str> = lines.iter().map(|(_, key)| *key).collect();
-    if let Some(stranger) = bucket.list("", None).await?.iter().find(|it| !keys.contains(it.key.as_str())) {
+    if let Some(stranger) = contents(&bucket, "").await?.iter().find(|it| !keys.contains(it.key.as_str())) {
         bail!("the bucket is not empty: it holds {}", stranger.key);
     }
     let load = async |&(sum, key): &(&str, &str)| {

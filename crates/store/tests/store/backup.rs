@@ -39,6 +39,7 @@ async fn a_backup_under_load_holds_one_instant_and_restores() {
     let args = BackupArgs { folder: folder(7), store: target.args([0]) };
     let (victim, problem) =
         (folder(7).join("objects/wal/0/1"), async || restore(&args).await.unwrap_err().to_string());
+    target.bucket().put("cluster/trial-1", "x".into()).await.unwrap();
     let whole = fs::read(&victim).unwrap();
     fs::write(&victim, "damaged").unwrap();
     assert!(problem().await.contains("wal/0/1 is damaged"));
