@@ -118,26 +118,28 @@ impl Engine {
     ) -> Result<Option<Arc<TableIndex>>, SegmentError> {
         let root = self.root(segment).await?;
         let Some(entry) = root.find(table).filter(|entry| entry.time.overlaps(time)) else { return Ok(None) };
-        let key = (segment.summary.id, Some(table));
-        if let Some(Decoded::Table(index)) = self.cache.get(&key) {
-            return Ok(Some(index));
+        let load = async {
+            let (bytes, entry) = (segment.read_one(entry.index.clone()).await?, entry.clone());
+            let heavy = bytes.len() > INLINE_INDEX_BYTES;
+            let index = self.run(heavy, move || TableIndex::decode(&bytes, &entry)).await?;
+            Ok::<_, SegmentError>(Decoded::Table(Arc::new(index)))
+        };
+        // Scans that miss together share one read.
+        match self.cache.get_or_insert_async(&(segment.summary.id, Some(table)), load).await? {
+            Decoded::Table(index) => Ok(Some(index)),
+            Decoded::Root(_) => unreachable!("a key with a table holds an index"),
         }
-        let (bytes, entry) = (segment.read_one(entry.index.clone()).await?, entry.clone());
-        let heavy = bytes.len() > INLINE_INDEX_BYTES;
-        let index = Arc::new(self.run(heavy, move || TableIndex::decode(&bytes, &entry)).await?);
-        self.cache.insert(key, Decoded::Table(index.clone()));
-        Ok(Some(index))
     }
 
     async fn root(&self, segment: &Segment) -> Result<Arc<Root>, SegmentError> {
-        let key = (segment.summary.id, None);
-        if let Some(Decoded::Root(root)) = self.cache.get(&key) {
-            return Ok(root);
+        let load = async {
+            let bytes = segment.read_one(Root::range(&segment.summary)).await?;
+            Root::decode(&bytes, self.cluster, &segment.summary).map(|root| Decoded::Root(Arc::new(root)))
+        };
+        match self.cache.get_or_insert_async(&(segment.summary.id, None), load).await? {
+            Decoded::Root(root) => Ok(root),
+            Decoded::Table(_) => unreachable!("a key without a table holds a root"),
         }
-        let bytes = segment.read_one(Root::range(&segment.summary)).await?;
-        let root = Arc::new(Root::decode(&bytes, self.cluster, &segment.summary)?);
-        self.cache.insert(key, Decoded::Root(root.clone()));
-        Ok(root)
     }
 
     /// Runs `work` here if it is light, since a hop to another thread would cost as much.

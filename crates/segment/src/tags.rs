@@ -6,9 +6,12 @@
 use std::hash::BuildHasher;
 
 use smallvec::SmallVec;
-use windlass_base::{ColumnId, ColumnKind, Hasher};
+use windlass_base::{ColumnId, ColumnKind, HashSet, Hasher};
 use windlass_batch::SeriesKey;
 use windlass_scan::{Comparison, Datum, Literal, Predicate, Test};
+
+/// Comparing with this many values is as quick as hashing one.
+const SHORT_LIST: usize = 3;
 
 fn pair_hash(column: ColumnId, value: &str) -> u32 {
     Hasher::default().hash_one((column, value)) as u32
@@ -49,6 +52,8 @@ impl Probes {
 /// The filters of a scan that look at tags alone, and so pass or fail a whole series.
 pub struct TagFilter {
     predicates: Vec<Predicate>,
+    /// Long `IN` lists, which would otherwise be searched from end to end for every series.
+    lists: Vec<(ColumnId, HashSet<String>)>,
     pub probes: Probes,
 }
 
@@ -60,18 +65,32 @@ impl TagFilter {
             predicate.for_each_column(&mut |column| only &= column.kind == ColumnKind::Tag);
             only
         };
-        let predicates: Vec<_> = filters.extract_if(.., only_tags).collect();
-        Self { probes: Probes(predicates.iter().filter_map(required_pairs).collect()), predicates }
+        let mut predicates: Vec<_> = filters.extract_if(.., only_tags).collect();
+        let (probes, mut lists) =
+            (Probes(predicates.iter().filter_map(required_pairs).collect()), Vec::new());
+        predicates.retain_mut(|predicate| match predicate {
+            Predicate::Test(column, Test::In(literals)) if literals.len() > SHORT_LIST => {
+                let text = |literal| if let Literal::Text(text) = literal { Some(text) } else { None };
+                lists.push((column.id, literals.drain(..).filter_map(text).collect()));
+                false
+            }
+            _ => true,
+        });
+        Self { predicates, lists, probes }
     }
 
     #[inline]
     pub fn accepts(&self, key: &[u8]) -> bool {
-        self.predicates.iter().all(|predicate| predicate.accepts(&|column| tag(key, column.id)))
+        self.lists
+            .iter()
+            .all(|(column, values)| SeriesKey::tag(key, *column).is_some_and(|value| values.contains(value)))
+            && self.predicates.iter().all(|predicate| predicate.accepts(&|column| tag(key, column.id)))
     }
 
     /// Whether an index lookup does nearly all of the filter's work.
     pub fn is_one_lookup(&self) -> bool {
-        matches!(self.predicates[..], [Predicate::Test(..)]) && !self.probes.is_empty()
+        let tests = (&self.predicates[..], self.lists.len());
+        matches!(tests, ([Predicate::Test(..)], 0) | ([], 1)) && !self.probes.is_empty()
     }
 }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use windlass_base::DecodeError;
 use windlass_scan::TimeRange;
 
-use crate::cells::{Cells, DROPPED};
+use crate::cells::Cells;
 
 /// The weight (see [`Piece::weight`]) that is decoded at once. It keeps a column in the CPU's cache.
 pub const STRETCH_WEIGHT: usize = 4096;
@@ -183,25 +183,16 @@ impl Timeline {
         !self.rising
     }
 
-    /// Turns the rows of `cells` from position `from` on, which are a piece's, into merged rows.
+    /// Turns the rows of `cells` from position `from` on, which are among a piece's
+    /// [`Self::inside`], into merged rows.
     #[inline]
     pub fn place(&self, piece: usize, cells: &mut Cells, from: usize) {
         let Placement { ref inside, start, scattered } = self.pieces[piece];
         if scattered {
-            let merged = &self.merged_rows[start as usize..][..inside.len()];
-            return cells.renumber(from, |row| {
-                merged.get(row.wrapping_sub(inside.start) as usize).map_or(DROPPED, |&r| r)
-            });
-        }
-        if cells.rows.last().is_some_and(|&last| last >= inside.end) {
-            let end = from + cells.rows[from..].partition_point(|&row| row < inside.end);
-            cells.rows.truncate(end);
-            cells.words.truncate(end);
-        }
-        if inside.start > 0 {
-            let before = from..from + cells.rows[from..].partition_point(|&row| row < inside.start);
-            cells.rows.drain(before.clone());
-            cells.words.drain(before);
+            let merged = &self.merged_rows[start as usize..];
+            return cells.rows[from..]
+                .iter_mut()
+                .for_each(|row| *row = merged[(*row - inside.start) as usize]);
         }
         let shift = start.wrapping_sub(inside.start);
         if shift != 0 {

@@ -15,6 +15,8 @@ const ROUNDER: f64 = (3u64 << 51) as f64;
 const MAX_MANTISSA: f64 = (1u64 << 50) as f64;
 /// A value that needs more places than this beyond its neighbours' is noise, and becomes a patch.
 const MAX_EXTRA_PLACES: u8 = 4;
+/// Sensors seldom print more.
+const USUAL_PLACES: u8 = 4;
 
 /// A run of floats as mantissas.
 #[derive(Default)]
@@ -29,13 +31,11 @@ impl Decimals {
     /// Converts the bits of some floats and returns their scale, or `None` if too few are decimals.
     pub fn convert(&mut self, words: &[u64]) -> Option<u8> {
         // The first value's scale is nearly always right.
-        if let Some(scale) =
-            places(words[0]).filter(|&scale| scale <= MAX_EXTRA_PLACES && self.scale_all(words, scale))
-        {
+        if let Some(scale) = places(words[0], USUAL_PLACES).filter(|&scale| self.scale_all(words, scale)) {
             return Some(scale);
         }
-        let mut samples =
-            [0, words.len() / 2, words.len() - 1].map(|index| places(words[index]).unwrap_or(u8::MAX));
+        let mut samples = [0, words.len() / 2, words.len() - 1]
+            .map(|index| places(words[index], MAX_SCALE).unwrap_or(u8::MAX));
         samples.sort_unstable();
         let typical = Some(samples[1]).filter(|&places| places <= MAX_SCALE)?;
         let plausible = |places: u8| places <= typical + MAX_EXTRA_PLACES;
@@ -43,7 +43,9 @@ impl Decimals {
         'scales: while !self.scale_all(words, scale) {
             let power = POWERS[usize::from(scale)];
             for (index, &word) in words.iter().enumerate().filter(|&(_, &word)| !scaled(word, power).1) {
-                if let Some(places) = places(word).filter(|&places| places > scale && plausible(places)) {
+                if let Some(places) =
+                    places(word, MAX_SCALE).filter(|&places| places > scale && plausible(places))
+                {
                     scale = places;
                     continue 'scales;
                 }
@@ -76,9 +78,9 @@ impl Decimals {
     }
 }
 
-/// The fewest decimal places that reproduce the float.
-fn places(word: u64) -> Option<u8> {
-    POWERS.iter().position(|&power| scaled(word, power).1).map(|places| places as u8)
+/// The fewest decimal places that reproduce the float, up to `most`.
+fn places(word: u64, most: u8) -> Option<u8> {
+    POWERS[..=usize::from(most)].iter().position(|&power| scaled(word, power).1).map(|places| places as u8)
 }
 
 /// The nearest mantissa, and whether it reproduces the float.

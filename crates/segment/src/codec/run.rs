@@ -177,6 +177,15 @@ pub fn sum(kind: ColumnKind, words: &[u64]) -> u64 {
     rest.iter().fold((a + b) + (c + d), |sum, word| sum + f64::from_bits(*word)).to_bits()
 }
 
+/// Of the items from `start` on, leaves only those at the positions `kept`.
+#[inline]
+fn keep_only<T: Copy>(items: &mut Vec<T>, start: usize, kept: &Range<usize>) {
+    if kept.start > 0 {
+        items.copy_within(start + kept.start..start + kept.end, start);
+    }
+    items.truncate(start + kept.len());
+}
+
 /// An encoded run, in a chunk of `rows` rows. `bytes` may go on past its end.
 #[derive(Clone, Copy)]
 pub struct Run<'a> {
@@ -217,26 +226,42 @@ impl<'a> Run<'a> {
         Ok((header, statistics, reader))
     }
 
-    /// Appends the values to `cells`, with their rows counted from the start of the chunk.
+    /// Appends the values in the `wanted` rows to `cells`. Rows are counted from the start of the chunk.
     #[inline]
-    pub fn decode(self, cells: &mut Cells) -> Result<(), DecodeError> {
+    pub fn decode(self, wanted: Range<u32>, cells: &mut Cells) -> Result<(), DecodeError> {
         let (header, Statistics { count, .. }, mut reader) = self.open()?;
         let start = cells.words.len();
-        match header >> PRESENCE_SHIFT {
-            ALL_ROWS => cells.rows.extend(0..self.rows as u32),
-            form => self.decode_presence(&mut reader, form, count, cells)?,
-        }
+        let kept = match header >> PRESENCE_SHIFT {
+            ALL_ROWS => {
+                cells.rows.extend(wanted.clone());
+                wanted.start as usize..wanted.end as usize
+            }
+            form => {
+                self.decode_presence(&mut reader, form, count, cells)?;
+                let position = |row: u32| cells.rows[start..].partition_point(|&held| held < row);
+                let kept = if wanted.len() == self.rows {
+                    0..count
+                } else {
+                    position(wanted.start)..position(wanted.end)
+                };
+                keep_only(&mut cells.rows, start, &kept);
+                kept
+            }
+        };
         if cells.is_text() {
-            return strings::decode(&mut reader, count, &mut cells.words, &mut cells.texts);
+            strings::decode(&mut reader, count, &mut cells.words, &mut cells.texts)?;
+        } else {
+            integers::decode(&mut reader, count, &mut cells.words)?;
         }
-        integers::decode(&mut reader, count, &mut cells.words)?;
-        if header & UNSCALED != UNSCALED {
-            decimal::restore(&mut cells.words[start..], header & UNSCALED);
+        let words = &mut cells.words[start..];
+        if header & UNSCALED != UNSCALED && cells.kind == ColumnKind::Float {
+            decimal::restore(&mut words[kept.clone()], header & UNSCALED);
+            if header & PATCHED != 0 {
+                let patches = reader.varint()?;
+                integers::patch(&mut reader, patches, words, |reader| reader.u64())?;
+            }
         }
-        if header & PATCHED != 0 {
-            let patches = reader.varint()?;
-            integers::patch(&mut reader, patches, &mut cells.words[start..], |reader| reader.u64())?;
-        }
+        keep_only(&mut cells.words, start, &kept);
         Ok(())
     }
 

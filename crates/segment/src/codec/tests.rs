@@ -27,7 +27,7 @@ fn round_trip(cells: &Cells, rows: usize, encoder: &mut Encoder) -> usize {
     let (mut bytes, mut decoded) = (Vec::new(), Cells::new(cells.kind));
     encoder.encode(cells, 0..cells.words.len(), 0..rows as u32, &mut bytes);
     let run = Run { bytes: &bytes, rows };
-    run.decode(&mut decoded).unwrap();
+    run.decode(0..rows as u32, &mut decoded).unwrap();
     assert_eq!((&decoded.rows, &decoded.words), (&cells.rows, &cells.words));
     let (statistics, words) = (run.statistics().unwrap(), || cells.words.iter().copied());
     let ends = words()

@@ -81,7 +81,7 @@ impl SeriesMerger {
                 for (column, kind, bytes, _) in table.runs(chunk) {
                     let cells = sheet.column(column, kind);
                     let from = cells.rows.len();
-                    Run { bytes, rows }.decode(cells)?;
+                    Run { bytes, rows }.decode(timeline.inside(piece), cells)?;
                     timeline.place(piece, cells, from);
                 }
             }

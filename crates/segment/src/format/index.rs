@@ -19,6 +19,8 @@ pub(super) const ROWS_SHIFT: u32 = 2;
 const UNINDEXED_SERIES: usize = 8;
 /// What postings are taken to cost for each series, since the cache weighs an index before they exist.
 const POSTINGS_BYTES: usize = 40;
+/// Indexing a series takes as long as looking at this many.
+const POSTINGS_COST: usize = 8;
 
 /// Some consecutive rows of one series.
 #[derive(Clone, Copy, Debug)]
@@ -260,7 +262,11 @@ impl TableIndex {
 
     /// How many series [`Self::candidates`] would have to look at.
     pub fn lookup_cost(&self, probes: &Probes) -> usize {
-        if probes.is_empty() || self.postings.get().is_none() { self.series.len() } else { 1 }
+        match self.postings.get() {
+            _ if probes.is_empty() => self.series.len(),
+            None => self.series.len() * POSTINGS_COST,
+            Some(_) => 1,
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use windlass_base::{ColumnId, HashMap, TableId};
-use windlass_scan::{Aggregate, Column, Output, Predicate, Scan, SortKey, Top};
+use windlass_scan::{Aggregate, Column, Output, Predicate, Scan, Top};
 
 use crate::tags::TagFilter;
 
@@ -52,13 +52,5 @@ impl Query {
     /// The position in `columns` of one that a filter tests.
     pub fn position(&self, column: Column) -> usize {
         self.positions[&(column.id, column.kind.code())]
-    }
-
-    /// The output, if it is the newest or oldest rows.
-    pub fn top_by_time(&self) -> Option<&Top> {
-        match &self.output {
-            Output::Top(top) if top.key == SortKey::Time => Some(top),
-            _ => None,
-        }
     }
 }

@@ -76,6 +76,16 @@ pub fn chunks_in(
 }
 
 impl Source {
+    /// Leaves out the series whose keys are `unwanted`.
+    pub fn remove(&mut self, mut unwanted: impl FnMut(&[u8]) -> bool) {
+        match self {
+            Self::Stored { index, series, .. } => {
+                series.retain(|&series| !unwanted(index.key(series as usize)))
+            }
+            Self::Memory { series, .. } => series.retain(|series| !unwanted(&series.key)),
+        }
+    }
+
     /// The number of series.
     pub fn len(&self) -> usize {
         match self {

@@ -145,7 +145,7 @@ impl<'a> View<'a> {
                     let pages = &mut self.pages[at.part as usize];
                     let rows = pages.chunk(at.chunk as usize).rows.into();
                     let Some(bytes) = pages.run(column, at.slot, at.chunk as usize)? else { continue };
-                    Run { bytes, rows }.decode(cells)?;
+                    Run { bytes, rows }.decode(inside, cells)?;
                 }
                 Place::Memory { start, end } => {
                     // Each step is a short loop of independent loads, so that cache misses overlap.

@@ -191,9 +191,13 @@ impl Generator {
         Aggregate::Of(function, column)
     }
 
+    fn group_by(&mut self) -> Vec<ColumnId> {
+        self.some(0..3, |this| ColumnId(this.pick(&[0, 2, 9])))
+    }
+
     fn output(&mut self) -> Output {
         let columns = self.some(1..5, Self::column);
-        match self.rng.random_range(0..6) {
+        match self.rng.random_range(0..7) {
             0 => Output::Rows(self.some(0..8, Self::column)),
             1 | 2 => {
                 let by_column =
@@ -206,13 +210,24 @@ impl Generator {
                     limit: self.pick(&[0, 1, 1, 2, 10, 300, u32::MAX]),
                 })
             }
+            3 => {
+                let (functions, time) = self.pick(&[
+                    ([Function::First, Function::FirstRow], Aggregate::MinTime),
+                    ([Function::Last, Function::LastRow], Aggregate::MaxTime),
+                ]);
+                let aggregates = self.some(1..4, |this| {
+                    let of_column = Aggregate::Of(this.pick(&functions), this.column());
+                    this.pick(&[of_column, of_column, time])
+                });
+                Output::Aggregate { group_by: self.group_by(), bucket: None, aggregates }
+            }
             _ => {
                 let bucket = TimeBucket {
                     width: self.pick(&[1, 6 * TICK, 900 * TICK, i64::MAX]),
                     origin: self.pick(&[0, 17, i64::MIN]),
                 };
                 Output::Aggregate {
-                    group_by: self.some(0..3, |this| ColumnId(this.pick(&[0, 2, 9]))),
+                    group_by: self.group_by(),
                     bucket: self.rng.random_bool(0.5).then_some(bucket),
                     aggregates: self.some(0..4, Self::aggregate),
                 }

@@ -1,0 +1,198 @@
+//! Deciding what a scan reads. Most scans have one round, which covers their whole time range. One
+//! that wants only the newest or oldest of something has several, and stops when it has enough.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use windlass_scan::{Frame, Output, SortKey, TimeRange};
+
+use super::horizon::Horizon;
+use super::query::Query;
+use super::settled::Settled;
+use super::slice::{self, Slice};
+use super::source::{Origin, Source};
+use crate::{Engine, Segment, SegmentError, Snapshot};
+
+/// Choosing among more series than this runs on a compute thread.
+const INLINE_SERIES: usize = 8192;
+/// The indexes that one scan fetches at once.
+const MAX_INDEX_READS: usize = 30;
+/// The first round for the last values of many groups looks at this many rows.
+const GROUPED_HORIZON_ROWS: usize = 4096;
+/// Each round looks at this many times the rows of the one before.
+const HORIZON_GROWTH: usize = 8;
+/// Beyond this many rows no guess is made, and the rest of the time range is read.
+const MAX_HORIZON_ROWS: usize = 1 << 20;
+
+pub struct Planner {
+    pub engine: Engine,
+    pub query: Arc<Query>,
+    segments: Vec<Segment>,
+    memtables: Vec<Snapshot>,
+    /// The time that no round has covered.
+    unplanned: TimeRange,
+    goal: Goal,
+    /// Whether rounds go back from the newest time.
+    descending: bool,
+    /// The rows that the next round is to look at.
+    horizon_rows: usize,
+}
+
+/// When a scan has enough.
+enum Goal {
+    Everything,
+    Rows { missing: usize },
+    Groups(Arc<Settled>),
+}
+
+impl Planner {
+    pub fn new(
+        engine: Engine,
+        query: Query,
+        time: TimeRange,
+        mut segments: Vec<Segment>,
+        memtables: Vec<Snapshot>,
+    ) -> Self {
+        segments.retain(|Segment { summary, .. }| {
+            summary.may_hold(query.table, time)
+                && summary.hashes.start() <= query.hashes.end()
+                && query.hashes.start() <= summary.hashes.end()
+        });
+        let (goal, descending, horizon_rows) = match (&query.output, Settled::new(&query.output)) {
+            (Output::Top(top), _) if top.key == SortKey::Time => {
+                (Goal::Rows { missing: top.limit as usize }, top.descending, top.limit as usize)
+            }
+            (_, Some((settled, last))) => {
+                let rows = if settled.is_grouped() {
+                    GROUPED_HORIZON_ROWS.min(engine.sizes.slice_cost / 8)
+                } else {
+                    1
+                };
+                (Goal::Groups(Arc::new(settled)), last, rows.max(1))
+            }
+            _ => (Goal::Everything, false, usize::MAX),
+        };
+        Self {
+            engine,
+            query: Arc::new(query),
+            segments,
+            memtables,
+            unplanned: time,
+            goal,
+            descending,
+            horizon_rows,
+        }
+    }
+
+    /// Whether another round is needed, once all frames of the last have been observed.
+    pub fn has_more(&self) -> bool {
+        !self.unplanned.is_empty()
+            && match &self.goal {
+                Goal::Everything => true,
+                Goal::Rows { missing } => *missing > 0,
+                Goal::Groups(settled) => !settled.is_complete(),
+            }
+    }
+
+    pub fn observe(&mut self, frame: &Frame) {
+        match &mut self.goal {
+            Goal::Rows { missing } => *missing = missing.saturating_sub(frame.len()),
+            Goal::Groups(settled) if !self.unplanned.is_empty() => Arc::make_mut(settled).observe(frame),
+            _ => {}
+        }
+    }
+
+    /// The sources of the next round, in write order, and its slices.
+    pub async fn next_round(&mut self) -> Result<(Arc<[Source]>, Vec<Slice>), SegmentError> {
+        let (mut sources, time, rest) = if self.horizon_rows <= MAX_HORIZON_ROWS {
+            let (sources, horizon) = self.select_near().await?;
+            (sources, horizon.near(), horizon.far())
+        } else {
+            (self.select_all().await?, self.unplanned, TimeRange::EMPTY)
+        };
+        sources.retain(|source| source.len() > 0);
+        let heavy = sources.iter().map(Source::len).sum::<usize>() > INLINE_SERIES;
+        let (columns, limit) = (self.query.columns.len(), self.engine.sizes.slice_cost);
+        let cut = move || {
+            let slices = slice::cut(&sources, time, columns, limit);
+            (sources.into(), slices)
+        };
+        let round = self.engine.run(heavy, cut).await;
+        (self.unplanned, self.horizon_rows) = (rest, self.horizon_rows.saturating_mul(HORIZON_GROWTH));
+        Ok(round)
+    }
+
+    async fn select_all(&self) -> Result<Vec<Source>, SegmentError> {
+        let mut sources = Vec::new();
+        for segments in self.segments.chunks(MAX_INDEX_READS) {
+            let found =
+                try_join_all(segments.iter().map(|segment| self.select_stored(segment, self.unplanned)));
+            sources.extend(found.await?.into_iter().flatten());
+        }
+        for snapshot in &self.memtables {
+            sources.push(self.select(Origin::Memory(snapshot.clone()), self.unplanned).await);
+        }
+        Ok(sources)
+    }
+
+    /// Opens the most promising segments first, and none that lies beyond the horizon by then.
+    async fn select_near(&self) -> Result<(Vec<Source>, Horizon), SegmentError> {
+        let mut horizon = Horizon::new(self.unplanned, self.descending, self.horizon_rows);
+        let mut segments: Vec<_> = self.segments.iter().enumerate().collect();
+        segments.sort_by_key(|(_, segment)| horizon.promise(segment.summary.time));
+        let mut sources = Vec::new();
+        for snapshot in &self.memtables {
+            let source = self.select(Origin::Memory(snapshot.clone()), horizon.near()).await;
+            horizon = self.observe_source(horizon, (usize::MAX, source), &mut sources).await;
+        }
+        for (position, segment) in segments {
+            if let Some(source) = self.select_stored(segment, horizon.near()).await? {
+                horizon = self.observe_source(horizon, (position, source), &mut sources).await;
+            }
+        }
+        sources.sort_by_key(|source| source.0);
+        Ok((sources.into_iter().map(|source| source.1).collect(), horizon))
+    }
+
+    async fn observe_source(
+        &self,
+        mut horizon: Horizon,
+        source: (usize, Source),
+        sources: &mut Vec<(usize, Source)>,
+    ) -> Horizon {
+        let heavy = source.1.len().max(self.horizon_rows) > INLINE_SERIES;
+        let observe = move || {
+            horizon.observe(&source.1);
+            (horizon, source)
+        };
+        let (horizon, source) = self.engine.run(heavy, observe).await;
+        sources.push(source);
+        horizon
+    }
+
+    async fn select_stored(
+        &self,
+        segment: &Segment,
+        time: TimeRange,
+    ) -> Result<Option<Source>, SegmentError> {
+        if segment.summary.time.overlaps(time)
+            && let Some(index) = self.engine.index(segment, self.query.table, time).await?
+        {
+            return Ok(Some(self.select(Origin::Stored(segment.clone(), index), time).await));
+        }
+        Ok(None)
+    }
+
+    async fn select(&self, origin: Origin, time: TimeRange) -> Source {
+        let (heavy, query) = (origin.selection_cost(&self.query) > INLINE_SERIES, self.query.clone());
+        let settled = if let Goal::Groups(settled) = &self.goal { Some(settled.clone()) } else { None };
+        let select = move || {
+            let mut source = origin.select(&query, time);
+            if let Some(settled) = settled {
+                source.remove(settled.tester());
+            }
+            source
+        };
+        self.engine.run(heavy, select).await
+    }
+}
