@@ -219,6 +219,20 @@ impl Catalog {
         self.database(database).is_none_or(|database| database.invalidated > stamp)
     }
 
+    /// Like [`Self::invalidated_since`], for work that touches only `tables`. They are not even looked at
+    /// unless something in the database changed its meaning.
+    pub fn tables_invalidated_since(
+        &self,
+        database: DatabaseId,
+        stamp: Sequence,
+        tables: impl IntoIterator<Item = TableId>,
+    ) -> bool {
+        self.database(database).is_none_or(|database| {
+            database.invalidated > stamp
+                && tables.into_iter().any(|table| self.dropped_tables.contains(table))
+        })
+    }
+
     /// Whether the database was dropped. False for an ID that is newer than this snapshot.
     pub fn is_database_dropped(&self, id: DatabaseId) -> bool {
         id < self.next.database && !self.databases.contains_key(&id)

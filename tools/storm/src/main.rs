@@ -4,11 +4,13 @@ mod cold;
 mod estate;
 mod rig;
 mod seed;
+mod sparse;
 mod storm;
 mod traffic;
 
 use anyhow::Result;
 use clap::Parser;
+use windlass_load::local::ClusterArgs;
 
 use crate::rig::{Rig, RigArgs};
 
@@ -33,6 +35,8 @@ enum Command {
         #[command(flatten)]
         cold: cold::Args,
     },
+    /// Compare a table of 10,000 sparse columns with a narrow one
+    Sparse(ClusterArgs),
 }
 
 #[tokio::main]
@@ -41,5 +45,6 @@ async fn main() -> Result<()> {
     match Command::parse() {
         Command::Storm { rig, storm } => storm::run(&Rig::start(&rig).await?, &storm).await,
         Command::Cold { rig, cold } => cold::run(&Rig::start(&rig).await?, &cold).await,
+        Command::Sparse(cluster) => sparse::run(&cluster).await,
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
@@ -76,34 +75,39 @@ impl Rig {
 
     /// A node's `/api/cluster`.
     pub async fn status(&self, node: &str) -> Result<Value> {
-        Ok(serde_json::from_str(&self.get(node, "/api/cluster").await?)?)
+        Ok(serde_json::from_str(&get(&self.cluster, node, "/api/cluster").await?)?)
     }
+}
 
-    /// Every running node's unlabelled metrics.
-    pub async fn metrics(&self) -> Result<Metrics> {
-        let read = async |node: String| {
-            let text = self.get(&node, "/metrics").await?;
-            let samples = text.lines().filter_map(|line| line.strip_prefix("windlass_")?.split_once(' '));
-            let samples =
-                samples.filter_map(|(name, value)| Some(((name.into(), node.clone()), value.parse().ok()?)));
-            anyhow::Ok(samples.collect::<Vec<_>>())
-        };
-        Ok(Metrics(
-            try_join_all(self.running_nodes().into_iter().map(read)).await?.into_iter().flatten().collect(),
-        ))
-    }
-
-    async fn get(&self, node: &str, path: &str) -> Result<String> {
-        let url = format!("{}{path}", self.cluster.process(node)?.url);
-        let answer = self.cluster.client().get(url).bearer_auth(self.cluster.token()).send().await?;
-        Ok(answer.error_for_status()?.text().await?)
-    }
+async fn get(cluster: &Cluster, node: &str, path: &str) -> Result<String> {
+    let url = format!("{}{path}", cluster.process(node)?.url);
+    let answer = cluster.client().get(url).bearer_auth(cluster.token()).send().await?;
+    Ok(answer.error_for_status()?.text().await?)
 }
 
 /// Values by metric and node.
 pub struct Metrics(BTreeMap<(String, String), f64>);
 
 impl Metrics {
+    /// Every running node's metrics.
+    pub async fn read(cluster: &Cluster) -> Result<Self> {
+        let mut values = BTreeMap::new();
+        for node in cluster.names(Role::Node).into_iter().filter(|name| cluster.is_running(name)) {
+            let text = get(cluster, &node, "/metrics").await?;
+            let samples = text.lines().filter_map(|line| line.strip_prefix("windlass_")?.split_once(' '));
+            values.extend(
+                samples.filter_map(|(name, value)| {
+                    Some(((name.into(), node.clone()), value.parse::<f64>().ok()?))
+                }),
+            );
+        }
+        Ok(Self(values))
+    }
+
+    pub fn sum(&self, gauge: &str) -> f64 {
+        self.0.iter().filter(|((name, _), _)| name == gauge).map(|(_, value)| value).sum()
+    }
+
     /// How much a counter has grown since `before`, on the nodes that are still running.
     pub fn growth(&self, before: &Self, counter: &str) -> f64 {
         let now = self.0.iter().filter(|((name, _), _)| name.strip_suffix("_total") == Some(counter));

@@ -12,7 +12,7 @@ use windlass_catalog::PartState;
 use windlass_harness::Role;
 use windlass_log::stored::read_entries;
 
-use crate::rig::Rig;
+use crate::rig::{Metrics, Rig};
 use crate::traffic::{Mix, Tally, Traffic, spread};
 
 /// Long enough for the paused node to be evicted.
@@ -78,7 +78,7 @@ async fn stretch(
 ) -> Result<Tally> {
     let cpu =
         |role| rig.cluster.names(role).iter().map(|name| rig.cluster.usage(name).cpu).collect::<Vec<_>>();
-    let (first, before) = (sequence(rig).await?.next(), rig.metrics().await?);
+    let (first, before) = (sequence(rig).await?.next(), Metrics::read(&rig.cluster).await?);
     let (nodes_cpu, store_cpu, began) = (cpu(Role::Node), cpu(Role::Store), Instant::now());
     let (tally, outcome) = traffic.offer(rate, during).await;
     outcome?;
@@ -87,7 +87,7 @@ async fn stretch(
         cpu(role).iter().zip(before).map(|(now, before)| (*now - before).as_secs_f64() / seconds).collect()
     };
     let (nodes, store) = (cores(Role::Node, nodes_cpu), cores(Role::Store, store_cpu).iter().sum::<f64>());
-    let after = rig.metrics().await?;
+    let after = Metrics::read(&rig.cluster).await?;
     let per_second = |counter| after.growth(&before, counter) / seconds;
 
     if rate > 0.0 {

@@ -97,6 +97,10 @@ fn a_drop_invalidates_older_stamps_and_its_id_is_not_reused() {
         .unwrap();
     let catalog = &model.catalog;
     assert!(catalog.invalidated_since(DB, stamp) && !catalog.invalidated_since(DB, catalog.sequence()));
+    assert_eq!(
+        [1, 2].map(|table| catalog.tables_invalidated_since(DB, stamp, [TableId(table)])),
+        [true, false]
+    );
     assert_eq!([1, 2, 3].map(|table| catalog.is_table_dropped(DB, TableId(table))), [true, false, false]);
 }
 
