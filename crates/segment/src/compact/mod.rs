@@ -84,7 +84,8 @@ impl Compaction {
         Self { env, state: Some(Box::new(state)) }
     }
 
-    /// The next output. Outputs share no points, so a manifest may list them in any order.
+    /// The next output. Outputs share no points, so any order is correct; a manifest lists them by
+    /// [`SegmentId`] so that the planner finds each set's parts together.
     pub async fn next(&mut self) -> Result<Option<Built>, SegmentError> {
         let mut state = self
             .state

@@ -60,18 +60,17 @@ pub(super) struct Set {
 }
 
 /// The sets among `segments`, oldest first.
+///
+/// Parts that are listed apart count as separate sets. Were `a0 b a1` taken for `a` and then `b`, a
+/// merge of `b` with newer sets could move those in front of `a1` unnoticed, and lose overwrites.
 pub(super) fn sets<'a>(segments: impl Iterator<Item = &'a Summary>) -> Vec<Set> {
     let mut sets: Vec<Set> = Vec::new();
     for (position, summary) in segments.enumerate() {
-        // The two sets of one compaction may be listed intermixed.
-        let found =
-            (sets.len().saturating_sub(2)..sets.len()).find(|&index| sets[index].id == summary.id.set);
-        let index = found.unwrap_or_else(|| {
+        if sets.last().is_none_or(|set| set.id != summary.id.set) {
             let (id, none) = (summary.id.set, TimeRange::EMPTY);
             sets.push(Set { positions: Vec::new(), id, bytes: 0, series: 0, time: none, bulk: none });
-            sets.len() - 1
-        });
-        let set = &mut sets[index];
+        }
+        let set = sets.last_mut().expect("one has been added");
         set.positions.push(position);
         (set.bytes, set.series) = (set.bytes + summary.bytes, set.series + summary.series);
         (set.time, set.bulk) = (set.time.union(summary.time), set.bulk.union(summary.bulk));
@@ -157,8 +156,7 @@ impl<'a> Merge<'a> {
                 self.inputs.len() > 1 + usize::from(late_cut(&self.inputs, SEGMENT_BYTES).is_some())
             }
         };
-        let mut inputs: Vec<_> = self.inputs.iter().flat_map(|set| &set.positions).copied().collect();
-        inputs.sort_unstable();
+        let inputs: Vec<_> = self.inputs.iter().flat_map(|set| &set.positions).copied().collect();
         let anchor = if self.to_last { inputs.last() } else { inputs.first() };
         worthwhile.then_some(Plan { anchor: *anchor?, inputs })
     }

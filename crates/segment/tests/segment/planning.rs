@@ -40,7 +40,11 @@ fn no_plan_moves_a_segment_past_one_that_shares_time_with_it() {
             let min = if rng.random_bool(0.8) { set as i64 * 10 } else { rng.random_range(0..300) };
             summary(set, 1 << rng.random_range(18..30), TimeRange { min, max: min + rng.random_range(0..12) })
         };
-        let list: Vec<_> = (0..30).map(random).collect();
+        let mut list: Vec<_> = (0..30).map(random).collect();
+        // Some sets have several parts, which need not be listed together.
+        for position in (2..list.len()).filter(|_| rng.random_bool(0.2)) {
+            list[position].id = SegmentId { part: position as u32, ..list[position - 1 - position % 2].id };
+        }
         for Plan { inputs, anchor } in
             [Effort::Routine, Effort::Full].into_iter().filter_map(|effort| plan(&list, effort))
         {

@@ -73,6 +73,7 @@ impl Shard {
         while let Some(built) = compaction.next().await? {
             outputs.push(Segment::from(built));
         }
+        outputs.sort_by_key(|segment| segment.summary.id);
         for (position, segment) in std::mem::take(&mut self.segments).into_iter().enumerate() {
             if position == plan.anchor {
                 self.segments.append(&mut outputs);
