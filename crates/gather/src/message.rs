@@ -51,6 +51,8 @@ pub struct Open {
     pub asker: Incarnation,
     pub shard: ShardId,
     pub epoch: Epoch,
+    /// The catalog at the query's start. Whatever it says to hide must be hidden.
+    pub sequence: Sequence,
     /// A snapshot with a higher stamp than this may make the query plan again, so the owner keeps it a
     /// while for that query's next scan of the table.
     pub keep_above: Sequence,
@@ -61,6 +63,8 @@ pub struct Open {
 pub struct Help {
     pub cursor: CursorId,
     pub asker: Incarnation,
+    /// The catalog under which the owner reads.
+    pub sequence: Sequence,
     pub database: DatabaseId,
     /// The series of the table that belong to the shard.
     pub hashes: RangeInclusive<u64>,
@@ -124,6 +128,7 @@ impl Request {
                 out.put_varint(open.asker);
                 out.put_varint(open.shard);
                 out.put_varint(open.epoch);
+                out.put_varint(open.sequence);
                 out.put_varint(open.keep_above);
                 open.scan.encode(&mut out);
             }
@@ -140,6 +145,7 @@ impl Request {
                 out.put_u8(5);
                 out.put_u64(help.cursor.0);
                 out.put_varint(help.asker);
+                out.put_varint(help.sequence);
                 out.put_varint(help.database);
                 out.put_u64(*help.hashes.start());
                 out.put_u64(*help.hashes.end());
@@ -164,6 +170,7 @@ impl Request {
                 asker: input.varint()?,
                 shard: input.varint()?,
                 epoch: input.varint()?,
+                sequence: input.varint()?,
                 keep_above: input.varint()?,
                 scan: Scan::decode(input)?,
             }),
@@ -173,6 +180,7 @@ impl Request {
             5 => Self::Help(Help {
                 cursor: CursorId(input.u64()?),
                 asker: input.varint()?,
+                sequence: input.varint()?,
                 database: input.varint()?,
                 hashes: input.u64()?..=input.u64()?,
                 segments: input.bytes()?.to_vec(),

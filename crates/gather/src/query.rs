@@ -175,9 +175,18 @@ impl Query {
         let State { id: query, reader, .. } = &*self.0;
         let owner = shard.owner.and_then(|owner| catalog.member(owner));
         let owner = owner.ok_or_else(|| Setback::Passing("it has no owner".into()))?;
+        let sequence = self.0.catalog.sequence();
         let (cursor, asker, scan) = (CursorId(reader.env.random()), reader.log.incarnation(), scan.clone());
-        let open =
-            Open { cursor, query: *query, asker, shard: shard.id, epoch: shard.epoch, keep_above, scan };
+        let open = Open {
+            cursor,
+            query: *query,
+            asker,
+            shard: shard.id,
+            epoch: shard.epoch,
+            sequence,
+            keep_above,
+            scan,
+        };
         Cursor::open(reader, owner, cursor, Request::Open(open)).await
     }
 

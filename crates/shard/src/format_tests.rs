@@ -27,10 +27,10 @@ const MANIFEST: &str = "\
     01090500000000000000fffffffffffffffffbffffffffffffffd007000000000000e803000000000000d007000000000000\
     03840741";
 const REQUESTS: &str = "\
-    0111000000000000002200000000000000030546c801010000000000000080ffffffffffffff7f0000010000 02110000000\
-    000000002 031100000000000000 040546 0511000000000000000302000000000000000009000000000000004501043ccd\
-    ab00000000000001a01f6401090500000000000000fffffffffffffffffbffffffffffffffd007000000000000e803000000\
-    000000d00700000000000003840741010000000000000080ffffffffffffff7f0000010000";
+    0111000000000000002200000000000000030546c701c801010000000000000080ffffffffffffff7f0000010000 0211000\
+    0000000000002 031100000000000000 040546 05110000000000000003c701020000000000000000090000000000000045\
+    01043ccdab00000000000001a01f6401090500000000000000fffffffffffffffffbffffffffffffffd007000000000000e8\
+    03000000000000d00700000000000003840741010000000000000080ffffffffffffff7f0000010000";
 const REPLIES: &str = "\
     013300000000000000c801010101070000000000000000 02 03c801 04 05 06 070172 080166 090105016b010203fbff\
     ffffffffffffd007000000000000";
@@ -76,13 +76,22 @@ fn requests() -> [Request; 5] {
     let (cursor, shard, epoch) = (CursorId(0x11), ShardId(5), Epoch(70));
     let scan = Scan::rows(TableId(1), vec![Column::tag(ColumnId(0))]);
     let segments = Listing::encode_all(manifest().segments.iter());
+    let sequence = Sequence(199);
     let (query, asker, keep_above) = (QueryId(0x22), Incarnation(3), Sequence(200));
     [
-        Request::Open(Open { cursor, query, asker, shard, epoch, keep_above, scan: scan.clone() }),
+        Request::Open(Open { cursor, query, asker, shard, epoch, sequence, keep_above, scan: scan.clone() }),
         Request::Next { cursor, page: 2 },
         Request::Close { cursor },
         Request::Segments { shard, epoch },
-        Request::Help(Help { cursor, asker, database: DatabaseId(2), hashes: 0..=9, segments, scan }),
+        Request::Help(Help {
+            cursor,
+            asker,
+            sequence,
+            database: DatabaseId(2),
+            hashes: 0..=9,
+            segments,
+            scan,
+        }),
     ]
 }
 

@@ -10,6 +10,7 @@
 //! A deletion that is missed costs only space, and the next takeover's sweep makes up for it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
@@ -24,6 +25,8 @@ use crate::owner::Owner;
 use crate::tenure::Tenure;
 
 const DELETES_AT_ONCE: usize = 8;
+/// How often replaced segments are checked for scans that still read them.
+const SCAN_POLL: Duration = Duration::from_millis(500);
 
 /// Deletes the inputs of a committed compaction, once no scan reads them.
 pub(crate) async fn after_compaction(
@@ -33,11 +36,12 @@ pub(crate) async fn after_compaction(
 ) {
     let shard = tenure.shard.clone();
     drop(tenure);
-    loop {
-        sleep(owner.config.deletion_delay.max(std::time::Duration::from_millis(1))).await;
-        if inputs.iter().all(|input| Arc::strong_count(input) == 1) {
-            break;
-        }
+    // A former owner's scans may be reading what an earlier tenure wrote, and they are not known here.
+    if inputs.iter().any(|input| input.listing.epoch < shard.epoch) {
+        sleep(owner.config.deletion_delay).await;
+    }
+    while inputs.iter().any(|input| Arc::strong_count(input) > 1) {
+        sleep(SCAN_POLL).await;
     }
     let (own, inherited): (Vec<_>, Vec<_>) =
         inputs.iter().map(|input| input.listing.file()).partition(|file| file.shard == shard.id);

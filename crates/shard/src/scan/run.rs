@@ -8,6 +8,7 @@ use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DatabaseId, Epoch, Sequence, ShardId};
+use windlass_catalog::Catalog;
 use windlass_gather::message::{Help, Open, Page, Reply};
 use windlass_scan::{Frame, Scan, TimeRange};
 use windlass_segment::{Execution, SegmentError, Snapshot};
@@ -26,6 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(4);
 #[derive(Clone)]
 pub(super) struct Run {
     pub scan: Scan,
+    /// At least as new as the query and as everything that it reads.
+    pub catalog: Arc<Catalog>,
     pub database: DatabaseId,
     pub hashes: RangeInclusive<u64>,
     pub segments: Vec<Arc<StoredSegment>>,
@@ -46,6 +49,7 @@ struct Pager<'a> {
 
 /// Scans a shard. An error is the reply that ends the scan.
 pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<Reply>) -> Result<(), Reply> {
+    catch_up(owner, open.sequence).await?;
     let kept = owner.scans.pins.lock().get(&super::pin_key(&open)).map(|(pin, _)| pin.clone());
     let pin = match kept {
         Some(pin) => pin,
@@ -87,18 +91,24 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<
 /// Scans segments for their shard's owner, which keeps them from being deleted meanwhile.
 pub(super) async fn help(owner: &Owner, help: Help, replies: &mpsc::Sender<Reply>) -> Result<(), Reply> {
     let _turn = owner.scans.helping.try_lock().map_err(|_| Reply::Busy)?;
+    let catalog = catch_up(owner, help.sequence).await?;
     let Help { database, hashes, scan, .. } = help;
     scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
     let listings = Listing::decode_all(&help.segments).map_err(|error| Reply::Failed(error.to_string()))?;
     let stored = |listing| Arc::new(StoredSegment::new(owner.cache.clone(), database, listing));
     let run = Run {
         scan,
+        catalog,
         database,
         hashes,
         segments: listings.into_iter().map(stored).collect(),
         memtables: vec![],
     };
     Pager { replies, run: owner.env.random(), stamp: Sequence(0) }.drain(run.start(owner)).await
+}
+
+async fn catch_up(owner: &Owner, sequence: Sequence) -> Result<Arc<Catalog>, Reply> {
+    owner.log.catch_up(sequence).await.map_err(|error| Reply::Retry(error.to_string()))
 }
 
 /// Exactly the tenure that the asker names. An earlier one may lack writes that the query must see.
@@ -134,7 +144,8 @@ impl Run {
     fn of(owner: &Owner, scan: &Scan, Pin { shard, segments, memtables, .. }: Pin) -> Result<Self, Reply> {
         scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
         // Asked after pinning: a flush or compaction that left out the table's rows knew of its drop.
-        if owner.log.current().is_table_dropped(shard.database, scan.table) {
+        let catalog = owner.log.current();
+        if catalog.is_table_dropped(shard.database, scan.table) {
             return Err(Reply::Dropped);
         }
         let hashes = shard.range.hashes_of(scan.table);
@@ -142,7 +153,7 @@ impl Run {
         let relevant =
             |segment: &&Arc<StoredSegment>| segment.listing.summary.may_hold(scan.table, scan.time);
         let segments = segments.iter().filter(relevant).cloned().collect();
-        Ok(Self { scan: scan.clone(), database: shard.database, hashes, segments, memtables })
+        Ok(Self { scan: scan.clone(), catalog, database: shard.database, hashes, segments, memtables })
     }
 
     pub fn within(mut self, time: TimeRange) -> Self {

@@ -68,6 +68,7 @@ async fn part(
         let help = Help {
             cursor: CursorId(owner.env.random()),
             asker: owner.me,
+            sequence: run.catalog.sequence(),
             database: run.database,
             hashes: run.hashes.clone(),
             segments: Listing::encode_all(run.segments.iter().map(|segment| &segment.listing)),
