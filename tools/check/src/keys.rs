@@ -8,12 +8,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use windlass_load::data::hash;
 
-pub const DATABASES: u8 = 4;
 /// The slots below this are overwritten all the time, by clients that race.
 pub const HOT_SLOTS: u32 = 16;
 const TABLES_AT_ONCE: u32 = 4;
 const SLOTS_PER_GENERATION: u32 = 8192;
-const SERIES: u64 = 32;
+pub const SERIES: u64 = 32;
 const ORIGIN_NANOS: i64 = 1_750_000_000_000_000_000;
 /// A second a slot lets a long run span days, and so many of compaction's time windows.
 const SLOT_NANOS: i64 = 1_000_000_000;
@@ -58,6 +57,11 @@ pub fn database_name(database: u8) -> String {
 
 pub fn series_of(slot: u32) -> String {
     format!("s{}", hash(2, slot.into()) % SERIES)
+}
+
+/// A time before every slot, which no query of the checker covers.
+pub fn time_before_slots(seconds: u32) -> i64 {
+    ORIGIN_NANOS - i64::from(seconds + 1) * SLOT_NANOS
 }
 
 pub fn time_of(slot: u32) -> i64 {

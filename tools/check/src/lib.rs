@@ -11,6 +11,7 @@ pub mod history;
 pub mod judge;
 pub mod keys;
 pub mod network;
+pub mod observe;
 pub mod recover;
 pub mod rig;
 mod run;

@@ -7,6 +7,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use windlass_check::judge::Judge;
 use windlass_check::network::{Network, enter_namespace};
+use windlass_check::observe::{ObserveArgs, observe};
 use windlass_check::recover::{self, RecoverArgs};
 use windlass_check::{CheckArgs, check, history};
 
@@ -24,6 +25,8 @@ struct Cli {
 enum Command {
     /// Measure how long clients wait when a process fails
     Recover(Box<RecoverArgs>),
+    /// Record and judge a running cluster, while somebody else inflicts the faults
+    Observe(ObserveArgs),
     /// Judge a saved history again
     Replay {
         history: PathBuf,
@@ -35,17 +38,22 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     let cli = Cli::parse();
+    windlass_load::local::raise_file_limit()?;
     let runtime = || tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
     let (passed, text) = match cli.command {
         None => {
-            let network = network()?;
+            let network = network();
             let verdict = runtime()?.block_on(check(&cli.check, network))?;
             (verdict.passed(), verdict.to_string())
         }
         Some(Command::Recover(args)) => {
-            let network = network()?;
+            let network = network();
             let recovery = runtime()?.block_on(recover::measure(&args, network))?;
             (recovery.passed(), recovery.to_string())
+        }
+        Some(Command::Observe(args)) => {
+            let findings = runtime()?.block_on(observe(&args))?;
+            (findings.violations.is_empty(), findings.to_string())
         }
         Some(Command::Replay { history, untimed }) => {
             let findings = history::replay(&history, Judge::new(!untimed))?;
@@ -56,7 +64,6 @@ fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn network() -> Result<Option<Network>> {
-    windlass_load::local::raise_file_limit()?;
-    Ok(enter_namespace().inspect_err(|error| eprintln!("no partitions in this run: {error:#}")).ok())
+fn network() -> Option<Network> {
+    enter_namespace().inspect_err(|error| eprintln!("no partitions in this run: {error:#}")).ok()
 }

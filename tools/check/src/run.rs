@@ -33,6 +33,9 @@ pub struct CheckArgs {
     /// The faults to inflict, in order [default: every one that this machine allows]
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Fault>,
+    /// Faults to leave out
+    #[arg(long, value_delimiter = ',', hide_possible_values = true)]
+    pub without: Vec<Fault>,
     /// Draw from those faults at random for this long, instead of once each
     #[arg(long, value_parser = humantime::parse_duration)]
     pub random_for: Option<Duration>,
@@ -102,6 +105,7 @@ pub async fn short_check(binary: &Path, minio: Option<&Path>) -> Result<()> {
             KillHalf,
             KillEverything,
         ],
+        without: Vec::new(),
         random_for: None,
         quick: true,
         seed: Some(1),
@@ -123,14 +127,22 @@ pub async fn check(args: &CheckArgs, network: Option<Network>) -> Result<Verdict
     check_with(args, network, async |driver| inflict_faults(driver, args).await).await
 }
 
-pub(crate) async fn inflict_faults(driver: &mut Driver, args: &CheckArgs) -> Result<()> {
-    let mut faults =
-        if args.faults.is_empty() { Fault::value_variants().into() } else { args.faults.clone() };
-    faults.retain(|fault| !(args.quick && fault.is_long()));
-    let impossible: Vec<Fault> = faults.extract_if(.., |fault| !fault.is_possible(&driver.rig)).collect();
-    if !impossible.is_empty() {
-        driver.workload.history.note(format!("left out, as they cannot be done here: {impossible:?}"));
+impl CheckArgs {
+    /// The faults that were asked for and that the rig can do.
+    pub(crate) fn possible_faults(&self, driver: &Driver) -> Vec<Fault> {
+        let mut faults =
+            if self.faults.is_empty() { Fault::value_variants().into() } else { self.faults.clone() };
+        faults.retain(|fault| !(self.without.contains(fault) || self.quick && fault.is_long()));
+        let impossible: Vec<Fault> = faults.extract_if(.., |fault| !fault.is_possible(&driver.rig)).collect();
+        if !impossible.is_empty() {
+            driver.workload.history.note(format!("left out, as they cannot be done here: {impossible:?}"));
+        }
+        faults
     }
+}
+
+async fn inflict_faults(driver: &mut Driver, args: &CheckArgs) -> Result<()> {
+    let faults = args.possible_faults(driver);
     let (end, mut listed) = (args.random_for.map(|duration| Instant::now() + duration), faults.iter());
     while end.is_none_or(|end| Instant::now() < end) && !faults.is_empty() {
         let next = if end.is_some() { Some(driver.rng.pick(&faults)) } else { listed.next() };

@@ -15,7 +15,9 @@ use crate::data::hash;
 /// Telegraf's time-out.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A large cluster is probed less often, but still well within a draining node's grace time.
+const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(15);
+const LONGEST_PROBE_INTERVAL: Duration = Duration::from_millis(750);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const QUOTED_CHARACTERS: usize = 400;
 
@@ -92,10 +94,11 @@ impl Nodes {
 
     /// Polls every node's `/ready` for as long as the future is polled.
     pub async fn watch_readiness(&self) {
+        let interval = LONGEST_PROBE_INTERVAL.min(PROBE_INTERVAL_PER_NODE * self.urls.len().max(6) as u32);
         let watch = async |node: usize| loop {
             let answer = send(self.get(node, "/ready").timeout(PROBE_TIMEOUT), 200).await;
             self.ready[node].store(answer.is_ok(), Relaxed);
-            tokio::time::sleep(PROBE_INTERVAL).await;
+            tokio::time::sleep(interval).await;
         };
         futures::future::join_all((0..self.urls.len()).map(watch)).await;
     }

@@ -53,6 +53,9 @@ impl fmt::Display for Findings {
             writeln!(f, "{count:>10} violations of {promise:?}, such as:")?;
             examples.iter().try_for_each(|example| writeln!(f, "{example}"))?;
         }
+        if self.violations.is_empty() {
+            writeln!(f, "{:>10} violations", 0)?;
+        }
         Ok(())
     }
 }

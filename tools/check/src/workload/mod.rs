@@ -1,32 +1,36 @@
 //! The checker's clients. They never retry on the quiet: every attempt is an event with its own answer.
 
+mod churn;
+mod wire;
+
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::TaskTracker;
-use windlass_load::answer::{parse_time, time_text};
+use windlass_load::answer::time_text;
 use windlass_load::client::{Nodes, rows, send};
 use windlass_load::data::Rng;
 
-use crate::event::{Answer, Call, Event, Line, LineId, Outcome, Row, View};
+use self::wire::{exchange, line_text, parse_rows};
+use crate::event::{Answer, Call, Event, Line, LineId, Outcome, View};
 use crate::history::History;
-use crate::keys::{DATABASES, HOT_SLOTS, Table, database_name, series_of, slot_at, time_of};
+use crate::keys::{HOT_SLOTS, Table, database_name, time_of};
 
-/// Longer than any pause, so that what a node answers on waking is heard.
-const PATIENCE: Duration = Duration::from_secs(150);
+/// The newest databases take nearly all requests.
+const DATABASES_IN_USE: u8 = 4;
+const RETIRED_SHARE: f64 = 0.03;
 const VIEW_INTERVAL: Duration = Duration::from_millis(100);
 const VIEW_TIMEOUT: Duration = Duration::from_secs(2);
 /// The share of requests that ignore readiness. A node that is cut off must not answer wrongly either.
 const BLIND_SHARE: f64 = 0.15;
 const MOST_LINES: usize = 8;
 const RECENT_SLOTS: u32 = 400;
-const QUOTED_CHARACTERS: usize = 300;
 
 /// One request's lines.
 #[derive(Clone)]
@@ -43,30 +47,23 @@ pub struct Workload {
     pub tasks: TaskTracker,
     rng: Mutex<Rng>,
     next_id: AtomicU64,
-    next_slot: [AtomicU32; DATABASES as usize],
+    /// How many databases have been opened.
+    databases: AtomicU8,
+    next_slot: [AtomicU32; u8::MAX as usize],
 }
 
 impl Workload {
     pub fn new(nodes: Nodes, history: Arc<History>, seed: u64) -> Arc<Self> {
         let (rng, next_slot) = (Mutex::new(Rng::new(seed, 100)), std::array::from_fn(|_| HOT_SLOTS.into()));
-        Arc::new(Self { nodes, history, tasks: TaskTracker::new(), rng, next_id: 1.into(), next_slot })
-    }
-
-    /// Writes every hot slot once. That fixes the type of `a`, which some bad lines rely on.
-    pub async fn seed(&self) -> Result<()> {
-        for database in 0..DATABASES {
-            let lines = (0..HOT_SLOTS).map(|slot| self.line(slot)).collect();
-            let batch = Batch { database, lines, all_or_nothing: false };
-            let mut answer = Answer::NotSent;
-            for _ in 0..10 {
-                answer = self.write(self.call(0, false), &batch).await;
-                if is_saved(&answer) {
-                    break;
-                }
-            }
-            ensure!(is_saved(&answer), "the first write was answered {answer:?}");
-        }
-        Ok(())
+        Arc::new(Self {
+            nodes,
+            history,
+            tasks: TaskTracker::new(),
+            rng,
+            next_id: 1.into(),
+            databases: 0.into(),
+            next_slot,
+        })
     }
 
     /// Offers `rate` writes a second, half as many queries, and polls the catalog, until dropped.
@@ -87,6 +84,8 @@ impl Workload {
         let period = Duration::from_secs_f64(1.0 / rate);
         tokio::join!(
             self.nodes.watch_readiness(),
+            self.open_databases(),
+            self.heat_tables(),
             every(period, &write),
             every(period * 2, &read),
             every(VIEW_INTERVAL, &view)
@@ -99,7 +98,7 @@ impl Workload {
             self.start_write((node, false));
             self.start_read((node, false));
             let (this, batch) =
-                (self.clone(), self.fresh_batch(self.rng.lock().below(DATABASES.into()) as u8, true));
+                (self.clone(), self.fresh_batch(self.choose_database(&mut self.rng.lock()), true));
             self.tasks.spawn(async move { this.write(this.call(node, false), &batch).await });
         }
     }
@@ -114,13 +113,13 @@ impl Workload {
                 .map(|table| self.read(self.call(node, false), table, recent(newest)));
             saved && futures::future::join_all(reads).await.into_iter().all(|answered| answered)
         };
-        futures::future::join_all((0..DATABASES).map(probe)).await.into_iter().all(|served| served)
+        futures::future::join_all(self.in_use().map(probe)).await.into_iter().all(|served| served)
     }
 
     /// Reads everything on one node, and looks for schema left by bad lines. Returns whether all was answered.
     pub async fn read_everything(&self, node: usize) -> bool {
         let mut answered = true;
-        for database in 0..DATABASES {
+        for database in 0..self.databases.load(Relaxed) {
             for table in Table::below(database, self.newest_slot(database) + 1) {
                 answered &= self.read(self.call(node, true), table, table.slots()).await;
             }
@@ -142,6 +141,17 @@ impl Workload {
             serde_json::from_slice(&body).inspect_err(|error| eprintln!("/api/cluster: {error}")).ok()?;
         self.history.record(Event::Viewed { node, view: view.clone() });
         Some(view)
+    }
+
+    fn in_use(&self) -> Range<u8> {
+        let opened = self.databases.load(Relaxed);
+        opened - DATABASES_IN_USE..opened
+    }
+
+    fn choose_database(&self, rng: &mut Rng) -> u8 {
+        let Range { start, end } = self.in_use();
+        let first = if rng.chance(RETIRED_SHARE) { 0 } else { start };
+        first + rng.below((end - first).into()) as u8
     }
 
     fn choose_node(&self) -> (usize, bool) {
@@ -177,7 +187,7 @@ impl Workload {
 
     /// New points, overwrites of hot, recent and old ones, new columns, and now and then a bad line.
     fn random_batch(&self, rng: &mut Rng) -> Batch {
-        let database = rng.below(DATABASES.into()) as u8;
+        let database = self.choose_database(rng);
         let (newest, mut lines) = (self.newest_slot(database), Vec::<Line>::new());
         for _ in 0..=rng.below(MOST_LINES) {
             let line = match rng.unit() {
@@ -211,7 +221,7 @@ impl Workload {
 
     fn start_read(self: &Arc<Self>, (node, ready): (usize, bool)) {
         let mut rng = self.rng.lock();
-        let database = rng.below(DATABASES.into()) as u8;
+        let database = self.choose_database(&mut rng);
         let newest = self.newest_slot(database);
         let (near, slots) = match rng.unit() {
             ..0.35 => (rng.below(HOT_SLOTS as usize) as u32, 0..HOT_SLOTS),
@@ -276,55 +286,4 @@ fn recent(newest: u32) -> Range<u32> {
 
 fn is_saved(answer: &Answer) -> bool {
     matches!(answer, Answer::Status { code: 204, .. })
-}
-
-fn line_text(database: u8, line: &Line) -> String {
-    let Line { id, slot, .. } = *line;
-    let (table, series, time) = (Table::of(database, slot).name(), series_of(slot), time_of(slot));
-    match (line.bad, line.new_column) {
-        (true, _) if id % 2 == 0 => {
-            format!("{table},series={series} ghost_{id}={id}i,b={id}i,a=\"text\" {time}\n")
-        }
-        (true, _) => format!("ghost_{id},series={series} a={id}i,a={id}i {time}\n"),
-        (false, true) => format!("{table},series={series} a={id}i,c{id}={id}i,b={id}i {time}\n"),
-        (false, false) => format!("{table},series={series} a={id}i,b={id}i {time}\n"),
-    }
-}
-
-/// The answer and its body, or why there is none.
-async fn exchange(request: reqwest::RequestBuilder) -> Result<(Answer, Vec<u8>), Answer> {
-    let lost = |error: reqwest::Error| match error.is_connect() {
-        true => Answer::NotSent,
-        false => Answer::Lost(format!("{:#}", anyhow::Error::from(error.without_url()))),
-    };
-    let response = request.timeout(PATIENCE).send().await.map_err(lost)?;
-    let (code, retry_after) = (response.status().as_u16(), response.headers().contains_key("retry-after"));
-    let body = Vec::from(response.bytes().await.map_err(lost)?);
-    let (mut bad_lines, mut text) = (Vec::new(), String::new());
-    if code >= 300 {
-        text = String::from_utf8_lossy(&body).chars().take(QUOTED_CHARACTERS).collect();
-        let error: Json = serde_json::from_slice(&body).unwrap_or_default();
-        let listed = error["data"].as_array().map_or(std::slice::from_ref(&error["data"]), Vec::as_slice);
-        bad_lines.extend(listed.iter().filter_map(|line| Some(line["line_number"].as_u64()? as usize)));
-    }
-    Ok((Answer::Status { code, retry_after, bad_lines, text }, body))
-}
-
-fn parse_rows(body: &[u8]) -> Result<Vec<Row>> {
-    let parse = |cells: &windlass_load::client::Row| {
-        let slot = slot_at(parse_time(cells.get("time")?)?)?;
-        let mut row = Row(slot, None, None, Vec::new());
-        for (name, cell) in cells.iter().filter(|(name, _)| !["time", "series"].contains(&name.as_str())) {
-            match (name.as_str(), cell.as_u64()?) {
-                ("a", id) => row.1 = Some(id),
-                ("b", id) => row.2 = Some(id),
-                (name, id) => row.3.push((name == format!("c{id}")).then_some(id)?),
-            }
-        }
-        (*cells.get("series")? == series_of(slot)).then_some(row)
-    };
-    rows(body)?
-        .into_iter()
-        .map(|cells| parse(&cells).with_context(|| Json::Object(cells).to_string()))
-        .collect()
 }
