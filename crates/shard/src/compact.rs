@@ -93,7 +93,11 @@ async fn merge(owner: &Owner, tenure: &Tenure, inputs: &[Arc<StoredSegment>]) ->
                 owner.metrics.compacted_bytes.inc_by(built.summary.bytes);
                 outputs.push(tenure.store(owner, built).await);
             }
-            Ok(None) => return Ok(outputs),
+            Ok(None) => {
+                // The planner finds a set only if its segments are listed together.
+                outputs.sort_by_key(|listing| listing.summary.id);
+                return Ok(outputs);
+            }
             Err(error) => {
                 StoredSegment::distrust(inputs, &error).await;
                 // No manifest was ever asked to list these.

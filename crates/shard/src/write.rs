@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 use windlass_batch::{Batch, Cause, Verdict, WriteReply, WriteRequest};
+use windlass_catalog::Catalog;
 
 use crate::ledger::{Awaited, Judge, Sighting};
 use crate::owner::Owner;
@@ -68,6 +69,11 @@ fn sort_out(owner: &Owner, request: WriteRequest) -> (Vec<(Batch, Judge)>, Vec<O
     (new, awaited)
 }
 
+/// Whether something that the batch names was dropped after its stamp.
+pub(crate) fn is_stale(catalog: &Catalog, batch: &Batch) -> bool {
+    catalog.tables_invalidated_since(batch.database, batch.stamp, batch.rows.iter().map(|row| row.table()))
+}
+
 /// Makes a batch ready for the queue, or refuses it.
 async fn admit(owner: &Arc<Owner>, batch: Batch, judge: Judge, deadline: Instant) -> Option<Waiting> {
     let checks = async {
@@ -81,7 +87,7 @@ async fn admit(owner: &Arc<Owner>, batch: Batch, judge: Judge, deadline: Instant
         let tenure = tenure.filter(|tenure| tenure.shard.database == batch.database).ok_or(Cause::Moved)?;
         // Until the manifest names this tenure, a successor would not know to replay it.
         tenure.reached(Phase::Replaying).await.map_err(|_| Cause::Moved)?;
-        if owner.log.current().invalidated_since(batch.database, batch.stamp) {
+        if is_stale(&owner.log.current(), &batch) {
             return Err(Cause::Stale);
         }
         Ok((tenure, memory))

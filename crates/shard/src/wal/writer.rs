@@ -17,6 +17,7 @@ use super::pace::Pace;
 use crate::error::insist;
 use crate::layout::{Slot, wal_key};
 use crate::owner::Owner;
+use crate::write::is_stale;
 
 /// How many objects may be between their put and their verdicts. During an outage these are the only
 /// writes whose fate is unknown.
@@ -127,7 +128,7 @@ fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {
             continue;
         }
         // A stale batch is applied all the same, as a replay would apply it.
-        let stale = catalog.invalidated_since(batch.database, batch.stamp);
+        let stale = is_stale(&catalog, &batch);
         verdicts.push((judge, if stale { Verdict::Unknown(Cause::Stale) } else { Verdict::Saved }));
         tenure.apply(owner, WriteOrder { epoch: batch.epoch, slot: slot.0, position }, batch, memory);
     }

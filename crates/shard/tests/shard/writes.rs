@@ -74,6 +74,8 @@ async fn a_drop_overtakes_batches_before_and_after_their_put() {
     let a = cluster.node("a").await;
     let table = cluster.table("db", &a).await;
     let [early, late] = [1, 2].map(|device| cluster.batch(table, &cluster.shard(table), &[(device, 1, 1)]));
+    let other = cluster.add_table("db", "other").await;
+    let untouched = cluster.batch(other, &cluster.shard(table), &[(3, 1, 1)]);
     a.link.hold("put wal/");
     let verdict = cluster.send(&a, &early);
     settle().await;
@@ -83,6 +85,7 @@ async fn a_drop_overtakes_batches_before_and_after_their_put() {
     assert_eq!(cluster.send(&a, &late).await.unwrap(), Verdict::Refused(Cause::Stale));
     a.shards.flush_all().await;
     assert_eq!(a.shards.segment_infos(), []);
+    assert_eq!(cluster.send(&a, &untouched).await.unwrap(), Verdict::Saved);
 }
 
 #[tokio::test(start_paused = true)]
