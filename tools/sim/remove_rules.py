@@ -116,7 +116,7 @@ RULES: dict[str, list[Edit]] = {
     "A query catches up with its data's stamp": [("gather/src/query.rs", "if stamp > planned_at {", "if false {")],
     "The tail is read before a line is refused": [("ingest/src/resolve.rs", "read_tail: false", "read_tail: true")],
     "The check notices a drop": [
-        ("shard/src/wal/writer.rs", "catalog.invalidated_since(batch.database, batch.stamp)", "false")
+        ("shard/src/wal/writer.rs", "is_stale(&catalog, &batch)", "false")
     ],
     "A lower epoch never claims over a higher": [
         ("shard/src/claim.rs", "|| next.claimed() > Some(tenure.epoch)", ""),

@@ -170,6 +170,11 @@ impl RowsBuilder {
         self.count += 1;
     }
 
+    /// The rows so far.
+    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
+        crate::row::walk(&self.bytes, self.count).map(|(_, row)| row)
+    }
+
     /// The number of rows so far.
     pub fn len(&self) -> usize {
         self.count

@@ -48,13 +48,17 @@ impl Rows {
 
     /// Each row with its position in [`Rows::as_bytes`], for [`Row::at`].
     pub fn with_offsets(&self) -> impl Iterator<Item = (usize, Row<'_>)> {
-        let mut next = 0;
-        (0..self.count).map(move |_| {
-            let (offset, row) = (next, Row::at(&self.bytes, next));
-            next += row.bytes.len();
-            (offset, row)
-        })
+        walk(&self.bytes, self.count)
     }
+}
+
+pub(crate) fn walk(bytes: &[u8], count: usize) -> impl Iterator<Item = (usize, Row<'_>)> {
+    let mut next = 0;
+    (0..count).map(move |_| {
+        let (offset, row) = (next, Row::at(bytes, next));
+        next += row.bytes.len();
+        (offset, row)
+    })
 }
 
 /// The points of one line: fields of one series at one time.

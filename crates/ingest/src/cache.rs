@@ -1,7 +1,7 @@
 //! The layouts of recently written tables.
 //!
 //! A layout is never refreshed in the background. One that lacks a column makes the line wait while
-//! the table is loaded again, and one from before a drop in its database is ignored. So a storm of
+//! the table is loaded again, and one whose table has since been dropped is ignored. So a storm of
 //! new columns costs nothing on nodes that are not sent those columns.
 
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use windlass_base::{ColumnId, DatabaseId, HashMap, Hasher, Sequence};
-use windlass_catalog::{Database, TableSchema};
+use windlass_catalog::{Catalog, Database, TableSchema};
 use windlass_line::{Layout, Layouts};
 
 /// Fixed, so that what is evicted does not depend on the machine. Few, because a layout must fit in one.
@@ -20,6 +20,13 @@ const ENTRY_OVERHEAD_BYTES: usize = 200;
 pub(crate) struct LayoutCache {
     entries: Cache<Key, Arc<Entry>, ByBytes, Hasher>,
     seed: u64,
+}
+
+/// One database, and the snapshot that it comes from.
+#[derive(Clone, Copy)]
+pub(crate) struct Scope<'a> {
+    pub catalog: &'a Catalog,
+    pub database: &'a Database,
 }
 
 pub(crate) struct Entry {
@@ -71,18 +78,21 @@ impl LayoutCache {
         }
     }
 
-    fn get(&self, database: &Database, table: &[u8]) -> Option<Arc<Entry>> {
-        self.entries.get(&BorrowedKey(database.id, table)).filter(|entry| entry.era >= database.invalidated)
+    fn get(&self, Scope { catalog, database }: Scope<'_>, table: &[u8]) -> Option<Arc<Entry>> {
+        self.entries.get(&BorrowedKey(database.id, table)).filter(|entry| {
+            entry.era >= database.invalidated
+                || !catalog.tables_invalidated_since(database.id, entry.era, [entry.layout.table()])
+        })
     }
 
-    /// The layout of `schema`, which was loaded no earlier than `database`.
-    pub fn arrange(&self, database: &Database, schema: &TableSchema) -> Arc<Entry> {
-        let name = schema.name.as_bytes();
-        let cached = self.get(database, name).filter(|entry| entry.layout.table() == schema.id);
+    /// The layout of `schema`, which was loaded no earlier than `scope`.
+    pub fn arrange(&self, scope: Scope<'_>, schema: &TableSchema) -> Arc<Entry> {
+        let (database, name) = (scope.database, schema.name.as_bytes());
+        let cached = self.get(scope, name).filter(|entry| entry.layout.table() == schema.id);
         let columns = |first| schema.columns_from(first).map(|column| (column.name, column.id, column.kind));
         let layout = match cached {
             Some(entry) if entry.next_column >= schema.next_column() => return entry,
-            // Any change but the adding of columns would have begun a new era.
+            // Any change but the adding of columns would have made the entry void.
             Some(entry) => entry.layout.with(columns(entry.next_column)),
             None => Layout::new(schema.id, self.seed).with(columns(ColumnId(0))),
         };
@@ -96,21 +106,21 @@ impl LayoutCache {
 /// The cache as one request sees it.
 pub(crate) struct Cached<'a> {
     cache: &'a LayoutCache,
-    database: Option<&'a Database>,
+    scope: Option<Scope<'a>>,
     /// Lines of one table tend to come together.
     last: Option<Arc<Entry>>,
 }
 
 impl<'a> Cached<'a> {
-    pub fn new(cache: &'a LayoutCache, database: Option<&'a Database>) -> Self {
-        Self { cache, database, last: None }
+    pub fn new(cache: &'a LayoutCache, scope: Option<Scope<'a>>) -> Self {
+        Self { cache, scope, last: None }
     }
 }
 
 impl Layouts for Cached<'_> {
     fn get(&mut self, table: &[u8]) -> Option<&Layout> {
         if self.last.as_ref().is_none_or(|last| last.table.as_bytes() != table) {
-            self.last = self.cache.get(self.database?, table);
+            self.last = self.cache.get(self.scope?, table);
         }
         self.last.as_ref().map(|entry| &entry.layout)
     }

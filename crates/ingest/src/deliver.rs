@@ -97,7 +97,8 @@ impl<'a> Delivery<'a> {
     fn address(&mut self, catalog: &Catalog) -> bool {
         let ended = self.addressed.extract_if(.., |sent| !sent.tenure_lasts(catalog));
         self.unaddressed.extend(ended.map(|sent| sent.batch.rows));
-        if catalog.invalidated_since(self.database, self.stamp) {
+        let tables = self.unaddressed.iter().flat_map(Rows::iter).map(|row| row.table());
+        if catalog.tables_invalidated_since(self.database, self.stamp, tables) {
             return false;
         }
         let database = catalog.database(self.database).expect("it was not dropped");

@@ -11,12 +11,13 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use tokio::task::yield_now;
 use tokio::time::sleep;
+use windlass_base::Sequence;
 use windlass_batch::{Row, Rows, RowsBuilder};
 use windlass_catalog::{Catalog, Database, Refusal};
 use windlass_line::{Encoder, Layouts, Line, first_line, next_line, skip_line};
 use windlass_log::LogError;
 
-use crate::cache::{Cached, Pinned};
+use crate::cache::{Cached, Pinned, Scope};
 use crate::deliver::Parcel;
 use crate::plan::{Asks, Need, Plan};
 use crate::progress::{Obstacle, Progress};
@@ -71,7 +72,8 @@ struct Resolution<'a> {
     shared: &'a Shared,
     request: &'a Request<'a>,
     progress: &'a Progress,
-    /// Every ID in the rows means what it does in this snapshot or a later one.
+    /// No name was resolved by an older catalog than this.
+    began: Sequence,
     catalog: Arc<Catalog>,
     database: Option<Arc<Database>>,
     /// Whether the log's tail has been read since this began.
@@ -94,6 +96,7 @@ impl<'a> Resolution<'a> {
             request,
             progress,
             database: catalog.database_named(request.database).cloned(),
+            began: catalog.sequence(),
             catalog,
             read_tail: false,
             ask_for_each: false,
@@ -125,7 +128,8 @@ impl<'a> Resolution<'a> {
 
     async fn first_pass(&mut self) {
         let Request { body, clock, .. } = *self.request;
-        let mut layouts = Cached::new(&self.shared.layouts, self.database.as_deref());
+        let scope = self.database.as_deref().map(|database| Scope { catalog: &self.catalog, database });
+        let mut layouts = Cached::new(&self.shared.layouts, scope);
         let (mut next, mut turn_ends) = (first_line(body), BYTES_PER_TURN);
         while let Some(start) = next {
             let encoded = self.encoder.encode(body, start, clock, &mut layouts, &mut self.rows);
@@ -156,8 +160,6 @@ impl<'a> Resolution<'a> {
             Ok(layouts) => layouts,
             Err(error) => return Ok(Err(error)),
         };
-        // A table may have been loaded from beyond a drop, and must not be mixed with those from before.
-        self.advance()?;
         let (asks, doubtful) = self.judge(&mut layouts).await;
         Ok(if self.is_void() {
             Ok(())
@@ -171,13 +173,12 @@ impl<'a> Resolution<'a> {
     /// Moves to the newest snapshot, unless that changes the meaning of an ID.
     fn advance(&mut self) -> Result<(), Dropped> {
         let newest = self.shared.log.current();
-        match &self.database {
-            Some(database) if newest.invalidated_since(database.id, self.catalog.sequence()) => {
-                return Err(Dropped);
-            }
-            Some(_) => {}
-            None => self.database = newest.database_named(self.request.database).cloned(),
+        let tables = self.rows.iter().chain(self.late_rows.iter()).map(|row| row.table());
+        if self.database.as_ref().is_some_and(|it| newest.tables_invalidated_since(it.id, self.began, tables))
+        {
+            return Err(Dropped);
         }
+        self.database = newest.database_named(self.request.database).cloned();
         self.catalog = newest;
         Ok(())
     }
@@ -192,7 +193,8 @@ impl<'a> Resolution<'a> {
         let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_LOADS);
         while let Some(loaded) = loads.next().await {
             if let Some(schema) = loaded? {
-                layouts.insert(self.shared.layouts.arrange(database, &schema));
+                layouts
+                    .insert(self.shared.layouts.arrange(Scope { catalog: &self.catalog, database }, &schema));
             }
         }
         Ok(layouts)

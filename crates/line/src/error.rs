@@ -31,6 +31,8 @@ pub enum SyntaxError {
     BadTimestamp,
     #[error("the timestamp does not fit in 64 bits of nanoseconds; check the precision")]
     TimestampOutOfRange,
+    #[error("lines must end in LF or CR LF, not in CR alone")]
+    BareCarriageReturn,
     #[error("a name is longer than the limit of {MAX_NAME_BYTES} bytes")]
     NameTooLong,
     #[error("the string in field '{0}' is longer than the limit of {MAX_STRING_BYTES} bytes")]

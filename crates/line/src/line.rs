@@ -32,6 +32,18 @@ pub struct Line<'a> {
 impl<'a> Line<'a> {
     /// Reads the line that begins at `start`.
     pub fn parse(body: &'a [u8], start: usize, clock: Clock) -> Result<Self, SyntaxError> {
+        Self::read(body, start, clock).map_err(|error| {
+            let text = body[start..].split(|&byte| byte == b'\n').next().unwrap_or_default();
+            let at_an_end = matches!(error, SyntaxError::BadValue(_) | SyntaxError::BadTimestamp);
+            if at_an_end && text.trim_ascii_end().contains(&b'\r') {
+                SyntaxError::BareCarriageReturn
+            } else {
+                error
+            }
+        })
+    }
+
+    fn read(body: &'a [u8], start: usize, clock: Clock) -> Result<Self, SyntaxError> {
         let mut reader = Reader { body, at: start, scratch: Vec::new(), columns: Vec::new() };
         let table = reader.name(Token::Table)?;
         if table.is_empty() {

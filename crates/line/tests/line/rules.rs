@@ -38,6 +38,7 @@ fn each_fault_is_named() {
         ("m f=-1u", OutOfRange(f())),
         ("m f=\"open 1", UnclosedString(f())),
         ("m f=1 2 extra", BadTimestamp),
+        ("m f=1 2\rm f=1 3\r", BareCarriageReturn),
         ("m f=1 2.5", BadTimestamp),
         ("m f=1 9223372036854775808", TimestampOutOfRange),
     ];

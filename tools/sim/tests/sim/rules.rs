@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use windlass_ingest::Outcome;
 use windlass_peer::Service;
+use windlass_sim::history::{Place, Table};
 use windlass_sim::world::Moment::{After, Before};
 use windlass_sim::world::{Outage, Step, World};
 
@@ -206,9 +207,44 @@ fn a_query_catches_up_with_the_stamp_of_its_data() {
         let scan = it.world.trap(RECEIVER, Before, Step::Call(Service::Scan), "").once();
         let query = it.ask(RECEIVER);
         scan.sprung().await;
-        let line = it.line(TABLE, windlass_sim::history::Place { series: 0, time: 1 }, &["kw", "new"]);
+        let line = it.line(TABLE, Place { series: 0, time: 1 }, &["kw", "new"]);
         assert_eq!(it.write(ADMIN, vec![line], true).await, SAVED);
         drop(scan);
         assert_eq!(query.await.unwrap(), Some(2));
+    });
+}
+
+/// The receiver has not heard that the table, and with it a column's kind, is gone.
+#[test]
+fn the_tail_is_read_before_a_line_is_refused() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let deaf = it.deafen(RECEIVER);
+        assert!(it.remove(ADMIN, TABLE.database, Some(TABLE.name)).await);
+        let mut line = it.line(TABLE, Place { series: 0, time: 1 }, &["kw"]);
+        line.fields[0].integer = true;
+        let hear = async {
+            settle().await;
+            drop(deaf);
+        };
+        assert_eq!(tokio::join!(it.write(RECEIVER, vec![line], true), hear).0, SAVED);
+    });
+}
+
+/// A put is overtaken by the drop of another table. If that cost a second put, a run of drops would cost them all.
+#[test]
+fn drops_do_not_starve_writes_to_other_tables() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let doomed = Table { name: "doomed", ..TABLE };
+        let line = it.line(doomed, Place { series: 0, time: 0 }, &["kw"]);
+        assert_eq!(it.write(ADMIN, vec![line], true).await, SAVED);
+        let first_put = it.world.trap(A, Before, Step::Put, "wal/").once();
+        let _later_puts = it.world.trap(A, Before, Step::Put, "wal/");
+        let write = it.send(RECEIVER, 1);
+        first_put.sprung().await;
+        assert!(it.remove(ADMIN, doomed.database, Some(doomed.name)).await);
+        drop(first_put);
+        assert_eq!(write.await.unwrap(), SAVED);
     });
 }

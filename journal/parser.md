@@ -1,0 +1,61 @@
+# The line-protocol parser
+
+## The problem
+
+The `influxdb-line-protocol` crate reads about 3 million points a second, which would be a whole core for the mix. The
+budget for everything at saturation is 140 ns a point. The parser also has to differ from that crate on purpose: CR LF,
+byte-order marks, repeated tags, infinite floats, quotes in comments, true line numbers.
+
+## The design
+
+A line names every column in full, and about two thirds of its bytes are names. Each table has a layout in which every
+column remembers the one that followed it last time. Checking the guess is one 32-byte comparison: no search for the
+`=`, no unescaping, no hash. Names are stored as they are spelt on the wire, so escapes cost nothing.
+
+There are two readers over one lexer. The encoder writes rows and gives up without a reason. The explainer needs no
+schema, and either names the fault or lists the columns. A single reader with error reporting was considered and not
+built: it would have had to allocate, or to carry a half-parsed line across an await for the catalog. The risk of two
+is that they disagree, so every test line goes through both and through `skip_line`, and all three must agree.
+
+## What was measured
+
+`cargo run --release -p windlass-line --example parse_speed`, million points a second on one core. The machine was
+heavily shared, and whole runs varied by a factor of two. So these figures are the sum of each request's fastest time
+in 21 runs, which repeats to about 3%.
+
+| Version | Mix | Peers' data, 10 tables | Peers' data, 80,000 tables |
+|---|---|---|---|
+| A hash lookup for every name (final code with guessing off) | 34 | 34 | 17 |
+| Guessing, and digits eight at a time | 48 | 65 | 36 |
+| Plus prefetching the layout at the start of a line | 48 | 66 | 37 |
+| Plus a branch-free reader of short floats | no gain | no gain | no gain |
+| **Plus a branching reader of short decimals and integers** | **55** | **90** | **44** |
+
+The first guess was that the loop is bound by latency, since each field's position depends on the length of the one
+before. The branch-free reader shortened that chain and gained nothing (judged by whole runs, before the steadier
+measure existed). The loop is bound by instructions, and selecting among all cases takes as many as the general path.
+The version that stayed branches on `.` against `i`, which sensors make predictable, and folds both halves of a
+decimal with one set of multiplications.
+
+The second wrong guess was that cold layouts stall on one cache line after another. Prefetching them all changed
+nothing, so it was taken out. What 80,000 tables do cost is 11 ns a point, or 570 ns a line. That is probably the chain
+of misses before the layout's arrays are known (bucket, name, layout); the machine has no counters to confirm it.
+
+The mix is slower than the peers' data because its types change from field to field, which mispredicts a branch, and
+because a tenth of its values are 17-digit floats.
+
+## Decisions
+
+- **Learning is limited to three corrections a line.** A client that shuffles its fields would otherwise write to a
+  shared layout on every field, and evict it from every other core's cache.
+- **A string counts only if it closes before a delimiter.** Resuming at the next newline after any fault would read the
+  inside of a multi-line string as lines, and store points that nobody sent. Counting quotes, as the crate does, lets
+  one stray quote swallow the rest of the batch.
+- **Line numbers are counted at the end**, from the offsets of refused lines, so good lines pay nothing for them.
+
+## Bugs
+
+- Slots were numbered in 16 bits, on the assumption of a few thousand columns a table. The catalog's limit became
+  500,000, because a Zipf storm takes the hottest table past 100,000. The 65,535th column would have stopped the node.
+  Found by comparing the two limits. Wide tables also rebuilt their layout for each new column, and scanned a scratch
+  row as long as the table; layouts are now extended by copying, and high column IDs go in a list.

@@ -1,0 +1,46 @@
+# The receiver
+
+## Keeping 503 honest
+
+503 promises that no point is saved, or ever will be. The natural code returns an error from wherever the write failed,
+and each such place must then know what happened before it. Time-outs and eviction cut the work off at any await.
+
+So no step of a write returns a retryable error. Resolving and delivering loop for ever, and keep a count outside
+themselves: it rises before a batch is sent, and falls only on "not sent" or "refused". One timer and one cancellation
+end the work, and the count alone picks 503 or 504.
+
+A refusal does not cancel an earlier attempt that got no answer, even under the same ID: the owner may have saved that
+one and then lost the shard.
+
+## When a batch gets a new ID
+
+The starting design says that a batch resolved again gets a new ID. The rule became simpler once the owner remembered
+refusals too: any verdict ends an ID, and silence keeps it. Remembering refusals is needed anyway, or a duplicate could
+be taken after its original was refused and the client told 503.
+
+## Lines that need schema
+
+With 50 new columns a second and a few dozen large batches a second, a good share of the large batches hold one. Parsing the body again
+after the commit would double the parser's cost. Sending the waiting lines afterwards would break "the later line wins".
+So only the waiting lines are read again, and their rows are spliced back in place, at the price of one copy of the rows.
+
+A thousand lines of a new table would be a thousand intents. A line whose columns earlier lines already ask for sends
+none. That fails badly at a limit: each round refuses one line and promotes the next, so 2,000 alike take 2,000 rounds
+and the request can only time out. After the first refusal, every line therefore asks for itself.
+
+## Parsing on the request's thread
+
+A 1 MB body takes under a millisecond. The compute pool runs at low priority and may be full of compactions, so
+parsing there would put acknowledgements behind them. The parser yields every 256 kB instead.
+
+## Rounds
+
+Delivery waits for all owners before it retries any. Independent retries would hide two overlapping failovers a little
+sooner, but the request is as slow as its slowest batch either way, and rounds make the rules about IDs easy to see.
+
+## Bugs
+
+- **A run of drops starved every write to the database.** Staleness was judged by database: any drop after a batch's
+  stamp voided it. Somebody deleting a thousand tables, one for each round trip, would void every batch for as long as
+  that took, and every cached layout with them. Found by reading; the simulation's drops were too rare to show it.
+  Staleness is now judged by the tables that a batch names, and a staged race checks it.
