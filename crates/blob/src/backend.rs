@@ -61,6 +61,14 @@ pub trait Backend: Send + Sync + 'static {
     /// Deletes a key; an absent key is no error.
     async fn delete(&self, key: &str) -> Result<(), BackendError>;
 
+    /// Deletes up to 1,000 keys, in no particular order. After an error any of them may be gone.
+    async fn delete_many(&self, keys: &[String]) -> Result<(), BackendError> {
+        for key in keys {
+            self.delete(key).await?;
+        }
+        Ok(())
+    }
+
     /// Lists, in key order, the keys at any depth under `directory` (which ends in `/`, or is empty) that
     /// sort after the whole key `after`. Every key present throughout the call is listed.
     async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError>;

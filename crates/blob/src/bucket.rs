@@ -18,6 +18,8 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(20);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A put or ranged get is allowed a further second for each this many bytes.
 const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
+/// S3's limit.
+const KEYS_PER_DELETE: usize = 1000;
 const FIRST_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
 
@@ -134,6 +136,14 @@ impl Bucket {
 
     pub async fn delete(&self, key: &str) -> Result<(), StoreError> {
         self.retry(&self.shared.deletes, 0, || self.shared.backend.delete(key)).await.map(drop)
+    }
+
+    /// Deletes keys with one request for each thousand. After an error any of them may be gone.
+    pub async fn delete_all(&self, keys: &[String]) -> Result<(), StoreError> {
+        for keys in keys.chunks(KEYS_PER_DELETE) {
+            self.retry(&self.shared.deletes, 0, || self.shared.backend.delete_many(keys)).await?;
+        }
+        Ok(())
     }
 
     /// See [`Backend::list`].

@@ -13,12 +13,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{
-    Attribute, Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryConfig,
-    UpdateVersion,
+    Attribute, Attributes, GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig, UpdateVersion,
 };
 use parking_lot::Mutex;
 use reqwest::{StatusCode, Url};
@@ -94,7 +93,6 @@ impl S3 {
             .with_region(&args.region)
             .with_allow_http(true)
             .with_unsigned_payload(true)
-            .with_disable_bulk_delete(true)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_http_connector(transport.clone());
         let endpoint = |text: &String| {
@@ -246,11 +244,16 @@ impl Backend for S3 {
     }
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
-        let path = path(key)?;
-        match self.attempt(key, |store| store.delete(&path)).await {
-            Err(BackendError::NotFound) => Ok(()),
-            other => other,
-        }
+        self.delete_many(&[key.to_owned()]).await
+    }
+
+    async fn delete_many(&self, keys: &[String]) -> Result<(), BackendError> {
+        let Some(first) = keys.first() else { return Ok(()) };
+        let paths = keys.iter().map(|key| path(key)).collect::<Result<Vec<_>, _>>()?;
+        let delete = |store: &AmazonS3| {
+            store.delete_stream(stream::iter(paths).map(Ok).boxed()).try_collect::<Vec<_>>()
+        };
+        self.attempt(first, delete).await.map(drop)
     }
 
     async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError> {

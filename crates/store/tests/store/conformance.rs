@@ -84,6 +84,9 @@ async fn listings(store: &dyn Backend) {
             && everything.last().unwrap() == "wal2/0/0"
     );
     assert_eq!(store.list("wal2/", None).await.unwrap()[0].size, 3);
+    store.delete_many(&keys[..1000]).await.unwrap();
+    store.delete_many(&keys[990..1099]).await.unwrap();
+    assert_eq!(list("wal/", None).await, keys[1099..]);
 }
 
 async fn races(bucket: Bucket) {
