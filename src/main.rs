@@ -1,5 +1,6 @@
 //! The `windlass` command.
 
+mod allocator;
 mod catalog;
 mod client;
 mod daemon;
@@ -15,9 +16,6 @@ use clap::Parser;
 use windlass_store::{BackupArgs, Copied};
 
 use crate::client::admin;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A clustered time-series database that is upgraded one node at a time
 #[derive(Parser)]

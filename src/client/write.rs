@@ -88,9 +88,12 @@ impl Load<'_> {
         });
         let mut next_line = 1;
         while let Some(chunk) = chunks.recv().await {
-            let stopped = || format!("stopped at line {next_line}, with the lines before it done");
-            let chunk = chunk.with_context(stopped)?;
-            let refusal = self.send(&chunk).await.with_context(stopped)?;
+            let stopped = |error: anyhow::Error| match next_line {
+                1 => error,
+                line => error.context(format!("stopped at line {line}, with the lines before it done")),
+            };
+            let chunk = chunk.map_err(stopped)?;
+            let refusal = self.send(&chunk).await.map_err(stopped)?;
             progress.suspend(|| self.report(name, &chunk, &refusal));
             next_line = chunk.newlines_before + memchr::memchr_iter(b'\n', &chunk.text).count() as u64 + 1;
             self.lines += chunk.lines;
@@ -142,7 +145,7 @@ impl Load<'_> {
             let number = chunk.newlines_before + line["line_number"].as_u64().unwrap_or(0);
             let [message, text] =
                 ["error_message", "original_line"].map(|key| line[key].as_str().unwrap_or(""));
-            eprintln!("{name}:{number}: {message}\n    {}", text.replace(char::is_control, " "));
+            eprintln!("{name}:{number}: {message}\n    {}", visible(text));
             self.printed += 1;
         }
     }
@@ -167,6 +170,13 @@ fn open(path: &Path) -> Result<(Box<dyn Read + Send>, ProgressBar)> {
     let mut input = BufReader::with_capacity(1 << 16, progress.wrap_read(source));
     let gzipped = input.fill_buf()?.starts_with(&GZIP_MAGIC);
     Ok((if gzipped { Box::new(MultiGzDecoder::new(input)) } else { Box::new(input) }, progress))
+}
+
+/// Spells out control characters, which are often the very reason that a line was refused.
+fn visible(text: &str) -> String {
+    text.chars()
+        .map(|each| if each.is_control() { each.escape_debug().to_string() } else { each.into() })
+        .collect()
 }
 
 fn all_have_timestamps(text: &[u8]) -> bool {

@@ -15,7 +15,7 @@ use windlass_shard::PutBudget;
 #[derive(clap::Args)]
 #[group(id = "serve")]
 pub struct Args {
-    /// Unique in the cluster, and the same at every start [default: the host of --advertise-url, and its port]
+    /// Unique in the cluster, and the same at every start [default: its host and port]
     #[arg(long, env = "WINDLASS_NAME")]
     pub name: Option<String>,
 

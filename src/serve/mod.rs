@@ -17,12 +17,13 @@ use windlass_blob::Bucket;
 use windlass_blob::s3::S3;
 use windlass_node::{Node, NodeConfig};
 use windlass_peer::{PeerTls, TcpConfig, TcpNetwork};
-use windlass_server::{Config, Listener, Server, Tokens};
+use windlass_server::{Config, Listener, MemoryLimit, Server, Tokens};
 use windlass_sql::{Engine, Limits};
 use windlass_store::tls_configs;
 
 pub use self::args::Args;
 use self::identity::Identity;
+use crate::allocator;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// Bulk work has threads of its own, and each further worker adds wake-ups to every request.
@@ -60,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn serve(args: Args) -> Result<()> {
-    let stop = stop_signal(args.grace)?;
+    let (stop, hurry) = (stop_signal(args.grace)?, second_interrupt()?);
     let (env, memory) = (Env::system(), Memory::share(args.memory)?);
     let tokens = Tokens::new(args.token.clone())?;
     let bucket = Bucket::new(&env, Arc::new(S3::new(&args.store)?));
@@ -79,10 +80,14 @@ async fn serve(args: Args) -> Result<()> {
 
     let mut limits = Limits::with_memory(memory.queries);
     limits.time = args.tuning.query_timeout.unwrap_or(limits.time);
-    let config = Config { tokens, version: VERSION.into(), request_memory_bytes: memory.requests };
+    let memory_limit =
+        MemoryLimit { bytes: args.memory.as_u64() as usize, release_freed: allocator::release_freed };
+    let config =
+        Config { tokens, version: VERSION.into(), request_memory_bytes: memory.requests, memory_limit };
     let server = Server::new(&env, node.clone(), Engine::new(&env, limits), config);
     tokio::select! {
         () = server.run(listener, stop) => Ok(()),
+        () = hurry => Ok(()),
         error = watch(&node, &identity) => Err(error),
     }
 }
@@ -107,6 +112,15 @@ fn stop_signal(grace: Duration) -> Result<impl Future<Output = Duration>> {
             _ = terminate.recv() => grace,
             _ = interrupt.recv() => Duration::ZERO,
         }
+    })
+}
+
+/// Ends a drain that a person has tired of. That is a crash, which loses nothing.
+fn second_interrupt() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        interrupt.recv().await;
+        interrupt.recv().await;
     })
 }
 

@@ -8,6 +8,7 @@ use std::fmt::Write;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
+use reqwest::Method;
 use tokio::time::{MissedTickBehavior, interval};
 use windlass_local::{Cluster, Role};
 
@@ -42,7 +43,7 @@ impl Farm {
         Ok(farm)
     }
 
-    /// Sends readings to the nodes in turn, passing over any that is down as a load balancer would.
+    /// Sends readings and queries to the nodes in turn, passing over any that is down as a load balancer would.
     pub async fn run(self) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -53,11 +54,20 @@ impl Farm {
             let lines = bytes::Bytes::from(lines);
             for node in self.nodes.iter().cycle().skip(turn % self.nodes.len()).take(self.nodes.len()) {
                 if node.write_all(DATABASE, lines.clone()).await.is_ok() {
+                    // Whether it worked shows in the console, which is what it is for.
+                    let _ = glance(node, turn).await;
                     break;
                 }
             }
         }
     }
+}
+
+/// Asks what a control room's screen would.
+async fn glance(node: &Client, turn: usize) -> Result<serde_json::Value> {
+    let number = turn % (SITES.len() * TURBINES_PER_SITE) + 1;
+    let latest = format!("SELECT * FROM turbine WHERE id = 'WT{number:02}' ORDER BY time DESC LIMIT 1");
+    node.json(node.request(Method::GET, "/api/v3/query_sql").query(&[("db", DATABASE), ("q", &latest)])).await
 }
 
 fn now() -> Duration {

@@ -11,9 +11,9 @@ const RATE_SECONDS = 10;
 const MINUTE = 60;
 
 const charts = {
-  points: new Chart($('chart-points'), { format: format.count, fromZero: true }),
-  writes: new Chart($('chart-writes'), { format: format.millis, fromZero: true, empty: 'No writes in the last minutes' }),
-  queries: new Chart($('chart-queries'), { format: format.millis, fromZero: true, empty: 'No queries in the last minutes' }),
+  points: new Chart($('chart-points'), { format: format.count, fromZero: true, empty: 'Measuring…' }),
+  writes: new Chart($('chart-writes'), { format: format.millis, fromZero: true, empty: 'No writes yet' }),
+  queries: new Chart($('chart-queries'), { format: format.millis, fromZero: true, empty: 'No queries yet' }),
 };
 
 export async function show(cluster) {
@@ -38,8 +38,10 @@ function showFigures(cluster, now) {
 function showCharts(now) {
   const all = traffic.windows(now - (now % CHART_STEP_SECONDS), CHART_STEP_SECONDS, traffic.KEPT_SECONDS / CHART_STEP_SECONDS - 1);
   const firstBusy = all.findIndex((step) => step.writes.length || step.queries.length);
-  const steps = all.slice(Math.min(Math.max(firstBusy, 0), all.length - MIN_CHART_SECONDS / CHART_STEP_SECONDS));
-  const series = (name, value) => ({ name, points: steps.map((step) => [step.time, value(step)]) });
+  const steps = all.slice(Math.min(firstBusy + 1, all.length - MIN_CHART_SECONDS / CHART_STEP_SECONDS));
+  // Traffic began part-way through the first busy step, so its rate would mislead.
+  const known = (step) => firstBusy < 0 || step.time > all[firstBusy].time;
+  const series = (name, value) => ({ name, points: steps.map((step) => [step.time, known(step) ? value(step) : NaN]) });
   charts.points.show([series('all nodes', (step) => step.points / CHART_STEP_SECONDS)]);
   for (const kind of ['writes', 'queries']) {
     charts[kind].show([50, 99].map((rank) => series(`p${rank}`, (step) => traffic.percentile(step[kind], rank / 100))));

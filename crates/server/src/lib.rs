@@ -8,6 +8,7 @@ mod auth;
 mod body;
 mod error;
 mod listener;
+mod pressure;
 mod process;
 mod routes;
 mod traffic;
@@ -23,6 +24,8 @@ use windlass_sql::Engine;
 pub use crate::auth::Tokens;
 use crate::error::{ApiError, ApiResult};
 pub use crate::listener::Listener;
+use crate::listener::Slots;
+pub use crate::pressure::MemoryLimit;
 use crate::traffic::Traffic;
 
 /// The largest body, before or after decompression, if memory allows.
@@ -37,8 +40,9 @@ pub struct Config {
     pub tokens: Tokens,
     /// The release, as `/ping` reports it.
     pub version: String,
-    /// Memory for the requests in progress.
+    /// Memory for the requests in progress. The buffers of connections can take as much again.
     pub request_memory_bytes: usize,
+    pub memory_limit: MemoryLimit,
 }
 
 /// A node as its clients see it.
@@ -49,18 +53,30 @@ pub struct Server {
     tokens: Tokens,
     version: String,
     bodies: body::Limits,
+    slots: Slots,
     traffic: Traffic,
     draining: AtomicBool,
 }
 
 impl Server {
     pub fn new(env: &Env, node: Node, engine: Engine, config: Config) -> Self {
-        let Config { tokens, version, request_memory_bytes } = config;
+        let Config { tokens, version, request_memory_bytes, memory_limit } = config;
         // The largest body must fit an idle node, or its sender would be told to retry for ever.
         let max_bytes = MAX_BODY_BYTES.min(request_memory_bytes / LARGEST_BODIES_AT_ONCE);
         let bodies = body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) };
-        let traffic = Traffic::new(env);
-        Self { env: env.clone(), node, engine, tokens, version, bodies, traffic, draining: false.into() }
+        env.spawn(memory_limit.enforce(bodies.budget.clone(), 2 * max_bytes));
+        let (slots, traffic) = (Slots::new(request_memory_bytes / 2), Traffic::new(env));
+        Self {
+            env: env.clone(),
+            node,
+            engine,
+            tokens,
+            version,
+            bodies,
+            slots,
+            traffic,
+            draining: false.into(),
+        }
     }
 
     /// Serves until `stop` gives a grace time, and then drains without failing a request:
@@ -77,7 +93,7 @@ impl Server {
             server.draining.store(true, Relaxed);
             tokio::join!(server.node.hand_over(), tokio::time::sleep(grace));
         };
-        listener.serve(routes::all(server.clone()), drained).await;
+        listener.serve(routes::all(server.clone()), server.slots.clone(), drained).await;
         server.node.leave().await;
         tracing::info!("drained");
     }

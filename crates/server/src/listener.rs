@@ -17,18 +17,40 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-/// Further connections wait in the kernel's queue.
-const MAX_CONNECTIONS: usize = 10_000;
 const BACKLOG: u32 = 4096;
 /// Longer than clients and load balancers keep an idle connection, so that it is they who close it. A
 /// server that closes first races with the next request, and that request fails.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also the limit on a request's headers.
-const CONNECTION_BUFFER_BYTES: usize = 128 << 10;
+const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 const ACCEPT_FAILURE_PAUSE: Duration = Duration::from_millis(100);
 /// How long open requests may take once the port is closed. Only a long query needs more.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Room for open connections, each of which keeps a buffer.
+#[derive(Clone)]
+pub(crate) struct Slots {
+    free: Arc<Semaphore>,
+    kept_alive: usize,
+}
+
+impl Slots {
+    /// Connections are kept alive while their buffers fit in `memory_bytes`. As many again are let in for one
+    /// request each, so that a fleet's idle connections never lock a probe out. The rest wait in the kernel.
+    pub fn new(memory_bytes: usize) -> Self {
+        let kept_alive = memory_bytes / CONNECTION_BUFFER_BYTES;
+        Self { free: Arc::new(Semaphore::new(2 * kept_alive)), kept_alive }
+    }
+
+    pub fn open(&self) -> usize {
+        2 * self.kept_alive - self.free.available_permits()
+    }
+
+    pub fn are_scarce(&self) -> bool {
+        self.open() > self.kept_alive
+    }
+}
 
 /// A bound port.
 pub struct Listener {
@@ -56,10 +78,10 @@ impl Listener {
     }
 
     /// Serves until `closing` resolves, then closes the port and lets open requests finish.
-    pub(crate) async fn serve(self, router: Router, closing: impl Future<Output = ()>) {
+    pub(crate) async fn serve(self, router: Router, slots: Slots, closing: impl Future<Output = ()>) {
         let open = GracefulShutdown::new();
         tokio::select! {
-            () = self.accept(router, &open) => {}
+            () = self.accept(router, slots, &open) => {}
             () = closing => {}
         }
         if timeout(FINISH_TIMEOUT, open.shutdown()).await.is_err() {
@@ -67,10 +89,9 @@ impl Listener {
         }
     }
 
-    async fn accept(self, router: Router, open: &GracefulShutdown) {
-        let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    async fn accept(self, router: Router, slots: Slots, open: &GracefulShutdown) {
         loop {
-            let slot = slots.clone().acquire_owned().await.expect("the semaphore is never closed");
+            let slot = slots.free.clone().acquire_owned().await.expect("the semaphore is never closed");
             match self.socket.accept().await {
                 Ok((stream, client)) => {
                     let connection = converse(stream, self.tls.clone(), router.clone(), open.watcher());

@@ -59,10 +59,15 @@ struct Field {
     r#type: String,
 }
 
+/// A parameter that is not understood might have been meant to narrow a drop, so it is refused.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Target {
     db: Option<String>,
     table: Option<String>,
+    /// InfluxDB 3's clients send this with a listing. The answer is always JSON.
+    #[serde(rename = "format")]
+    _format: Option<String>,
 }
 
 #[derive(Serialize)]

@@ -61,7 +61,8 @@ pub(crate) fn all(server: Arc<Server>) -> Router {
         .merge(guarded)
         .merge(flight::routes(&server))
         .fallback(unknown_path)
-        .layer(from_fn_with_state(server.clone(), close_if_draining))
+        .method_not_allowed_fallback(unknown_method)
+        .layer(from_fn_with_state(server.clone(), shed_connections))
         .with_state(server)
 }
 
@@ -76,22 +77,30 @@ async fn require_token(State(server): Shared, request: Request, next: Next) -> R
 
 /// Moves clients off their kept-alive connections while that is harmless. Closing an idle connection later
 /// would race with its next request.
-async fn close_if_draining(State(server): Shared, request: Request, next: Next) -> Response {
+async fn shed_connections(State(server): Shared, request: Request, next: Next) -> Response {
     let version = request.version();
     let mut response = next.run(request).await;
-    if server.is_draining() && version < Version::HTTP_2 {
+    if (server.is_draining() || server.slots.are_scarce()) && version < Version::HTTP_2 {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     response
 }
 
-async fn unknown_path(request: Request) -> ApiError {
+async fn unknown_path(State(server): Shared, request: Request) -> ApiError {
     let refusal = match request.uri().path() {
         "/api/v2/query" => ApiError::not_found("Flux is not supported: send SQL to /api/v3/query_sql"),
-        path => ApiError::new(StatusCode::NOT_FOUND, format!("there is no endpoint {path}")),
+        path => ApiError::not_found(format!(
+            "this node, of version {}, has no endpoint {} {path}",
+            server.version,
+            request.method()
+        )),
     };
     body::discard(request.into_body()).await;
     refusal
+}
+
+async fn unknown_method(server: Shared, request: Request) -> ApiError {
+    ApiError { status: StatusCode::METHOD_NOT_ALLOWED, ..unknown_path(server, request).await }
 }
 
 fn parameters<T: DeserializeOwned>(uri: &Uri) -> ApiResult<T> {

@@ -43,6 +43,7 @@ pub(super) async fn metrics(State(server): Shared) -> Response {
     let set = |name, help, value: usize| metrics.gauge(name, help).set(value as i64);
     set("ready", "Whether the node should get traffic", server.node.is_ready().into());
     set("resident_bytes", "Memory that the process holds", process::resident_bytes() as usize);
+    set("http_connections", "Open connections from clients", server.slots.open());
     set("request_bytes", "Memory reserved for requests in progress", server.bodies.budget.used());
     set("request_limit_bytes", "The most that requests may reserve", server.bodies.budget.limit());
     let cpu = metrics.metric("cpu_seconds", "User and system time", Counter::<f64, AtomicU64>::default);
