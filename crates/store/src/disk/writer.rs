@@ -56,6 +56,16 @@ impl LogWriter {
         extent
     }
 
+    pub fn file(&self) -> FileId {
+        self.tail.file
+    }
+
+    /// Sends further records to a new file.
+    pub fn roll(&mut self) -> Position {
+        self.tail = Position::start_of(self.tail.file.next());
+        self.tail
+    }
+
     pub fn submit(&mut self, done: Option<IOFlushed<Types>>) {
         let job = Job { pieces: std::mem::take(&mut self.pending), end: self.tail, done };
         self.jobs.send(job).expect("the writer outlives its handle");

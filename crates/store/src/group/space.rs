@@ -1,7 +1,7 @@
 //! A replica's background work on its files: repair, scrubbing, checkpoints and giving space back.
 //!
 //! Most of what is written is WAL that dies within minutes, so most files empty by themselves and are
-//! simply deleted. From a file that stays mostly empty, the rest is copied to a pack, where it lies with
+//! simply deleted. From a file that stays partly empty, the rest is copied to a pack, where it lies with
 //! other long-lived chunks and is unlikely to move again.
 
 use std::collections::BTreeMap;
@@ -26,8 +26,16 @@ const TICK: Duration = Duration::from_millis(100);
 const IDLE_TICK: Duration = Duration::from_millis(500);
 const RECLAIM_EVERY: Duration = Duration::from_secs(2);
 
-/// A file that is under half full is emptied once it has stopped shrinking for this long.
-const SETTLE: Duration = Duration::from_secs(30);
+/// A half-empty file is emptied by copying once it has stopped shrinking for this long. The wait follows
+/// the bytes copied for each byte freed, so a file that is 90% full waits nine times as long.
+const SETTLE: Duration = Duration::from_secs(40);
+const SHORTEST_SETTLE: Duration = Duration::from_secs(4);
+/// Files with less than one part in this many to free are left alone.
+const WORTH_FREEING: u64 = 20;
+
+/// This often, a file that is still being written is ended if it has this much to free.
+const ROLL_EVERY: Duration = Duration::from_secs(10);
+const ROLL_FOR_BYTES: u64 = 1 << 20;
 
 /// Bounds on the chunks that are copied with one sync, and on how many are fetched at once.
 const BATCH_BYTES: usize = 16 << 20;
@@ -52,6 +60,8 @@ pub struct Space<'a> {
     checkpointed: Position,
     /// Whether chunks have been repaired since the last checkpoint.
     repaired: bool,
+    /// When the open files were last looked at, and which log file was open then.
+    rolled: (Instant, FileId),
     repair_from: ChunkId,
     scrub_from: ChunkId,
     scrub_at: Instant,
@@ -77,6 +87,7 @@ impl<'a> Space<'a> {
             shrinking: BTreeMap::new(),
             checkpointed: group.storage.applied.lock().replay_from,
             repaired: false,
+            rolled: (Instant::now(), FileId::Log(0)),
             repair_from: ChunkId::default(),
             scrub_from: ChunkId::default(),
             scrub_at: Instant::now(),
@@ -179,6 +190,7 @@ impl<'a> Space<'a> {
         }
         let dir = storage.dir.clone();
         let mut files = blocking(move || disk::list(&dir)).await?;
+        self.roll(&files);
         files.retain(|(file, _)| *file != self.pack_tail.file);
         let sparse = self.sparse(&files);
         self.evacuate(&sparse).await?;
@@ -203,6 +215,29 @@ impl<'a> Space<'a> {
         Ok(())
     }
 
+    /// On a quiet group the files being written would otherwise hold their dead bytes for good.
+    fn roll(&mut self, files: &[(FileId, u64)]) {
+        if self.rolled.0.elapsed() < ROLL_EVERY {
+            return;
+        }
+        let storage = &self.group.storage;
+        let live = storage.applied.lock().chunks.live_bytes().clone();
+        let wasteful = |(file, size): &&(FileId, u64)| {
+            size.saturating_sub(live.get(file).copied().unwrap_or(0)) >= ROLL_FOR_BYTES
+        };
+        let open_log = storage.log.lock().writer.file();
+        let replayed = storage.applied.lock().replay_from.file;
+        for (file, _) in files.iter().filter(wasteful) {
+            if *file == self.pack_tail.file {
+                self.pack_tail = Position::start_of(file.next());
+                *self.packs.lock() = Appender::new(&storage.dir);
+            } else if *file == replayed && open_log == self.rolled.1 {
+                storage.roll();
+            }
+        }
+        self.rolled = (Instant::now(), open_log);
+    }
+
     /// The files that are worth emptying by copying, up to a few batches' worth.
     fn sparse(&mut self, files: &[(FileId, u64)]) -> Vec<FileId> {
         let applied = self.group.storage.applied.lock();
@@ -211,13 +246,16 @@ impl<'a> Space<'a> {
         let mut budget = 4 * BATCH_BYTES as u64;
         let mut sparse = Vec::new();
         for &(file, size) in files.iter().filter(|(file, _)| applied.is_behind(*file)) {
-            let Some(&live) = applied.chunks.live_bytes().get(&file).filter(|live| **live < size / 2) else {
+            let Some(&live) =
+                applied.chunks.live_bytes().get(&file).filter(|live| **live < size - size / WORTH_FREEING)
+            else {
                 continue;
             };
             let since =
                 earlier.get(&file).filter(|(before, _)| *before == live).map_or(now, |(_, since)| *since);
             self.shrinking.insert(file, (live, since));
-            if now - since >= SETTLE && live <= budget {
+            let wait = SETTLE.mul_f64(live as f64 / (size - live) as f64).max(SHORTEST_SETTLE);
+            if now - since >= wait && live <= budget {
                 budget -= live;
                 sparse.push(file);
             }

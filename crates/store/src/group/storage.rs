@@ -119,6 +119,19 @@ impl Storage {
         self.synced(end).await;
     }
 
+    /// Ends the current log file early, so that its space can come back even if nothing more is written.
+    pub fn roll(&self) {
+        let mut applied = self.applied.lock();
+        let log = &mut *self.log.lock();
+        let start = log.writer.roll();
+        // Any record will do to make the writer let go of the old file.
+        log.writer.push(&Head::Vote(log.vote), &Body::default());
+        log.writer.submit(None);
+        if log.last() == applied.state.applied {
+            applied.replay_from = start;
+        }
+    }
+
     pub async fn synced(&self, position: Position) {
         if *self.synced.borrow() < position {
             self.synced.clone().wait_for(|synced| *synced >= position).await.expect("the writer is running");

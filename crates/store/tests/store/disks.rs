@@ -162,7 +162,7 @@ async fn deleted_space_comes_back_and_a_replica_that_missed_it_all_catches_up() 
     }
     cluster.start_all().await;
     for process in &cluster.processes {
-        eventually("space comes back", async || size(&process.dir) < 25 * MIB).await;
+        eventually("space comes back", async || size(&process.dir) < 5 * MIB).await;
     }
     for at in 0..3 {
         cluster.kill(at).await;
