@@ -12,7 +12,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use tokio::time::sleep;
 use windlass_base::{DatabaseId, HashSet, ShardId};
 
@@ -24,7 +23,6 @@ use crate::manifest::Listing;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 
-const DELETES_AT_ONCE: usize = 8;
 /// How often replaced segments are checked for scans that still read them.
 const SCAN_POLL: Duration = Duration::from_millis(500);
 
@@ -110,8 +108,5 @@ pub(crate) async fn delete_segments(
 }
 
 pub(crate) async fn delete(owner: &Owner, keys: Vec<String>) {
-    let delete = |key: String| async move {
-        insist(&owner.env, "delete an object", || owner.bucket.delete(&key)).await
-    };
-    stream::iter(keys).for_each_concurrent(DELETES_AT_ONCE, delete).await;
+    insist(&owner.env, "delete objects", || owner.bucket.delete_all(&keys)).await;
 }

@@ -21,9 +21,8 @@ const NEARBY_PUT: Duration = Duration::from_millis(15);
 const PUTS_TO_JUDGE: u32 = 16;
 /// How many puts a node that has been quiet may make ahead of its budget.
 const BURST_PUTS: u32 = 32;
-/// What is worth a put of its own, without a budget and with one.
+/// What is worth a put of its own. On S3 such puts cost half a cent for each gigabyte.
 const FULL_BYTES: usize = 1 << 20;
-const FULL_BYTES_METERED: usize = 8 << 20;
 
 /// The policy, as a state machine with no I/O.
 #[derive(Debug)]
@@ -54,7 +53,7 @@ impl Pace {
     /// When to put a queue of this many requests and bytes.
     pub fn due(&self, now: Instant, requests: usize, bytes: usize) -> Instant {
         let price = self.price();
-        if bytes >= if price.is_zero() { FULL_BYTES } else { FULL_BYTES_METERED } {
+        if bytes >= FULL_BYTES {
             return now;
         }
         let all_back = self.regulars.is_some_and(|regulars| requests >= regulars);
