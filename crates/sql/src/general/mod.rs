@@ -3,6 +3,7 @@
 mod hints;
 mod latest;
 mod names;
+mod optimize;
 mod partial;
 mod physical;
 mod plain;
@@ -10,14 +11,12 @@ mod scans;
 
 use std::sync::Arc;
 
-use chrono::DateTime;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::context::SQLOptions;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::optimizer::OptimizerContext;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::Statement;
@@ -40,6 +39,9 @@ pub(crate) fn shared_state() -> SessionState {
     let mut config =
         SessionConfig::new().with_target_partitions(1).with_default_catalog_and_schema(CATALOG, SCHEMA);
     config.options_mut().sql_parser.map_string_types_to_utf8view = false;
+    // A pushed-down aggregate may call a column nullable that the plan above knew not to be. Its types are
+    // checked where it is made.
+    config.options_mut().execution.skip_physical_aggregate_schema_check = true;
     // It is set aside for spilling, which is off: SQL never touches the node's files.
     config.options_mut().execution.sort_spill_reservation_bytes = 0;
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
@@ -88,12 +90,8 @@ pub(crate) async fn plan(
     queries_only.verify_plan(&plan).map_err(|_| read_only())?;
     check_bucket_widths(&plan, constants)?;
 
-    let state = &session.engine.state;
     let plan = gapfill::rewrite(plan, constants)?;
-    let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})?;
-    let context = OptimizerContext::new_with_config_options(state.config_options().clone())
-        .with_query_execution_start_time(DateTime::from_timestamp_nanos(constants.now));
-    Ok(scans::rewrite(state.optimizer().optimize(plan, &context, |_, _| {})?)?)
+    Ok(scans::rewrite(optimize::optimize(plan, &session.engine.state, constants.now)?)?)
 }
 
 /// Grafana sends a width of zero when zoomed far in. DataFusion objects only once there is a row to bin.

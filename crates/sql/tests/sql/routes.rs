@@ -32,7 +32,7 @@ const KEYS: &[&str] = &[
 const AGGREGATES: &[&str] = &[
     "count(*)", "count(1)", "count(kw)", "count(site)", "count(time)", "count(DISTINCT id)", "sum(kw)", "sum(n)",
     "sum(u)", "avg(kw)", "avg(n)", "mean(u)", "min(n)", "max(u)", "max(note)", "min(site)", "max(ok)", "min(time)",
-    "max(time)", "sum(n::double)", "max(n) - min(n)", "selector_last(n, time)", "selector_first(note, time)['value']",
+    "max(time)", "sum(n::double) AS total", "max(n) - min(n)", "selector_last(n, time)", "selector_first(note, time)['value']",
     "selector_max(n, time)['time']", "selector_min(u, time)", "count(*) FILTER (WHERE ok)", "median(n)",
     "selector_last(site, time)['value']", "last_value(time ORDER BY time)",
 ];
@@ -145,7 +145,7 @@ async fn every_route_gives_the_same_answer() {
     let count = std::env::var("WINDLASS_SQL_QUERIES").map_or(600, |count| count.parse().unwrap());
     let mut random = Random(StdRng::seed_from_u64(7));
     let database = Database::new(&(random.lines("t") + &random.lines("other")));
-    let (mut direct, mut answered, mut wrong) = (0, 0, Vec::new());
+    let (mut direct, mut wrong) = (0, Vec::new());
     for _ in 0..count {
         let sql = random.query();
         let mut answers = Vec::new();
@@ -155,11 +155,7 @@ async fn every_route_gives_the_same_answer() {
             };
             answers.push(answer.await);
         }
-        let Ok(expected) = &answers[0] else {
-            println!("refused: {sql}: {:?}", answers[0]);
-            continue;
-        };
-        answered += 1;
+        let expected = answers[0].as_ref().unwrap_or_else(|error| panic!("{sql}: {error}"));
         direct += usize::from(database.rows(&format!("EXPLAIN {sql}")).await[0].starts_with("direct"));
         let show = |answer: &windlass_sql::Result<arrow::array::RecordBatch>| match answer {
             Ok(batch) => format!(
@@ -178,5 +174,5 @@ async fn every_route_gives_the_same_answer() {
         }
     }
     assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong[..wrong.len().min(6)].join("\n\n"));
-    assert!(answered * 10 >= count * 9 && direct * 10 >= count, "{answered} answered, {direct} directly");
+    assert!(direct * 10 >= count, "only {direct} took the direct route");
 }
