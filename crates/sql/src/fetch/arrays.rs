@@ -46,11 +46,9 @@ fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> ArrayRef {
         Pick::Vector(index) => values(&frame.vectors[index], rows),
         Pick::Times(index) => words::<TimestampNanosecondType>(&frame.vectors[index], rows),
         Pick::Count(index) => Arc::new(Int64Array::new(buffer(&frame.vectors[index], rows), None)),
+        Pick::FloatSum(sum) => sums(&frame.vectors[sum], rows, |_| 1),
         Pick::Average { sum, count } => {
-            let (sums, counts) = (&frame.vectors[sum], &frame.vectors[count]);
-            let means =
-                rows.clone().map(|row| f64::from_bits(sums.words[row]) / counts.words[row].max(1) as f64);
-            Arc::new(Float64Array::new(means.collect(), nulls(sums, rows)))
+            sums(&frame.vectors[sum], rows, |row| frame.vectors[count].words[row].max(1))
         }
         Pick::Point(index) => {
             let halves =
@@ -62,6 +60,12 @@ fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> ArrayRef {
             ))
         }
     }
+}
+
+/// SQL's sums start from zero and an owner's from the first value, which differs only in giving -0.0.
+fn sums(vector: &Vector, rows: Range<usize>, divisor: impl Fn(usize) -> u64) -> ArrayRef {
+    let values = rows.clone().map(|row| (0.0 + f64::from_bits(vector.words[row])) / divisor(row) as f64);
+    Arc::new(Float64Array::new(values.collect(), nulls(vector, rows)))
 }
 
 fn values(vector: &Vector, rows: Range<usize>) -> ArrayRef {

@@ -1,6 +1,7 @@
 //! From text to a syntax tree that is safe to plan: of bounded size and depth, read-only, and with its
 //! parameters filled in.
 
+mod show;
 mod size;
 mod survey;
 
@@ -73,7 +74,7 @@ impl Tokens {
         let mut statements = parser.with_tokens_with_locations(self.tokens).parse_statements()?;
         match (statements.pop(), statements.is_empty()) {
             (Some(statement), true) if only_reads(&statement) => Ok(statement),
-            (Some(_), true) => Err(read_only()),
+            (Some(other), true) => show::as_query(&other).unwrap_or_else(|| Err(read_only())),
             (Some(_), false) => Err(Error::Invalid("send one SQL statement at a time".into())),
             (None, _) => Err(Error::Invalid("the query is empty".into())),
         }
@@ -83,7 +84,7 @@ impl Tokens {
 fn only_reads(statement: &Statement) -> bool {
     match statement {
         Statement::Explain { statement, .. } => matches!(**statement, Statement::Query(_)),
-        Statement::Query(_) | Statement::ShowTables { .. } | Statement::ShowColumns { .. } => true,
+        Statement::Query(_) => true,
         _ => false,
     }
 }

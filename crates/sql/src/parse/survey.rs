@@ -40,8 +40,6 @@ impl Survey {
     pub fn of(statement: &Statement) -> Result<Self> {
         let mut survey = Self::default();
         match statement.visit(&mut survey) {
-            // Its table is not visited as one, but is among its few words.
-            _ if matches!(statement, Statement::ShowColumns { .. }) => Ok(Self { tables: survey.words, ..Self::default() }),
             ControlFlow::Continue(()) => Ok(survey),
             ControlFlow::Break(()) => {
                 Err(Error::Invalid(format!("the query refers to tables more than {MAX_REFERENCES} times")))

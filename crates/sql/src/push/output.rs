@@ -27,6 +27,8 @@ pub(crate) enum Pick {
     Times(usize),
     /// A vector of counts, which is 0 for an aggregate over no rows.
     Count(usize),
+    /// A vector of sums of floats.
+    FloatSum(usize),
     Average {
         sum: usize,
         count: usize,
@@ -39,9 +41,10 @@ impl Pick {
     pub fn data_type(self, kinds: &[ColumnKind]) -> DataType {
         match self {
             Self::Time | Self::Times(_) => TIME_TYPE,
-            Self::Vector(index) | Self::Count(index) | Self::Average { sum: index, .. } => {
-                data_type(kinds[index])
-            }
+            Self::Vector(index)
+            | Self::Count(index)
+            | Self::FloatSum(index)
+            | Self::Average { sum: index, .. } => data_type(kinds[index]),
             Self::Point(index) => DataType::Struct(Selector::fields(&data_type(kinds[index]), &TIME_TYPE)),
         }
     }
@@ -216,9 +219,10 @@ impl<'a> Wanted<'a> {
             "avg" if column.is_number() => {
                 Some(Pick::Average { sum: state(Function::FloatSum)?, count: state(Function::Count)? })
             }
-            "sum" if column.is_number() => {
-                state(if as_float { Function::FloatSum } else { Function::Sum }).map(Pick::Vector)
+            "sum" if column.kind == ColumnKind::Float || as_float && column.is_number() => {
+                state(Function::FloatSum).map(Pick::FloatSum)
             }
+            "sum" if column.is_number() => state(Function::Sum).map(Pick::Vector),
             "count" if !as_float => state(Function::Count).map(Pick::Count),
             "min" if !as_float => state(Function::Min).map(Pick::Vector),
             "max" if !as_float => state(Function::Max).map(Pick::Vector),

@@ -32,7 +32,7 @@ const KEYS: &[&str] = &[
 const AGGREGATES: &[&str] = &[
     "count(*)", "count(1)", "count(kw)", "count(site)", "count(time)", "count(DISTINCT id)", "sum(kw)", "sum(n)",
     "sum(u)", "avg(kw)", "avg(n)", "mean(u)", "min(n)", "max(u)", "max(note)", "min(site)", "max(ok)", "min(time)",
-    "max(time)", "sum(n::double) AS total", "max(n) - min(n)", "selector_last(n, time)", "selector_first(note, time)['value']",
+    "max(time)", "sum((n + 0)::double)", "max(n) - min(n)", "selector_last(n, time)", "selector_first(note, time)['value']",
     "selector_max(n, time)['time']", "selector_min(u, time)", "count(*) FILTER (WHERE ok)", "median(n)",
     "selector_last(site, time)['value']", "last_value(time ORDER BY time)",
 ];
