@@ -8,6 +8,7 @@
 //!
 //! This crate does not check tokens: it is mounted behind the HTTP server's check.
 
+mod labels;
 mod metadata;
 mod prepared;
 mod service;

@@ -20,6 +20,7 @@ use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 use windlass_sql::{Engine, Source};
 
+use crate::labels::labelled;
 use crate::prepared::{self, schema_bytes};
 use crate::ticket::QueryTicket;
 use crate::{malformed, metadata, status};
@@ -85,7 +86,7 @@ impl FlightService for Flight {
         }
         let request = QueryTicket::decode(&ticket)?.into_request(&headers)?;
         let answer = self.engine.query(&*self.source, request).await.map_err(status)?;
-        Ok(Response::new(rows(answer.schema, answer.batches.map_err(status))))
+        Ok(Response::new(rows(labelled(&answer), answer.batches.map_err(status))))
     }
 
     /// A query's schema is left out, which the protocol allows. Giving it would mean planning twice, and

@@ -1,12 +1,16 @@
 //! A query's result.
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, SchemaRef};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use windlass_base::Env;
+use windlass_base::{ColumnKind, Env};
+use windlass_catalog::TableSchema;
 
+use crate::table::data_type;
 use crate::{Encoder, Format, Result};
 
 /// A batch of more values than this is encoded on the compute pool. This many take about half a millisecond.
@@ -22,6 +26,7 @@ pub struct Answer {
     pub schema: SchemaRef,
     /// The rows are complete only if this ends without an error.
     pub batches: BoxStream<'static, Result<RecordBatch>>,
+    pub(crate) tables: Vec<Arc<TableSchema>>,
     pub(crate) env: Env,
 }
 
@@ -60,6 +65,12 @@ impl Answer {
             head.extend_from_slice(&chunk);
         }
         Ok(Body::Whole(head.into()))
+    }
+
+    /// The kind of the stored column that has this result column's name and type, if the query read one.
+    pub fn kind_of(&self, column: &Field) -> Option<ColumnKind> {
+        let mut kinds = self.tables.iter().filter_map(|table| Some(table.column(column.name())?.kind));
+        kinds.find(|&kind| data_type(kind) == *column.data_type())
     }
 
     /// Reads all the rows into memory.

@@ -5,12 +5,10 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
-use datafusion::sql::sqlparser::ast::Statement;
 use futures::TryStreamExt;
 
-use crate::parse::Survey;
-use crate::session::Session;
-use crate::{Engine, Result};
+use crate::Result;
+use crate::route::Query;
 
 pub(crate) fn schema() -> SchemaRef {
     Arc::new(Schema::new(["plan_type", "plan"].map(|name| Field::new(name, DataType::Utf8, true)).to_vec()))
@@ -18,21 +16,15 @@ pub(crate) fn schema() -> SchemaRef {
 
 /// One row: the route that `query` takes, and its plan. With `analyze` it is run, on the general route, whose
 /// operators count their rows and time.
-pub(crate) async fn report(
-    engine: &Engine,
-    query: &Statement,
-    analyze: bool,
-    survey: &Survey,
-    session: &Arc<Session>,
-) -> Result<RecordBatch> {
+pub(crate) async fn report(query: &Query, analyze: bool) -> Result<RecordBatch> {
     let (route, plan) = if analyze {
-        let (physical, mut batches) = engine.start_general(query, survey, session).await?;
+        let (physical, mut batches) = query.start_general().await?;
         while batches.try_next().await?.is_some() {}
         ("general", DisplayableExecutionPlan::with_metrics(&*physical.plan).indent(false).to_string())
-    } else if let Some(direct) = engine.bind(query, survey, session).await? {
+    } else if let Some(direct) = query.bind().await? {
         ("direct", format!("Scan: {}", direct.fetch))
     } else {
-        let physical = engine.plan_general(query, survey, session).await?;
+        let physical = query.plan_general().await?;
         ("general", DisplayableExecutionPlan::new(&*physical.plan).indent(false).to_string())
     };
     let columns = [route, plan.trim_end()].map(|text| Arc::new(StringArray::from(vec![text])) as _);

@@ -6,10 +6,10 @@ use datafusion::execution::memory_pool::MemoryPool;
 use tokio::time::Instant;
 use windlass_scan::Scan;
 
-use crate::engine::{Shared, unsettled};
+use crate::engine::Shared;
 use crate::push::Constants;
 use crate::running::Ticket;
-use crate::{Frames, Request, Result, View};
+use crate::{Error, Frames, Request, Result, Route, View};
 
 /// The query counts as running, and keeps its view of the data, until this is dropped.
 pub(crate) struct Session {
@@ -17,6 +17,7 @@ pub(crate) struct Session {
     pub engine: Arc<Shared>,
     pub request: Arc<Request>,
     pub view: Box<dyn View>,
+    pub route: Route,
     pub constants: Constants,
     pub memory: Arc<dyn MemoryPool>,
     pub deadline: Instant,
@@ -27,4 +28,8 @@ impl Session {
     pub async fn scan_again(&self, scan: &Scan) -> Result<Frames> {
         self.view.scan(scan).await?.ok_or_else(unsettled)
     }
+}
+
+pub(crate) fn unsettled() -> Error {
+    Error::Unavailable("the schema kept changing while the query was planned".into())
 }

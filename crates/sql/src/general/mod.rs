@@ -30,7 +30,7 @@ use crate::parse::{Survey, read_only};
 use crate::push::Constants;
 use crate::session::Session;
 use crate::table::{CATALOG, SCHEMA, full_schema, named_schema};
-use crate::{Result, gapfill};
+use crate::{Result, Route, gapfill};
 
 /// The functions, rules and settings that all queries share.
 pub(crate) fn shared_state() -> SessionState {
@@ -66,11 +66,11 @@ pub(crate) async fn plan(
     statement: &Statement,
     survey: &Survey,
     session: &Arc<Session>,
-    push_down: bool,
 ) -> Result<LogicalPlan> {
     let tables = try_join_all(survey.tables.iter().map(|name| session.view.table(name))).await?;
     let tables: Vec<_> = tables.into_iter().flatten().collect();
     let (mut names, constants) = (Names::new(session), session.constants);
+    let push_down = session.route != Route::Unassisted;
     for table in &tables {
         let schema = if survey.uses_every_column || !push_down {
             full_schema(table)

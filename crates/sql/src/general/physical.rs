@@ -13,6 +13,7 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, Phy
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use windlass_catalog::TableSchema;
 
 use super::scans::ScanNode;
 use crate::Frames;
@@ -39,6 +40,10 @@ impl Physical {
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![ours.clone()]);
         let plan = planner.create_physical_plan(plan, &session.engine.state).await?;
         Ok(Self { plan, scans: std::mem::take(&mut ours.scans.lock()) })
+    }
+
+    pub fn tables(&self) -> Vec<Arc<TableSchema>> {
+        self.scans.iter().map(|scan| scan.fetch.table.clone()).collect()
     }
 
     /// Starts the query, or gives `None` if it must be planned again. Every scan is opened first, because

@@ -1,0 +1,148 @@
+//! Choosing a query's route and starting it.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::sql::sqlparser::ast::Statement;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use windlass_catalog::TableSchema;
+
+use crate::answer::Batches;
+use crate::direct::{self, Direct, Simple};
+use crate::general::{self, Names, Physical, Plain};
+use crate::parse::Survey;
+use crate::session::{Session, unsettled};
+use crate::{Answer, Frames, Result, explain};
+
+/// A direct query whose scan returns no more than this is finished on the caller's thread.
+const INLINE_FRAME_BYTES: usize = 256 << 10;
+/// A scan can call for a new plan only the first time that it reads a table, so few are ever needed.
+const MAX_PLANS: usize = 16;
+
+/// How much work to spare DataFusion. Every route gives the same answer; the slower ones are there to check
+/// and measure the faster.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Route {
+    /// Direct if possible, and otherwise general.
+    #[default]
+    Best,
+    /// DataFusion's planner, with push-down.
+    General,
+    /// DataFusion alone, over every row of each table.
+    Unassisted,
+}
+
+/// A parsed query.
+pub(crate) struct Query {
+    statement: Statement,
+    survey: Survey,
+    session: Arc<Session>,
+}
+
+impl Query {
+    pub fn new(statement: Statement, session: Arc<Session>) -> Result<Self> {
+        Ok(Self { survey: Survey::of(&statement)?, statement, session })
+    }
+
+    pub async fn schema(&self) -> Result<SchemaRef> {
+        if let Statement::Explain { .. } = self.statement {
+            return Ok(explain::schema());
+        }
+        Ok(match self.bind().await? {
+            Some(mut direct) => direct.schemas().0,
+            None => {
+                Plain::new(
+                    general::plan(&self.statement, &self.survey, &self.session).await?.schema().inner(),
+                )
+                .0
+            }
+        })
+    }
+
+    pub async fn run(self) -> Result<Answer> {
+        let engine = self.session.engine.clone();
+        for _ in 0..MAX_PLANS {
+            let Some(direct) = self.bind().await? else {
+                engine.general_queries.inc();
+                return engine.pool.run(Box::pin(self.run_general())).await;
+            };
+            if let Some(frames) = self.session.view.scan(&direct.fetch.scan).await? {
+                engine.direct_queries.inc();
+                return self.run_direct(direct, frames).await;
+            }
+        }
+        Err(unsettled())
+    }
+
+    pub async fn bind(&self) -> Result<Option<Direct>> {
+        let Self { statement, survey, session } = self;
+        let Some(query) = Simple::of(statement).filter(|_| session.route == Route::Best) else {
+            return Ok(None);
+        };
+        let table = session.view.table(&query.table).await?;
+        Ok(table.and_then(|table| direct::bind(&query, survey, &table, &Names::new(session))))
+    }
+
+    /// Handing a result to other threads costs more than finishing a small one, so this looks at the size first.
+    async fn run_direct(&self, mut direct: Direct, mut frames: Frames) -> Result<Answer> {
+        let (mut head, mut bytes) = (Vec::new(), 0);
+        let is_small = loop {
+            let Some(frame) = frames.try_next().await? else { break true };
+            bytes += frame.bytes();
+            head.push(Ok(frame));
+            if bytes > INLINE_FRAME_BYTES {
+                break false;
+            }
+        };
+        let (schemas, head, session) = (direct.schemas(), stream::iter(head), self.session.clone());
+        let (schema, tables) = (schemas.0.clone(), vec![direct.fetch.table.clone()]);
+        let batches = if is_small {
+            let batches: Vec<_> = direct.run(schemas, head.boxed(), session).try_collect().await?;
+            stream::iter(batches).map(Ok).boxed()
+        } else {
+            self.on_pool(direct.run(schemas, head.chain(frames).boxed(), session))
+        };
+        Ok(self.answer(schema, batches, tables))
+    }
+
+    async fn run_general(mut self) -> Result<Answer> {
+        if let Statement::Explain { statement, analyze, .. } = self.statement {
+            self.statement = *statement;
+            let report = explain::report(&self, analyze).await?;
+            return Ok(self.answer(report.schema(), stream::iter([Ok(report)]).boxed(), Vec::new()));
+        }
+        let (physical, batches) = self.start_general().await?;
+        let plain = Plain::new(&physical.plan.schema());
+        let schema = plain.0.clone();
+        let batches = batches.and_then(move |batch| future::ready(plain.convert(&batch)));
+        Ok(self.answer(schema, self.on_pool(batches.boxed()), physical.tables()))
+    }
+
+    pub async fn plan_general(&self) -> Result<Physical> {
+        let plan = general::plan(&self.statement, &self.survey, &self.session).await?;
+        Ok(Physical::new(&plan, &self.session).await?)
+    }
+
+    pub async fn start_general(&self) -> Result<(Physical, Batches)> {
+        for _ in 0..MAX_PLANS {
+            let physical = self.plan_general().await?;
+            if let Some(batches) = physical.start(&self.session).await? {
+                return Ok((physical, batches));
+            }
+        }
+        Err(unsettled())
+    }
+
+    /// The query counts as running, and keeps its snapshots, until its last batch is computed.
+    fn on_pool(&self, batches: Batches) -> Batches {
+        let (Session { engine, deadline, .. }, session) = (&*self.session, self.session.clone());
+        let batches = batches.inspect(move |_| {
+            let _running = &session;
+        });
+        engine.pool.stream(batches.boxed(), *deadline, engine.late())
+    }
+
+    fn answer(&self, schema: SchemaRef, batches: Batches, tables: Vec<Arc<TableSchema>>) -> Answer {
+        Answer { schema, batches, tables, env: self.session.engine.env.clone() }
+    }
+}

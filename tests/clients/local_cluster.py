@@ -1,0 +1,97 @@
+"""A cluster started with `windlass up`, and plain HTTP calls to it."""
+
+from __future__ import annotations
+
+import contextlib
+import http.client
+import itertools
+import json
+import os
+import random
+import subprocess
+import tempfile
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlencode, urlsplit
+
+TIMEOUT_S = 60
+START_ATTEMPTS = 5
+# 2025-03-01T00:00:00Z
+START_NS = 1_740_787_200 * 10**9
+
+
+@dataclass
+class Reply:
+    status: int
+    headers: http.client.HTTPMessage
+    body: bytes
+
+    def json(self) -> Any:
+        assert self.status == 200, self.body
+        return json.loads(self.body)
+
+
+class Cluster:
+    """Each call goes to the next node."""
+
+    def __init__(self, folder: Path) -> None:
+        layout = json.loads((folder / "cluster.json").read_text())
+        self.token: str = layout["token"]
+        self.nodes = [p for p in layout["processes"] if p["role"] == "node"]
+        self.urls: list[str] = [node["url"] for node in self.nodes]
+        self._rotation = itertools.cycle(self.urls)
+
+    def url(self) -> str:
+        return next(self._rotation)
+
+    def call(
+        self,
+        method: str,
+        target: str,
+        body: bytes | Iterable[bytes] | None = None,
+        headers: Mapping[str, str] | None = None,
+        url: str | None = None,
+    ) -> Reply:
+        """Sends one request. A body that is an iterator is sent in chunks."""
+        address = urlsplit(url or self.url()).netloc
+        connection = http.client.HTTPConnection(address, timeout=TIMEOUT_S)
+        with contextlib.closing(connection):
+            sent = {"Authorization": f"Bearer {self.token}", **(headers or {})}
+            connection.request(method, target, body, sent)
+            response = connection.getresponse()
+            return Reply(response.status, response.headers, response.read())
+
+    def write(self, db: str, lines: str) -> None:
+        target = f"/api/v3/write_lp?db={db}&precision=ns"
+        reply = self.call("POST", target, lines.encode())
+        assert reply.status == 204, reply.body
+
+    def sql(self, db: str, query: str, format: str = "json") -> Reply:
+        parameters = urlencode({"db": db, "q": query, "format": format})
+        return self.call("GET", f"/api/v3/query_sql?{parameters}")
+
+    def on_every_node(self, target: str) -> None:
+        for url in self.urls:
+            reply = self.call("POST", target, url=url)
+            assert reply.status < 300, reply.body
+
+
+@contextlib.contextmanager
+def started(*serve_flags: str) -> Iterator[Cluster]:
+    """Starts $WINDLASS_BINARY on $WINDLASS_TEST_PORT, or else on ports that are free."""
+    for _ in range(START_ATTEMPTS):
+        port = os.environ.get("WINDLASS_TEST_PORT") or random.randrange(20_000, 31_000)
+        with tempfile.TemporaryDirectory() as folder:
+            flags = ["--dir", folder, "--port", str(port), "--", *serve_flags]
+            command = [os.environ["WINDLASS_BINARY"], "up", *flags]
+            with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+                try:
+                    if any(line.startswith("ready") for line in up.stdout or []):
+                        yield Cluster(Path(folder))
+                        return
+                finally:
+                    up.terminate()
+                    up.communicate()
+    raise RuntimeError("the cluster did not start")

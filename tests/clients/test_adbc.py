@@ -1,0 +1,54 @@
+"""Flight SQL, through the ADBC driver."""
+
+from collections.abc import Iterator
+from datetime import datetime
+from typing import Any
+
+import pytest
+from adbc_driver_flightsql import DatabaseOptions, dbapi
+from local_cluster import Cluster
+
+
+@pytest.fixture
+def connection(cluster: Cluster, farm: str) -> Iterator[Any]:
+    options = {
+        DatabaseOptions.AUTHORIZATION_HEADER.value: f"Bearer {cluster.token}",
+        f"{DatabaseOptions.RPC_CALL_HEADER_PREFIX.value}database": farm,
+    }
+    uri = cluster.url().replace("http://", "grpc://")
+    with dbapi.connect(uri, db_kwargs=options, autocommit=True) as opened:
+        yield opened
+
+
+def test_query(connection: Any) -> None:
+    with connection.cursor() as cursor:
+        cursor.execute(
+            "SELECT id, max(kw) AS peak FROM turbine GROUP BY id ORDER BY id"
+        )
+        assert cursor.fetchall() == [("WT1", 103.0), ("WT2", 203.0)]
+        cursor.execute("SELECT * FROM turbine")
+        assert cursor.fetch_arrow_table().shape == (8, 6)
+        with pytest.raises(dbapi.ProgrammingError, match="table 'absent' not found"):
+            cursor.execute("SELECT * FROM absent")
+
+
+@pytest.mark.parametrize("marks", [("$1", "$2", "$3"), ("?", "?", "?")])
+def test_bound_parameters(connection: Any, marks: tuple[str, ...]) -> None:
+    sql = "SELECT kw FROM turbine WHERE id = {} AND kw > {} AND time < {} ORDER BY kw"
+    end = datetime.fromisoformat("2025-03-01T00:01:30")
+    with connection.cursor() as cursor:
+        for device, expected in [("WT1", [101, 102]), ("WT2", [200, 201, 202])]:
+            cursor.execute(sql.format(*marks), (device, 100.5, end))
+            assert [kw for (kw,) in cursor.fetchall()] == expected
+
+
+def test_metadata(connection: Any) -> None:
+    assert connection.adbc_get_info()["vendor_name"] == "Windlass"
+    assert connection.adbc_get_table_types() == ["TABLE"]
+    columns = connection.adbc_get_table_schema("turbine").names
+    assert columns == ["Starts", "brake", "id", "kw", "state", "time"]
+    [catalog] = connection.adbc_get_objects().read_all().to_pylist()
+    [schema] = catalog["catalog_db_schemas"]
+    assert [table["table_name"] for table in schema["db_schema_tables"]] == ["turbine"]
+    with connection.cursor() as cursor:
+        assert cursor.adbc_execute_schema("SELECT kw FROM turbine").names == ["kw"]

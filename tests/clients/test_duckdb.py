@@ -1,0 +1,90 @@
+"""Random queries get DuckDB's answers, wherever the data lies.
+
+The table is overwritten at random while it is flushed, compacted, split among nodes and
+given a new tag. WINDLASS_SEEDS and WINDLASS_QUERIES make the run longer.
+"""
+
+import io
+import math
+import os
+import time
+from decimal import Decimal
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from local_cluster import TIMEOUT_S, Cluster
+from random_sql import FIELDS, TAGS, Generator
+
+SEEDS = int(os.environ.get("WINDLASS_SEEDS", "1"))
+QUERIES = int(os.environ.get("WINDLASS_QUERIES", "120"))
+# Shards whose range begins inside a table, and so share it with another.
+SPLITS = "SELECT count(*) AS n FROM system.shards WHERE range_start NOT LIKE '%:0000000000000000'"
+
+
+def oracle(generator: Generator) -> Any:
+    rows = [
+        {
+            **dict(zip([*TAGS, "time"], key, strict=True)),
+            **{f: values.get(f) for f in FIELDS},
+        }
+        for key, values in generator.rows.items()
+    ]
+    connection = duckdb.connect(
+        config={"autoinstall_known_extensions": False, "threads": 1}
+    )
+    connection.register("written", pa.Table.from_pylist(rows))
+    columns = [f"{name}::{kind} AS {name}" for name, kind in FIELDS.items()]
+    columns += [f"{tag}::VARCHAR AS {tag}" for tag in TAGS]
+    select = f"{', '.join(columns)}, make_timestamp(time // 1000) AS time"
+    return connection.execute(f"CREATE TABLE t AS SELECT {select} FROM written")
+
+
+def same(ours: Any, theirs: Any) -> bool:
+    if isinstance(ours, float) and isinstance(theirs, float | Decimal):
+        # Floats are summed in different orders.
+        return math.isclose(ours, theirs, rel_tol=1e-11, abs_tol=1e-9)
+    return bool(ours == theirs)
+
+
+def compare(cluster: Cluster, db: str, generator: Generator, stage: str) -> None:
+    duck = oracle(generator)
+    for _ in range(QUERIES):
+        sql, duck_sql = generator.query()
+        reply = cluster.sql(db, sql, "parquet")
+        assert reply.status == 200, f"{stage}: {sql}: {reply.body!r}"
+        columns = pq.read_table(io.BytesIO(reply.body)).columns
+        ours = list(zip(*(column.to_pylist() for column in columns), strict=True))
+        theirs = duck.execute(duck_sql).fetchall()
+        assert len(ours) == len(theirs), f"{stage}: {sql}"
+        for got, expected in zip(ours, theirs, strict=True):
+            assert all(map(same, got, expected)), f"{stage}: {sql}: {got} != {expected}"
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_answers_match_duckdb(cluster: Cluster, db: str, seed: int) -> None:
+    generator = Generator(seed)
+    cluster.write(db, generator.lines(4000, phases=False))
+    cluster.on_every_node("/api/node/flush")
+    cluster.write(db, generator.lines(4000, phases=True))
+    compare(cluster, db, generator, "a segment and a memtable")
+
+    deadline = time.monotonic() + TIMEOUT_S
+    while cluster.sql(db, SPLITS).json() == [{"n": 0}]:
+        assert time.monotonic() < deadline, "the table was never split"
+        cluster.write(db, generator.lines(100, phases=True))
+        time.sleep(0.02)
+    compare(cluster, db, generator, "split")
+
+    for _ in range(3):
+        cluster.write(db, generator.lines(1000, phases=True))
+        cluster.on_every_node("/api/node/flush")
+    compare(cluster, db, generator, "overlapping segments")
+
+    cluster.on_every_node("/api/node/compact")
+    compare(cluster, db, generator, "compacted")
+
+    cluster.write(db, generator.lines(500, phases=True))
+    compare(cluster, db, generator, "overwritten after compaction")
