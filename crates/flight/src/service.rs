@@ -59,8 +59,9 @@ fn rows(
     batches: impl Stream<Item = Result<RecordBatch, Status>> + Send + 'static,
 ) -> Many<FlightData> {
     let encoder =
-        FlightDataEncoderBuilder::new().with_schema(schema).with_max_flight_data_size(MESSAGE_BYTES);
-    encoder.build(batches.map_err(FlightError::from)).err_into().boxed()
+        FlightDataEncoderBuilder::new().with_schema(schema.clone()).with_max_flight_data_size(MESSAGE_BYTES);
+    let batches = batches.map(move |batch| Ok::<_, FlightError>(batch?.with_schema(schema.clone())?));
+    encoder.build(batches).err_into().boxed()
 }
 
 fn these<T: Send + 'static>(items: impl IntoIterator<Item = T, IntoIter: Send + 'static>) -> Reply<Many<T>> {
@@ -84,8 +85,7 @@ impl FlightService for Flight {
             let batch = self.metadata(command, &headers).await?;
             return Ok(Response::new(rows(batch.schema(), stream::iter([Ok(batch)]))));
         }
-        let request = QueryTicket::decode(&ticket)?.into_request(&headers)?;
-        let answer = self.engine.query(&*self.source, request).await.map_err(status)?;
+        let answer = QueryTicket::decode(&ticket)?.run(self, &headers).await?;
         Ok(Response::new(rows(labelled(&answer), answer.batches.map_err(status))))
     }
 

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
-use windlass_sql::{Params, Request};
+use windlass_influxql::InfluxQl;
+use windlass_sql::{Answer, Params, Request};
 
-use crate::{malformed, status};
+use crate::{Flight, malformed, status};
 
 /// The headers that can name the database.
 const DATABASE_HEADERS: [&str; 3] = ["database", "bucket", "bucket-name"];
@@ -48,10 +49,20 @@ impl QueryTicket {
         Ok(())
     }
 
+    pub async fn run(self, flight: &Flight, headers: &MetadataMap) -> Result<Answer, Status> {
+        let Flight { engine, source } = flight;
+        let answer = match self.query_type.as_deref().unwrap_or("sql") {
+            "sql" => engine.query(&**source, self.into_request(headers)?).await,
+            "influxql" => {
+                let database = self.database.map_or_else(|| database(headers), Ok)?;
+                InfluxQl { engine, source: &**source }.table(&database, &self.sql_query, &self.params).await
+            }
+            other => return Err(malformed(format!("query_type is {other:?}, not sql or influxql"))),
+        };
+        answer.map_err(status)
+    }
+
     pub fn into_request(self, headers: &MetadataMap) -> Result<Request, Status> {
-        if let Some(other) = self.query_type.filter(|language| !language.eq_ignore_ascii_case("sql")) {
-            return Err(Status::invalid_argument(format!("Flight takes queries in SQL, not {other}")));
-        }
         let params = match self.bound {
             None => Params::from_json(&self.params),
             Some(bound) => {

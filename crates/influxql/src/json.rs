@@ -20,7 +20,7 @@ const MAX_BODY_BYTES: usize = 32 << 20;
 
 /// How times are written: as RFC 3339 text by default, or as a count of some unit since 1970.
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Epoch(Option<i64>);
+pub(crate) struct Epoch(Option<i64>);
 
 impl FromStr for Epoch {
     type Err = Error;

@@ -16,13 +16,12 @@ mod text;
 
 use std::sync::Arc;
 
+use serde::Deserialize;
 use serde_json::Value;
-use windlass_base::Env;
 use windlass_catalog::TableSchema;
 use windlass_sql::{Answer, Engine, Error, Request, Result, Source, View};
 
 use crate::ast::{Pattern, Statement};
-pub use crate::json::Epoch;
 
 /// Most measurements that one statement may read.
 const MAX_MEASUREMENTS: usize = 200;
@@ -32,9 +31,33 @@ const MEASUREMENT: &str = "iox::measurement";
 /// What InfluxQL runs on.
 #[derive(Clone, Copy)]
 pub struct InfluxQl<'a> {
-    pub env: &'a Env,
     pub engine: &'a Engine,
     pub source: &'a dyn Source,
+}
+
+/// The parameters of `/query`.
+#[derive(Debug, Default, Deserialize)]
+pub struct Parameters {
+    pub q: Option<String>,
+    db: Option<String>,
+    rp: Option<String>,
+    epoch: Option<String>,
+    /// A JSON object.
+    params: Option<String>,
+}
+
+impl Parameters {
+    /// These, with any that they lack taken from `other`. Clients divide them between the URL and a form.
+    #[must_use]
+    pub fn or(self, other: Self) -> Self {
+        Self {
+            q: self.q.or(other.q),
+            db: self.db.or(other.db),
+            rp: self.rp.or(other.rp),
+            epoch: self.epoch.or(other.epoch),
+            params: self.params.or(other.params),
+        }
+    }
 }
 
 /// One SQL query.
@@ -47,15 +70,20 @@ struct Part {
 impl InfluxQl<'_> {
     /// The body of the answer to `/query`. As in InfluxDB 1, only bad syntax fails the request: a statement
     /// that can never run gets an `error` in its place, and ends the list.
-    pub async fn json(&self, database: &str, text: &str, params: &Value, epoch: Epoch) -> Result<Vec<u8>> {
-        let mut results = json::Results::new(epoch);
-        for statement in parser::parse(text, params)? {
+    pub async fn json(&self, given: &Parameters) -> Result<Vec<u8>> {
+        let [text, database, epoch] =
+            [&given.q, &given.db, &given.epoch].map(|part| part.as_deref().unwrap_or(""));
+        let params = given.params.as_deref().map_or(Ok(Value::Null), serde_json::from_str);
+        let params = params.map_err(|error| invalid(format!("params is not JSON: {error}")))?;
+        let mut results = json::Results::new(epoch.parse()?);
+        for mut statement in parser::parse(text, &params)? {
+            statement.retention_policy = statement.retention_policy.or(given.rp.clone());
             results.begin_statement();
             let run = async {
                 let (database, parts) = self.translate(database, &statement).await?;
                 for Part { sql, tags } in parts {
                     let answer = self.sql(&database, sql).await?;
-                    results.add(self.env, answer, tags).await?;
+                    results.add(self.engine.env(), answer, tags).await?;
                 }
                 Ok(())
             };
@@ -95,7 +123,7 @@ impl InfluxQl<'_> {
             None | Some("" | "autogen" | "default") => database.to_owned(),
             Some(policy) => format!("{}/{policy}", database.split('/').next().unwrap_or(database)),
         };
-        let (view, now) = (self.source.open(&database).await?, self.env.wall_nanos());
+        let (view, now) = (self.source.open(&database).await?, self.engine.env().wall_nanos());
         let parts = match &statement.body {
             ast::Body::Select(select) => {
                 let tables = tables(&*view, &statement.from).await?;

@@ -77,6 +77,10 @@ impl Engine {
         Self { shared: Arc::new(shared), route: Route::Best }
     }
 
+    pub fn env(&self) -> &Env {
+        &self.shared.env
+    }
+
     /// The same engine, held to one route.
     #[must_use]
     pub fn with_route(&self, route: Route) -> Self {
