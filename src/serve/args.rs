@@ -144,7 +144,7 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_QUERY_TIMEOUT", value_parser = interval)]
     pub query_timeout: Option<Duration>,
 
-    /// Threads that serve requests. Flushes, compactions and scans have others
+    /// Threads that serve requests. Bulk work has others [default: one for each GiB of --memory, at least 2]
     #[arg(long, env = "WINDLASS_THREADS")]
     pub threads: Option<NonZeroUsize>,
 }

@@ -26,8 +26,6 @@ use self::identity::Identity;
 use crate::allocator;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
-/// Bulk work has threads of its own, and each further worker adds wake-ups to every request.
-const DEFAULT_MAX_THREADS: usize = 4;
 const PEER_PORT_OFFSET: u16 = 400;
 const MIN_SECRET_BYTES: usize = 16;
 
@@ -50,14 +48,20 @@ impl Memory {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let threads = args.tuning.threads.map_or(cores.min(DEFAULT_MAX_THREADS), NonZeroUsize::get);
+    let threads = args.tuning.threads.map_or(default_threads(args.memory), NonZeroUsize::get);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     // On a worker, the accept loop hands a connection over without waking another thread.
     let outcome = runtime.block_on(runtime.spawn(serve(args)));
     // Whatever still runs is background work that is safe to lose, as in a crash.
     runtime.shutdown_background();
     outcome?
+}
+
+/// Bulk work has threads of its own, and each further worker adds wake-ups to every request. So the number
+/// follows the node's size, which its memory states better than the cores of a shared machine do.
+fn default_threads(memory: ByteSize) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    ((memory.as_u64() >> 30) as usize).max(2).min(cores)
 }
 
 async fn serve(args: Args) -> Result<()> {
