@@ -31,6 +31,9 @@ const BATCH_LIFETIME: Duration = Duration::from_secs(3);
 const PERIOD_PER_MEMBER: Duration = Duration::from_micros(200);
 const MIN_PERIOD: Duration = Duration::from_millis(4);
 const MAX_PERIOD: Duration = Duration::from_millis(40);
+/// An entry costs the cluster about 3 ms of CPU whatever it holds, so after a burst they come this far apart.
+const SUSTAINED_PERIOD: Duration = Duration::from_millis(25);
+const BURST_ENTRIES: u32 = 64;
 /// How often a busy coordinator pauses for long enough that a challenger's put can land.
 const GAP_EVERY: Duration = Duration::from_secs(1);
 const MAX_GAP: Duration = Duration::from_millis(200);
@@ -107,6 +110,7 @@ pub(crate) async fn commit_batches(replica: Arc<Replica>) {
         batches: Vec::new(),
         gap_at: Instant::now(),
         next_entry: Instant::now(),
+        paid_until: Instant::now(),
         puts: metrics.counter("catalog_puts", "Catalog entries that this node tried to put"),
         commits: metrics.counter("catalog_commits", "Catalog entries that this node put"),
     };
@@ -131,6 +135,8 @@ struct Committer<'a> {
     batches: Vec<Waiting>,
     gap_at: Instant,
     next_entry: Instant,
+    /// When the entries so far would have ended at the sustained pace.
+    paid_until: Instant,
     puts: Counter,
     commits: Counter,
 }
@@ -256,13 +262,16 @@ impl Committer<'_> {
         Ok(true)
     }
 
-    /// A challenger learns of an entry one get after it lands, so against back-to-back puts it is always late.
+    /// Sets the earliest time for the next entry. Now and then that leaves a gap: a challenger learns of an
+    /// entry one get after it lands, so against back-to-back puts it is always late.
     fn pace(&mut self, began: Instant, members: usize) {
         let (now, period) = (Instant::now(), PERIOD_PER_MEMBER * members as u32);
         if began > self.next_entry + MAX_GAP {
             self.gap_at = began;
         }
-        self.next_entry = began + period.clamp(MIN_PERIOD, MAX_PERIOD);
+        self.paid_until = self.paid_until.max(began) + SUSTAINED_PERIOD;
+        let debt = (self.paid_until - began).saturating_sub(SUSTAINED_PERIOD * BURST_ENTRIES);
+        self.next_entry = began + period.clamp(MIN_PERIOD, MAX_PERIOD).max(debt);
         if now - self.gap_at >= GAP_EVERY {
             self.next_entry = self.next_entry.max(now + ((now - began) * 3 / 2).min(MAX_GAP));
             self.gap_at = now;
