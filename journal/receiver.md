@@ -44,3 +44,15 @@ sooner, but the request is as slow as its slowest batch either way, and rounds m
   stamp voided it. Somebody deleting a thousand tables, one for each round trip, would void every batch for as long as
   that took, and every cached layout with them. Found by reading; the simulation's drops were too rare to show it.
   Staleness is now judged by the tables that a batch names, and a staged race checks it.
+
+## Speed
+
+`cargo run --release -p windlass-ingest --example receive_speed` times the whole receiver, with owners that answer at
+once. On one core it takes 50 million points a second of the mix, 82 million of the peers' data in 10 tables and 35 to
+43 million in 80,000. A request of one line takes 4 µs. In a profile of a saturated cluster, the parser and receiver
+were about 8% of all CPU with 10 tables and 15% with 80,000.
+
+The difference is cache misses on the way to a table's layout. Keying the cache by a hash, so that the name's miss
+overlaps a prefetch of the layout, should have taken two of seven links out of that chain. It measured no faster
+(1,380 to 1,440 µs a request against 1,310 to 1,400) and was dropped. What is left to try is looking up the next line's
+table while this line is parsed, which needs a cache of our own, for at most 7% of the cluster's CPU.
