@@ -42,3 +42,7 @@ The scenarios in `crates/node/tests/membership` run on a paused clock, so these 
 - **The split threshold counted the idle weight of shards**, so a lightly loaded cluster never split. It also
   sat at 3/4 of a fair share, which on three nodes is exactly a quarter of the load: whether four shards became
   five was decided by noise, minutes later. It is now 2/3 of the real load's share.
+- **A healthy node was evicted as blind** in one simulated run in 1,500. Its last store request had been cancelled,
+  so it looked unanswered; the loop that would have asked again was waiting on a partitioned neighbour; and its
+  watcher, waiting on the same neighbour, dated the report 1.8 s late. Asking the store now has a task of its
+  own, and a report counts from when it arrived.

@@ -66,13 +66,9 @@ impl Detector {
 
     pub async fn run(mut self) {
         let timing = self.node.timing;
+        self.env.spawn(look_for_store(self.env.clone(), self.node.clone()));
         loop {
             sleep(self.env.jitter(timing.probe_interval() * 2 / 3)).await;
-            if self.node.bucket.silence() > timing.probe_interval() {
-                // Without a request of its own, an idle node would stay blind after an outage.
-                let node = self.node.clone();
-                self.env.spawn(async move { node.heartbeat.store_answers().await });
-            }
             let catalog = self.log.current();
             let neighbours = self.neighbours(&catalog);
             let tips = self.node.network.take_tips();
@@ -106,16 +102,16 @@ impl Detector {
                 // Its own watchers go first, so that a death does not have the whole cluster calling the roll.
                 sleep(timing.blind_after()).await;
             }
-            (member.clone(), answer)
+            (member.clone(), answer, Instant::now())
         };
         let mut probes = FuturesUnordered::new();
         for member in neighbours.iter().chain(tipped) {
             probes.push(probe(member));
         }
-        let (mut suspects, mut blind) = (BTreeSet::new(), Members::new());
-        while let Some((member, answer)) = probes.next().await {
+        let (mut suspects, mut blind) = (BTreeSet::new(), Vec::new());
+        while let Some((member, answer, at)) = probes.next().await {
             match answer {
-                Answer::Present(pong) => blind.extend(pong.blind.then_some(member)),
+                Answer::Present(pong) => blind.extend(pong.blind.then_some((member, at))),
                 Answer::Gone | Answer::Silent => drop(suspects.insert(member.incarnation)),
             }
         }
@@ -123,8 +119,9 @@ impl Detector {
         suspects
     }
 
-    /// Evicts members that have long been unable to use a store that works for us.
-    async fn judge_blind(&mut self, blind: Members) {
+    /// Evicts members that have long been unable to use a store that works for us. Each comes with the time
+    /// of its report, which may be a whole probe's time-out ago.
+    async fn judge_blind(&mut self, blind: Vec<(Arc<Member>, Instant)>) {
         let (asked, limit) = (Instant::now(), self.node.timing.blind_limit());
         if blind.is_empty()
             || !self.node.heartbeat.store_answers().await
@@ -132,9 +129,10 @@ impl Detector {
         {
             return self.blind.clear();
         }
-        let since = |member: &Arc<Member>| self.blind.get(&member.incarnation).copied().unwrap_or(asked);
-        let overdue: Members = blind.iter().filter(|member| asked - since(member) > limit).cloned().collect();
-        self.blind = blind.iter().map(|member| (member.incarnation, since(member))).collect();
+        let since = |member: &Member| self.blind.get(&member.incarnation).copied().unwrap_or(asked);
+        let overdue = blind.iter().filter(|(member, at)| *at > since(member) + limit);
+        let overdue: Members = overdue.map(|(member, _)| member.clone()).collect();
+        self.blind = blind.iter().map(|(member, _)| (member.incarnation, since(member))).collect();
         self.evict(&overdue, "the store does not answer it").await;
     }
 
@@ -256,6 +254,18 @@ impl Detector {
         self.log.suspect([]);
         if let Ok(Err(error)) = outcome {
             tracing::info!(%error, "an eviction was not committed");
+        }
+    }
+}
+
+/// Asks the store something whenever it has been silent. Otherwise an idle node would look blind for good
+/// after an outage, or after its last request was cancelled.
+async fn look_for_store(env: Env, node: Arc<Membership>) {
+    loop {
+        sleep(node.timing.probe_interval()).await;
+        if node.bucket.silence() > node.timing.probe_interval() {
+            let node = node.clone();
+            env.spawn(async move { node.heartbeat.store_answers().await });
         }
     }
 }
