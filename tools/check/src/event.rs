@@ -37,6 +37,8 @@ pub enum Promise {
     WholeLines,
     /// What a query has shown stays.
     Durable,
+    /// What is dropped or deleted stays away, and takes nothing else with it.
+    Erasure,
     /// Service returns by itself, and no process dies of its own accord.
     Recovery,
     /// A node to which nothing was done is not evicted.
@@ -139,6 +141,13 @@ pub enum Event {
     Ghosts {
         database: u8,
         ids: Vec<LineId>,
+    },
+    /// A table from which something was erased, as it should be and as a query showed it.
+    Erased {
+        erasure: String,
+        table: String,
+        expected: serde_json::Value,
+        actual: serde_json::Value,
     },
     /// An unplanned fault begins. The `silenced` nodes cannot be expected to answer in time.
     Fault {

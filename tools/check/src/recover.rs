@@ -19,6 +19,8 @@ use crate::rig::{Harm, Rig};
 const FAULT_LASTS: Duration = Duration::from_secs(7);
 /// Lets shards move back, and requests caught at the faulty node drain.
 const SETTLE: Duration = Duration::from_secs(6);
+/// So that no request spans two trials.
+const GAP: Duration = Duration::from_secs(1);
 const WRITES: [Class; 3] = [Class::Write, Class::SchemaWrite, Class::StormWrite];
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -169,5 +171,6 @@ async fn try_once(rig: &Rig, run: &Run, failure: Failure, trial: usize, phase: P
     rig.heal().await?;
     sleep(SETTLE).await;
     run.enter(Phase::STEADY, None);
+    sleep(GAP).await;
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use libdeflater::{CompressionLvl, Compressor};
-use reqwest::RequestBuilder;
+use reqwest::{Method, RequestBuilder};
 
 use crate::data::hash;
 
@@ -111,11 +111,15 @@ impl Nodes {
     }
 
     pub fn get(&self, node: usize, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.urls[node])).bearer_auth(&self.token)
+        self.request(node, Method::GET, path)
     }
 
     pub fn post(&self, node: usize, path: &str) -> RequestBuilder {
-        self.http.post(format!("{}{path}", self.urls[node])).bearer_auth(&self.token)
+        self.request(node, Method::POST, path)
+    }
+
+    pub fn request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.urls[node])).bearer_auth(&self.token)
     }
 
     pub async fn write(

@@ -147,6 +147,15 @@ impl Judge {
                     |id| (Promise::Status400, format!("bad line {id} left schema in database {database}"));
                 breaches.extend(ids.iter().map(left));
             }
+            Event::Erased { erasure, table, expected, actual } => {
+                self.count(format!("tables compared after {erasure}"), 1);
+                if expected != actual {
+                    breaches.push((
+                        Promise::Erasure,
+                        format!("after {erasure}, {table} has {actual}, not {expected}"),
+                    ));
+                }
+            }
             Event::Fault { what, silenced } => {
                 self.count("faults".into(), 1);
                 self.answers.fault(silenced);

@@ -248,3 +248,11 @@ fn a_line_must_be_whole() {
 fn what_was_shown_must_stay() {
     doctored(Durable, |s, d| s.write(1, 504).read(pick(d, nothing(), shows(1))).read(nothing()));
 }
+
+#[test]
+fn an_erased_table_must_match_its_model() {
+    doctored(Erasure, |s, d| {
+        let (expected, actual) = (serde_json::json!([]), serde_json::json!(pick(d, vec![], vec![1])));
+        s.event(Event::Erased { erasure: "DropTable".into(), table: "t".into(), expected, actual })
+    });
+}

@@ -1,6 +1,7 @@
 //! The checker's clients. They never retry on the quiet: every attempt is an event with its own answer.
 
 mod churn;
+mod erase;
 mod wire;
 
 use std::ops::Range;
@@ -47,6 +48,7 @@ pub struct Workload {
     pub tasks: TaskTracker,
     rng: Mutex<Rng>,
     next_id: AtomicU64,
+    rounds: Mutex<erase::Rounds>,
     /// How many databases have been opened.
     databases: AtomicU8,
     next_slot: [AtomicU32; u8::MAX as usize],
@@ -61,6 +63,7 @@ impl Workload {
             tasks: TaskTracker::new(),
             rng,
             next_id: 1.into(),
+            rounds: Mutex::default(),
             databases: 0.into(),
             next_slot,
         })
@@ -86,6 +89,9 @@ impl Workload {
             self.nodes.watch_readiness(),
             self.open_databases(),
             self.heat_tables(),
+            self.erase_in_rounds(),
+            self.erase_in_rounds(),
+            self.revisit_rounds(),
             every(period, &write),
             every(period * 2, &read),
             every(VIEW_INTERVAL, &view)
@@ -118,7 +124,7 @@ impl Workload {
 
     /// Reads everything on one node, and looks for schema left by bad lines. Returns whether all was answered.
     pub async fn read_everything(&self, node: usize) -> bool {
-        let mut answered = true;
+        let mut answered = self.compare_all_rounds(node).await;
         for database in 0..self.databases.load(Relaxed) {
             for table in Table::below(database, self.newest_slot(database) + 1) {
                 answered &= self.read(self.call(node, true), table, table.slots()).await;
@@ -171,8 +177,12 @@ impl Workload {
         self.next_slot[usize::from(database)].load(Relaxed) - 1
     }
 
+    fn new_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Relaxed)
+    }
+
     fn line(&self, slot: u32) -> Line {
-        Line { id: self.next_id.fetch_add(1, Relaxed), slot, new_column: false, bad: false }
+        Line { id: self.new_id(), slot, new_column: false, bad: false }
     }
 
     fn fresh_line(&self, database: u8) -> Line {
@@ -244,7 +254,7 @@ impl Workload {
             database_name(database),
             !all_or_nothing
         );
-        let request = self.next_id.fetch_add(1, Relaxed);
+        let request = self.new_id();
         self.history.record(Event::Sent { request, call, database, lines, all_or_nothing });
         let answer = exchange(self.nodes.post(call.node, &path).body(body))
             .await
