@@ -1,0 +1,70 @@
+# Where the store's CPU goes
+
+The budget was one core for three processes under the Brightwater mix: about 300 WAL puts a second (20 MB/s), as many
+deletes, 1,000 reads of the catalog's tail, and some segments and manifests. `cargo bench -p windlass-store -- mix` offers
+that. Figures here are from virtual machines whose speed drifts by 20% within minutes, so only neighbouring runs compare.
+
+## Bodies stay in the log
+
+The starting design kept large bodies out of the Raft log, so that they are written once. That takes two files, and so two
+syncs, and a rule for a body whose entry never commits. Serving the body from the log record that carried it also writes it
+once. `experiments/store-layout` times one durable 68 KiB write, paced, three rounds:
+
+| Layout | CPU a write |
+|---|---|
+| A file for each body, and a log record | 666–747 µs |
+| Bodies appended to one file, and a log record | 344–520 µs |
+| Bodies in the log (chosen) | 297–370 µs |
+| The same, overwriting a recycled file | 189–222 µs |
+| The same, with `O_DIRECT` | 201–232 µs |
+
+Recycling would save about 0.07 cores at this load. It was left out because it holds spare files and makes every stale byte
+look like a record; it is the next thing to try. In an unpaced loop the same sync costs a third as much, which was misleading:
+the cost is in waking up, not in writing.
+
+The two reasons for keeping bodies out are met another way. An object is cut into 2 MiB entries, so a segment does not hold
+up the WAL behind it. And a snapshot has keys only; the follower then fetches the bodies it lacks, which skips all the WAL
+that came and went while it was away.
+
+## Waking threads
+
+The first version used 1.07 to 1.17 cores on a shared machine. In its profile, copying and checksums were about 4%. A third was the
+kernel under the log's syncs, and most of the rest was sends, wake-ups and the kernel around them. So the changes were to send less.
+In the order run, on a quiet 8-core machine, three rounds each:
+
+| Version | Cores |
+|---|---|
+| openraft as it comes | 0.84–0.99 |
+| No message that only advances the commit index | 0.79–0.90 |
+| And the second follower gets a batch every 25 ms (chosen) | 0.69–0.87 |
+| And a delete waits up to 10 ms to share a put's sync | 0.49–0.69 |
+| openraft as it comes, again | 0.68–0.75 |
+
+The last row shows how far the machine had drifted. Holding deletes showed no gain on the shared machine (0.77–0.79 cores
+against 0.74–0.81) and doubled their p99, so it was dropped. Real deletes come in bursts, and the database now sends each burst as one
+`DeleteObjects`, which is one log entry.
+
+Decided without building the alternative:
+
+- A read is confirmed by our own message to one follower, answered from its connection's task. openraft's read index goes
+  through its core on both sides.
+- A connection carries one request at a time, with no task between the caller and the socket.
+- The ETag is XXH3 and block checksums are CRC-32, so no body passes through MD5 or SHA-256.
+
+## Giving space back
+
+The first rule emptied a file by copying once it was under half full and had not shrunk for 30 s. The full mix then showed
+3.3 bytes a point on disk against a target of 1.25, with deleted space not yet back: files above half stayed for good, and so
+did the file being written in each group. Now the wait follows the cost (40 s times live over dead bytes, up to 95% full), and
+an open file with a dead megabyte is ended early. Survivors go to separate pack files; copying them to the head of the log
+would mix them with new WAL and move them again and again.
+
+## Failing over
+
+A client cannot tell a paused process from a slow upload by a time-out. While a request waits it probes `/health` every
+250 ms, and leaves an endpoint that does not answer within 500 ms.
+
+openraft reports "not the leader" both for an entry it never took and for one it took and dropped, which may still commit. So
+every failed proposal is an unknown outcome, and a planned hand-over would have produced some each time. The leader therefore
+lets its writes finish and holds new ones until the successor has the whole log. The held ones were never proposed, and go to
+the successor.
