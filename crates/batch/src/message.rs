@@ -13,6 +13,8 @@
 //! - The receiver reuses an ID only while it has had no verdict and the epoch is unchanged.
 //! - The owner forgets the IDs below the receiver's low-water mark and ignores them from then on.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use windlass_base::{DatabaseId, DecodeError, Epoch, Incarnation, Reader, Sequence, ShardId, Writer};
 
@@ -50,6 +52,8 @@ pub struct WriteRequest {
     pub receiver: Incarnation,
     /// The receiver has finished with every batch of a lower ID and will not send it again.
     pub low_water: BatchId,
+    /// How long the client has already waited, to the millisecond. The owner lingers that much less.
+    pub waited: Duration,
     pub batches: Vec<Batch>,
 }
 
@@ -61,6 +65,7 @@ impl WriteRequest {
         out.put_u8(FORM);
         out.put_varint(self.receiver.0);
         out.put_varint(self.low_water.0);
+        out.put_varint(u32::try_from(self.waited.as_millis()).unwrap_or(u32::MAX));
         out.put_count(self.batches.len());
         for batch in &self.batches {
             out.put_varint(batch.id.0);
@@ -78,6 +83,7 @@ impl WriteRequest {
         let mut input = open(bytes)?;
         let receiver = Incarnation(input.varint()?);
         let low_water = BatchId(input.varint()?);
+        let waited = Duration::from_millis(input.varint::<u32>()?.into());
         let mut batches = Vec::new();
         for _ in 0..input.count()? {
             batches.push(Batch {
@@ -90,7 +96,7 @@ impl WriteRequest {
             });
         }
         input.finish()?;
-        Ok(Self { receiver, low_water, batches })
+        Ok(Self { receiver, low_water, waited, batches })
     }
 }
 

@@ -155,6 +155,7 @@ impl<'a> Delivery<'a> {
         let request = WriteRequest {
             receiver: shared.log.incarnation(),
             low_water: shared.tickets.low_water(),
+            waited: progress.waited(),
             batches: batches.iter().map(|sent| sent.batch.clone()).collect(),
         };
         let address = owner.peer_address.as_str().into();

@@ -42,6 +42,7 @@ impl Obstacle {
 /// Kept outside the work itself, so that it is right wherever the work is cut off.
 pub(crate) struct Progress {
     deadline: Instant,
+    began: Instant,
     state: Mutex<State>,
 }
 
@@ -61,11 +62,16 @@ impl Progress {
             obstacle: Obstacle::ReceiverOverloaded,
             pause: FIRST_PAUSE,
         };
-        Self { deadline: Instant::now() + patience, state: Mutex::new(state) }
+        let began = Instant::now();
+        Self { deadline: began + patience, began, state: Mutex::new(state) }
     }
 
     pub fn deadline(&self) -> Instant {
         self.deadline
+    }
+
+    pub fn waited(&self) -> Duration {
+        self.began.elapsed()
     }
 
     /// Call this before sending, never after: the send may be the last thing that happens.

@@ -1,6 +1,7 @@
 //! Rows and messages: round trips, frozen bytes and damaged input.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::rngs::SmallRng;
@@ -45,7 +46,12 @@ fn sample_request() -> WriteRequest {
         stamp: Sequence(8),
         rows: rows.finish(),
     };
-    WriteRequest { receiver: Incarnation(2), low_water: BatchId(100), batches: vec![batch] }
+    WriteRequest {
+        receiver: Incarnation(2),
+        low_water: BatchId(100),
+        waited: Duration::from_millis(9),
+        batches: vec![batch],
+    }
 }
 
 #[test]
@@ -102,7 +108,7 @@ fn the_series_key_and_its_hash_are_frozen() {
 fn the_messages_are_frozen() {
     let request = sample_request();
     let pinned = "\
-        010264018201030405086d6d00000006000000feffffffffffffff07000200000161c801016202000000080000\
+        01026409018201030405086d6d00000006000000feffffffffffffff07000200000161c801016202000000080000\
         002c0100000100000039f8ffff0400000092ffffff850000000000000093000000060100000100000087010000\
         00000000000000800000000000000080ffffffffffffffff02000000c3a9";
     assert_eq!(hex::encode(request.encode()), pinned);

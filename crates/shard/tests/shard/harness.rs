@@ -178,7 +178,12 @@ impl Cluster {
     }
 
     pub fn send_above(&self, to: &str, batch: &Batch, low_water: BatchId) -> JoinHandle<Verdict> {
-        let request = WriteRequest { receiver: self.client.id(), low_water, batches: vec![batch.clone()] };
+        let request = WriteRequest {
+            receiver: self.client.id(),
+            waited: Duration::ZERO,
+            low_water,
+            batches: vec![batch.clone()],
+        };
         let (network, to) = (self.client.network.clone(), to.into());
         tokio::spawn(async move {
             let reply = network.call(&to, Service::Write, request.encode()).await.unwrap();
