@@ -1,19 +1,15 @@
-//! `/query`, as far as InfluxDB 1's writers use it: to create, list and drop databases.
+//! `/query`, of InfluxDB 1: statements on databases are answered here, and the rest is InfluxQL.
 
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::{Method, header};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
 use windlass_catalog::Change;
+use windlass_influxql::{InfluxQl, Parameters};
 
 use super::{Shared, commit, document, parameters, patiently};
 use crate::error::{ApiError, ApiResult};
-
-#[derive(Deserialize)]
-struct Parameters {
-    q: Option<String>,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 enum Statement {
@@ -22,18 +18,19 @@ enum Statement {
     Show,
 }
 
-pub(super) async fn query(State(server): Shared, request: Request) -> ApiResult<Json<Value>> {
-    let mut text = parameters::<Parameters>(request.uri())?.q;
+pub(super) async fn query(State(server): Shared, request: Request) -> ApiResult<Response> {
+    let mut given = parameters::<Parameters>(request.uri())?;
     let is_post = request.method() == Method::POST;
     let content_type = request.headers().get(header::CONTENT_TYPE);
     if content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/x-www-form-urlencoded")) {
         let form = serde_urlencoded::from_bytes::<Parameters>(&document(&server, request).await?);
-        text = form.map_err(ApiError::invalid)?.q.or(text);
+        given = form.map_err(ApiError::invalid)?.or(given);
     }
-    let text = text.ok_or_else(|| ApiError::invalid("the parameter q is missing"))?;
-    let statement = parse(&text).ok_or_else(|| {
-        ApiError::invalid("/query takes only CREATE DATABASE, DROP DATABASE and SHOW DATABASES: send SQL to /api/v3/query_sql")
-    })?;
+    let text = given.q.as_deref().ok_or_else(|| ApiError::invalid("the parameter q is missing"))?;
+    let Some(statement) = parse(text) else {
+        let body = InfluxQl { engine: &server.engine, source: &*server }.json(&given).await?;
+        return Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response());
+    };
 
     let session = server.session().await?;
     let catalog = patiently(session.log.fresh()).await?;
@@ -53,7 +50,7 @@ pub(super) async fn query(State(server): Shared, request: Request) -> ApiResult<
             result["series"] = json!([{"name": "databases", "columns": ["name"], "values": names}]);
         }
     }
-    Ok(Json(json!({"results": [result]})))
+    Ok(Json(json!({"results": [result]})).into_response())
 }
 
 /// No valid database name holds a space or a quote, so words are enough.
