@@ -29,14 +29,16 @@ pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
         }
     };
     drop(message);
+    let arrived = Instant::now();
+    let began = arrived.checked_sub(request.waited).unwrap_or(arrived);
     let (new, awaited) = sort_out(owner, request);
-    let deadline = Instant::now() + ADMISSION_PATIENCE;
+    let deadline = arrived + ADMISSION_PATIENCE;
     let mut admitted = Vec::with_capacity(new.len());
     for (batch, judge) in new {
         admitted.extend(admit(owner, batch, judge, deadline).await);
     }
     if !admitted.is_empty() {
-        owner.queue.push(admitted);
+        owner.queue.push(admitted, began);
     }
     let mut verdicts = Vec::with_capacity(awaited.len());
     for awaited in awaited {

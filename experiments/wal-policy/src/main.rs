@@ -94,7 +94,7 @@ fn run(policy: Policy, writers: Writers, (put, get): (f64, f64)) -> (f64, f64, f
             Policy::OneAtATime => in_flight.is_empty(),
             Policy::Tick(millis) => step % (u64::from(millis) * 10) == 0,
             Policy::Spaced(millis) => now - last_put >= f64::from(millis) / 1000.0,
-            Policy::Paced(..) => pace.due(at(now), queue.len(), 0) <= at(now),
+            Policy::Paced(..) => pace.due(at(now), queue.len(), 0, at(queue[0])) <= at(now),
         };
         if !queue.is_empty() && in_flight.len() < MAX_IN_FLIGHT && due() {
             pace.began(at(now));

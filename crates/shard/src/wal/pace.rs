@@ -7,6 +7,8 @@
 //! - If nobody wrote while the last put ran, its writers may be all there are, each waiting for its
 //!   answer before it sends again. Once as many have come back, the linger is skipped.
 //! - Whatever the above allow, puts stay within the budget, apart from a short burst.
+//!   A write that was already held up elsewhere, by a catalog commit or a move, counts that time towards
+//!   its wait, and may so bring a put forward by up to half an interval.
 //! - Enough bytes are worth a put at any time.
 
 use std::time::Duration;
@@ -50,8 +52,8 @@ impl Pace {
         }
     }
 
-    /// When to put a queue of this many requests and bytes.
-    pub fn due(&self, now: Instant, requests: usize, bytes: usize) -> Instant {
+    /// When to put a queue of this many requests and bytes, the oldest of which was sent at `began`.
+    pub fn due(&self, now: Instant, requests: usize, bytes: usize, began: Instant) -> Instant {
         let price = self.price();
         if bytes >= FULL_BYTES {
             return now;
@@ -59,7 +61,8 @@ impl Pace {
         let all_back = self.regulars.is_some_and(|regulars| requests >= regulars);
         // A debt dies with the budget, should the store turn out to be nearby after all.
         let debt = self.paid_until.saturating_duration_since(now).min(price * (BURST_PUTS + 1));
-        let affordable = now + debt.saturating_sub(price * BURST_PUTS);
+        let wait = debt.saturating_sub(price * BURST_PUTS);
+        let affordable = (began + price).clamp(now + wait.saturating_sub(price / 2), now + wait);
         if all_back { affordable } else { affordable.max(self.linger_until) }
     }
 
@@ -99,15 +102,25 @@ mod tests {
     fn a_busy_node_lingers_but_not_for_writers_that_are_all_waiting() {
         let start = Instant::now();
         let mut pace = Pace::new(&Config::default(), start);
-        assert_eq!(pace.due(start, 1, 100), start);
+        assert_eq!(pace.due(start, 1, 100, start), start);
         pace.began(start);
         pace.settled(2 * MS, 3, false);
         let now = start + 3 * MS;
-        assert_eq!(pace.due(now, 3, 100), start + 40 * MS);
-        assert_eq!(pace.due(now, 3, FULL_BYTES), now);
+        assert_eq!(pace.due(now, 3, 100, now), start + 40 * MS);
+        assert_eq!(pace.due(now, 3, FULL_BYTES, now), now);
         pace.settled(2 * MS, 3, true);
-        assert_eq!(pace.due(now, 2, 100), start + 40 * MS);
-        assert_eq!(pace.due(now, 3, 100), now);
+        assert_eq!(pace.due(now, 2, 100, now), start + 40 * MS);
+        assert_eq!(pace.due(now, 3, 100, now), now);
+    }
+
+    #[test]
+    fn time_lost_elsewhere_shortens_the_wait_by_half_at_most() {
+        let now = Instant::now() + 1000 * MS;
+        let mut pace = Pace::new(&Config { wal_budget: PutBudget::PerSecond(2.0), ..Config::default() }, now);
+        (0..100).for_each(|_| pace.began(now));
+        assert_eq!(pace.due(now, 1, 100, now), now + 500 * MS);
+        assert_eq!(pace.due(now, 1, 100, now - 150 * MS), now + 350 * MS);
+        assert_eq!(pace.due(now, 1, 100, now - 900 * MS), now + 250 * MS);
     }
 
     #[test]
@@ -118,9 +131,9 @@ mod tests {
             pace.began(now);
             pace.settled(50 * MS, 1, true);
         }
-        assert!(pace.due(now, 1, 100) > now + 500 * MS);
+        assert!(pace.due(now, 1, 100, now) > now + 500 * MS);
         pace.settled(MS, 1, true);
-        assert_eq!(pace.due(now, 1, 100), now);
+        assert_eq!(pace.due(now, 1, 100, now), now);
     }
 
     #[test]
@@ -129,7 +142,7 @@ mod tests {
             let start = Instant::now();
             let (mut pace, mut now, mut puts) = (Pace::new(&Config::default(), start), start, 0);
             while now < start + Duration::from_secs(1000) {
-                now = pace.due(now, 1, 100);
+                now = pace.due(now, 1, 100, now);
                 pace.began(now);
                 now += 50 * MS;
                 pace.settled(if puts == 0 { first_put } else { 50 * MS }, 1, true);

@@ -33,6 +33,8 @@ pub(crate) struct Queue {
 struct State {
     requests: std::collections::VecDeque<Request>,
     bytes: usize,
+    /// The least of the requests'.
+    began: Option<Instant>,
 }
 
 /// The batches that came in one message. Keeping them together lets their client wait for one put.
@@ -40,21 +42,26 @@ struct Request {
     batches: Vec<Waiting>,
     bytes: usize,
     since: Instant,
+    began: Instant,
 }
 
 /// How much is waiting.
 pub(super) struct Backlog {
     pub requests: usize,
     pub bytes: usize,
+    /// When the first of it arrived here.
     pub since: Instant,
+    /// When the first of it arrived at its receiver.
+    pub began: Instant,
 }
 
 impl Queue {
-    pub fn push(&self, batches: Vec<Waiting>) {
+    pub fn push(&self, batches: Vec<Waiting>, began: Instant) {
         let bytes = batches.iter().map(|waiting| waiting.batch.rows.as_bytes().len()).sum();
         let mut state = self.state.lock();
         state.bytes += bytes;
-        state.requests.push_back(Request { batches, bytes, since: Instant::now() });
+        state.began = Some(state.began.map_or(began, |earlier| earlier.min(began)));
+        state.requests.push_back(Request { batches, bytes, since: Instant::now(), began });
         drop(state);
         self.arrived.notify_one();
     }
@@ -62,7 +69,7 @@ impl Queue {
     pub(super) fn backlog(&self) -> Option<Backlog> {
         let state = self.state.lock();
         let since = state.requests.front()?.since;
-        Some(Backlog { requests: state.requests.len(), bytes: state.bytes, since })
+        Some(Backlog { requests: state.requests.len(), bytes: state.bytes, since, began: state.began? })
     }
 
     /// Takes up to an object's worth of the requests that arrived by `arrived_by`, and counts them.
@@ -77,6 +84,7 @@ impl Queue {
             bytes += request.bytes;
         }
         state.bytes -= bytes;
+        state.began = state.requests.iter().map(|request| request.began).min();
         (batches, requests)
     }
 }

@@ -50,7 +50,7 @@ pub(crate) async fn run(owner: Arc<Owner>) {
         let blocked = began.len() >= MAX_IN_FLIGHT || began.front().is_some_and(|&at| now >= at + STALLED);
         let wake = owner.queue.backlog().map(|backlog| match blocked {
             true => backlog.since + MAX_QUEUED,
-            false => pace.due(now, backlog.requests, backlog.bytes),
+            false => pace.due(now, backlog.requests, backlog.bytes, backlog.began),
         });
         if wake.is_some_and(|wake| wake <= now) {
             if blocked {
