@@ -16,6 +16,14 @@ round trip and a pin to release, for a case that needs a whole write to be ackno
 The first version promised one replan. That was wrong for a table on several shards: a shard whose stamp was low the first
 time keeps nothing, and can overtake the second try. After one replan the asker now has every owner keep its snapshot.
 
+## Scanning beside the tail read
+
+On 132 machines 3 ms apart a device query took 22 ms, all of it round trips in series: the tail through two relays, then
+the scan. The scan does not need the tail's answer, only its agreement. An owner that is asked after the query arrived, and
+that a tail read begun after the query arrived still names, holds every write acknowledged before then, in whichever order
+the two happened. So both are sent at once. Errors are checked like answers, since "no such table" can be stale too. The
+interface takes the whole attempt as a closure, so that no caller can use an early result and forget the check.
+
 ## Telling a long scan from a dead owner
 
 A time-out on the first page would have to be as long as the longest aggregate. An owner instead replies "working" after a

@@ -4,6 +4,8 @@
 //! was acknowledged before then, and so does any later tenure, so a scan follows moves and splits until
 //! each part of its table has answered.
 //!
+//! [`Reader::read`] saves the wait for that read, by scanning beside it and checking afterwards.
+//!
 //! An owner may hold rows that were written under a newer catalog than the planner saw. If that catalog
 //! gave the table a tag, two series could look like one. So each snapshot reports its highest stamp, and
 //! if the table changed by then the scan fails with [`Error::Replan`]. The owners keep those snapshots for

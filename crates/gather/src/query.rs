@@ -1,10 +1,11 @@
 //! One query's view of the catalog, and the fanning out of its scans.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{MaybeDone, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -48,6 +49,8 @@ struct State {
     catalog: Arc<Catalog>,
     /// Each schema that the planner was given, and a sequence at which it was current.
     tables: Mutex<HashMap<TableId, (Arc<TableSchema>, Sequence)>>,
+    /// It listed a database's tables or failed to find one, so any new table may change its answer.
+    relied_on_absence: AtomicBool,
     /// It has had to plan again, so there may be a storm, and from now on every snapshot is kept.
     overtaken: AtomicBool,
 }
@@ -69,15 +72,46 @@ impl Reader {
 
     /// Begins a query that sees every write acknowledged before this call.
     pub async fn begin(&self) -> Result<Query, Error> {
-        let catalog = self.log.fresh().await?;
-        let id = QueryId(self.env.random());
-        Ok(Query(Arc::new(State {
-            id,
+        Ok(self.query(self.log.fresh().await?))
+    }
+
+    /// Like [`Self::begin`] followed by `attempt`, in the time of the slower of the two.
+    ///
+    /// `attempt` runs on this node's catalog while the tail is being read. Its result, error or not, stands
+    /// if the tail shows that nothing it looked at had changed: the same tenures then held every
+    /// acknowledged write, and were asked after this call began. Otherwise it runs again, on the tail. So
+    /// it must have no effects, and must hand nothing out except by returning it.
+    pub async fn read<T, F>(&self, attempt: impl Fn(Query) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = T>,
+    {
+        let early = self.query(self.log.current());
+        let mut result = pin!(MaybeDone::Future(attempt(early.clone())));
+        let mut tail = pin!(self.log.fresh());
+        let tail = tokio::select! {
+            biased;
+            tail = &mut tail => tail?,
+            () = &mut result => tail.await?,
+        };
+        if tail.topology_sequence() == early.catalog().topology_sequence() {
+            result.as_mut().await;
+            if early.saw_all_of(&tail).await? {
+                return Ok(result.take_output().expect("the attempt has ended"));
+            }
+        }
+        result.set(MaybeDone::Gone);
+        Ok(attempt(self.query(tail)).await)
+    }
+
+    fn query(&self, catalog: Arc<Catalog>) -> Query {
+        Query(Arc::new(State {
+            id: QueryId(self.env.random()),
             reader: self.clone(),
             catalog,
             tables: Mutex::default(),
+            relied_on_absence: false.into(),
             overtaken: false.into(),
-        })))
+        }))
     }
 }
 
@@ -89,6 +123,7 @@ impl Query {
 
     /// The names of a database's tables, at least as new as [`Self::catalog`].
     pub async fn tables(&self, database: DatabaseId) -> Result<Directory, Error> {
+        self.0.relied_on_absence.store(true, Relaxed);
         Ok(self.0.reader.log.tables(database).await?)
     }
 
@@ -96,7 +131,10 @@ impl Query {
     pub async fn table(&self, database: DatabaseId, name: &str) -> Result<Option<Arc<TableSchema>>, Error> {
         let log = &self.0.reader.log;
         let as_of = log.current().sequence();
-        let Some(schema) = log.table(database, name).await? else { return Ok(None) };
+        let Some(schema) = log.table(database, name).await? else {
+            self.0.relied_on_absence.store(true, Relaxed);
+            return Ok(None);
+        };
         Ok(Some(self.0.tables.lock().entry(schema.id).or_insert((schema, as_of)).0.clone()))
     }
 
@@ -137,6 +175,22 @@ impl Query {
             segments.extend(list(shard).await.ok_or_else(unavailable)?);
         }
         Ok(segments)
+    }
+
+    /// Whether the tables that this query looked up were as new as in `tail`.
+    async fn saw_all_of(&self, tail: &Catalog) -> Result<bool, Error> {
+        if tail.sequence() <= self.0.catalog.sequence() {
+            return Ok(true);
+        }
+        let tables: Vec<_> = self.0.tables.lock().values().cloned().collect();
+        for (schema, _) in tables.iter().filter(|&&(_, as_of)| as_of < tail.sequence()) {
+            match self.confirm(schema).await {
+                Err(Error::Replan | Error::Dropped) => return Ok(false),
+                confirmed => confirmed?,
+            }
+        }
+        // After a `Replan` that the attempt did not act on, the views above are newer than its result.
+        Ok(!self.0.relied_on_absence.load(Relaxed) && !self.0.overtaken.load(Relaxed))
     }
 
     /// Checks that the schema that was planned with is still the current one.

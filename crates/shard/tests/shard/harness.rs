@@ -11,7 +11,7 @@ use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, TableId}
 use windlass_batch::{Batch, BatchId, RowsBuilder, SeriesKey, Value, Verdict, WriteReply, WriteRequest};
 use windlass_blob::{Backend, Bucket, MemoryBackend};
 use windlass_catalog::{Change, Position, Shard};
-use windlass_gather::{Error, Frames, Reader};
+use windlass_gather::{Error, Frames, Query, Reader};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{MemoryHub, Network, Service};
 use windlass_scan::{Column, Datum, Scan};
@@ -206,9 +206,8 @@ impl Cluster {
 
     pub fn try_read(&self, table: Table) -> JoinHandle<Result<Vec<Point>, Error>> {
         let reader = self.reader();
-        tokio::spawn(
-            async move { points(reader.begin().await?.scan(table.database, scan(table)).await?).await },
-        )
+        let attempt = move |query: Query| async move { query.scan(table.database, scan(table)).await };
+        tokio::spawn(async move { points(reader.read(attempt).await??).await })
     }
 
     pub async fn read(&self, table: Table) -> Vec<Point> {

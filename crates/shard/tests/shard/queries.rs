@@ -3,7 +3,7 @@
 use futures::{FutureExt, StreamExt};
 use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::Change;
-use windlass_gather::Error;
+use windlass_gather::{Error, Query, Reader};
 use windlass_scan::{Aggregate, Column, Datum, Function, Merger, Output, Scan};
 use windlass_shard::Config;
 
@@ -143,4 +143,38 @@ async fn a_slow_scan_is_shared_and_counts_each_row_once() {
     }
     assert_eq!(merger.finish().vectors[0].get(0), Datum::Word(500 + 10 + 100));
     assert!(c.link.count(&sets) > 0, "c helped, and a did the part of b, which it cannot reach");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_beside_the_tail_read_is_done_again_if_its_node_was_behind() {
+    let cluster = Cluster::new().await;
+    let (a, b, asker) = (cluster.node("a").await, cluster.node("b").await, cluster.node("asker").await);
+    let table = cluster.table("db", &a).await;
+    let reader = Reader::new(&asker.env, asker.network.clone(), asker.log.clone());
+    let attempt = |query: Query| async move {
+        let columns = query.table(table.database, "t").await?.unwrap().column_count();
+        Ok::<_, Error>((columns, points(query.scan(table.database, scan(table)).await?).await?))
+    };
+    let news_arrives = async || {
+        settle().await;
+        cluster.undeafen(&asker);
+        cluster.undeafen(&a);
+    };
+    assert_eq!(reader.read(attempt).await, Ok(Ok((2, vec![]))));
+
+    cluster.deafen(&a).await;
+    cluster.deafen(&asker).await;
+    cluster.hand(table, &b).await;
+    cluster.write(table, &[(1, 1, 1)]).await;
+    assert_eq!(tokio::join!(reader.read(attempt), news_arrives()).0, Ok(Ok((2, vec![(1, 1, 1)]))));
+
+    cluster.deafen(&asker).await;
+    cluster.commit(add_tag("site")).await;
+    assert_eq!(tokio::join!(reader.read(attempt), news_arrives()).0, Ok(Ok((3, vec![(1, 1, 1)]))));
+
+    let finds_new = |query: Query| async move { query.table(table.database, "new").await.unwrap().is_some() };
+    assert_eq!(reader.read(finds_new).await, Ok(false));
+    cluster.deafen(&asker).await;
+    cluster.add_table("db", "new").await;
+    assert_eq!(tokio::join!(reader.read(finds_new), news_arrives()).0, Ok(true));
 }
