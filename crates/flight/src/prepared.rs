@@ -1,7 +1,9 @@
 //! Prepared statements. Nothing is prepared: the handle is the query, and binding returns a new handle.
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::writer::IpcWriteOptions;
+use arrow::json::LineDelimitedWriter;
 use arrow_flight::decode::FlightRecordBatchStream;
 use arrow_flight::error::FlightError;
 use arrow_flight::sql::{ActionCreatePreparedStatementResult, Command, DoPutPreparedStatementResult};
@@ -9,6 +11,7 @@ use arrow_flight::{FlightData, IpcMessage, PutResult, SchemaAsIpc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
+use serde_json::{Map, Value};
 use tonic::metadata::MetadataMap;
 use tonic::{Status, Streaming};
 
@@ -53,16 +56,49 @@ pub(crate) async fn bind(mut messages: Streaming<FlightData>) -> Result<PutResul
     let messages = stream::iter([Ok(first)])
         .chain(messages)
         .try_filter(|data| std::future::ready(!data.data_header.is_empty()));
-    let mut batches = FlightRecordBatchStream::new_from_flight_data(messages.map_err(FlightError::from));
+    let mut batches = FlightRecordBatchStream::new_from_flight_data(
+        messages.map(|data| uncompressed(data?)).map_err(FlightError::from),
+    );
     let mut rows = 0;
     while let Some(batch) = batches.try_next().await.map_err(malformed)? {
         rows += batch.num_rows();
         match rows {
-            1 if batch.num_rows() == 1 => ticket.bind(&batch)?,
+            1 if batch.num_rows() == 1 => ticket.params = params(&batch)?,
             0 | 1 => {}
             _ => return Err(Status::invalid_argument("bind one row of parameters at a time")),
         }
     }
     let result = DoPutPreparedStatementResult { prepared_statement_handle: Some(ticket.encode()) };
     Ok(PutResult { app_metadata: result.encode_to_vec().into() })
+}
+
+/// Decompressing would allocate whatever size the client claims, and one row has no need of it.
+fn uncompressed(data: FlightData) -> Result<FlightData, Status> {
+    let header = arrow::ipc::root_as_message(&data.data_header).map_err(malformed)?;
+    let batch = header.header_as_record_batch().or_else(|| header.header_as_dictionary_batch()?.data());
+    match batch.and_then(|batch| batch.compression()) {
+        None => Ok(data),
+        Some(_) => Err(Status::invalid_argument("send parameters uncompressed")),
+    }
+}
+
+/// The values of `row`, by position and by name. Times become strings, which SQL compares with times.
+fn params(row: &RecordBatch) -> Result<Value, Status> {
+    let (mut by_name, mut by_position) = (Map::new(), Map::new());
+    for (field, column) in row.schema_ref().fields().iter().zip(row.columns()) {
+        if field.data_type().is_nested() {
+            return Err(Status::invalid_argument(format!(
+                "a parameter cannot be of type {}",
+                field.data_type()
+            )));
+        }
+        let mut json = LineDelimitedWriter::new(Vec::new());
+        json.write(&RecordBatch::try_from_iter([("value", column.clone())]).map_err(malformed)?)
+            .map_err(malformed)?;
+        let value = serde_json::from_slice::<Value>(&json.into_inner()).map_err(malformed)?["value"].take();
+        by_name.insert(field.name().trim_start_matches('$').into(), value.clone());
+        by_position.insert((by_position.len() + 1).to_string(), value);
+    }
+    // Positions win, because some drivers name their columns 0, 1 and so on.
+    Ok(by_name.into_iter().chain(by_position).collect())
 }

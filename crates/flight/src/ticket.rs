@@ -1,9 +1,5 @@
 //! A query as the JSON that InfluxDB's clients send, which also serves as our own tickets and handles.
 
-use arrow::array::RecordBatch;
-use arrow::ipc::reader::StreamReader;
-use arrow::ipc::writer::StreamWriter;
-use base64::prelude::{BASE64_STANDARD, Engine as _};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
@@ -25,8 +21,6 @@ pub(crate) struct QueryTicket {
     pub query_type: Option<String>,
     #[serde(default)]
     pub params: serde_json::Value,
-    /// A prepared statement's parameters: one row, as an Arrow stream in Base64.
-    pub bound: Option<String>,
 }
 
 impl QueryTicket {
@@ -40,13 +34,6 @@ impl QueryTicket {
 
     pub fn encode(&self) -> Bytes {
         serde_json::to_vec(self).expect("strings and JSON values always serialise").into()
-    }
-
-    pub fn bind(&mut self, row: &RecordBatch) -> Result<(), Status> {
-        let mut writer = StreamWriter::try_new(Vec::new(), &row.schema()).map_err(malformed)?;
-        writer.write(row).map_err(malformed)?;
-        self.bound = Some(BASE64_STANDARD.encode(writer.into_inner().map_err(malformed)?));
-        Ok(())
     }
 
     pub async fn run(self, flight: &Flight, headers: &MetadataMap) -> Result<Answer, Status> {
@@ -63,14 +50,7 @@ impl QueryTicket {
     }
 
     pub fn into_request(self, headers: &MetadataMap) -> Result<Request, Status> {
-        let params = match self.bound {
-            None => Params::from_json(&self.params),
-            Some(bound) => {
-                let bytes = BASE64_STANDARD.decode(bound).map_err(malformed)?;
-                let row = StreamReader::try_new(&bytes[..], None).map_err(malformed)?.next();
-                Params::from_row(&row.ok_or_else(|| malformed("no parameters"))?.map_err(malformed)?)
-            }
-        };
+        let params = Params::from_json(&self.params);
         let database = self.database.map_or_else(|| database(headers), Ok)?;
         Ok(Request { database, sql: self.sql_query, params: params.map_err(status)? })
     }

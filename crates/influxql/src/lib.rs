@@ -89,7 +89,9 @@ impl InfluxQl<'_> {
             };
             match run.await {
                 Ok(()) => results.end_statement(None),
-                Err(error @ (Error::Unavailable(_) | Error::Internal(_))) => return Err(error),
+                Err(error @ (Error::Denied(_) | Error::Unavailable(_) | Error::Internal(_))) => {
+                    return Err(error);
+                }
                 Err(error) => {
                     results.end_statement(Some(&error.to_string()));
                     break;

@@ -9,6 +9,9 @@ pub enum Error {
     /// Change the query: it is malformed, names something unknown, or needs more than a limit allows.
     #[error("{0}")]
     Invalid(String),
+    /// Use a token that may read the database.
+    #[error("{0}")]
+    Denied(String),
     /// Change the database name.
     #[error("database not found: {0}")]
     DatabaseNotFound(String),
@@ -27,6 +30,7 @@ impl Error {
     pub fn status(&self) -> u16 {
         match self {
             Self::Invalid(_) => 400,
+            Self::Denied(_) => 403,
             Self::DatabaseNotFound(_) => 404,
             Self::Internal(_) => 500,
             Self::Unavailable(_) => 503,

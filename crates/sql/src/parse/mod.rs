@@ -5,11 +5,11 @@ mod show;
 mod size;
 mod survey;
 
-use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use serde_json::Value;
 pub(crate) use survey::{Survey, fold_case};
 
 use crate::{Error, Params, Result};
@@ -49,15 +49,14 @@ impl Tokens {
                         Some(name) => name.to_owned(),
                         None => (placeholders.len() + 1).to_string(),
                     };
-                    let value = params.map_or(Ok(&ScalarValue::Null), |params| params.get(&name))?;
-                    bytes += value.try_as_str().flatten().map_or(0, str::len);
+                    let value = params.map_or(Ok(&Value::Null), |params| params.get(&name))?;
+                    bytes += value.as_str().map_or(0, str::len);
                     if bytes > MAX_SQL_BYTES || placeholders.len() >= size::MAX_PARAMETERS {
                         return Err(Error::Invalid(
                             "the query has too many parameters, or too large ones".into(),
                         ));
                     }
-                    tokens
-                        .extend(literal(value)?.into_iter().map(|part| TokenWithSpan::new(part, token.span)));
+                    tokens.push(TokenWithSpan::new(literal(&name, value)?, token.span));
                     if !placeholders.contains(&name) {
                         placeholders.push(name);
                     }
@@ -93,27 +92,18 @@ pub(crate) fn read_only() -> Error {
     Error::Invalid("SQL only reads: the statements are SELECT, EXPLAIN, SHOW TABLES and SHOW COLUMNS".into())
 }
 
-/// The tokens for a parameter's value. They are never lexed, so a string cannot become SQL.
-fn literal(value: &ScalarValue) -> Result<Vec<Token>> {
-    let number = |text: String| vec![Token::Number(text, false)];
-    let cast = |text, to| vec![Token::SingleQuotedString(text), Token::DoubleColon, Token::make_keyword(to)];
-    let data_type = value.data_type();
+/// The token for a parameter's value. It is never lexed, so a string cannot become SQL.
+fn literal(name: &str, value: &Value) -> Result<Token> {
     Ok(match value {
-        _ if value.is_null() => vec![Token::make_keyword("NULL")],
-        _ if data_type.is_integer() || data_type.is_decimal() => number(value.to_string()),
-        ScalarValue::Boolean(Some(flag)) => vec![Token::make_keyword(if *flag { "TRUE" } else { "FALSE" })],
-        ScalarValue::Float64(Some(float)) if float.is_finite() => number(format!("{float:?}")),
-        ScalarValue::Float32(Some(float)) if float.is_finite() => number(format!("{float:?}")),
-        _ if data_type.is_floating() => cast(value.to_string(), "DOUBLE"),
-        _ => match (value.try_as_str().flatten(), data_type.is_temporal()) {
-            (Some(text), _) => vec![Token::SingleQuotedString(text.to_owned())],
-            (None, true) => {
-                let text = arrow::util::display::array_value_to_string(&value.to_array()?, 0)?;
-                let is_span = matches!(data_type, arrow::datatypes::DataType::Interval(_));
-                cast(text, if is_span { "INTERVAL" } else { "TIMESTAMP" })
-            }
-            _ => return Err(Error::Invalid(format!("a parameter cannot be of type {data_type}"))),
-        },
+        Value::Null => Token::make_keyword("NULL"),
+        Value::Bool(flag) => Token::make_keyword(if *flag { "TRUE" } else { "FALSE" }),
+        Value::Number(number) => Token::Number(number.to_string(), false),
+        Value::String(text) => Token::SingleQuotedString(text.clone()),
+        _ => {
+            return Err(Error::Invalid(format!(
+                "the parameter ${name} must be a string, number, boolean or null"
+            )));
+        }
     })
 }
 

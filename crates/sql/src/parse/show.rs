@@ -33,9 +33,8 @@ pub(super) fn as_query(statement: &Statement) -> Option<Result<Statement>> {
 
 fn columns(table: &ObjectName) -> Result<Statement> {
     let mut parts = table.0.iter().rev().filter_map(|part| part.as_ident()).map(fold_case);
-    let names =
-        [("table", parts.next().unwrap_or_default()), ("schema", parts.next().unwrap_or(SCHEMA.into()))];
-    let params: Params = names.into_iter().map(|(name, value)| (name.into(), value.into())).collect();
+    let (table, schema) = (parts.next().unwrap_or_default(), parts.next().unwrap_or(SCHEMA.into()));
+    let params = Params::from_json(&serde_json::json!({"schema": schema, "table": table}))?;
     let sql = "SELECT column_name, data_type, column_kind FROM information_schema.columns \
                WHERE table_schema = $schema AND table_name = $table";
     Tokens::new(sql, Some(&params))?.parse()
