@@ -66,5 +66,6 @@ resent the overwrite and repaired the damage. It now reads in between.
 | A scan waited for ever on a shard whose replay was stuck on a damaged WAL object, kept alive by heartbeats | The damaged-WAL test hung | The wait is bounded, and the query fails |
 | One fast put on a metered store lifted the budget but not its debt, stalling writes for 17 s | Simulation | The debt is capped by the current price |
 | A hedged put that landed after its slot was trimmed stayed for the life of the node | Simulation, which demands an empty WAL after healing | Each node lists its own WAL every 4 minutes |
+| At 30 million points a second, copies of slow puts added to the overload that made them slow | The run on many machines | A put is copied only at four times the usual latency, and one in ten at most |
 | A late copy of a scan's first request could restart a closed cursor, and the asker would mix pages of two snapshots | Reading | Pages carry a random run number |
 | New series were not counted against the memory bound; a batch of them takes six times its size | Reading the memtable | The memtable's own figure tops up the reservation |

@@ -9,6 +9,7 @@
 //! settled slots are a prefix with no gaps, which is what a flush's watermark needs.
 
 pub(crate) mod format;
+mod hedge;
 mod holds;
 mod pace;
 mod queue;

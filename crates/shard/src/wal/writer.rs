@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_batch::{Cause, Verdict};
 use windlass_catalog::Catalog;
@@ -13,6 +14,7 @@ use windlass_segment::WriteOrder;
 
 use super::Waiting;
 use super::format::{self, Identity};
+use super::hedge::Hedge;
 use super::pace::Pace;
 use crate::error::insist;
 use crate::layout::{Slot, wal_key};
@@ -27,10 +29,6 @@ const MAX_IN_FLIGHT: usize = 8;
 const STALLED: Duration = Duration::from_millis(750);
 /// A batch that has waited this long behind a stalled WAL is refused.
 const MAX_QUEUED: Duration = Duration::from_secs(1);
-/// A put this slow is sent a second time, since every later write waits for it.
-const HEDGE_AFTER: Duration = Duration::from_millis(400);
-/// A larger put is more likely slow because the store is saturated, and a copy would add to that.
-const MAX_HEDGED_BYTES: usize = 512 << 10;
 
 /// An object that has landed, and a catalog tail read since.
 struct Checked {
@@ -43,6 +41,7 @@ struct Checked {
 
 pub(crate) async fn run(owner: Arc<Owner>) {
     let mut pace = Pace::new(&owner.config, Instant::now());
+    let hedge = Mutex::new(Hedge::new());
     let mut in_flight = FuturesOrdered::new();
     let mut began = std::collections::VecDeque::new();
     loop {
@@ -57,7 +56,7 @@ pub(crate) async fn run(owner: Arc<Owner>) {
                 for waiting in owner.queue.take(now - MAX_QUEUED).0 {
                     owner.pronounce(waiting.judge, Verdict::Refused(Cause::Store));
                 }
-            } else if let Some(object) = begin(&owner, now) {
+            } else if let Some(object) = begin(&owner, &hedge, now) {
                 pace.began(now);
                 began.push_back(now);
                 in_flight.push_back(object);
@@ -79,7 +78,7 @@ pub(crate) async fn run(owner: Arc<Owner>) {
 }
 
 /// Gives the queued batches a slot, and returns the work of putting and checking it.
-fn begin(owner: &Owner, now: Instant) -> Option<impl Future<Output = Checked>> {
+fn begin(owner: &Owner, hedge: &Mutex<Hedge>, now: Instant) -> Option<impl Future<Output = Checked>> {
     let (mut batches, requests) = owner.queue.take(now);
     for moved in batches.extract_if(.., |waiting| waiting.tenure.has_ended()) {
         owner.pronounce(moved.judge, Verdict::Refused(Cause::Moved));
@@ -93,8 +92,9 @@ fn begin(owner: &Owner, now: Instant) -> Option<impl Future<Output = Checked>> {
     owner.metrics.wal_puts.inc();
     owner.metrics.wal_bytes.inc_by(object.len() as u64);
     Some(async move {
-        put(owner, slot, object).await;
+        put(owner, hedge, slot, object).await;
         let put_took = now.elapsed();
+        hedge.lock().landed(put_took);
         let catalog = insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await;
         owner.metrics.wal_seconds.observe(now.elapsed().as_secs_f64());
         Checked { slot, batches, requests, put_took, catalog }
@@ -102,17 +102,19 @@ fn begin(owner: &Owner, now: Instant) -> Option<impl Future<Output = Checked>> {
 }
 
 /// The put needs no condition: only this incarnation writes the key, and always with these bytes.
-async fn put(owner: &Owner, slot: Slot, object: Bytes) {
+async fn put(owner: &Owner, hedge: &Mutex<Hedge>, slot: Slot, object: Bytes) {
     let key = wal_key(owner.me, slot);
     let put = || insist(&owner.env, "write the WAL", || owner.bucket.put(&key, object.clone()));
-    let hedge = async {
-        sleep(HEDGE_AFTER).await;
-        put().await;
+    let delay = hedge.lock().delay();
+    let copy = async {
+        sleep(delay).await;
+        let allowed = hedge.lock().spend();
+        if allowed { put().await } else { std::future::pending().await }
     };
     tokio::select! {
         biased;
         () = put() => {}
-        () = hedge, if object.len() <= MAX_HEDGED_BYTES => {}
+        () = copy => {}
     }
 }
 
