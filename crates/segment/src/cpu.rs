@@ -1,21 +1,23 @@
 //! Getting more out of the processor than a portable build assumes.
 
-/// Runs a short loop compiled for AVX2 if this processor has it. The result is the same either way.
+/// Runs a loop over `items` items, compiled for AVX2 if that helps. The result is the same either way.
 ///
 /// A portable x86-64 build cannot even compare two vectors of 64-bit integers.
 #[inline(always)]
-pub fn vectorised<R>(work: impl FnOnce() -> R) -> R {
+pub fn vectorised<R>(items: usize, work: impl FnOnce() -> R) -> R {
     #[cfg(target_arch = "x86_64")]
     {
+        const MIN_ITEMS: usize = 16;
         #[target_feature(enable = "avx2")]
         fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
             work()
         }
-        if is_x86_feature_detected!("avx2") {
+        if items >= MIN_ITEMS && is_x86_feature_detected!("avx2") {
             // SAFETY: the processor has just been found to have the one feature that is enabled.
             return unsafe { with_avx2(work) };
         }
     }
+    _ = items;
     work()
 }
 

@@ -88,6 +88,9 @@ impl Ledger {
 
 /// Runs the scans that `next` makes for a while, and returns the mean CPU seconds of one.
 pub async fn scans<'a>(name: &str, mut next: impl FnMut() -> (&'a Shard, Scan)) -> f64 {
+    if std::env::args().any(|argument| argument == "--no-scans") {
+        return 0.0;
+    }
     let (mut times, mut rows, mut start) = (Vec::new(), 0, Duration::ZERO);
     // The first pass fills the index cache.
     for _ in 0..2 {

@@ -13,11 +13,11 @@ use crate::shard::Shard;
 const TABLE: TableId = TableId(1);
 const SITE: ColumnId = ColumnId(3);
 const SAMPLES: i64 = 120;
-const SAMPLES_PER_FLUSH: i64 = 12;
+
 const LINES_PER_BATCH: usize = 1000;
 const ORIGIN: i64 = 1_800_000_000;
 
-pub async fn run(engine: &Engine, devices: usize) {
+pub async fn run(engine: &Engine, devices: usize, samples_per_flush: i64) {
     let (mut shard, mut ledger, mut rng) = (Shard::on(engine.clone()), Ledger::default(), Rng::new(1, 0));
     let start = |device: usize| {
         let site = device % PEER_SITES;
@@ -28,7 +28,7 @@ pub async fn run(engine: &Engine, devices: usize) {
     };
     let mut walks: Vec<_> = (0..devices).map(start).collect();
     for sample in 0..SAMPLES {
-        if sample % SAMPLES_PER_FLUSH == 0 {
+        if sample % samples_per_flush == 0 {
             ledger.flush(&mut shard).await;
             ledger.compact(&mut shard, Effort::Routine).await;
         }

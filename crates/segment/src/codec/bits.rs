@@ -24,7 +24,7 @@ pub fn packed_bytes(count: usize, width: u32) -> usize {
 
 /// Appends the low `width` bits of each number's distance from `base`.
 #[inline]
-pub fn pack(numbers: &[i64], base: i64, width: u32, out: &mut Vec<u8>) {
+pub fn pack(numbers: &[u64], base: u64, width: u32, out: &mut Vec<u8>) {
     match width {
         0 => {}
         1..=7 => pack_by::<8>(numbers, base, width, out),
@@ -35,12 +35,12 @@ pub fn pack(numbers: &[i64], base: i64, width: u32, out: &mut Vec<u8>) {
 }
 
 /// Joins `N` numbers before each store. They fit in [`MAX_PACKED_WIDTH`] bits.
-fn pack_by<const N: usize>(numbers: &[i64], base: i64, width: u32, out: &mut Vec<u8>) {
+fn pack_by<const N: usize>(numbers: &[u64], base: u64, width: u32, out: &mut Vec<u8>) {
     let (start, size) = (out.len(), packed_bytes(numbers.len(), width));
     out.resize(start + size + 8, 0);
     let (bytes, mask) = (&mut out[start..], (1u64 << width) - 1);
-    let join = |group: &[i64]| {
-        group.iter().rfold(0, |joined, number| joined << width | number.wrapping_sub(base) as u64 & mask)
+    let join = |group: &[u64]| {
+        group.iter().rfold(0, |joined, number| joined << width | number.wrapping_sub(base) & mask)
     };
     let (mut at, mut pending, mut bits) = (0, 0u64, 0);
     let (groups, rest) = numbers.as_chunks::<N>();
@@ -107,7 +107,7 @@ mod tests {
                 let number = |index: u64| (!index).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - width);
                 let numbers: Vec<_> = (0..count).map(number).collect();
                 let (mut bytes, mut unpacked) = (Vec::new(), Vec::new());
-                pack(&numbers.iter().map(|&number| number as i64).collect::<Vec<_>>(), 0, width, &mut bytes);
+                pack(&numbers, 0, width, &mut bytes);
                 assert_eq!(bytes.len(), packed_bytes(numbers.len(), width));
                 unpack(&bytes, width, numbers.len(), &mut unpacked);
                 assert_eq!(unpacked, numbers, "width {width}");

@@ -66,7 +66,7 @@ impl Decimals {
         self.patches.clear();
         self.mantissas.resize(words.len(), 0);
         let mantissas = &mut self.mantissas[..];
-        vectorised(move || {
+        vectorised(words.len(), move || {
             let mut misses = 0;
             for (mantissa, &word) in mantissas.iter_mut().zip(words) {
                 let exact;
@@ -96,7 +96,7 @@ fn scaled(word: u64, power: f64) -> (u64, bool) {
 #[inline]
 pub fn restore(words: &mut [u64], scale: u8) {
     let power = POWERS[usize::from(scale)];
-    vectorised(move || {
+    vectorised(words.len(), move || {
         for word in words {
             *word = ((f64::from_bits(word.wrapping_add(ROUNDER.to_bits())) - ROUNDER) / power).to_bits();
         }

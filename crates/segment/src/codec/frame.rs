@@ -1,4 +1,4 @@
-//! Choosing the base and width at which numbers are packed.
+//! Choosing the base and width at which numbers, taken as signed, are packed.
 
 use super::bits::{MAX_PACKED_WIDTH, packed_bytes, width_for};
 use crate::cpu::vectorised;
@@ -7,6 +7,8 @@ use crate::cpu::vectorised;
 const SAMPLES: usize = 9;
 /// Numbers within this many times the samples' inner spread of their median are not outliers.
 const REACH: i64 = 3;
+/// Patches could save little of this many bytes.
+const MIN_PATCHED_BYTES: usize = 12;
 
 /// The numbers from `base` that fit in `width` bits; the others are patches.
 #[derive(Clone, Copy)]
@@ -18,12 +20,6 @@ pub struct Frame {
     pub bytes: usize,
 }
 
-/// The least and the greatest of `numbers`.
-#[inline(always)]
-pub fn extremes(numbers: impl Iterator<Item = i64>) -> (i64, i64) {
-    numbers.fold((i64::MAX, i64::MIN), |(low, high), number| (low.min(number), high.max(number)))
-}
-
 impl Frame {
     /// The frame without patches for `count` numbers from `low` to `high`.
     pub fn spanning((low, high): (i64, i64), count: usize) -> Self {
@@ -32,10 +28,9 @@ impl Frame {
     }
 
     /// A cheap frame for `numbers`. Narrower than their span if a few outliers make that wide.
-    pub fn fitted(numbers: &[i64], (low, high): (i64, i64)) -> Self {
+    pub fn fitted(numbers: &[u64], (low, high): (i64, i64)) -> Self {
         let whole = Self::spanning((low, high), numbers.len());
-        // Even one patch would cost more than it saved.
-        if whole.bytes <= 4 {
+        if whole.bytes <= MIN_PATCHED_BYTES {
             return whole;
         }
         let samples = sorted_samples(numbers);
@@ -48,8 +43,9 @@ impl Frame {
         let patch_bytes = 1 + (whole.width as usize).div_ceil(7).min(2);
         let with_patches = |base: i64, width: u32| {
             let frame = Self { base, width, patches: 0, bytes: 0 };
-            let patches =
-                vectorised(|| numbers.iter().map(|&number| usize::from(!frame.holds(number))).sum());
+            let patches = vectorised(numbers.len(), || {
+                numbers.iter().map(|&number| usize::from(!frame.holds(number))).sum()
+            });
             Self { patches, bytes: packed_bytes(numbers.len(), width) + patches * patch_bytes, ..frame }
         };
         let cheaper = |best: Self, other: Self| if other.bytes < best.bytes { other } else { best };
@@ -68,16 +64,16 @@ impl Frame {
     }
 
     #[inline(always)]
-    pub fn holds(self, number: i64) -> bool {
+    pub fn holds(self, number: u64) -> bool {
         let above = u64::MAX.checked_shl(self.width).unwrap_or(0);
-        number.wrapping_sub(self.base) as u64 & above == 0
+        number.wrapping_sub(self.base as u64) & above == 0
     }
 }
 
 /// Sorted by a fixed network, since branches on noise would all be guessed wrong.
-fn sorted_samples(numbers: &[i64]) -> [i64; SAMPLES] {
+fn sorted_samples(numbers: &[u64]) -> [i64; SAMPLES] {
     let mut samples: [i64; SAMPLES] =
-        std::array::from_fn(|index| numbers[index * (numbers.len() - 1) / (SAMPLES - 1)]);
+        std::array::from_fn(|index| numbers[index * (numbers.len() - 1) / (SAMPLES - 1)] as i64);
     for round in 0..SAMPLES {
         for pair in 0..SAMPLES / 2 {
             let left = 2 * pair + round % 2;
@@ -89,11 +85,11 @@ fn sorted_samples(numbers: &[i64]) -> [i64; SAMPLES] {
 }
 
 /// The extremes and about the mean of the numbers within `reach` of `median`.
-fn describe_near(numbers: &[i64], median: i64, reach: i64) -> ((i64, i64), i64) {
+fn describe_near(numbers: &[u64], median: i64, reach: i64) -> ((i64, i64), i64) {
     let (from, to) = (median.saturating_sub(reach), median.saturating_add(reach));
-    vectorised(|| {
+    vectorised(numbers.len(), || {
         let (mut low, mut high, mut excess) = (median, median, 0i64);
-        for &number in numbers {
+        for number in numbers.iter().map(|&number| number as i64) {
             let near = if (from <= number) & (number <= to) { number } else { median };
             (low, high, excess) =
                 (low.min(near), high.max(near), excess.wrapping_add(near.wrapping_sub(median)));

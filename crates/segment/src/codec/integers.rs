@@ -17,7 +17,8 @@
 use windlass_base::{DecodeError, Reader, Writer};
 
 use super::bits::{self, MAX_PACKED_WIDTH, packed_bytes};
-use super::frame::{Frame, extremes};
+use super::factor;
+use super::frame::Frame;
 use crate::cpu::vectorised;
 
 const WIDTH_MASK: u8 = 63;
@@ -27,115 +28,98 @@ const EXTRAS: u8 = 128;
 /// Scratch space for encoding.
 #[derive(Default)]
 pub struct Encoder {
-    steps: Vec<i64>,
-    /// Each value less the first.
-    levels: Vec<i64>,
+    steps: Vec<u64>,
+    /// Each value less the first, over the factor.
+    levels: Vec<u64>,
+}
+
+/// What one pass over the values finds.
+struct Survey {
+    /// Every bit that is set in any step.
+    step_bits: u64,
+    /// The extremes of the steps, and of the values less the first.
+    steps: (i64, i64),
+    levels: (i64, i64),
 }
 
 impl Encoder {
     /// Appends `values`, which is not empty.
     pub fn encode(&mut self, values: &[u64], out: &mut Vec<u8>) {
-        let first = values[0] as i64;
-        let (steps, levels) =
-            (scratch(&mut self.steps, values.len() - 1), scratch(&mut self.levels, values.len()));
-        let varies = vectorised(|| {
-            let mut changes = 0;
-            for (step, (before, after)) in steps.iter_mut().zip(values.iter().zip(&values[1..])) {
-                *step = after.wrapping_sub(*before) as i64;
-                changes |= *step;
-            }
-            levels
-                .iter_mut()
-                .zip(values)
-                .for_each(|(level, &value)| *level = (value as i64).wrapping_sub(first));
-            changes != 0
-        });
-        if !varies {
+        if self.steps.len() < values.len() {
+            self.steps.resize(values.len(), 0);
+        }
+        let (first, steps) = (values[0] as i64, &mut self.steps[..values.len() - 1]);
+        let (mut values, mut found) = (values, survey(values, steps));
+        if found.step_bits == 0 {
             out.put_u8(0);
             return out.put_signed(first);
         }
-        let factor = common_factor(steps);
+        let factor = factor::common(steps, found.step_bits);
         if factor != 1 {
-            divide_exactly([steps, levels], factor);
+            self.levels.clear();
+            self.levels.extend(
+                values.iter().map(|value| value.wrapping_sub(first as u64)).map(factor::divider(factor)),
+            );
+            values = &self.levels;
+            found = survey(values, steps);
         }
 
-        let plain = Frame::spanning(vectorised(|| extremes(levels.iter().copied())), levels.len());
-        let stepped = Frame::fitted(steps, vectorised(|| extremes(steps.iter().copied())));
+        let (plain, stepped) =
+            (Frame::spanning(found.levels, values.len()), Frame::fitted(steps, found.steps));
         if plain.bytes <= stepped.bytes + 1 {
             put_header(out, plain, 0, factor);
-            out.put_signed(first.wrapping_add(plain.base.wrapping_mul(factor)));
-            put_numbers(out, levels, plain);
+            out.put_signed(first.wrapping_add(plain.base.wrapping_mul(factor as i64)));
+            bits::pack(values, values[0].wrapping_add_signed(plain.base), plain.width, out);
         } else {
             put_header(out, stepped, STEPPED, factor);
             out.put_signed(first);
             out.put_signed(stepped.base);
-            put_numbers(out, steps, stepped);
+            bits::pack(steps, stepped.base as u64, stepped.width, out);
+            put_patches(out, steps, stepped);
         }
     }
 }
 
-/// `length` numbers of `buffer`, holding anything.
+/// Also fills `steps`.
 #[inline]
-fn scratch(buffer: &mut Vec<i64>, length: usize) -> &mut [i64] {
-    buffer.resize(buffer.len().max(length), 0);
-    &mut buffer[..length]
-}
-
-/// The greatest common divisor of `steps`: 0 if all are 0. It is a thousand million for times in
-/// whole seconds, and 2^29 for the bits of floats that began as 32-bit ones.
-fn common_factor(steps: &[i64]) -> i64 {
-    let (mut factor, mut previous) = (0u64, 0);
-    for &step in steps {
-        if step != previous && step != 0 {
-            previous = step;
-            let mut other = step.unsigned_abs();
-            while factor != 0 {
-                (other, factor) = (factor, other % factor);
-            }
-            factor = other;
-            if factor == 1 {
-                break;
-            }
+fn survey(values: &[u64], steps: &mut [u64]) -> Survey {
+    vectorised(values.len(), move || {
+        let (first, mut found) =
+            (values[0], Survey { step_bits: 0, steps: (i64::MAX, i64::MIN), levels: (0, 0) });
+        let widen = |(low, high): (i64, i64), number: u64| (low.min(number as i64), high.max(number as i64));
+        for (step, (before, after)) in steps.iter_mut().zip(values.iter().zip(&values[1..])) {
+            *step = after.wrapping_sub(*before);
+            found.step_bits |= *step;
+            (found.steps, found.levels) =
+                (widen(found.steps, *step), widen(found.levels, after.wrapping_sub(first)));
         }
-    }
-    factor as i64
+        found
+    })
 }
 
-/// Divides multiples of `factor` by it, with a shift and a multiplication by its inverse modulo 2^64.
-fn divide_exactly(lists: [&mut [i64]; 2], factor: i64) {
-    let shift = factor.trailing_zeros();
-    let odd = (factor as u64 >> shift) as i64;
-    // Newton's method: an odd number is its own inverse to 3 bits, and each round doubles that.
-    let inverse = (0..5).fold(odd, |x, _| x.wrapping_mul(2i64.wrapping_sub(odd.wrapping_mul(x))));
-    for numbers in lists {
-        numbers.iter_mut().for_each(|number| *number = (*number >> shift).wrapping_mul(inverse));
-    }
-}
-
-fn put_header(out: &mut Vec<u8>, frame: Frame, form: u8, factor: i64) {
+fn put_header(out: &mut Vec<u8>, frame: Frame, form: u8, factor: u64) {
     let extras = (frame.patches as u64) << 1 | u64::from(factor != 1);
     out.put_u8((frame.width as u8).min(WIDTH_MASK) | form | if extras != 0 { EXTRAS } else { 0 });
     if extras != 0 {
         out.put_varint(extras);
     }
     if factor != 1 {
-        out.put_varint(factor as u64);
+        out.put_varint(factor);
     }
 }
 
-fn put_numbers(out: &mut Vec<u8>, numbers: &[i64], frame: Frame) {
-    bits::pack(numbers, frame.base, frame.width, out);
+fn put_patches(out: &mut Vec<u8>, numbers: &[u64], frame: Frame) {
     if frame.patches == 0 {
         return;
     }
     let mut next = 0;
     for (start, block) in (0..).step_by(64).zip(numbers.chunks(64)) {
-        let mark = |marks, (bit, &number): (usize, &i64)| marks | u64::from(!frame.holds(number)) << bit;
-        let mut outliers = vectorised(|| block.iter().enumerate().fold(0, mark));
+        let mark = |marks, (bit, &number): (usize, &u64)| marks | u64::from(!frame.holds(number)) << bit;
+        let mut outliers = vectorised(block.len(), || block.iter().enumerate().fold(0, mark));
         while outliers != 0 {
             let index = start + outliers.trailing_zeros() as usize;
             out.put_count(index - next);
-            out.put_signed(numbers[index].wrapping_sub(frame.base));
+            out.put_signed((numbers[index] as i64).wrapping_sub(frame.base));
             (next, outliers) = (index + 1, outliers & (outliers - 1));
         }
     }

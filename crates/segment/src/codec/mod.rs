@@ -5,6 +5,7 @@
 
 mod bits;
 mod decimal;
+mod factor;
 mod frame;
 pub(crate) mod integers;
 pub(crate) mod run;

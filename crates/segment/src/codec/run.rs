@@ -14,7 +14,7 @@ use std::ops::Range;
 use windlass_base::{ColumnKind, DecodeError, Reader, Writer};
 
 use super::decimal::{self, Decimals};
-use super::frame::extremes;
+
 use super::{bits, integers, strings};
 use crate::cells::Cells;
 use crate::cpu::vectorised;
@@ -153,7 +153,10 @@ fn consecutive(rows: &[u32]) -> usize {
 pub fn bounds(kind: ColumnKind, words: &[u64]) -> (u64, u64) {
     // Each kind's words sort as signed integers after a change that is its own inverse.
     fn by(words: &[u64], change: impl Fn(i64) -> i64) -> (u64, u64) {
-        let (least, greatest) = vectorised(|| extremes(words.iter().map(|&word| change(word as i64))));
+        let widen = |(low, high): (i64, i64), &word: &u64| {
+            (low.min(change(word as i64)), high.max(change(word as i64)))
+        };
+        let (least, greatest) = vectorised(words.len(), || words.iter().fold((i64::MAX, i64::MIN), widen));
         (change(least) as u64, change(greatest) as u64)
     }
     match kind {
