@@ -112,10 +112,12 @@ impl Groups {
         self.states[index].update(slot.0 as usize, value, time);
     }
 
-    /// The value so far of the aggregate at `index`.
+    /// As [`Self::update`] for many slots of a count or a sum.
     #[inline]
-    pub fn value(&self, slot: Slot, index: usize) -> Datum<'_> {
-        self.states[index].get(slot.0 as usize)
+    pub fn add(&mut self, index: usize, amounts: impl Iterator<Item = (Slot, u64)>) {
+        let States { kind, words, .. } = &mut self.states[index];
+        let (kind, words) = (*kind, &mut words[..]);
+        amounts.for_each(|(slot, amount)| add(kind, &mut words[slot.0 as usize], amount));
     }
 
     /// Merges a partial result of the same shape.
@@ -169,6 +171,15 @@ impl Groups {
     }
 }
 
+#[inline]
+fn add(kind: ColumnKind, sum: &mut Option<u64>, amount: u64) {
+    *sum = Some(match *sum {
+        None => amount,
+        Some(sum) if kind == ColumnKind::Float => (f64::from_bits(sum) + f64::from_bits(amount)).to_bits(),
+        Some(sum) => sum.wrapping_add(amount),
+    });
+}
+
 impl States {
     fn new(aggregate: Aggregate) -> Self {
         Self { aggregate, kind: aggregate.kind(), words: Vec::new(), times: Vec::new(), texts: Vec::new() }
@@ -199,14 +210,7 @@ impl States {
         };
         match (function, value) {
             (Function::Count | Function::Sum | Function::FloatSum, Datum::Word(word)) => {
-                let state = &mut self.words[slot];
-                *state = Some(match *state {
-                    None => word,
-                    Some(sum) if self.kind == ColumnKind::Float => {
-                        (f64::from_bits(sum) + f64::from_bits(word)).to_bits()
-                    }
-                    Some(sum) => sum.wrapping_add(word),
-                });
+                add(self.kind, &mut self.words[slot], word);
             }
             (Function::FirstRow | Function::LastRow, _) => self.select(function, slot, value, time),
             (_, Datum::Null) => {}

@@ -259,6 +259,13 @@ impl<'a> Written<'a> {
         prefetch(self.batch.rows.as_bytes(), self.offset as usize + offset);
     }
 
+    /// Starts fetching what [`Self::row`] reads, if the key is short.
+    #[inline]
+    pub fn prefetch_start(self) {
+        self.prefetch(0);
+        self.prefetch(64);
+    }
+
     #[inline]
     pub fn row(self) -> Row<'a> {
         Row::at(self.batch.rows.as_bytes(), self.offset as usize)

@@ -5,7 +5,7 @@
 //! cargo bench -p windlass-segment -- mix SCALE MINUTES                the mix, flushed each minute
 //! ```
 //!
-//! `--no-scans` leaves only the write side, for a profiler.
+//! `--scans=TEXT` runs only the scans with that text in their name, for a profiler.
 
 mod measure;
 mod mix;

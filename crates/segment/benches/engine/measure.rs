@@ -12,7 +12,7 @@ use windlass_segment::Effort;
 
 use crate::shard::Shard;
 
-const TIME_PER_SCAN_KIND: Duration = Duration::from_millis(300);
+const TIME_PER_SCAN_KIND: Duration = Duration::from_millis(500);
 
 fn cpu() -> Duration {
     let usage = getrusage(UsageWho::RUSAGE_SELF).expect("a process may ask about itself");
@@ -88,7 +88,9 @@ impl Ledger {
 
 /// Runs the scans that `next` makes for a while, and returns the mean CPU seconds of one.
 pub async fn scans<'a>(name: &str, mut next: impl FnMut() -> (&'a Shard, Scan)) -> f64 {
-    if std::env::args().any(|argument| argument == "--no-scans") {
+    if std::env::args()
+        .any(|argument| argument.strip_prefix("--scans=").is_some_and(|part| !name.contains(part)))
+    {
         return 0.0;
     }
     let (mut times, mut rows, mut start) = (Vec::new(), 0, Duration::ZERO);

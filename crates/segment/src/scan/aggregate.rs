@@ -22,6 +22,9 @@ pub struct AggregateSink<'a> {
     tag_group: Option<TagGroup>,
     /// The rows in view, by bucket.
     spans: Vec<(Slot, Range<usize>)>,
+    /// What `spans` were found for.
+    spans_group: Option<TagGroup>,
+    spans_times: Vec<i64>,
     /// A chunk's state for each aggregate.
     glanced: Vec<Option<u64>>,
 }
@@ -29,7 +32,17 @@ pub struct AggregateSink<'a> {
 impl<'a> AggregateSink<'a> {
     pub fn new(group_by: &'a [ColumnId], bucket: Option<TimeBucket>, aggregates: &'a [Aggregate]) -> Self {
         let groups = Groups::new(group_by.len(), aggregates);
-        Self { group_by, bucket, aggregates, groups, tag_group: None, spans: Vec::new(), glanced: Vec::new() }
+        Self {
+            group_by,
+            bucket,
+            aggregates,
+            groups,
+            tag_group: None,
+            spans: Vec::new(),
+            spans_group: None,
+            spans_times: Vec::new(),
+            glanced: Vec::new(),
+        }
     }
 
     #[inline]
@@ -38,14 +51,24 @@ impl<'a> AggregateSink<'a> {
     }
 
     #[inline]
-    fn slot(&mut self, key: &[u8], bucket: TimeRange) -> Slot {
+    fn tag_group(&mut self, key: &[u8]) -> TagGroup {
         let tags = || self.groups.tag_group(self.group_by.iter().map(|&column| tag(key, column)));
-        let group = *self.tag_group.get_or_insert_with(tags);
+        *self.tag_group.get_or_insert_with(tags)
+    }
+
+    #[inline]
+    fn slot(&mut self, group: TagGroup, bucket: TimeRange) -> Slot {
         self.groups.slot(group, if self.bucket.is_some() { bucket.min } else { 0 })
     }
 
     fn find_spans(&mut self, view: &View<'_>) {
-        let (times, mut start) = (view.times(), 0);
+        let (times, group, mut start) = (view.times(), self.tag_group(view.key), 0);
+        // Devices tend to sample in step, and then one's spans serve the next.
+        if self.spans_group == Some(group) && self.spans_times == times {
+            return;
+        }
+        self.spans_group = Some(group);
+        times.clone_into(&mut self.spans_times);
         self.spans.clear();
         while let Some(&time) = times.get(start) {
             let bucket = self.bucket_of(time);
@@ -53,7 +76,7 @@ impl<'a> AggregateSink<'a> {
                 true => times.len() - start,
                 false => times[start..].iter().take_while(|&&time| time <= bucket.max).count(),
             };
-            let slot = self.slot(view.key, bucket);
+            let slot = self.slot(group, bucket);
             self.spans.push((slot, start..start + rows));
             start += rows;
         }
@@ -68,17 +91,17 @@ impl<'a> AggregateSink<'a> {
         cells: &Cells,
         reduce: impl Fn(Range<usize>, Range<usize>) -> (Datum<'c>, i64),
     ) {
-        let (dense, mut start) = (self.spans.last().is_some_and(|span| span.1.end == cells.rows.len()), 0);
-        for (slot, rows) in &self.spans {
-            let values = if dense {
-                rows.len()
-            } else {
-                cells.rows[start..].iter().take_while(|&&row| (row as usize) < rows.end).count()
-            };
-            let (value, time) = reduce(rows.clone(), start..start + values);
-            self.groups.update(*slot, index, value, time);
-            start += values;
+        for (slot, rows, values) in with_values(&self.spans, cells) {
+            let (value, time) = reduce(rows, values);
+            self.groups.update(slot, index, value, time);
         }
+    }
+
+    /// As [`Self::update`] for counts and sums, which averages make by far the most common.
+    #[inline]
+    fn add(&mut self, index: usize, cells: &Cells, reduce: impl Fn(&[u64]) -> u64) {
+        let spans = with_values(&self.spans, cells).filter(|(_, _, values)| !values.is_empty());
+        self.groups.add(index, spans.map(|(slot, _, values)| (slot, reduce(&cells.words[values]))));
     }
 
     fn take_column(&mut self, index: usize, function: Function, cells: &Cells, times: &[i64]) {
@@ -90,17 +113,12 @@ impl<'a> AggregateSink<'a> {
         let of_row = |row: usize| (cells.at_row(row as u32), times[row]);
         let order = |&a: &usize, &b: &usize| cells.datum(a).compare(cells.datum(b), cells.kind);
         match function {
-            Function::Count => self.update(index, cells, |_, values| plain(Some(values.len() as u64))),
-            Function::FloatSum if cells.kind != ColumnKind::Float => {
-                self.update(index, cells, |_, values| {
-                    plain(words(values).map(|words| float_sum(cells.kind, words)))
-                });
+            Function::Count => self.add(index, cells, |words| words.len() as u64),
+            Function::Sum | Function::FloatSum if cells.kind == ColumnKind::Float => {
+                self.add(index, cells, |words| run::sum(ColumnKind::Float, words));
             }
-            Function::Sum | Function::FloatSum => {
-                self.update(index, cells, |_, values| {
-                    plain(words(values).map(|words| run::sum(cells.kind, words)))
-                });
-            }
+            Function::Sum => self.add(index, cells, |words| run::sum(ColumnKind::Integer, words)),
+            Function::FloatSum => self.add(index, cells, |words| float_sum(cells.kind, words)),
             Function::Min | Function::Max if !cells.is_text() => {
                 let end = |(least, greatest)| if function == Function::Min { least } else { greatest };
                 self.update(index, cells, |_, values| {
@@ -124,7 +142,7 @@ impl<'a> AggregateSink<'a> {
 
 impl Sink for AggregateSink<'_> {
     fn start_series(&mut self) {
-        self.tag_group = None;
+        self.tag_group.take_if(|_| !self.group_by.is_empty());
     }
 
     fn glance(&mut self, view: &mut View<'_>, at: StoredChunk, whole: bool) -> Result<bool, DecodeError> {
@@ -146,7 +164,8 @@ impl Sink for AggregateSink<'_> {
             let Some(state) = state else { return Ok(false) };
             self.glanced.push(state);
         }
-        let slot = self.slot(view.key, bucket);
+        let group = self.tag_group(view.key);
+        let slot = self.slot(group, bucket);
         for (index, state) in self.glanced.iter().enumerate() {
             self.groups.update(slot, index, state.map_or(Datum::Null, Datum::Word), 0);
         }
@@ -176,6 +195,24 @@ impl Sink for AggregateSink<'_> {
     fn finish(self) -> Frame {
         self.groups.finish()
     }
+}
+
+/// Each span's slot and rows, and the positions of their values in `cells`.
+#[inline]
+fn with_values(
+    spans: &[(Slot, Range<usize>)],
+    cells: &Cells,
+) -> impl Iterator<Item = (Slot, Range<usize>, Range<usize>)> {
+    let (dense, mut end) = (spans.last().is_some_and(|span| span.1.end == cells.rows.len()), 0);
+    spans.iter().map(move |(slot, rows)| {
+        let start = end;
+        end = if dense { rows.end } else { cells.rows.len().min(start + rows.len()) };
+        // Few rows lack a value, mostly, so this is a short walk back.
+        while !dense && end > start && cells.rows[end - 1] as usize >= rows.end {
+            end -= 1;
+        }
+        (*slot, rows.clone(), start..end)
+    })
 }
 
 /// A whole run's state, which may be NULL, if its statistics give it.

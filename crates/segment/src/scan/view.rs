@@ -13,6 +13,9 @@ use crate::memtable::Written;
 use crate::tags::tag;
 use crate::timeline::{Piece, Timeline};
 
+/// How far ahead of their use the rows of memtables are fetched into the cache.
+pub const PREFETCH_ROWS: usize = 16;
+
 /// Where a piece is. Sorts in write order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
@@ -152,8 +155,10 @@ impl<'a> View<'a> {
                     if self.parsed != (start, end) {
                         self.parsed = (start, end);
                         self.rows.clear();
-                        self.rows
-                            .extend(self.written[start as usize..end as usize].iter().map(|row| row.row()));
+                        self.rows.extend((start as usize..end as usize).map(|index| {
+                            self.written.get(index + PREFETCH_ROWS).inspect(|row| row.prefetch_start());
+                            self.written[index].row()
+                        }));
                     }
                     self.row_cells.clear();
                     self.row_cells.extend(inside.map(|row| (row, self.rows[row as usize].cell(id))));

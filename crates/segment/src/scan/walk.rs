@@ -13,13 +13,10 @@ use super::query::Query;
 use super::rows::{RowsSink, TopSink};
 use super::slice::Slice;
 use super::source::{Source, chunks_in};
-use super::view::{Place, StoredChunk, View};
+use super::view::{PREFETCH_ROWS, Place, StoredChunk, View};
 use crate::format::MAX_CHUNK_ROWS;
 use crate::memtable::Written;
 use crate::timeline::{Piece, for_each_by_time, for_each_stretch};
-
-/// The starts of this many of a series' rows in memtables are fetched while its chunks are decoded.
-const PREFETCH_ROWS: usize = 64;
 
 /// What makes a frame of the rows that pass.
 pub trait Sink {
@@ -140,10 +137,7 @@ impl<'a> Walk<'a> {
             }
         }
         Written::sort(written);
-        for row in written.iter().take(PREFETCH_ROWS) {
-            row.prefetch(0);
-            row.prefetch(64);
-        }
+        written.iter().take(PREFETCH_ROWS).for_each(|row| row.prefetch_start());
         for (start, rows) in (0..).step_by(MAX_CHUNK_ROWS).zip(written.chunks(MAX_CHUNK_ROWS)) {
             let (time, weight) =
                 (TimeRange { min: rows[0].time, max: rows[rows.len() - 1].time }, rows.len() as u32);
