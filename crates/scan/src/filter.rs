@@ -99,21 +99,47 @@ impl Test {
         }
     }
 
-    /// False only if no value from the word `min` to the word `max` passes.
-    pub fn may_accept_between(&self, min: u64, max: u64) -> bool {
-        let ends =
-            |literal: &Literal| (literal.order_of(Datum::Word(min)), literal.order_of(Datum::Word(max)));
-        let inside = |literal| matches!(ends(literal), (low, high) if low.is_le() && high.is_ge());
-        match self {
-            Self::Compare(Comparison::Equal, literal) => inside(literal),
-            Self::Compare(comparison, literal) => {
-                let (low, high) = ends(literal);
-                comparison.holds(low) || comparison.holds(high)
+    /// Sets each of `passing` to whether the word at its position passes. Not for text.
+    pub fn accepts_each(&self, words: &[u64], passing: &mut [bool]) {
+        fn compare<T: PartialOrd>(
+            values: impl Iterator<Item = T>,
+            comparison: Comparison,
+            literal: T,
+            passing: &mut [bool],
+        ) {
+            let [less, equal, greater] =
+                [Ordering::Less, Ordering::Equal, Ordering::Greater].map(|order| comparison.holds(order));
+            for (passes, value) in passing.iter_mut().zip(values) {
+                *passes =
+                    (less & (value < literal)) | (equal & (value == literal)) | (greater & (value > literal));
             }
-            Self::In(literals) => literals.iter().any(inside),
-            Self::IsNull => false,
-            Self::NotIn(_) | Self::StartsWith(_) | Self::IsNotNull => true,
         }
+        let words = words.iter().copied();
+        match *self {
+            Self::Compare(comparison, Literal::Float(float)) => {
+                compare(words.map(f64::from_bits), comparison, float, passing)
+            }
+            Self::Compare(comparison, Literal::Integer(integer)) => {
+                compare(words.map(u64::cast_signed), comparison, integer, passing)
+            }
+            _ => passing
+                .iter_mut()
+                .zip(words)
+                .for_each(|(passes, word)| *passes = self.accepts(Datum::Word(word))),
+        }
+    }
+
+    /// Whether every value from the word `min` to the word `max` passes (true) or none does (false).
+    /// `None` if they may differ.
+    pub fn accepts_between(&self, min: u64, max: u64) -> Option<bool> {
+        let same_side =
+            |literal: &Literal| literal.order_of(Datum::Word(min)) == literal.order_of(Datum::Word(max));
+        let alike = match self {
+            Self::Compare(_, literal) => same_side(literal),
+            Self::In(literals) | Self::NotIn(literals) => literals.iter().all(same_side),
+            Self::StartsWith(_) | Self::IsNull | Self::IsNotNull => true,
+        };
+        alike.then(|| self.accepts(Datum::Word(min)))
     }
 
     fn suits(&self, kind: ColumnKind) -> bool {

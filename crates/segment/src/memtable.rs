@@ -77,6 +77,8 @@ pub(crate) struct Series {
     pub key: Arc<[u8]>,
     pub hash: u64,
     pub time: TimeRange,
+    /// In bytes.
+    pub longest_row: u32,
     /// In order of arrival.
     rows: Vec<RowPlace>,
 }
@@ -131,6 +133,7 @@ impl Memtable {
             let series = table.series(row.key(), &mut added);
             let offset = u32::try_from(offset).expect("a batch is under 4 GiB");
             series.time = series.time.union(TimeRange::at(row.time()));
+            series.longest_row = series.longest_row.max(row.as_bytes().len() as u32);
             series.rows.push(RowPlace { time: row.time(), batch: state.batches, offset });
         }
         let fresh = self.0.batches.slot(state.batches).set(Batch { order, rows }).is_ok();
@@ -172,7 +175,13 @@ impl Table {
     fn add(&mut self, key: Arc<[u8]>, hash: u64) -> u32 {
         let index = self.series.len();
         self.by_key.insert(key.clone(), index as u32);
-        self.series.push(Arc::new(Series { key, hash, time: TimeRange::EMPTY, rows: Vec::new() }));
+        self.series.push(Arc::new(Series {
+            key,
+            hash,
+            time: TimeRange::EMPTY,
+            longest_row: 0,
+            rows: Vec::new(),
+        }));
         self.by_hash
             .insert_unique(spread(hash), index as u32, |&index| spread(self.series[index as usize].hash));
         if index >= UNINDEXED_SERIES {

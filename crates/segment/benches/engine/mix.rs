@@ -5,7 +5,7 @@ use std::ops::Range;
 use windlass_base::{ColumnId, TableId};
 use windlass_batch::{Fields, Rows, RowsBuilder, SeriesKey};
 use windlass_load::data::{Fleet, Rng, SECOND, Sender, Shape};
-use windlass_scan::{Column, Function, Output, Scan, TimeRange};
+use windlass_scan::{Aggregate, Column, Function, Output, Scan, TimeRange};
 use windlass_segment::{Effort, Engine};
 
 use crate::measure::{self, Ledger, written};
@@ -90,7 +90,14 @@ async fn run_scans(fleet: &Fleet, shards: &[Shard], now: i64) {
         let site = scans::tag_is(SITE, &fleet.senders[fleet.devices[device].sender].site);
         scan(fleet.devices[device].table, last(60), site, scans::averages_per_minute(1))
     };
-    let rows = || Output::Rows(vec![Column::tag(DEVICE), float(0)]);
+    let counts =
+        || Output::Aggregate { group_by: vec![DEVICE], bucket: None, aggregates: vec![Aggregate::CountRows] };
+
+    // Walks start evenly spread up to 100,000 in their last digit, so about a tenth of them pass.
+    let threshold = (0..fleet.tables[0].devices.len())
+        .filter_map(|index| fleet.line(fleet.tables[0].devices[index], 0).value(0)?.number())
+        .fold(0.0, f64::max)
+        * 0.9;
 
     let mut seconds = 0.5 * measure::scans("latest reading", || latest(any())).await;
     seconds += 0.3
@@ -104,7 +111,8 @@ async fn run_scans(fleet: &Fleet, shards: &[Shard], now: i64) {
             scan(0, last(60), Vec::new(), scans::by_device(Function::Max))
         })
         .await;
-    seconds +=
-        0.025 * measure::scans("the same: threshold", || scan(0, last(60), scans::above(1e9), rows())).await;
+    seconds += 0.025
+        * measure::scans("the same: threshold", || scan(0, last(60), scans::above(threshold), counts()))
+            .await;
     println!("  {QUERIES_PER_SECOND} of these a second take {:.3} cores", seconds * QUERIES_PER_SECOND);
 }

@@ -31,7 +31,7 @@ pub(crate) const MAX_CHUNK_ROWS: usize = 1024;
 const MAX_GROUP_CHUNKS: usize = 64;
 const CHECKSUM_BYTES: usize = 4;
 /// Strings weigh one row for each so many bytes.
-const TEXT_BYTES_PER_ROW: usize = 256;
+pub(crate) const TEXT_BYTES_PER_ROW: usize = 256;
 
 /// Appends the checksum of `bytes[start..]`.
 fn put_checksum(bytes: &mut Vec<u8>, start: usize) {

@@ -1,7 +1,7 @@
 //! Applying the filters that look at fields.
 
 use windlass_base::{ColumnKind, DecodeError};
-use windlass_scan::{Datum, Predicate};
+use windlass_scan::{Column, Datum, Predicate, Test};
 
 use super::view::{StoredChunk, View};
 use crate::tags::tag;
@@ -25,6 +25,10 @@ fn evaluate(view: &mut View<'_>, predicate: &Predicate) -> Result<Vec<bool>, Dec
             let column = view.query.position(*column);
             view.load(column)?;
             let (cells, mut passing) = (view.cells(column), vec![test.accepts(Datum::Null); rows]);
+            if cells.rows.len() == rows && !cells.is_text() {
+                test.accepts_each(&cells.words, &mut passing);
+                return Ok(passing);
+            }
             for (index, &row) in cells.rows.iter().enumerate() {
                 passing[row as usize] = test.accepts(cells.datum(index));
             }
@@ -43,39 +47,56 @@ fn evaluate(view: &mut View<'_>, predicate: &Predicate) -> Result<Vec<bool>, Dec
     }
 }
 
-/// False if statistics show that no row of the chunk passes.
+/// Whether statistics show that every row of the chunk passes all `filters` (true), or that none does.
 ///
 /// Sound only for a chunk that overlaps no other piece: else it may hide an older value that passes,
 /// or hold other fields of a row that does.
-pub fn may_pass(view: &mut View<'_>, chunk: StoredChunk, filters: &[Predicate]) -> Result<bool, DecodeError> {
-    for filter in filters {
-        if !may_pass_one(view, chunk, filter)? {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+#[inline]
+pub fn foresee(
+    view: &mut View<'_>,
+    chunk: StoredChunk,
+    filters: &[Predicate],
+) -> Result<Option<bool>, DecodeError> {
+    foresee_parts(view, chunk, filters, false)
 }
 
-fn may_pass_one(view: &mut View<'_>, chunk: StoredChunk, predicate: &Predicate) -> Result<bool, DecodeError> {
-    match predicate {
-        Predicate::Test(column, test) if column.kind == ColumnKind::Tag => {
-            Ok(test.accepts(tag(view.key, column.id)))
+/// One part with the `decisive` outcome settles it: false for AND, and true for OR.
+fn foresee_parts(
+    view: &mut View<'_>,
+    chunk: StoredChunk,
+    parts: &[Predicate],
+    decisive: bool,
+) -> Result<Option<bool>, DecodeError> {
+    let mut outcome = Some(!decisive);
+    for part in parts {
+        let foreseen = match part {
+            Predicate::Test(column, test) => foresee_test(view, chunk, *column, test)?,
+            Predicate::And(parts) => foresee_parts(view, chunk, parts, false)?,
+            Predicate::Or(parts) => foresee_parts(view, chunk, parts, true)?,
+        };
+        if foreseen == Some(decisive) {
+            return Ok(foreseen);
         }
-        Predicate::Test(column, test) => {
-            let statistics = view.statistics(chunk, view.query.position(*column))?;
-            let bounds = statistics.bounds.filter(|_| column.kind != ColumnKind::String);
-            let some_value =
-                statistics.count > 0 && bounds.is_none_or(|(min, max)| test.may_accept_between(min, max));
-            Ok(some_value || (statistics.count < view.chunk(chunk).rows.into() && test.accepts(Datum::Null)))
-        }
-        Predicate::And(parts) => may_pass(view, chunk, parts),
-        Predicate::Or(parts) => {
-            for part in parts {
-                if may_pass_one(view, chunk, part)? {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
-        }
+        outcome = outcome.and(foreseen);
     }
+    Ok(outcome)
+}
+
+fn foresee_test(
+    view: &mut View<'_>,
+    chunk: StoredChunk,
+    column: Column,
+    test: &Test,
+) -> Result<Option<bool>, DecodeError> {
+    if column.kind == ColumnKind::Tag {
+        return Ok(Some(test.accepts(tag(view.key, column.id))));
+    }
+    let (statistics, of_nulls) =
+        (view.statistics(chunk, view.query.position(column))?, test.accepts(Datum::Null));
+    let bounds = statistics.bounds.filter(|_| column.kind != ColumnKind::String);
+    let of_values = bounds.and_then(|(min, max)| test.accepts_between(min, max));
+    Ok(match statistics.count {
+        0 => Some(of_nulls),
+        count => of_values.filter(|&passes| count == view.chunk(chunk).rows.into() || passes == of_nulls),
+    })
 }

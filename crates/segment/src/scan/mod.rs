@@ -9,6 +9,7 @@
 //! A few slices are in flight at once. A small scan is one slice and never leaves its task.
 
 mod aggregate;
+mod cost;
 mod filter;
 mod horizon;
 mod pages;
@@ -70,7 +71,12 @@ impl Execution {
         segments: Vec<Segment>,
         memtables: Vec<Snapshot>,
     ) -> Self {
-        let (time, passes_through) = (scan.time, matches!(scan.output, Output::Rows(_)));
+        let time = scan.time;
+        let passes_through = match &scan.output {
+            Output::Rows(_) => true,
+            Output::Top(top) => top.limit as usize * (1 + top.columns.len()) > engine.sizes.slice_cost,
+            Output::Aggregate { .. } => false,
+        };
         Self {
             planner: Planner::new(engine, Query::new(scan, hashes), time, segments, memtables),
             sources: Arc::new([]),
@@ -82,7 +88,7 @@ impl Execution {
         }
     }
 
-    /// The next partial result: a frame with rows, of a few megabytes unless its strings are long.
+    /// The next partial result: a frame with rows, of a few megabytes.
     pub async fn next(&mut self) -> Result<Option<Frame>, SegmentError> {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use windlass_scan::{Frame, Output, SortKey, TimeRange};
 
+use super::cost::Costs;
 use super::horizon::Horizon;
 use super::query::Query;
 use super::settled::Settled;
@@ -112,9 +113,9 @@ impl Planner {
         };
         sources.retain(|source| source.len() > 0);
         let heavy = sources.iter().map(Source::len).sum::<usize>() > INLINE_SERIES;
-        let (columns, limit) = (self.query.columns.len(), self.engine.sizes.slice_cost);
+        let (costs, limit) = (Costs::new(&self.query.columns), self.engine.sizes.slice_cost);
         let cut = move || {
-            let slices = slice::cut(&sources, time, columns, limit);
+            let slices = slice::cut(&sources, time, costs, limit);
             (sources.into(), slices)
         };
         let round = self.engine.run(heavy, cut).await;

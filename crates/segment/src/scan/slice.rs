@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use windlass_scan::TimeRange;
 
+use super::cost::Costs;
 use super::source::Source;
 
 /// Each source reports its cost this many times for each slice's worth of it.
@@ -21,9 +22,9 @@ pub struct Slice {
     pub cost: usize,
 }
 
-/// Slices of about `limit` that cover `sources` in `time`, for a scan of `columns` columns.
-pub fn cut(sources: &[Source], time: TimeRange, columns: usize, limit: usize) -> Vec<Slice> {
-    let mut marks = marks(sources, time, columns, limit);
+/// Slices of about `limit` that cover `sources` in `time`.
+pub fn cut(sources: &[Source], time: TimeRange, costs: Costs, limit: usize) -> Vec<Slice> {
+    let mut marks = marks(sources, time, costs, limit);
     let total: usize = marks.iter().map(|mark| mark.1).sum();
     // Even slices finish together.
     let share = total.div_ceil(total.div_ceil(limit).max(1));
@@ -47,7 +48,7 @@ pub fn cut(sources: &[Source], time: TimeRange, columns: usize, limit: usize) ->
             cost: std::mem::take(&mut cost),
         };
         if slice.cost > 2 * limit {
-            cut_by_time(sources, &slice, columns, limit, &mut slices);
+            cut_by_time(sources, &slice, costs, limit, &mut slices);
         } else {
             slices.push(slice);
         }
@@ -56,12 +57,12 @@ pub fn cut(sources: &[Source], time: TimeRange, columns: usize, limit: usize) ->
 }
 
 /// Series keys, each with the cost in its source of the series since the mark before.
-fn marks(sources: &[Source], time: TimeRange, columns: usize, limit: usize) -> Vec<(&[u8], usize)> {
+fn marks(sources: &[Source], time: TimeRange, costs: Costs, limit: usize) -> Vec<(&[u8], usize)> {
     let (mut marks, step) = (Vec::new(), limit / MARKS_PER_SLICE / sources.len().max(1));
     for source in sources {
         let mut cost = 0;
         for position in 0..source.len() {
-            cost += source.cost(position, time, columns);
+            cost += costs.total(source, position, time);
             if cost > step || position + 1 == source.len() {
                 marks.push((source.key(position), std::mem::take(&mut cost)));
             }
@@ -81,12 +82,11 @@ fn end_of(source: &Source, mut start: usize, key: &[u8]) -> usize {
 }
 
 /// For a series whose history is too long for one job.
-fn cut_by_time(sources: &[Source], slice: &Slice, columns: usize, limit: usize, out: &mut Vec<Slice>) {
+fn cut_by_time(sources: &[Source], slice: &Slice, costs: Costs, limit: usize, out: &mut Vec<Slice>) {
     let mut marks = Vec::new();
     for (source, positions) in slice.parts.iter().cloned() {
         for position in positions {
-            sources[source]
-                .costs_by_time(position, slice.time, columns, |time, cost| marks.push((time, cost)));
+            costs.by_time(&sources[source], position, slice.time, |time, cost| marks.push((time, cost)));
         }
     }
     marks.sort_unstable();

@@ -9,13 +9,6 @@ use crate::format::{Chunk, TableIndex};
 use crate::memtable::Series;
 use crate::{Segment, Snapshot};
 
-/// Costs are in decoded values. Starting on a run costs about this many,
-const RUN_COST: usize = 16;
-/// and reaching a memtable's row, which is a cache miss, this many.
-const MEMORY_ROW_COST: usize = 8;
-/// A memtable's rows are described to the slicer in lots of this many.
-const MEMORY_ROWS_PER_MARK: usize = 64;
-
 /// Where a table's rows may be.
 #[derive(Clone)]
 pub enum Origin {
@@ -99,46 +92,6 @@ impl Source {
         match self {
             Self::Stored { index, series, .. } => index.key(series[position] as usize),
             Self::Memory { series, .. } => &series[position].key,
-        }
-    }
-
-    /// The cost of reading `columns` columns of one series, or more.
-    #[inline]
-    pub fn cost(&self, position: usize, time: TimeRange, columns: usize) -> usize {
-        if let Self::Memory { snapshot, series } = self {
-            let times = snapshot.times(&series[position]);
-            let rows = if time.covers(series[position].time) {
-                times.len()
-            } else {
-                times.filter(|&at| time.contains(at)).count()
-            };
-            return RUN_COST + rows * (MEMORY_ROW_COST + columns);
-        }
-        let mut total = 0;
-        self.costs_by_time(position, time, columns, |_, cost| total += cost);
-        total
-    }
-
-    /// Calls `mark` with the costs that make up [`Self::cost`], and the time at which each starts.
-    #[inline]
-    pub fn costs_by_time(
-        &self,
-        position: usize,
-        time: TimeRange,
-        columns: usize,
-        mut mark: impl FnMut(i64, usize),
-    ) {
-        match self {
-            Self::Stored { index, series, .. } => {
-                chunks_in(index, series[position] as usize, time).for_each(|(_, chunk)| {
-                    mark(chunk.time.min, (chunk.weight as usize + RUN_COST) * columns.max(1))
-                })
-            }
-            Self::Memory { snapshot, series } => snapshot
-                .times(&series[position])
-                .filter(|&at| time.contains(at))
-                .step_by(MEMORY_ROWS_PER_MARK)
-                .for_each(|at| mark(at, MEMORY_ROWS_PER_MARK * (MEMORY_ROW_COST + columns))),
         }
     }
 }

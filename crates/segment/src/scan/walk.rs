@@ -152,8 +152,9 @@ impl<'a> Walk<'a> {
             if let Place::Stored(chunk) = piece.place
                 && alone
             {
-                let whole = filters.is_empty() && time.covers(view.chunk(chunk).time);
-                if !filter::may_pass(view, chunk, filters)? || sink.glance(view, chunk, whole)? {
+                let passes = filter::foresee(view, chunk, filters)?;
+                let whole = passes == Some(true) && time.covers(view.chunk(chunk).time);
+                if passes == Some(false) || sink.glance(view, chunk, whole)? {
                     return Ok(());
                 }
             }

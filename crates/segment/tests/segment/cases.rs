@@ -11,7 +11,8 @@ use rand::{RngExt, SeedableRng};
 use windlass_base::{ClusterId, ColumnId, ColumnKind, Env, SealError, TableId};
 use windlass_batch::{Rows, RowsBuilder, SeriesKey, Value};
 use windlass_scan::{
-    Column, Comparison, Datum, Literal, Output, Predicate, Scan, SortKey, Test, TimeRange, Top,
+    Aggregate, Column, Comparison, Datum, Function, Literal, Output, Predicate, Scan, SortKey, Test,
+    TimeRange, Top,
 };
 use windlass_segment::{Effort, Engine, RangeReader, SegmentError};
 
@@ -139,6 +140,41 @@ async fn one_field_of_one_device_reads_one_page() {
     shard.segments[0].reader = Arc::new(Counted(shard.segments[0].reader.clone(), bytes.clone()));
     assert_eq!(shard.scan(&scan).await.unwrap().len(), 120);
     assert!(bytes.load(Ordering::Relaxed) < 5000);
+}
+
+#[tokio::test]
+async fn frames_of_long_strings_stay_small() {
+    let (mut shard, mut builder) = (Shard::new(1), RowsBuilder::default());
+    for second in 0..100 {
+        let text = format!("{second:02} ").repeat(100_000);
+        builder.push(TABLE, &key(0), second * SECOND, [(FIELD.id, Value::String(&text))]);
+    }
+    shard.write(builder.finish());
+    for _ in 0..2 {
+        let scan = Scan::rows(TABLE, vec![Column { kind: ColumnKind::String, ..FIELD }]);
+        let (mut execution, mut rows) =
+            (shard.engine.scan(scan, 0..=u64::MAX, shard.segments.clone(), shard.snapshots()), 0);
+        while let Some(frame) = execution.next().await.unwrap() {
+            assert!(frame.bytes() < 5 << 20, "{} bytes", frame.bytes());
+            rows += frame.len();
+        }
+        assert_eq!(rows, 100);
+        shard.flush().await;
+    }
+}
+
+#[tokio::test]
+async fn the_last_value_of_each_device_reads_no_old_page() {
+    let mut shard = shard_of([walks(100, 2, 0..600), walks(100, 2, 600..660)]).await;
+    let aggregates = vec![Aggregate::Of(Function::Last, FIELD)];
+    let scan = Scan {
+        output: Output::Aggregate { group_by: vec![ColumnId(0)], bucket: None, aggregates },
+        ..Scan::rows(TABLE, Vec::new())
+    };
+    let first = shard.scan(&scan).await.unwrap();
+    assert_eq!(first.vectors[2].words, [659 * SECOND as u64; 100]);
+    shard.segments[0].reader = Arc::new(Gone);
+    assert_eq!(shard.scan(&scan).await, Ok(first));
 }
 
 #[tokio::test]
