@@ -9,20 +9,27 @@ use windlass_catalog::{Catalog, TableSchema};
 use windlass_gather::{Query, Reader};
 use windlass_scan::Scan;
 
-use crate::{Error, Frames, Result, SegmentInfo, Source, View};
+use crate::{Answer, Attempt, Error, Frames, Result, SegmentInfo, Source, View};
 
 struct ClusterView {
     query: Query,
     database: DatabaseId,
 }
 
+fn view(query: Query, database: &str) -> Result<Box<dyn View>> {
+    let found = query.catalog().database_named(database).map(|database| database.id);
+    let database = found.ok_or_else(|| Error::DatabaseNotFound(database.into()))?;
+    Ok(Box::new(ClusterView { query, database }))
+}
+
 #[async_trait]
 impl Source for Reader {
     async fn open(&self, database: &str) -> Result<Box<dyn View>> {
-        let query = self.begin().await?;
-        let found = query.catalog().database_named(database).map(|database| database.id);
-        let database = found.ok_or_else(|| Error::DatabaseNotFound(database.into()))?;
-        Ok(Box::new(ClusterView { query, database }))
+        view(self.begin().await?, database)
+    }
+
+    async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Answer> {
+        Reader::read(self, |query| async move { attempt(view(query, database)?).await }).await?
     }
 }
 

@@ -10,13 +10,13 @@ use windlass_base::metrics::Counter;
 use windlass_base::{Budget, Env};
 
 use crate::limits::QueryMemory;
-use crate::parse::Tokens;
+use crate::parse::{Parsed, Tokens};
 use crate::pool::Pool;
 use crate::push::Constants;
 use crate::route::Query;
 use crate::running::{Entry, Running};
-use crate::session::Session;
-use crate::{Answer, Error, Limits, Params, Result, Route, Source, general};
+use crate::session::{Admitted, Session};
+use crate::{Answer, Error, Limits, Params, Result, Route, Source, View, general};
 
 /// A query up to this long and this deep is parsed on the caller's thread, which has little time or stack.
 const INLINE_SQL_BYTES: usize = 16 << 10;
@@ -89,48 +89,65 @@ impl Engine {
 
     /// Starts a query. It sees every write that was acknowledged, on any node, before this call.
     pub async fn query(&self, source: &dyn Source, request: Request) -> Result<Answer> {
-        let tokens = |request: &Request| Tokens::new(&request.sql, Some(&request.params));
-        let run = async |session: Arc<Session>| {
-            if session.request.sql.len() <= INLINE_SQL_BYTES {
-                let tokens = tokens(&session.request)?;
-                if tokens.depth <= INLINE_DEPTH {
-                    return Query::new(tokens.parse()?, session)?.run().await;
-                }
+        let admitted = self.admit(request)?;
+        let (Admitted { request, deadline, .. }, pool) = (&*admitted, &self.shared.pool);
+        let start =
+            |parsed: Arc<Parsed>, view| Query { parsed, session: self.session(&admitted, view) }.run();
+        let work = async {
+            let Some(parsed) = parse_if_small(request)? else {
+                let session = self.session(&admitted, source.open(&request.database).await?);
+                return pool.run(Box::pin(async { large(session, true)?.0.run().await })).await;
+            };
+            // System tables look at the view while their rows are read, which is too late to try again.
+            if parsed.may_read_system_tables() {
+                return Box::pin(start(parsed, source.open(&request.database).await?)).await;
             }
-            let run = async move { Query::new(tokens(&session.request)?.parse()?, session)?.run().await };
-            self.shared.pool.run(Box::pin(run)).await
+            source.read(&request.database, &|view| Box::pin(start(parsed.clone(), view))).await
         };
-        self.within_limits(source, request, run).await
+        timeout_at(*deadline, work).await.map_err(|_| self.shared.late())?
     }
 
     /// Plans a query without running it. If `request` has no parameters, they are all taken as NULL.
     pub async fn describe(&self, source: &dyn Source, request: Request) -> Result<Description> {
-        let describe = async |session: Arc<Session>| {
-            let Request { sql, params, .. } = &*session.request;
-            let mut tokens = Tokens::new(sql, Some(params).filter(|params| **params != Params::default()))?;
-            let parameters = std::mem::take(&mut tokens.placeholders);
-            Ok(Description { schema: Query::new(tokens.parse()?, session)?.schema().await?, parameters })
+        let admitted = self.admit(request)?;
+        let work = async {
+            let session = self.session(&admitted, source.open(&admitted.request.database).await?);
+            let describe = async {
+                let has_params = session.admitted.request.params != Params::default();
+                let (query, parameters) = large(session, has_params)?;
+                Ok(Description { schema: query.schema().await?, parameters })
+            };
+            self.shared.pool.run(Box::pin(describe)).await
         };
-        self.within_limits(source, request, |session| self.shared.pool.run(describe(session))).await
+        timeout_at(admitted.deadline, work).await.map_err(|_| self.shared.late())?
     }
 
-    async fn within_limits<T, F: Future<Output = Result<T>>>(
-        &self,
-        source: &dyn Source,
-        request: Request,
-        work: impl FnOnce(Arc<Session>) -> F,
-    ) -> Result<T> {
+    fn admit(&self, request: Request) -> Result<Arc<Admitted>> {
         let Shared { env, running, memory, limits, .. } = &*self.shared;
         let (request, now, deadline) = (Arc::new(request), env.wall_nanos(), Instant::now() + limits.time);
         let memory: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(memory, limits.query_memory_bytes));
         let _ticket =
             running.admit(Entry { request: request.clone(), started: now, memory: memory.clone() })?;
-        let work = async {
-            let (view, engine) = (source.open(&request.database).await?, self.shared.clone());
-            let (route, constants) = (self.route, Constants { now });
-            work(Arc::new(Session { _ticket, engine, request, view, route, constants, memory, deadline }))
-                .await
-        };
-        timeout_at(deadline, work).await.map_err(|_| self.shared.late())?
+        Ok(Arc::new(Admitted { request, constants: Constants { now }, memory, deadline, _ticket }))
     }
+
+    fn session(&self, admitted: &Arc<Admitted>, view: Box<dyn View>) -> Arc<Session> {
+        Arc::new(Session { engine: self.shared.clone(), route: self.route, admitted: admitted.clone(), view })
+    }
+}
+
+fn parse_if_small(request: &Request) -> Result<Option<Arc<Parsed>>> {
+    if request.sql.len() > INLINE_SQL_BYTES {
+        return Ok(None);
+    }
+    let tokens = Tokens::new(&request.sql, Some(&request.params))?;
+    (tokens.depth <= INLINE_DEPTH).then(|| Parsed::new(tokens.parse()?)).transpose()
+}
+
+/// Parses a query of any size, and lists its parameters. Its tree must be made and dropped on the pool.
+fn large(session: Arc<Session>, with_params: bool) -> Result<(Query, Vec<String>)> {
+    let request = &session.admitted.request;
+    let mut tokens = Tokens::new(&request.sql, with_params.then_some(&request.params))?;
+    let parameters = std::mem::take(&mut tokens.placeholders);
+    Ok((Query { parsed: Parsed::new(tokens.parse()?)?, session }, parameters))
 }

@@ -43,5 +43,5 @@ pub use limits::Limits;
 pub use params::Params;
 pub use parse::MAX_SQL_BYTES;
 pub use route::Route;
-pub use source::{Frames, SegmentInfo, Source, View};
+pub use source::{Attempt, Frames, SegmentInfo, Source, View};
 pub use table::{CATALOG, SCHEMA, full_schema};

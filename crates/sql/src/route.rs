@@ -10,7 +10,7 @@ use windlass_catalog::TableSchema;
 use crate::answer::Batches;
 use crate::direct::{self, Direct, Simple};
 use crate::general::{self, Names, Physical, Plain};
-use crate::parse::Survey;
+use crate::parse::Parsed;
 use crate::session::{Session, unsettled};
 use crate::{Answer, Frames, Result, explain};
 
@@ -32,30 +32,20 @@ pub enum Route {
     Unassisted,
 }
 
-/// A parsed query.
+/// A parsed query, and the view that it is to read.
 pub(crate) struct Query {
-    statement: Statement,
-    survey: Survey,
-    session: Arc<Session>,
+    pub parsed: Arc<Parsed>,
+    pub session: Arc<Session>,
 }
 
 impl Query {
-    pub fn new(statement: Statement, session: Arc<Session>) -> Result<Self> {
-        Ok(Self { survey: Survey::of(&statement)?, statement, session })
-    }
-
     pub async fn schema(&self) -> Result<SchemaRef> {
-        if let Statement::Explain { .. } = self.statement {
+        if let Statement::Explain { .. } = self.parsed.statement {
             return Ok(explain::schema());
         }
         Ok(match self.bind().await? {
             Some(mut direct) => direct.schemas().0,
-            None => {
-                Plain::new(
-                    general::plan(&self.statement, &self.survey, &self.session).await?.schema().inner(),
-                )
-                .0
-            }
+            None => Plain::new(general::plan(&self.parsed, &self.session).await?.schema().inner()).0,
         })
     }
 
@@ -75,7 +65,7 @@ impl Query {
     }
 
     pub async fn bind(&self) -> Result<Option<Direct>> {
-        let Self { statement, survey, session } = self;
+        let (Parsed { statement, survey }, session) = (&*self.parsed, &self.session);
         let Some(query) = Simple::of(statement).filter(|_| session.route == Route::Best) else {
             return Ok(None);
         };
@@ -106,8 +96,9 @@ impl Query {
     }
 
     async fn run_general(mut self) -> Result<Answer> {
-        if let Statement::Explain { statement, analyze, .. } = self.statement {
-            self.statement = *statement;
+        if let Statement::Explain { statement, analyze, .. } = &self.parsed.statement {
+            let analyze = *analyze;
+            self.parsed = Parsed::new(Statement::clone(statement))?;
             let report = explain::report(&self, analyze).await?;
             return Ok(self.answer(report.schema(), stream::iter([Ok(report)]).boxed(), Vec::new()));
         }
@@ -119,7 +110,7 @@ impl Query {
     }
 
     pub async fn plan_general(&self) -> Result<Physical> {
-        let plan = general::plan(&self.statement, &self.survey, &self.session).await?;
+        let plan = general::plan(&self.parsed, &self.session).await?;
         Ok(Physical::new(&plan, &self.session).await?)
     }
 
@@ -135,11 +126,11 @@ impl Query {
 
     /// The query counts as running, and keeps its snapshots, until its last batch is computed.
     fn on_pool(&self, batches: Batches) -> Batches {
-        let (Session { engine, deadline, .. }, session) = (&*self.session, self.session.clone());
+        let (Session { engine, admitted, .. }, session) = (&*self.session, self.session.clone());
         let batches = batches.inspect(move |_| {
             let _running = &session;
         });
-        engine.pool.stream(batches.boxed(), *deadline, engine.late())
+        engine.pool.stream(batches.boxed(), admitted.deadline, engine.late())
     }
 
     fn answer(&self, schema: SchemaRef, batches: Batches, tables: Vec<Arc<TableSchema>>) -> Answer {

@@ -11,16 +11,21 @@ use crate::push::Constants;
 use crate::running::Ticket;
 use crate::{Error, Frames, Request, Result, Route, View};
 
-/// The query counts as running, and keeps its view of the data, until this is dropped.
-pub(crate) struct Session {
-    pub _ticket: Ticket,
-    pub engine: Arc<Shared>,
+/// A query that counts as running until this is dropped.
+pub(crate) struct Admitted {
     pub request: Arc<Request>,
-    pub view: Box<dyn View>,
-    pub route: Route,
     pub constants: Constants,
     pub memory: Arc<dyn MemoryPool>,
     pub deadline: Instant,
+    pub _ticket: Ticket,
+}
+
+/// One attempt at a query, which keeps its view of the data until this is dropped.
+pub(crate) struct Session {
+    pub admitted: Arc<Admitted>,
+    pub engine: Arc<Shared>,
+    pub route: Route,
+    pub view: Box<dyn View>,
 }
 
 impl Session {

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use windlass_catalog::{Catalog, TableSchema};
 pub use windlass_gather::message::SegmentInfo;
 use windlass_scan::{Frame, Scan};
 
-use crate::Result;
+use crate::{Answer, Result};
+
+/// Starts a query. By the time it returns, it has asked the view for all that its answer depends on.
+pub type Attempt<'a> = dyn Fn(Box<dyn View>) -> BoxFuture<'a, Result<Answer>> + Sync + 'a;
 
 /// The partial results of one scan, from all of its shards. Dropping them cancels it.
 pub type Frames = BoxStream<'static, Result<Frame>>;
@@ -18,6 +22,12 @@ pub type Frames = BoxStream<'static, Result<Frame>>;
 pub trait Source: Send + Sync {
     /// A view that holds every write acknowledged before this call.
     async fn open(&self, database: &str) -> Result<Box<dyn View>>;
+
+    /// As [`Self::open`] followed by `attempt`. It may save time by trying a view that it has yet to prove
+    /// current, and then try again if that was not.
+    async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Answer> {
+        attempt(self.open(database).await?).await
+    }
 }
 
 /// One query's view of one database.

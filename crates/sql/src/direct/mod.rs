@@ -97,7 +97,7 @@ async fn sort(
         let ranking = lexsort_to_indices(&order.iter().map(key).collect::<Vec<_>>(), keep)?;
         Ok((all, ranking))
     };
-    let memory = MemoryConsumer::new("ORDER BY").register(&session.memory);
+    let memory = MemoryConsumer::new("ORDER BY").register(&session.admitted.memory);
     let (mut held, mut count) = (Vec::new(), 0);
     while let Some(batch) = rows.try_next().await? {
         // Once as it arrives, and once joined to the others.

@@ -81,7 +81,7 @@ impl Fetch {
     /// Merges partial results, asking again for a top list that may have left out a tie.
     async fn complete(mut self, mut frames: Frames, session: Arc<Session>) -> Result<Frames> {
         loop {
-            let memory = MemoryConsumer::new("merging scan results").register(&session.memory);
+            let memory = MemoryConsumer::new("merging scan results").register(&session.admitted.memory);
             let (mut merger, width) = (Merger::new(&self.scan.output), self.scan.output.kinds().len());
             let mut widest_row = 0;
             while let Some(frame) = frames.try_next().await? {

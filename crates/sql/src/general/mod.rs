@@ -19,14 +19,13 @@ use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder}
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::planner::SqlToRel;
-use datafusion::sql::sqlparser::ast::Statement;
 use futures::future::try_join_all;
 pub(crate) use names::Names;
 pub(crate) use physical::Physical;
 pub(crate) use plain::Plain;
 
 use crate::functions::{self, Buckets};
-use crate::parse::{Survey, read_only};
+use crate::parse::{Parsed, read_only};
 use crate::push::Constants;
 use crate::session::Session;
 use crate::table::{CATALOG, SCHEMA, full_schema, named_schema};
@@ -62,14 +61,11 @@ pub(crate) fn shared_state() -> SessionState {
 }
 
 /// Loads the tables that `statement` names, and plans it.
-pub(crate) async fn plan(
-    statement: &Statement,
-    survey: &Survey,
-    session: &Arc<Session>,
-) -> Result<LogicalPlan> {
+pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<LogicalPlan> {
+    let Parsed { statement, survey } = parsed;
     let tables = try_join_all(survey.tables.iter().map(|name| session.view.table(name))).await?;
     let tables: Vec<_> = tables.into_iter().flatten().collect();
-    let (mut names, constants) = (Names::new(session), session.constants);
+    let (mut names, constants) = (Names::new(session), session.admitted.constants);
     let push_down = session.route != Route::Unassisted;
     for table in &tables {
         let schema = if survey.uses_every_column || !push_down {

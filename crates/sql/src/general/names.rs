@@ -28,7 +28,12 @@ pub(crate) struct Names<'a> {
 
 impl<'a> Names<'a> {
     pub fn new(session: &'a Arc<Session>) -> Self {
-        Self { session, state: &session.engine.state, now: session.constants.now, tables: BTreeMap::new() }
+        Self {
+            session,
+            state: &session.engine.state,
+            now: session.admitted.constants.now,
+            tables: BTreeMap::new(),
+        }
     }
 }
 

@@ -55,8 +55,10 @@ impl Physical {
             *scan.opened.lock() = Some(frames);
         }
         let state = &session.engine.state;
-        let runtime =
-            RuntimeEnv { memory_pool: session.memory.clone(), ..RuntimeEnv::clone(state.runtime_env()) };
+        let runtime = RuntimeEnv {
+            memory_pool: session.admitted.memory.clone(),
+            ..RuntimeEnv::clone(state.runtime_env())
+        };
         let context = TaskContext::new(
             None,
             String::new(),

@@ -5,6 +5,8 @@ mod show;
 mod size;
 mod survey;
 
+use std::sync::Arc;
+
 use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -77,6 +79,22 @@ impl Tokens {
             (Some(_), false) => Err(Error::Invalid("send one SQL statement at a time".into())),
             (None, _) => Err(Error::Invalid("the query is empty".into())),
         }
+    }
+}
+
+/// A statement and what it refers to.
+pub(crate) struct Parsed {
+    pub statement: Statement,
+    pub survey: Survey,
+}
+
+impl Parsed {
+    pub fn new(statement: Statement) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self { survey: Survey::of(&statement)?, statement }))
+    }
+
+    pub fn may_read_system_tables(&self) -> bool {
+        crate::system::schemas().any(|schema| self.survey.words.contains(schema))
     }
 }
 

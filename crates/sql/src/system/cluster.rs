@@ -108,7 +108,7 @@ fn shards(session: Arc<Session>, _: &[Expr]) -> Rows {
                 end,
             ]
         };
-        let database = catalog.database_named(&session.request.database);
+        let database = catalog.database_named(&session.admitted.request.database);
         Ok(database.iter().flat_map(|database| database.shards()).map(row).collect())
     })
 }
@@ -135,16 +135,16 @@ fn segments(session: Arc<Session>, _: &[Expr]) -> Rows {
 fn queries(session: Arc<Session>, _: &[Expr]) -> Rows {
     all_at_once(async move {
         let running = session.engine.running.list().into_iter();
-        let rows = running.filter(|(_, query)| query.request.database == session.request.database).map(
-            |(id, query)| {
+        let rows = running
+            .filter(|(_, query)| query.request.database == session.admitted.request.database)
+            .map(|(id, query)| {
                 vec![
                     number(id),
                     query.request.sql.as_str().into(),
                     time(query.started),
                     number(query.memory.reserved() as u64),
                 ]
-            },
-        );
+            });
         Ok(rows.collect())
     })
 }

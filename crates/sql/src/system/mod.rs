@@ -35,6 +35,10 @@ fn definitions() -> impl Iterator<Item = &'static Definition> {
     information_schema::TABLES.iter().chain(&cluster::TABLES)
 }
 
+pub(crate) fn schemas() -> impl Iterator<Item = &'static str> {
+    definitions().map(|table| table.schema)
+}
+
 fn all_at_once(rows: impl Future<Output = Result<Vec<Vec<ScalarValue>>>> + Send + 'static) -> Rows {
     stream::once(rows).boxed()
 }
