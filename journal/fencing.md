@@ -67,5 +67,6 @@ resent the overwrite and repaired the damage. It now reads in between.
 | One fast put on a metered store lifted the budget but not its debt, stalling writes for 17 s | Simulation | The debt is capped by the current price |
 | A hedged put that landed after its slot was trimmed stayed for the life of the node | Simulation, which demands an empty WAL after healing | Each node lists its own WAL every 4 minutes |
 | At 30 million points a second, copies of slow puts added to the overload that made them slow | The run on many machines | A put is copied only at four times the usual latency, and one in ten at most |
+| A write that an old owner put *after* its successor had acknowledged another got 504, and a second takeover replayed it below that one: half of its line showed, for good. The starting design has this flaw | Simulation, once in about 30,000 seeds | A claim records where the old WAL ends. It costs one listing before the first write |
 | A late copy of a scan's first request could restart a closed cursor, and the asker would mix pages of two snapshots | Reading | Pages carry a random run number |
 | New series were not counted against the memory bound; a batch of them takes six times its size | Reading the memtable | The memtable's own figure tops up the reservation |

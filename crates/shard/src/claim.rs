@@ -12,6 +12,7 @@ use crate::Error;
 use crate::error::Fenced;
 use crate::layout::manifest_key;
 use crate::manifest::{Manifest, Unflushed};
+use crate::wal::Survey;
 
 /// A manifest, and the version under which the store holds it.
 #[derive(Clone, Debug)]
@@ -61,8 +62,13 @@ impl Manifests<'_> {
         Ok(Some(Stored { manifest: next, version }))
     }
 
-    /// Adds a tenure to a shard's manifest. After an error the call may be repeated.
-    pub async fn claim(self, shard: &Shard, tenure: Unflushed) -> Result<Result<Stored, Fenced>, Error> {
+    /// Adds a tenure to a shard's manifest, and marks where the one before ends. After an error the call may be repeated.
+    pub async fn claim(
+        self,
+        shard: &Shard,
+        tenure: Unflushed,
+        wals: &Survey,
+    ) -> Result<Result<Stored, Fenced>, Error> {
         loop {
             let (mut next, base) = self.read_or_inherit(shard.id, &shard.ancestors).await?;
             // A node that slept through its whole tenure must not put itself after its successor.
@@ -71,6 +77,9 @@ impl Manifests<'_> {
             }
             if let Some(version) = base.clone().filter(|_| next.claimed() == Some(tenure.epoch)) {
                 return Ok(Ok(Stored { manifest: next, version }));
+            }
+            for earlier in next.tenures.iter_mut().filter(|earlier| earlier.until.is_none()) {
+                earlier.until = Some(wals.end(earlier.incarnation, earlier.from).await?);
             }
             next.tenures.push(tenure);
             if let Some(stored) = self.write(base.as_ref(), next).await? {

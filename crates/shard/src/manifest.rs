@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! object   seal | shard | counter | sealed | count | tenures | count | segments
-//! tenure   shard | epoch | incarnation | first slot
+//! tenure   shard | epoch | incarnation | first slot | has ended | [end slot]
 //! segment  shard | epoch | summary
 //! ```
 //!
@@ -41,6 +41,10 @@ pub(crate) struct Unflushed {
     pub incarnation: Incarnation,
     /// No earlier slot matters.
     pub from: Slot,
+    /// Set by the next claim: this slot and later ones are never replayed. An owner that has not heard of
+    /// its tenure's end still puts batches, and those may have been sent after its successor acknowledged
+    /// a write, below which a later replay would rank them.
+    pub until: Option<Slot>,
 }
 
 /// One segment.
@@ -101,11 +105,18 @@ impl Unflushed {
         out.put_varint(self.epoch);
         out.put_varint(self.incarnation);
         out.put_varint(self.from.0);
+        out.put_option(self.until, |out, until| out.put_varint(until.0));
     }
 
     fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let (shard, epoch, incarnation) = (input.varint()?, input.varint()?, input.varint()?);
-        Ok(Self { shard, epoch, incarnation, from: Slot(input.varint()?) })
+        Ok(Self {
+            shard,
+            epoch,
+            incarnation,
+            from: Slot(input.varint()?),
+            until: input.option(Reader::varint)?.map(Slot),
+        })
     }
 }
 

@@ -1,6 +1,7 @@
 //! Taking shards over. A crash, a planned move and a split all come here.
 //!
-//! 1. Claim the manifest. The old owner can flush no more, and this node takes writes.
+//! 1. Claim the manifest, noting where the old owner's WAL ends. It can flush no more, and this node
+//!    takes writes.
 //! 2. Replay the earlier tenures' WALs into buffers that rank below the new writes.
 //! 3. Check that the tenure still lasts. A successor may have flushed and let the old WALs be deleted
 //!    while this node was reading them, and then the replay has missed acknowledged writes.
@@ -18,7 +19,7 @@ use crate::error::{Fenced, insist};
 use crate::manifest::Unflushed;
 use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
-use crate::wal::replay;
+use crate::wal::{Survey, replay};
 use crate::{compact, flush, sweep};
 
 /// How long a claimed shard waits for others' claims, so as to share their replay.
@@ -26,7 +27,9 @@ const GATHER_CLAIMS: Duration = Duration::from_millis(300);
 
 /// Takes over shards that were assigned together, and so mostly come from one earlier owner.
 pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
-    let spawn_claim = |tenure: Arc<Tenure>| tenure.env.spawn(claim(owner.clone(), tenure.clone()));
+    let wals = Arc::new(Survey::new(owner.bucket.clone()));
+    let spawn_claim =
+        |tenure: Arc<Tenure>| tenure.env.spawn(claim(owner.clone(), tenure.clone(), wals.clone()));
     let claims: FuturesUnordered<_> = tenures.into_iter().map(spawn_claim).collect();
     let mut claims = claims.filter_map(|claimed| std::future::ready(claimed.ok().and_then(Result::ok)));
     while let Some(first) = claims.next().await {
@@ -34,16 +37,20 @@ pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
         while let Ok(Some(next)) = timeout_at(deadline, claims.next()).await {
             group.push(next);
         }
-        owner.env.spawn(recover(owner.clone(), group));
+        owner.env.spawn(recover(owner.clone(), group, wals.clone()));
     }
 }
 
 /// Returns the earlier tenures.
-async fn claim(owner: Arc<Owner>, tenure: Arc<Tenure>) -> Result<(Arc<Tenure>, Vec<Unflushed>), Fenced> {
+async fn claim(
+    owner: Arc<Owner>,
+    tenure: Arc<Tenure>,
+    wals: Arc<Survey>,
+) -> Result<(Arc<Tenure>, Vec<Unflushed>), Fenced> {
     let shard = &tenure.shard;
     let from = owner.holds.lock().next();
-    let mine = Unflushed { shard: shard.id, epoch: shard.epoch, incarnation: owner.me, from };
-    let claim = || owner.manifests(shard.database).claim(shard, mine);
+    let mine = Unflushed { shard: shard.id, epoch: shard.epoch, incarnation: owner.me, from, until: None };
+    let claim = || owner.manifests(shard.database).claim(shard, mine, &wals);
     let stored = {
         let _turn = owner.claims.acquire().await;
         insist(&owner.env, &format!("claim shard {}", shard.id), claim).await
@@ -54,12 +61,12 @@ async fn claim(owner: Arc<Owner>, tenure: Arc<Tenure>) -> Result<(Arc<Tenure>, V
     Ok((tenure, earlier))
 }
 
-async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>) {
+async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>, wals: Arc<Survey>) {
     let all_ended = futures::future::join_all(group.iter().map(|(tenure, _)| tenure.env.cancelled()));
     tokio::select! {
         biased;
         _ = all_ended => return,
-        () = replay::run(&owner, &group) => {}
+        () = replay::run(&owner, &wals, &group) => {}
     }
     // The log is a stricter witness than the manifest: whoever claims or drops a shard does so after an
     // entry that ends this tenure. And one read of it serves the whole group.

@@ -14,7 +14,9 @@ mod holds;
 mod pace;
 mod queue;
 pub(crate) mod replay;
+mod survey;
 pub(crate) mod writer;
 
 pub(crate) use holds::Holds;
 pub(crate) use queue::{Queue, Waiting};
+pub(crate) use survey::Survey;

@@ -1,6 +1,7 @@
 //! Reading earlier owners' WALs.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, future, stream};
@@ -8,10 +9,11 @@ use windlass_base::{Epoch, HashMap, Incarnation, Sequence, ShardId};
 use windlass_batch::Rows;
 use windlass_segment::WriteOrder;
 
+use super::Survey;
 use super::format::{self, Identity};
 use crate::Error;
 use crate::error::insist;
-use crate::layout::{Slot, parse_wal_key, wal_directory, wal_key};
+use crate::layout::{Slot, wal_key};
 use crate::manifest::Unflushed;
 use crate::owner::Owner;
 use crate::tenure::{Tenure, memory_cost};
@@ -19,27 +21,28 @@ use crate::tenure::{Tenure, memory_cost};
 /// How many objects of one WAL are fetched at once.
 const GETS_AT_ONCE: usize = 32;
 
-/// For each earlier tenure, who wants its batches and from which slot. Both children of a split may.
-type Wanted<'a> = HashMap<(ShardId, Epoch), Vec<(&'a Tenure, Slot)>>;
+/// For each earlier tenure, who wants its batches and of which slots. Both children of a split may.
+type Wanted<'a> = HashMap<(ShardId, Epoch), Vec<(&'a Tenure, Range<Slot>)>>;
 
 /// Adds to each tenure what its predecessors left unflushed. However many shards a dead node had, each of
 /// its objects is read once.
-pub(crate) async fn run(owner: &Owner, tenures: &[(Arc<Tenure>, Vec<Unflushed>)]) {
+pub(crate) async fn run(owner: &Owner, wals: &Survey, tenures: &[(Arc<Tenure>, Vec<Unflushed>)]) {
     let mut by_wal = BTreeMap::<Incarnation, Wanted<'_>>::new();
     for (heir, earlier) in tenures {
-        for Unflushed { shard, epoch, incarnation, from } in earlier.iter().copied() {
-            by_wal.entry(incarnation).or_default().entry((shard, epoch)).or_default().push((heir, from));
+        for Unflushed { shard, epoch, incarnation, from, until } in earlier.iter().copied() {
+            let slots = from..until.expect("a claim ends the tenures before it");
+            by_wal.entry(incarnation).or_default().entry((shard, epoch)).or_default().push((heir, slots));
         }
     }
-    future::join_all(by_wal.iter().map(|(&incarnation, wanted)| replay(owner, incarnation, wanted))).await;
+    future::join_all(by_wal.iter().map(|(&incarnation, wanted)| replay(owner, wals, incarnation, wanted)))
+        .await;
 }
 
-async fn replay(owner: &Owner, incarnation: Incarnation, wanted: &Wanted<'_>) {
-    let first = wanted.values().flatten().map(|&(_, from)| from).min().unwrap_or(Slot::FIRST);
-    let (directory, before) =
-        (wal_directory(incarnation), wal_key(incarnation, Slot(first.0.saturating_sub(1))));
-    let listed = insist(&owner.env, "list a WAL", || owner.bucket.list(&directory, Some(&before))).await;
-    let slots: Vec<Slot> = listed.iter().filter_map(|listed| Some(parse_wal_key(&listed.key)?.1)).collect();
+async fn replay(owner: &Owner, wals: &Survey, incarnation: Incarnation, wanted: &Wanted<'_>) {
+    let ranges = wanted.values().flatten().map(|(_, slots)| slots.clone()).filter(|slots| !slots.is_empty());
+    let Some(span) = ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) else { return };
+    let mut slots = insist(&owner.env, "list a WAL", || wals.slots(incarnation, span.start)).await;
+    slots.retain(|slot| span.contains(slot));
     let replay_slot = |slot| async move {
         let id = Identity { cluster: owner.cluster, incarnation, slot };
         let what = format!("replay {}", wal_key(incarnation, slot));
@@ -64,7 +67,7 @@ async fn read<'a>(
     for (entry, position) in format::decode_index(id, &object.body)?.into_iter().zip(0..) {
         let order = WriteOrder { epoch: entry.epoch, slot: id.slot.0, position };
         let heirs = wanted.get(&(entry.shard, entry.epoch)).into_iter().flatten();
-        for &(heir, _) in heirs.filter(|&&(_, from)| id.slot >= from) {
+        for &(heir, _) in heirs.filter(|(_, slots)| slots.contains(&id.slot)) {
             batches.push((heir, order, entry.stamp, entry.rows(&object.body)?));
         }
     }

@@ -117,16 +117,16 @@ async fn an_owner_whose_replay_was_overtaken_does_not_answer() {
     let table = cluster.table("db", &a).await;
     cluster.write(table, &[(1, 1, 1)]).await;
     cluster.kill(&a).await;
-    b.link.hold("list wal/");
+    b.link.hold("get wal/");
     cluster.hand(table, &b).await;
     let query = cluster.reader().begin().await.unwrap();
     cluster.deafen(&b).await;
     cluster.hand(table, &c).await;
     pass(120).await;
     assert_eq!(cluster.keys("wal/").await, [""; 0]);
-    b.link.release("list wal/");
+    b.link.release("get wal/");
     pass(11).await;
-    let answer = tokio::spawn(async move { points(query.scan(table.database, scan(table)).await?).await });
+    let answer = b.env.spawn(async move { points(query.scan(table.database, scan(table)).await?).await });
     settle().await;
     cluster.undeafen(&b);
     assert_eq!(answer.await.unwrap(), Ok::<_, Error>(vec![(1, 1, 1)]));
@@ -219,4 +219,21 @@ async fn puts_that_land_and_report_failure_count_once() {
     cluster.hand(table, &b).await;
     assert_eq!(cluster.read(table).await, [(1, 1, 1)]);
     assert_eq!(b.shards.segment_infos().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_an_old_owner_puts_after_the_claim_is_never_replayed() {
+    let cluster = Cluster::new().await;
+    let (a, b, c) = (cluster.node("a").await, cluster.node("b").await, cluster.node("c").await);
+    let table = cluster.table("db", &a).await;
+    let late = cluster.batch(table, &cluster.shard(table), &[(1, 1, 2), (2, 1, 2)]);
+    cluster.deafen(&a).await;
+    cluster.hand(table, &b).await;
+    cluster.write(table, &[(1, 1, 1)]).await;
+    let _unanswered = cluster.send(&a, &late);
+    settle().await;
+    assert_eq!(cluster.keys(&format!("wal/{}/", a.id())).await.len(), 1);
+    cluster.kill(&b).await;
+    cluster.hand(table, &c).await;
+    assert_eq!(cluster.read(table).await, [(1, 1, 1)]);
 }

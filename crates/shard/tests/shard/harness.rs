@@ -6,8 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tokio::task::JoinHandle;
-use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, TableId};
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, TableId, Task};
 use windlass_batch::{Batch, BatchId, RowsBuilder, SeriesKey, Value, Verdict, WriteReply, WriteRequest};
 use windlass_blob::{Backend, Bucket, MemoryBackend};
 use windlass_catalog::{Change, Position, Shard};
@@ -173,11 +172,11 @@ impl Cluster {
         }
     }
 
-    pub fn send(&self, to: &Node, batch: &Batch) -> JoinHandle<Verdict> {
+    pub fn send(&self, to: &Node, batch: &Batch) -> Task<Verdict> {
         self.send_above(&to.name, batch, BatchId(0))
     }
 
-    pub fn send_above(&self, to: &str, batch: &Batch, low_water: BatchId) -> JoinHandle<Verdict> {
+    pub fn send_above(&self, to: &str, batch: &Batch, low_water: BatchId) -> Task<Verdict> {
         let request = WriteRequest {
             receiver: self.client.id(),
             waited: Duration::ZERO,
@@ -185,7 +184,7 @@ impl Cluster {
             batches: vec![batch.clone()],
         };
         let (network, to) = (self.client.network.clone(), to.into());
-        tokio::spawn(async move {
+        self.env.spawn(async move {
             let reply = network.call(&to, Service::Write, request.encode()).await.unwrap();
             WriteReply::decode(&reply).unwrap().verdicts[0]
         })
@@ -204,10 +203,10 @@ impl Cluster {
         Reader::new(&self.client.env, self.client.network.clone(), self.client.log.clone())
     }
 
-    pub fn try_read(&self, table: Table) -> JoinHandle<Result<Vec<Point>, Error>> {
+    pub fn try_read(&self, table: Table) -> Task<Result<Vec<Point>, Error>> {
         let reader = self.reader();
         let attempt = move |query: Query| async move { query.scan(table.database, scan(table)).await };
-        tokio::spawn(async move { points(reader.read(attempt).await??).await })
+        self.env.spawn(async move { points(reader.read(attempt).await??).await })
     }
 
     pub async fn read(&self, table: Table) -> Vec<Point> {
