@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use tokio::time::{Instant, timeout};
 use windlass_base::ColumnKind;
 use windlass_catalog::{Change, Intent, Refusal, TableSchema};
-use windlass_gather::Error;
+use windlass_gather::{Error, Query};
 use windlass_ingest::{Outcome, Precision, WriteOptions};
 use windlass_log::{CommitError, LogError};
 use windlass_node::Session;
@@ -59,9 +59,12 @@ impl Sim {
     pub async fn read(&self, node: NodeId, table: Table) -> Result<Contents, Error> {
         let start = self.tick();
         tracing::info!(target: "sim", "query {start} to node {node}: {table}");
-        let grouped = self.world.chance(0.3);
-        let answer =
-            self.on(node, move |session| timeout(CLIENT_TIMEOUT, query(session, table, grouped))).await;
+        let (grouped, overlapped) = (self.world.chance(0.3), self.world.chance(0.7));
+        let ask = async move |session: Arc<Session>| match overlapped {
+            true => session.reader.read(|query| select(query, table, grouped)).await?,
+            false => select(session.reader.begin().await?, table, grouped).await,
+        };
+        let answer = self.on(node, async move |session| timeout(CLIENT_TIMEOUT, ask(session)).await).await;
         let answer =
             answer.and_then(Result::ok).unwrap_or_else(|| Err(Error::Unavailable("no answer".into())));
         tracing::info!(target: "sim", "query {start}: {:?}", answer.as_ref().map(|contents| contents.rows.len()));
@@ -129,8 +132,7 @@ async fn remove(session: Arc<Session>, database: &str, table: Option<&str>) -> R
 
 /// `SELECT *`, planned as the SQL engine plans it. If `grouped`, the same rows come by way of partial
 /// aggregates: sums over each series and nanosecond, in which a point counted twice would show.
-async fn query(session: Arc<Session>, table: Table, grouped: bool) -> Result<Contents, Error> {
-    let query = session.reader.begin().await?;
+async fn select(query: Query, table: Table, grouped: bool) -> Result<Contents, Error> {
     let Some(database) = query.catalog().database_named(table.database) else {
         return Ok(Contents::default());
     };

@@ -248,3 +248,21 @@ fn drops_do_not_starve_writes_to_other_tables() {
         assert_eq!(write.await.unwrap(), SAVED);
     });
 }
+
+/// B acknowledges a write. A, which has not heard of the move, then logs a later one for the same point
+/// and dies. Were the next owner to replay it, half of its line would lose to the earlier write.
+#[test]
+fn a_write_that_lands_in_an_ended_tenure_is_not_replayed_under_a_later_one() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let place = Place { series: 0, time: 1 };
+        assert_eq!(it.write(A, vec![it.line(TABLE, place, &["kw", "rpm"])], true).await, SAVED);
+        let _deaf = it.deafen(A);
+        it.move_to(B).await;
+        it.save(RECEIVER, 1).await;
+        assert_ne!(it.write(A, vec![it.line(TABLE, place, &["kw", "rpm"])], true).await, SAVED);
+        it.kill(A);
+        it.move_to(RECEIVER).await;
+        it.look().await;
+    });
+}
