@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::TcpListener;
+use std::net::SocketAddr;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -27,6 +28,9 @@ const DRAIN_GRACE: Duration = Duration::from_millis(300);
 /// The longest wait for the requests in flight after that.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A whole fleet may connect at once, and a dropped attempt is repeated only a second later.
+const BACKLOG: u32 = 4096;
+
 const WATCH_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn serve(args: Args) -> anyhow::Result<()> {
@@ -37,8 +41,7 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     let layout = peers.roster().layout;
     let groups = layout.groups_on(peers.me).map(|id| Ok((id, Group::open(id, &args.dir, &peers)?)));
     let router = Arc::new(Router::new(peers.clone(), groups.collect::<anyhow::Result<BTreeMap<_, _>>>()?));
-    let listener =
-        TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
+    let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
     tracing::info!("store process {} listens on {}", peers.me, args.listen);
 
     let front = Front::new(&args, router.clone(), tls);
@@ -82,6 +85,13 @@ fn prepare(args: &Args) -> anyhow::Result<File> {
     let lock = File::create(args.dir.join("lock")).with_context(|| format!("cannot write in {dir}"))?;
     lock.try_lock().with_context(|| format!("another store process is using {dir}"))?;
     Ok(lock)
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
 }
 
 async fn run_groups(router: Arc<Router>) -> anyhow::Result<()> {

@@ -4,12 +4,13 @@
 //! to repeat a conditional put. What this adds is the choice of endpoint, and leaving a silent one early.
 
 mod args;
+mod liveness;
 mod routes;
 mod transport;
 
 use std::fmt::Write;
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -22,11 +23,11 @@ use object_store::{
 use parking_lot::Mutex;
 use reqwest::{StatusCode, Url};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
 
 pub use self::args::S3Args;
+use self::liveness::Liveness;
 use self::routes::Routes;
-use self::transport::{Transport, observe};
+use self::transport::{Seen, Transport, observe};
 use crate::{Backend, BackendError, Condition, Listed, Object, StoreError, Version};
 
 /// In a response from `windlass store`: the HOST:PORT of the process that leads the key's group.
@@ -36,12 +37,17 @@ pub const LEADER_HEADER: &str = "x-windlass-leader";
 /// header is, and `windlass store` checks it.
 pub const CHECKSUM_METADATA: &str = "xxh3";
 
-/// While a request waits, its endpoint is asked this often whether it is alive, and has this long to say so.
-const PROBE_EVERY: Duration = Duration::from_millis(250);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Requests in flight to one endpoint, in each lane. Each is a connection, and when the store slows down every
+/// node fills its lanes, so this bounds the store's load and descriptors.
+const LANE_WIDTH: usize = 16;
 
-/// Each request in flight is a connection. Without a bound, a stalled store would use up a node's descriptors.
-const MAX_REQUESTS_PER_ENDPOINT: usize = 200;
+/// The same where one endpoint stands for a whole service, such as S3.
+const SOLE_LANE_WIDTH: usize = 128;
+
+/// Acknowledgements wait for the catalog and the WAL, so those do not queue behind segments or each other.
+fn lane(key: &str) -> usize {
+    ["catalog/", "wal/"].iter().position(|prefix| key.starts_with(prefix)).unwrap_or(2)
+}
 
 /// The unit that `windlass store` places on a group: up to two folders of a key.
 ///
@@ -57,14 +63,13 @@ struct Endpoint {
     url: String,
     address: String,
     store: AmazonS3,
-    room: Semaphore,
-    /// When the latest probe ended, and whether it was answered. Waiting requests share probes.
-    probed: tokio::sync::Mutex<Option<(Instant, bool)>>,
+    lanes: [Semaphore; 3],
 }
 
 pub struct S3 {
     endpoints: Vec<Endpoint>,
     routes: Mutex<Routes>,
+    liveness: Liveness,
     transport: Transport,
 }
 
@@ -95,6 +100,7 @@ impl S3 {
             .with_unsigned_payload(true)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_http_connector(transport.clone());
+        let width = if args.endpoints.len() == 1 { SOLE_LANE_WIDTH } else { LANE_WIDTH };
         let endpoint = |text: &String| {
             let url = Url::parse(text)
                 .ok()
@@ -106,19 +112,20 @@ impl S3 {
                 url.zip(address).ok_or(format!("--store takes http(s)://HOST:PORT, not {text:?}"))?;
             let url = url.origin().ascii_serialization();
             let store = builder.clone().with_endpoint(&url).build().map_err(|error| describe(&error))?;
-            Ok(Endpoint {
-                url,
-                address,
-                store,
-                room: Semaphore::new(MAX_REQUESTS_PER_ENDPOINT),
-                probed: None.into(),
-            })
+            Ok(Endpoint { url, address, store, lanes: [width; 3].map(Semaphore::new) })
         };
         let endpoints = args.endpoints.iter().map(endpoint).collect::<Result<Vec<_>, String>>()?;
         if endpoints.is_empty() {
             return Err("--store names no endpoint".into());
         }
-        Ok(Self { routes: Mutex::new(Routes::new(endpoints.len())), endpoints, transport })
+        // Random, or every node that starts would send its first requests to the same process.
+        let first = RandomState::new().hash_one(()) as usize % endpoints.len();
+        Ok(Self {
+            routes: Mutex::new(Routes::new(endpoints.len(), first)),
+            liveness: Liveness::new(endpoints.len()),
+            endpoints,
+            transport,
+        })
     }
 
     async fn attempt<'a, T, F>(
@@ -132,43 +139,31 @@ impl S3 {
         let chosen = self.routes.lock().choose(key);
         let endpoint = &self.endpoints[chosen];
         let send = async {
-            let _room = endpoint.room.acquire().await;
+            let _room = endpoint.lanes[lane(key)].acquire().await;
             request(&endpoint.store).await
         };
-        let result = tokio::select! {
+        let probe =
+            || async { self.transport.0.head(format!("{}/health", endpoint.url)).send().await.is_ok() };
+        let (result, seen) = tokio::select! {
             biased;
-            (result, seen) = observe(send) => {
-                if let Some(leader) = self.endpoints.iter().position(|it| Some(&it.address) == seen.leader.as_ref()) {
-                    self.routes.lock().advise(key, leader);
-                }
-                result.map_err(|error| classify(&error, seen.status))
-            }
-            () = self.falls_silent(endpoint), if self.endpoints.len() > 1 => {
-                Err(BackendError::Unavailable(format!("{} does not answer", endpoint.url)))
+            (result, seen) = observe(send) => (result.map_err(|error| classify(&error, seen.status)), seen),
+            () = self.liveness.silence(chosen, probe), if self.endpoints.len() > 1 => {
+                (Err(BackendError::Unavailable(format!("{} does not answer", endpoint.url))), Seen::default())
             }
         };
-        if let Err(BackendError::Unavailable(_)) = result {
-            self.routes.lock().failed(chosen);
+        let mut routes = self.routes.lock();
+        match (&result, seen.status) {
+            (Err(BackendError::Unavailable(_)), None) => routes.failed(chosen),
+            (Err(BackendError::Unavailable(_)), Some(_)) => routes.refused(key, chosen),
+            _ => {}
+        }
+        if seen.status.is_some() {
+            self.liveness.heard(chosen);
+        }
+        if let Some(leader) = self.endpoints.iter().position(|it| Some(&it.address) == seen.leader.as_ref()) {
+            routes.advise(key, leader);
         }
         result
-    }
-
-    /// A fixed time-out would have to allow for the largest body on the slowest disk. A probe tells a
-    /// paused or unreachable endpoint from a busy one in under a second.
-    async fn falls_silent(&self, endpoint: &Endpoint) {
-        loop {
-            let asked = Instant::now();
-            sleep(PROBE_EVERY).await;
-            let mut probed = endpoint.probed.lock().await;
-            if probed.is_none_or(|(at, _)| at < asked) {
-                let probe = self.transport.0.head(format!("{}/health", endpoint.url)).send();
-                let answered = matches!(timeout(PROBE_TIMEOUT, Box::pin(probe)).await, Ok(Ok(_)));
-                *probed = Some((Instant::now(), answered));
-            }
-            if matches!(*probed, Some((_, false))) {
-                return;
-            }
-        }
     }
 }
 

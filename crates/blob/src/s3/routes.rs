@@ -22,8 +22,8 @@ pub struct Routes {
 }
 
 impl Routes {
-    pub fn new(endpoints: usize) -> Self {
-        Self { leaders: HashMap::default(), fallback: 0, failed_at: vec![None; endpoints] }
+    pub fn new(endpoints: usize, fallback: usize) -> Self {
+        Self { leaders: HashMap::default(), fallback, failed_at: vec![None; endpoints] }
     }
 
     pub fn choose(&self, key: &str) -> usize {
@@ -39,12 +39,25 @@ impl Routes {
         }
     }
 
+    /// The endpoint answered, but could not serve this key. Its other keys stay with it.
+    pub fn refused(&mut self, key: &str, endpoint: usize) {
+        self.leaders.remove(directory(key));
+        self.move_on_from(endpoint);
+    }
+
     pub fn failed(&mut self, endpoint: usize) {
         self.failed_at[endpoint] = Some(Instant::now());
         self.leaders.retain(|_, leader| *leader != endpoint);
+        self.move_on_from(endpoint);
+    }
+
+    fn move_on_from(&mut self, endpoint: usize) {
         if self.fallback == endpoint {
-            self.fallback =
-                (0..self.failed_at.len()).min_by_key(|at| self.failed_at[*at]).unwrap_or(endpoint);
+            let count = self.failed_at.len();
+            let others = (1..count).map(|step| (endpoint + step) % count);
+            self.fallback = others
+                .min_by_key(|at| self.failed_at[*at].filter(|at| at.elapsed() < DISTRUST))
+                .unwrap_or(endpoint);
         }
     }
 }
@@ -55,7 +68,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn advice_is_followed_unless_that_endpoint_just_failed() {
-        let mut routes = Routes::new(3);
+        let mut routes = Routes::new(3, 0);
         routes.advise("wal/7/1", 1);
         assert_eq!((routes.choose("wal/7/2"), routes.choose("wal/8/1")), (1, 0));
         routes.failed(1);

@@ -53,7 +53,7 @@ impl Extent {
 
     /// Reads and checks the blocks that cover `range`, which must lie within the body.
     pub fn read(&self, dir: &Path, chunk: ChunkId, range: Range<usize>) -> io::Result<Bytes> {
-        let file = File::open(self.at.file.path(dir))?;
+        let file = super::patiently(|| File::open(self.at.file.path(dir)))?;
         let len = self.len as usize;
         let blocks = range.start / BLOCK * BLOCK..len.min(range.end.next_multiple_of(BLOCK));
         let sums = read_at(&file, self.at.offset + sums_len(blocks.start) as u64, sums_len(blocks.len()))?;

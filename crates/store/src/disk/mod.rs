@@ -20,7 +20,10 @@ use std::fs::{self, File};
 use std::io::{self, IoSlice, Write};
 use std::path::{Path, PathBuf};
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use rustix::io::Errno;
 
 use crate::codec::codec;
 
@@ -80,10 +83,23 @@ impl Position {
     }
 }
 
+/// Opens something, waiting for a descriptor if need be. Running out of those says nothing about the disk,
+/// and must not stop the process or mark a chunk as damaged.
+pub fn patiently<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match open() {
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+                std::thread::sleep(Duration::from_millis(5))
+            }
+            opened => return opened,
+        }
+    }
+}
+
 /// The log and pack files in `dir` with their sizes, in order.
 pub fn list(dir: &Path) -> io::Result<Vec<(FileId, u64)>> {
     let mut files = Vec::new();
-    for entry in fs::read_dir(dir)? {
+    for entry in patiently(|| fs::read_dir(dir))? {
         let entry = entry?;
         if let Some(id) = entry.file_name().to_str().and_then(FileId::parse) {
             files.push((id, entry.metadata()?.len()));
@@ -100,7 +116,7 @@ pub fn create_dir(dir: &Path) -> io::Result<()> {
 }
 
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
+    patiently(|| File::open(dir))?.sync_all()
 }
 
 /// Writes consecutive pieces to a series of new files.
@@ -117,7 +133,7 @@ impl Appender {
     pub fn append(&mut self, id: FileId, pieces: &[Bytes]) -> io::Result<()> {
         if self.open.as_ref().is_none_or(|(open, _)| *open != id) {
             self.sync()?;
-            self.open = Some((id, File::create_new(id.path(&self.dir))?));
+            self.open = Some((id, patiently(|| File::create_new(id.path(&self.dir)))?));
             sync_dir(&self.dir)?;
         }
         let (_, file) = self.open.as_mut().expect("opened above");

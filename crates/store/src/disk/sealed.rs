@@ -31,7 +31,7 @@ pub fn seal(value: &impl Codec) -> Vec<u8> {
 /// Replaces the file at `path` atomically and durably.
 pub fn store(path: &Path, value: &impl Codec) -> io::Result<()> {
     let draft = path.with_extension("new");
-    let mut file = File::create(&draft)?;
+    let mut file = super::patiently(|| File::create(&draft))?;
     file.write_all(&seal(value))?;
     file.sync_all()?;
     fs::rename(&draft, path)?;

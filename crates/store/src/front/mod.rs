@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
+use rustix::process::{Resource, getrlimit};
 use s3s::Body;
 use s3s::auth::SimpleAuth;
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -35,8 +36,15 @@ use crate::tls::Tls;
 /// How long a new connection may take to show what it is.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Further connections wait in the kernel's queue.
-const MAX_CONNECTIONS: usize = 16_384;
+/// The most descriptors that are shared out, however many the system allows.
+const MAX_DESCRIPTORS: u64 = 65_536;
+
+/// Clients get half of the descriptors, and connections from other store processes a further quarter. The
+/// rest is for files and for the links that this process opens.
+fn quarters_of_descriptors(quarters: usize) -> Semaphore {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(MAX_DESCRIPTORS);
+    Semaphore::new(limit as usize / 4 * quarters)
+}
 
 pub struct Front {
     router: Arc<Router>,
@@ -44,6 +52,7 @@ pub struct Front {
     tls: Tls,
     bucket_path: String,
     latency: Latency,
+    clients: Semaphore,
     /// Each HTTP connection holds a receiver, and finishes its request when this is signalled.
     closing: watch::Sender<bool>,
 }
@@ -58,12 +67,13 @@ impl Front {
             tls,
             bucket_path: format!("/{}/", args.bucket),
             latency: args.latency.unwrap_or_default(),
+            clients: quarters_of_descriptors(2),
             closing: watch::Sender::new(false),
         })
     }
 
     pub async fn listen(self: Arc<Self>, listener: TcpListener) {
-        let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let room = Arc::new(quarters_of_descriptors(3));
         loop {
             let permit = room.clone().acquire_owned().await;
             match listener.accept().await {
@@ -93,6 +103,7 @@ impl Front {
     async fn serve(&self, tcp: TcpStream) -> io::Result<()> {
         let mut stream = timeout(OPENING_TIMEOUT, Box::pin(self.tls.accept(tcp))).await??;
         if timeout(OPENING_TIMEOUT, stream.fill_buf()).await??.first() != PREAMBLE.first() {
+            let _room = self.clients.try_acquire().map_err(|_| io::Error::other("too many clients"))?;
             return self.serve_http(stream).await.map_err(io::Error::other);
         }
         let Router { peers, groups, .. } = &*self.router;

@@ -61,6 +61,9 @@ impl Follower {
         if !self.group.reaches_floor(request.last_log_id) {
             return Err(declined().into());
         }
+        if trial && self.group.leader_is_only_slow().await {
+            return Err(declined().into());
+        }
         match self.call(ToGroup::Vote { request, trial }).await? {
             Reply::Voted(response) => Ok(response),
             _ => Err(declined().into()),
@@ -169,12 +172,27 @@ impl Group {
         }
     }
 
+    /// Under overload heartbeats come late, and an election then only adds to the trouble. So a follower
+    /// first asks its leader, for as long as that process counts as up.
+    async fn leader_is_only_slow(&self) -> bool {
+        let Some(leader) = self.leader().filter(|leader| *leader != self.peers.me) else { return false };
+        let reply = self.peers.call(leader, Request::Group(self.id, ToGroup::Confirm)).await;
+        matches!(reply, Ok(Reply::Standing { vote, .. }) if vote == self.storage.vote())
+    }
+
     fn standing(&self, vote: Vote) -> Reply {
         Reply::Standing { vote, last: self.storage.log.lock().last() }
     }
 
     async fn answer_as_voter(&self, raft: &Raft, message: ToGroup) -> Option<Reply> {
         Some(match message {
+            // A leader that cannot reach its followers must not talk them out of an election.
+            ToGroup::Confirm
+                if self.leader() == Some(self.peers.me)
+                    && !self.peers.reach_majority(&self.storage.replicas) =>
+            {
+                Reply::Declined
+            }
             ToGroup::Confirm => self.standing(self.storage.vote()),
             // A replica that is out of space falls behind, and is then sent snapshots. Those take no room,
             // and tell it what it may delete.

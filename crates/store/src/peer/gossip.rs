@@ -2,11 +2,12 @@
 //! only decides how soon calls give up; no promise rests on it.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -21,6 +22,12 @@ use crate::{Args, LEVEL, halt};
 
 const GREET_EVERY: Duration = Duration::from_millis(200);
 const GREETING_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// A reply that comes just too late means overload, and doubles the time-out up to this.
+const LONGEST_GREETING_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// Each prompt reply shrinks the time-out by this factor: it halves in about three seconds.
+const CALMING: f64 = 0.95;
 
 impl Peers {
     pub fn open(args: &Args, tls: Tls) -> anyhow::Result<Arc<Self>> {
@@ -58,7 +65,7 @@ impl Peers {
             health: Mutex::new(Health { level: LEVEL, ..Health::default() }),
             up: watch::Sender::default(),
             news: watch::Sender::default(),
-            idle: Mutex::default(),
+            pools: Mutex::default(),
             out_of_space: false.into(),
             last_generation: 0.into(),
         }))
@@ -95,33 +102,55 @@ impl Peers {
 
     async fn keep_greeting(self: Arc<Self>, slot: Slot) {
         let mut news = self.news.subscribe();
-        let mut last_problem = None;
+        let (mut last_problem, mut patience) = (None, GREETING_TIMEOUT);
         loop {
-            let health = timeout(GREETING_TIMEOUT, self.greet(slot))
-                .await
-                .unwrap_or_else(|_| bail!("it does not answer"));
-            let problem = health.as_ref().err().map(|error| format!("{error:#}"));
-            if problem != last_problem {
-                let address = self.address(slot).unwrap_or_default();
-                match &problem {
-                    Some(problem) => {
-                        tracing::warn!("cannot reach store process {slot} at {address}: {problem}")
-                    }
-                    None => tracing::info!("reached store process {slot} at {address}"),
+            let sent = Instant::now();
+            let mut greeting = pin!(self.greet(slot));
+            let answer = match timeout(patience, &mut greeting).await {
+                Ok(answer) => answer,
+                // Busy, not gone: it is answering other calls.
+                Err(_)
+                    if self.pools.lock().get(&slot).is_some_and(|pool| pool.heard > Some(sent))
+                        && self.is_up(slot) =>
+                {
+                    continue;
                 }
-                last_problem = problem;
+                Err(_) => {
+                    self.note(slot, Err(anyhow!("it does not answer")), &mut last_problem);
+                    let Ok(late) = timeout(patience / 2, greeting).await else {
+                        // Idle links to a machine that lost power look open until they are used.
+                        self.pools.lock().entry(slot).or_default().idle.clear();
+                        continue;
+                    };
+                    patience = LONGEST_GREETING_TIMEOUT.min(2 * patience);
+                    late
+                }
+            };
+            if sent.elapsed() < GREET_EVERY {
+                patience = GREETING_TIMEOUT.max(patience.mul_f64(CALMING));
             }
-            self.up.send_if_modified(|up| match health {
-                Ok(health) => up.insert(slot, health) != Some(health),
-                Err(_) => up.remove(&slot).is_some(),
-            });
+            self.note(slot, answer, &mut last_problem);
             if last_problem.is_some() {
-                // Idle links to a machine that lost power look open until they are used.
-                self.idle.lock().remove(&slot);
                 sleep(GREET_EVERY / 10).await;
             }
             _ = timeout(GREET_EVERY, news.changed()).await;
         }
+    }
+
+    fn note(&self, slot: Slot, health: anyhow::Result<Health>, last_problem: &mut Option<String>) {
+        let problem = health.as_ref().err().map(|error| format!("{error:#}"));
+        if problem != *last_problem {
+            let address = self.address(slot).unwrap_or_default();
+            match &problem {
+                Some(problem) => tracing::warn!("cannot reach store process {slot} at {address}: {problem}"),
+                None => tracing::info!("reached store process {slot} at {address}"),
+            }
+            *last_problem = problem;
+        }
+        self.up.send_if_modified(|up| match health {
+            Ok(health) => up.insert(slot, health) != Some(health),
+            Err(_) => up.remove(&slot).is_some(),
+        });
     }
 
     async fn greet(&self, slot: Slot) -> anyhow::Result<Health> {

@@ -8,17 +8,18 @@ use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use self::link::{Link, Stream};
 use self::message::{Health, Reply, Request, ToGroup};
-use crate::command::ChunkId;
+use crate::command::{ChunkId, Operation};
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Roster};
 use crate::tls::Tls;
@@ -26,7 +27,29 @@ use crate::tls::Tls;
 /// Ends a call to a process that greets us but does not answer. One that falls silent is noticed sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
-const MAX_IDLE_LINKS: usize = 64;
+/// Forwarded requests, and fetches of chunks, that are in flight to one process. More wait here: each is a
+/// link, and Raft's own messages must not queue behind a flood of new ones.
+const MAX_BULK_CALLS: usize = 48;
+
+/// Enough for both of those and Raft's messages, so that load does not make links come and go.
+const MAX_IDLE_LINKS: usize = 128;
+
+/// The links to one process.
+struct Pool {
+    address: String,
+    idle: Vec<Link>,
+    /// When it last replied to anything.
+    heard: Option<Instant>,
+    forwards: Arc<Semaphore>,
+    fetches: Arc<Semaphore>,
+}
+
+impl Default for Pool {
+    fn default() -> Self {
+        let lane = || Arc::new(Semaphore::new(MAX_BULK_CALLS));
+        Self { address: String::new(), idle: Vec::new(), heard: None, forwards: lane(), fetches: lane() }
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
@@ -54,7 +77,7 @@ pub struct Peers {
     up: watch::Sender<HashMap<Slot, Health>>,
     /// Wakes the greeters when there is news.
     news: watch::Sender<()>,
-    idle: Mutex<HashMap<Slot, (String, Vec<Link>)>>,
+    pools: Mutex<HashMap<Slot, Pool>>,
     out_of_space: AtomicBool,
     /// While this process has no generation, the highest that others remember for its slot.
     last_generation: AtomicU32,
@@ -150,23 +173,36 @@ impl Peers {
     }
 
     async fn exchange(&self, slot: Slot, request: Request) -> Result<(Generation, Reply), CallError> {
+        let _turn = self.wait_turn(slot, &request).await;
         let (address, mut link) = self.link_to(slot).await.map_err(CallError::NotSent)?;
         // A frame that was not sent whole fails its checksum, so it has no effect.
         link.send(&(self.generation(), request)).await.map_err(CallError::NotSent)?;
         let reply = link.receive().await.map_err(CallError::NoReply)?;
-        if let Some((_, links)) = self.idle.lock().get_mut(&slot).filter(|(to, _)| *to == address)
-            && links.len() < MAX_IDLE_LINKS
-        {
-            links.push(link);
+        if let Some(pool) = self.pools.lock().get_mut(&slot).filter(|pool| pool.address == address) {
+            pool.heard = Some(Instant::now());
+            if pool.idle.len() < MAX_IDLE_LINKS {
+                pool.idle.push(link);
+            }
         }
         Ok(reply)
+    }
+
+    async fn wait_turn(&self, slot: Slot, request: &Request) -> Option<OwnedSemaphorePermit> {
+        let lane = match (request, self.pools.lock().entry(slot).or_default()) {
+            (Request::Group(_, ToGroup::Execute(Operation::Write(_) | Operation::Read(_))), pool) => {
+                pool.forwards.clone()
+            }
+            (Request::Group(_, ToGroup::Fetch { .. }), pool) => pool.fetches.clone(),
+            _ => return None,
+        };
+        lane.acquire_owned().await.ok()
     }
 
     async fn link_to(&self, slot: Slot) -> io::Result<(String, Link)> {
         let address = self.address(slot).ok_or(io::ErrorKind::NotFound)?;
         {
-            let mut idle = self.idle.lock();
-            let (to, links) = idle.entry(slot).or_default();
+            let mut pools = self.pools.lock();
+            let Pool { address: to, idle: links, .. } = pools.entry(slot).or_default();
             if *to != address {
                 (*to, *links) = (address.clone(), Vec::new());
             }

@@ -8,10 +8,11 @@ use object_store::aws::AmazonS3Builder;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{Attribute, Attributes, ObjectStore, ObjectStoreExt, RetryConfig};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use windlass_blob::s3::{CHECKSUM_METADATA, S3, S3Args};
 use windlass_blob::{Backend, BackendError, Condition};
 
-use crate::cluster::{ACCESS_KEY, Cluster, SECRET_KEY, eventually};
+use crate::cluster::{ACCESS_KEY, Cluster, SECRET_KEY, bucket_at, eventually};
 use crate::conformance::conform;
 use crate::noise;
 
@@ -129,4 +130,22 @@ async fn a_stock_client_gets_signed_bodies_folders_and_bulk_deletes() {
 
     store.delete_stream(stream::iter(keys).map(Ok).boxed()).try_collect::<Vec<_>>().await.unwrap();
     assert_eq!(store.list(None).count().await, 0);
+}
+
+#[tokio::test]
+async fn more_clients_than_descriptors_do_not_stop_the_store() {
+    let mut cluster = Cluster::running(3).await;
+    let limit = Rlimit { current: Some(128), maximum: Some(128) };
+    prlimit(Pid::from_raw(cluster.pid(0) as i32), Resource::Nofile, limit).unwrap();
+    let bucket = bucket_at(&cluster.args([0]));
+    bucket.put("catalog/first", "x".into()).await.unwrap();
+    let crowd: Vec<_> = (0..200).map(|_| std::net::TcpStream::connect(cluster.address(0)).unwrap()).collect();
+    // Enough to need a new log file.
+    let put = bucket.put("catalog/big", noise(0, 40 << 20));
+    let disperse = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        drop(crowd);
+    };
+    tokio::join!(put, disperse).0.unwrap();
+    cluster.stop(0).await;
 }

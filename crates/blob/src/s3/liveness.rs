@@ -1,0 +1,98 @@
+//! Telling an endpoint that has stopped from one that is busy.
+//!
+//! A fixed time-out would have to allow for the largest body on the slowest disk, so a waiting request has its
+//! endpoint probed instead. Giving up closes connections and resends bodies, which makes an overload worse. So
+//! any response counts as life, and each verdict of silence doubles the wait for the next, on every endpoint.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+/// A request that has waited this long, with nothing else heard from its endpoint, causes a probe.
+const PROBE_AFTER: Duration = Duration::from_millis(250);
+const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The time-out returns to its first value after this long without a verdict.
+const CALM_AFTER: Duration = Duration::from_secs(3);
+
+struct Endpoint {
+    heard: Mutex<Instant>,
+    /// When it was last found silent. Held during a probe, so that waiting requests share one.
+    silent_at: tokio::sync::Mutex<Option<Instant>>,
+}
+
+pub struct Liveness {
+    endpoints: Vec<Endpoint>,
+    /// The time-out for a probe, and until when it applies.
+    raised: Mutex<(Duration, Instant)>,
+}
+
+impl Liveness {
+    pub fn new(endpoints: usize) -> Self {
+        let endpoint = |_| Endpoint { heard: Mutex::new(Instant::now()), silent_at: None.into() };
+        Self {
+            endpoints: (0..endpoints).map(endpoint).collect(),
+            raised: Mutex::new((FIRST_TIMEOUT, Instant::now())),
+        }
+    }
+
+    pub fn heard(&self, endpoint: usize) {
+        *self.endpoints[endpoint].heard.lock() = Instant::now();
+    }
+
+    /// Returns once the endpoint is found silent. `probe` says whether it got any response.
+    pub async fn silence<F: Future<Output = bool>>(&self, at: usize, probe: impl Fn() -> F) {
+        let (endpoint, began) = (&self.endpoints[at], Instant::now());
+        let quiet_for = |time| endpoint.heard.lock().elapsed() >= time;
+        loop {
+            sleep(PROBE_AFTER).await;
+            let mut silent_at = endpoint.silent_at.lock().await;
+            if *silent_at >= Some(began) {
+                return;
+            }
+            if !quiet_for(PROBE_AFTER) {
+                continue;
+            }
+            let (raised, until) = *self.raised.lock();
+            let (allowed, sent) =
+                (if Instant::now() < until { raised } else { FIRST_TIMEOUT }, Instant::now());
+            if timeout(allowed, Box::pin(probe())).await == Ok(true) {
+                self.heard(at);
+            } else if *endpoint.heard.lock() < sent {
+                let doubled = LONGEST_TIMEOUT.min(2 * allowed);
+                *self.raised.lock() = (doubled, Instant::now() + doubled + CALM_AFTER);
+                *silent_at = Some(Instant::now());
+                return;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn other_responses_count_as_life_and_each_verdict_doubles_the_wait() {
+        let liveness = Liveness::new(2);
+        let verdict_takes = async |endpoint| {
+            let start = Instant::now();
+            liveness.silence(endpoint, pending).await;
+            start.elapsed().as_millis()
+        };
+        let busy = async {
+            for _ in 0..20 {
+                sleep(Duration::from_millis(400)).await;
+                liveness.heard(0);
+            }
+        };
+        assert!(tokio::join!(verdict_takes(0), busy).0 > 8000);
+        assert_eq!((verdict_takes(1).await, verdict_takes(0).await), (1250, 2250));
+        sleep(LONGEST_TIMEOUT + CALM_AFTER).await;
+        assert_eq!(tokio::join!(verdict_takes(1), verdict_takes(1)), (750, 750));
+    }
+}
