@@ -26,3 +26,24 @@ because a node that is cut off is the likeliest to answer wrongly.
 Dropping packets in one direction stalls a TCP connection both ways, so "one-way" is defined on connections: those that
 A opens to B fail and those that B opens to A work. A second kind drops only the reply packets that carry data. The
 request is then carried out and the caller never learns it, which is the "put that landed but reported failure".
+
+## Can it find a real bug?
+
+The first runs were clean, which says little. Doctored histories show that the judge can fail, but not that the faults
+reach the windows in which a bug shows. So four safety rules were taken out of the real binary, one at a time, and each
+mutant met about 30 random faults (4 nodes, 150 s, seed 5).
+
+| Rule removed | Caught as | After |
+|---|---|---|
+| Put, then check | 339 of P1, 92 of P6 | 33 s, on a pause |
+| A query begins with a read of the tail | 3 of P1, 1 of P4, 3 of P6 | 33 s, on a pause |
+| After a WAL may have been reached, only 504 | 2,767 points seen after a 503 | 6 s, on a partition |
+| Flush nothing until replay is done | **nothing** | |
+
+On the bundled store a replay takes milliseconds, so no flush fell inside one. With S3-like latency the same mutant lost
+points within a minute. Three faults in ten are now followed by 3 s of flush requests to every node, and that catches it
+on the bundled store too, in about half a minute.
+
+A second blind spot: the recorded tables carried 7% of the load, so only the mix's shards ever split, and some
+victims owned no recorded shard at all. It showed as "the others serve after 0.2 s" for a pause that should cost 2 s.
+Unrecorded ballast now heats one recorded table at a time, and a new database opens every 45 s.

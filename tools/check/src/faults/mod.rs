@@ -23,6 +23,9 @@ const SERVES_WITHIN: Duration = Duration::from_secs(45);
 const STALE_PAUSE: Duration = Duration::from_secs(90);
 /// After service is back, requests that were caught by the fault may still fail for this long.
 const AFTERMATH: Duration = Duration::from_secs(1);
+const FLUSHED_TAKEOVER_SHARE: f64 = 0.3;
+/// Covers the eviction of a silent node and the replay that follows.
+const TAKEOVER: Duration = Duration::from_secs(3);
 /// The default budget of a node.
 const MEMORY_LIMIT: u64 = 2 << 30;
 
@@ -191,7 +194,24 @@ impl Driver {
         self.ask(busy, chore);
         self.workload.burst(busy);
         sleep(Duration::from_millis(30).mul_f64(self.rng.unit().powi(2))).await;
-        self.rig.inflict(harms).await
+        self.rig.inflict(harms).await?;
+        if self.rng.chance(FLUSHED_TAKEOVER_SHARE) {
+            self.flush_throughout_takeover();
+        }
+        Ok(())
+    }
+
+    /// Left to themselves, new owners hardly ever try to flush while they still replay.
+    fn flush_throughout_takeover(&self) {
+        for node in 0..self.rig.nodes.len() {
+            let workload = self.workload.clone();
+            self.workload.tasks.spawn(tokio::time::timeout(TAKEOVER, async move {
+                loop {
+                    _ = send(workload.nodes.post(node, FLUSH_PATH), 200).await;
+                    sleep(Duration::from_millis(5)).await;
+                }
+            }));
+        }
     }
 
     pub fn begin(&self, what: String, silenced: Vec<usize>) {

@@ -1,0 +1,11 @@
+# Bugs found by the history checker and the load tool
+
+| Bug | How it showed | Cause | Fix |
+|---|---|---|---|
+| A node restarted on another cluster's bucket joined that cluster. On an empty bucket it founded a new one. | `wrong-bucket`, first run: within 150 ms the node answered "database not found" for acknowledged points, and acknowledged writes that its own cluster never saw. | The cluster's ID was compared only with what the running process had read, and a new process has read nothing. | A node keeps the ID in its folder, or is given `--cluster-id`. |
+
+## Mistakes in the tools
+
+| Mistake | How it showed | Fix |
+|---|---|---|
+| The recovery benchmark counted four errors at "healthy" nodes. | All four were at the victim. A request that began in one trial kept that trial's victim when the next began in the same millisecond. | A second of calm between trials. |
