@@ -43,6 +43,10 @@ impl Attachments {
         }
     }
 
+    pub(crate) fn drop_scope(&mut self, scope: Scope) {
+        self.0 = self.0.clone().into_iter().filter(|(_, record)| record.scope != scope).collect();
+    }
+
     pub(crate) fn write(&self, out: &mut Vec<u8>) {
         self.iter().for_each(|record| record.put(out));
     }

@@ -1,10 +1,12 @@
 //! What every node knows about a database. Its tables are loaded on demand.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use imbl::OrdMap;
 use windlass_base::{DatabaseId, Sequence, TableId};
 
-use crate::{Attachments, Position, Shard};
+use crate::{Attachments, Position, Shard, TableRules};
 
 /// A database and its shards.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,6 +19,9 @@ pub struct Database {
     /// How many tables it has.
     pub table_count: u32,
     pub attachments: Attachments,
+    /// How long its data is kept, unless a table says otherwise. `None` is for ever.
+    pub retention: Option<Duration>,
+    pub(crate) rules: OrdMap<TableId, Arc<TableRules>>,
     /// In range order, covering every position once.
     pub(crate) shards: Arc<Vec<Arc<Shard>>>,
 }
@@ -37,6 +42,41 @@ impl Database {
         let first = self.shard_index(Position { table, hash: 0 });
         let last = self.shard_index(Position { table, hash: u64::MAX });
         &self.shards[first..=last]
+    }
+
+    /// A table's rules, which for most tables are empty.
+    pub fn rules(&self, table: TableId) -> &TableRules {
+        self.rules.get(&table).map_or(TableRules::NONE, |rules| rules)
+    }
+
+    /// The tables whose rules are not empty, in ID order.
+    pub fn tables_with_rules(&self) -> impl ExactSizeIterator<Item = (TableId, &TableRules)> {
+        self.rules.iter().map(|(&table, rules)| (table, &**rules))
+    }
+
+    /// How long a table's data is kept. `None` is for ever.
+    pub fn retention_of(&self, table: TableId) -> Option<Duration> {
+        self.rules(table).retention.or(self.retention).filter(|&period| period != Duration::MAX)
+    }
+
+    /// The shortest retention of any of its tables. `None` if nothing in it expires.
+    pub fn shortest_retention(&self) -> Option<Duration> {
+        let periods = self.rules.values().filter_map(|rules| rules.retention).chain(self.retention);
+        periods.min().filter(|&period| period != Duration::MAX)
+    }
+
+    /// The earliest time that a table still keeps at the wall time `now`, which is `i64::MIN` if nothing expires.
+    pub fn kept_from(&self, table: TableId, now: i64) -> i64 {
+        let period = self.retention_of(table).and_then(|period| u64::try_from(period.as_nanos()).ok());
+        period.map_or(i64::MIN, |nanos| now.saturating_sub_unsigned(nanos))
+    }
+
+    pub(crate) fn edit_rules(&mut self, table: TableId, edit: impl FnOnce(&mut TableRules)) {
+        let mut rules = self.rules.remove(&table).unwrap_or_default();
+        edit(Arc::make_mut(&mut rules));
+        if *rules != *TableRules::NONE {
+            self.rules.insert(table, rules);
+        }
     }
 
     pub(crate) fn shard_index(&self, position: Position) -> usize {

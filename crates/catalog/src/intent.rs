@@ -1,10 +1,11 @@
 //! What a node asks of the catalog, and why it may be refused.
 
 use std::fmt;
+use std::time::Duration;
 
-use windlass_base::{ColumnKind, DatabaseId, Epoch, Incarnation, Level, ShardId, TableId};
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, ShardId, TableId};
 
-use crate::{NodeInfo, Position, Record};
+use crate::{NodeInfo, Position, Record, RowFilter, Token, TokenHash};
 
 /// Changes that are granted together, in order, in one log entry, or refused together.
 ///
@@ -99,6 +100,38 @@ pub enum Change {
     Resume,
     /// Puts or deletes an attachment: a record that only stores a value under its type, scope and key.
     Attach(Record),
+    /// Sets how long a table's data is kept, or with `table: None` a database's. With `retention: None` a
+    /// table follows its database, and a database keeps data for ever. So does `Duration::MAX`.
+    SetRetention {
+        database: DatabaseId,
+        table: Option<TableId>,
+        retention: Option<Duration>,
+    },
+    /// Drops a field and its values. A later write may use the name again, with any type.
+    DropField {
+        database: DatabaseId,
+        table: TableId,
+        column: ColumnId,
+    },
+    /// Gives a field a name that is not in use.
+    RenameField {
+        database: DatabaseId,
+        table: TableId,
+        column: ColumnId,
+        name: String,
+    },
+    /// Deletes the matching rows that were written before it. `nonce` is random for each request.
+    DeleteRows {
+        database: DatabaseId,
+        table: TableId,
+        rows: RowFilter,
+        nonce: u64,
+    },
+    /// Adds a token whose name is not in use.
+    CreateToken(Token),
+    RevokeToken {
+        hash: TokenHash,
+    },
 }
 
 /// Why an intent was not granted. None of it was applied.
@@ -140,6 +173,9 @@ pub enum Refusal {
     /// Another run of the joiner's name has joined since the joiner looked.
     #[error("another node has just joined under this name")]
     Overtaken,
+    /// The name that it would give something is taken.
+    #[error("{0} already exists")]
+    Exists(String),
 }
 
 /// A feature that the committed level does not allow yet.

@@ -3,7 +3,7 @@
 //! A new kind of change gets a new tag, and [`Change::gated_by`] keeps it from being sent to a
 //! coordinator that might not know it.
 
-use crate::records::SPLIT;
+use crate::records::{DELETE_ROWS, DROP_FIELD, RENAME_FIELD, SET_RETENTION, SPLIT, TOKEN};
 use crate::{Blocker, Change, Gate, Intent, NodeInfo, RecordId, Refusal, wire_enum, wire_struct};
 
 wire_struct!(Intent { changes });
@@ -27,6 +27,12 @@ wire_enum!(Change {
     13 => Hold,
     14 => Resume,
     15 => Attach(record),
+    16 => SetRetention { database, table, retention },
+    17 => DropField { database, table, column },
+    18 => RenameField { database, table, column, name },
+    19 => DeleteRows { database, table, rows, nonce },
+    20 => CreateToken(token),
+    21 => RevokeToken { hash },
 });
 
 wire_enum!(Refusal {
@@ -41,6 +47,7 @@ wire_enum!(Refusal {
     9 => RaiseBlocked { level, blockers },
     10 => Held,
     11 => Overtaken,
+    12 => Exists(what),
 });
 
 impl Change {
@@ -48,6 +55,11 @@ impl Change {
     pub fn gated_by(&self) -> Option<RecordId> {
         match self {
             Self::Split { .. } => Some(SPLIT),
+            Self::SetRetention { .. } => Some(SET_RETENTION),
+            Self::DropField { .. } => Some(DROP_FIELD),
+            Self::RenameField { .. } => Some(RENAME_FIELD),
+            Self::DeleteRows { .. } => Some(DELETE_ROWS),
+            Self::CreateToken(_) | Self::RevokeToken { .. } => Some(TOKEN),
             Self::Attach(record) if !record.skip_safe => Some(record.id),
             _ => None,
         }

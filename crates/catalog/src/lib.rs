@@ -20,12 +20,15 @@ mod intent;
 mod intent_wire;
 mod member;
 mod names;
+mod note;
 mod part;
 mod record;
 pub mod records;
+mod rules;
 mod schema;
 mod shard;
 mod state;
+mod token;
 mod whole;
 pub mod wire;
 
@@ -36,10 +39,15 @@ pub use entry::{Author, Entry, ReplayError};
 pub use intent::{Blocker, Change, Gate, Intent, Refusal};
 pub use member::{Departure, Member, MemberState, NodeInfo, RosterEntry};
 pub use names::{MAX_NAME_BYTES, check_database_name};
+pub use note::Note;
 pub use part::{Directory, Part, PartState};
 pub use record::{RawRecord, Record, RecordId, Records, Scope};
 pub use records::{BASE_LEVEL, SUPPORTED_LEVEL};
+pub use rules::{
+    MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE, RowDelete, RowFilter, TableRules,
+};
 pub use schema::{Column, TableSchema};
 pub use shard::{Position, Shard, ShardRange};
 pub use state::Catalog;
+pub use token::{Grant, MAX_TOKENS, Token, TokenHash};
 pub use whole::WholeCatalog;

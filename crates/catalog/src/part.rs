@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use windlass_base::{DatabaseId, DecodeError, Reader, Sequence, TableId};
+use windlass_base::{ColumnId, DatabaseId, DecodeError, Reader, Sequence, TableId};
 
-use crate::records::{self, AddColumns, CreateTable, Target};
+use crate::records::{self, AddColumns, CreateTable, DropField, Target};
 use crate::wire::Wire;
 use crate::{Catalog, RawRecord, Records, Scope, TableSchema};
 
@@ -130,13 +130,7 @@ impl PartState {
                 records::write(out, Scope::Table(database, table), &CreateTable { name });
             }),
             Self::Table(None) => {}
-            Self::Table(Some(table)) => {
-                let scope = Scope::Table(database, table.id);
-                let columns = AddColumns::list(table.columns().map(|column| (column.name, column.kind)));
-                records::write(out, scope, &CreateTable { name: &table.name });
-                records::write(out, scope, &AddColumns { first: Default::default(), columns: &columns });
-                table.attachments.write(out);
-            }
+            Self::Table(Some(table)) => write_table(table, out),
         }
     }
 
@@ -167,4 +161,21 @@ impl PartState {
         let Self::Table(table) = self else { panic!("a directory was taken for a table") };
         table
     }
+}
+
+fn write_table(table: &TableSchema, out: &mut Vec<u8>) {
+    let scope = Scope::Table(table.database, table.id);
+    records::write(out, scope, &CreateTable { name: &table.name });
+    let (mut first, mut columns) = (ColumnId(0), Vec::new());
+    for (id, name, kind) in table.slots() {
+        columns.push((name.unwrap_or_default(), kind));
+        // A dropped field takes up its ID under the empty name, which no other column can have.
+        if name.is_none() {
+            records::write(out, scope, &AddColumns { first, columns: &AddColumns::list(columns.drain(..)) });
+            records::write(out, Scope::Column(table.database, table.id, id), &DropField {});
+            first = id.next();
+        }
+    }
+    records::write(out, scope, &AddColumns { first, columns: &AddColumns::list(columns) });
+    table.attachments.write(out);
 }

@@ -40,6 +40,8 @@ struct Slot {
     /// Where its name ends in `names`. It begins where the one before ends.
     end: u32,
     kind: ColumnKind,
+    /// A dropped field keeps its slot, so that IDs stay positions, but has no name.
+    dropped: bool,
 }
 
 /// One column of a [`TableSchema`].
@@ -68,27 +70,27 @@ impl TableSchema {
     pub fn column(&self, name: impl AsRef<[u8]>) -> Option<Column<'_>> {
         let (name, hash) = (name.as_ref(), xxh3_64(name.as_ref()));
         let recent = || Some(self.settled.len() + self.recent.find(hash, name)?);
-        self.settled.find(hash, name).or_else(recent).map(|index| self.at(index))
+        self.settled.find(hash, name).or_else(recent).and_then(|index| self.at(index))
     }
 
-    /// Finds a column by ID.
+    /// Finds a column by ID, unless it is dropped.
     pub fn column_by_id(&self, id: ColumnId) -> Option<Column<'_>> {
-        (id < self.next_column()).then(|| self.at(id.0))
+        (id < self.next_column()).then(|| self.at(id.0))?
     }
 
-    /// The columns in ID order.
+    /// The columns in ID order. Dropped fields leave gaps in the IDs.
     pub fn columns(&self) -> impl DoubleEndedIterator<Item = Column<'_>> + Clone {
         self.columns_from(ColumnId(0))
     }
 
     /// The columns with this ID or a higher one: those added since a version whose `next_column` it was.
     pub fn columns_from(&self, first: ColumnId) -> impl DoubleEndedIterator<Item = Column<'_>> + Clone {
-        (first.0..self.next_column().0).map(|index| self.at(index))
+        (first.0..self.next_column().0).filter_map(|index| self.at(index))
     }
 
-    /// How many columns it has.
+    /// How many columns it has, not counting dropped ones.
     pub fn column_count(&self) -> usize {
-        self.next_column().0 as usize
+        self.settled.by_name.len() + self.recent.by_name.len()
     }
 
     /// The ID that the next column will get. IDs count from 0, so this bounds an array indexed by them.
@@ -102,12 +104,12 @@ impl TableSchema {
         // Every version copies the recent columns and every settling copies the rest: the square root of
         // the width makes the two costs equal.
         if Arc::strong_count(&self.settled) > 1 && self.recent.len() < self.settled.len().isqrt() {
-            self.recent.push(name, kind);
+            self.recent.push(Some(name), kind);
             return id;
         }
         let (settled, recent) = (Arc::make_mut(&mut self.settled), std::mem::take(&mut self.recent));
         (0..recent.len()).for_each(|index| settled.push(recent.name(index), recent.kind(index)));
-        settled.push(name, kind);
+        settled.push(Some(name), kind);
         id
     }
 
@@ -115,15 +117,36 @@ impl TableSchema {
         self.column(name).is_none().then(|| self.push(name, kind))
     }
 
+    /// Gives a column a name that is not in use, or with `None` drops it. False if there is no such column.
+    pub(crate) fn rename(&mut self, id: ColumnId, name: Option<&str>) -> bool {
+        if self.column_by_id(id).is_none() {
+            return false;
+        }
+        let mut columns = Columns::default();
+        for (other, before, kind) in self.slots() {
+            columns.push(if other == id { name } else { before }, kind);
+        }
+        (self.settled, self.recent) = (Arc::new(columns), Columns::default());
+        true
+    }
+
+    /// Every ID that was given out, with no name for those that are dropped.
+    pub(crate) fn slots(&self) -> impl Iterator<Item = (ColumnId, Option<&str>, ColumnKind)> {
+        let slots = [&*self.settled, &self.recent]
+            .into_iter()
+            .flat_map(|columns| (0..columns.len()).map(|index| (columns.name(index), columns.kind(index))));
+        (0..).zip(slots).map(|(id, (name, kind))| (ColumnId(id), name, kind))
+    }
+
     /// Roughly how much memory it takes.
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>() + self.settled.memory_bytes() + self.recent.memory_bytes()
     }
 
-    fn at(&self, id: u32) -> Column<'_> {
+    fn at(&self, id: u32) -> Option<Column<'_>> {
         let (columns, index) =
             id.checked_sub(self.settled.len()).map_or((&*self.settled, id), |index| (&self.recent, index));
-        Column { id: ColumnId(id), name: columns.name(index), kind: columns.kind(index) }
+        Some(Column { id: ColumnId(id), name: columns.name(index)?, kind: columns.kind(index) })
     }
 }
 
@@ -132,7 +155,7 @@ impl PartialEq for TableSchema {
     fn eq(&self, other: &Self) -> bool {
         (self.id, self.database, &self.name, &self.attachments)
             == (other.id, other.database, &other.name, &other.attachments)
-            && self.columns().eq(other.columns())
+            && self.slots().eq(other.slots())
     }
 }
 
@@ -143,8 +166,8 @@ impl Columns {
         self.slots.len() as u32
     }
 
-    fn name(&self, index: u32) -> &str {
-        name_at(&self.names, &self.slots, index)
+    fn name(&self, index: u32) -> Option<&str> {
+        (!self.slots[index as usize].dropped).then(|| name_at(&self.names, &self.slots, index))
     }
 
     fn kind(&self, index: u32) -> ColumnKind {
@@ -152,14 +175,15 @@ impl Columns {
     }
 
     fn find(&self, hash: u64, name: &[u8]) -> Option<u32> {
-        self.by_name.find(hash, |&index| self.name(index).as_bytes() == name).copied()
+        self.by_name.find(hash, |&index| name_at(&self.names, &self.slots, index).as_bytes() == name).copied()
     }
 
-    fn push(&mut self, name: &str, kind: ColumnKind) {
+    fn push(&mut self, name: Option<&str>, kind: ColumnKind) {
         let index = self.len();
         let Self { names, slots, by_name } = self;
-        names.push_str(name);
-        slots.push(Slot { end: names.len() as u32, kind });
+        names.push_str(name.unwrap_or_default());
+        slots.push(Slot { end: names.len() as u32, kind, dropped: name.is_none() });
+        let Some(name) = name else { return };
         let rehash = |&index: &u32| xxh3_64(name_at(names, slots, index).as_bytes());
         by_name.insert_unique(xxh3_64(name.as_bytes()), index, rehash);
     }

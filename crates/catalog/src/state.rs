@@ -214,7 +214,7 @@ impl Catalog {
     }
 
     /// Whether names that were resolved to IDs at `stamp` might resolve differently now, because the
-    /// database or something in it was dropped. The snapshot must be at least as new as `stamp`.
+    /// database or something in it was dropped, renamed or deleted from. The snapshot must be at least as new as `stamp`.
     pub fn invalidated_since(&self, database: DatabaseId, stamp: Sequence) -> bool {
         self.database(database).is_none_or(|database| database.invalidated > stamp)
     }
@@ -228,8 +228,9 @@ impl Catalog {
         tables: impl IntoIterator<Item = TableId>,
     ) -> bool {
         self.database(database).is_none_or(|database| {
-            database.invalidated > stamp
-                && tables.into_iter().any(|table| self.dropped_tables.contains(table))
+            let changed =
+                |table| self.dropped_tables.contains(table) || database.rules(table).invalidated > stamp;
+            database.invalidated > stamp && tables.into_iter().any(changed)
         })
     }
 

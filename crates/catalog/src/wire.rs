@@ -4,6 +4,7 @@
 //! format, and adding one does not compile until somebody has decided how it is stored.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use windlass_base::{
@@ -101,10 +102,24 @@ primitives! {
     i64: |value, out| out.put_signed(*value), |reader| reader.signed();
     bool: |value, out| out.put_bool(*value), |reader| reader.bool();
     ColumnKind: |value, out| out.put_u8(value.code()), |reader| ColumnKind::from_code(reader.u8()?);
+    [u8; 32]: |value, out| out.put_raw(value), |reader| reader.array();
     &'a str: |value, out| out.put_str(value), |reader| reader.str();
     String, Arc<str>: |value, out| out.put_str(value), |reader| reader.str().map(Self::from);
     &'a [u8]: |value, out| out.put_bytes(value), |reader| reader.bytes();
     Bytes: |value, out| out.put_bytes(value), |reader| reader.bytes().map(Bytes::copy_from_slice);
+}
+
+impl<'a> Wire<'a> for Duration {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.as_secs(), self.subsec_nanos()).put(out);
+    }
+
+    fn take(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        match Wire::take(reader)? {
+            (seconds, nanos @ ..1_000_000_000u32) => Ok(Self::new(seconds, nanos)),
+            _ => Err(DecodeError("a duration has too many nanoseconds")),
+        }
+    }
 }
 
 impl<'a, T: Wire<'a>> Wire<'a> for Vec<T> {

@@ -4,6 +4,7 @@
 //! intent is judged after those before it in the entry, and a record that cannot be applied is never stored.
 
 mod cluster;
+mod rules;
 mod schema;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use crate::{
 pub struct Limits {
     pub databases: usize,
     pub tables_per_database: usize,
+    /// Dropped fields count, since their IDs are not reused.
     pub columns_per_table: usize,
     /// The key and body of one attachment.
     pub attachment_bytes: usize,
@@ -153,6 +155,18 @@ impl<'a> Draft<'a> {
             Change::Hold => self.set_hold(true),
             Change::Resume => self.set_hold(false),
             Change::Attach(ref record) => self.attach(&record.as_raw()),
+            Change::SetRetention { database, table, retention } => {
+                self.set_retention(database, table, retention)
+            }
+            Change::DropField { database, table, column } => self.drop_field(database, table, column),
+            Change::RenameField { database, table, column, ref name } => {
+                self.rename_field(database, table, column, name)
+            }
+            Change::DeleteRows { database, table, ref rows, nonce } => {
+                self.delete_rows(database, table, rows, nonce)
+            }
+            Change::CreateToken(ref token) => self.create_token(token),
+            Change::RevokeToken { ref hash } => self.revoke_token(hash),
         }
     }
 
@@ -214,5 +228,13 @@ impl Intent {
             let feature = record_type(id).map_or("a newer release's feature", |row| row.feature);
             catalog.require(feature, id.level()).map_err(Refusal::Gated)
         })
+    }
+}
+
+fn within(count: usize, limit: usize, what: impl FnOnce() -> String) -> Result<(), Refusal> {
+    if count <= limit {
+        Ok(())
+    } else {
+        Err(Refusal::Limit(format!("there may be at most {limit} {}", what())))
     }
 }

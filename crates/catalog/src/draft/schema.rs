@@ -2,7 +2,7 @@
 
 use windlass_base::{ColumnKind, DatabaseId, HashMap, Incarnation, TableId};
 
-use super::{Draft, Step};
+use super::{Draft, Step, within};
 use crate::names::{check_column_name, check_length};
 use crate::records::{
     AddColumns, Child, Class, CreateDatabase, CreateTable, DropDatabase, DropTable, record_type,
@@ -137,7 +137,7 @@ impl Draft<'_> {
         }
         if !missing.is_empty() {
             missing.iter().try_for_each(|(name, _)| check_column_name(name))?;
-            let count = schema.map_or(0, TableSchema::column_count) + missing.len();
+            let count = schema.map_or(0, |schema| schema.next_column().0 as usize) + missing.len();
             within(count, self.limits.columns_per_table, || format!("columns in table '{table}'"))?;
         }
         Ok(missing)
@@ -151,13 +151,5 @@ impl Draft<'_> {
             .min_by_key(|member| (member.state != MemberState::Active, counts.get(&Some(member.incarnation))))
             .map(|member| member.incarnation)
             .ok_or_else(|| Refusal::NotFound("a member to hold the database".into()))
-    }
-}
-
-fn within(count: usize, limit: usize, what: impl FnOnce() -> String) -> Result<(), Refusal> {
-    if count <= limit {
-        Ok(())
-    } else {
-        Err(Refusal::Limit(format!("there may be at most {limit} {}", what())))
     }
 }

@@ -27,6 +27,8 @@ impl Event for CreateDatabase {
             invalidated: catalog.sequence,
             table_count: 0,
             attachments: Attachments::default(),
+            retention: None,
+            rules: Default::default(),
             shards: Arc::new(vec![Arc::new(shard)]),
         })
     }

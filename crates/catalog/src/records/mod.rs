@@ -8,6 +8,7 @@ mod databases;
 mod level;
 mod membership;
 mod placement;
+mod rules;
 mod snapshot;
 mod tables;
 
@@ -19,6 +20,8 @@ pub(crate) use self::databases::{CreateDatabase, DropDatabase};
 pub(crate) use self::level::{Raise, SetHold};
 pub(crate) use self::membership::{Depart, Drain, Forget, Join};
 pub(crate) use self::placement::{Assign, Child, Split};
+use self::rules::DatabaseRules;
+pub(crate) use self::rules::{DeleteRows, DropField, RenameField, SetRetention};
 use self::snapshot::{ClusterState, DatabaseState, MemberEntry, RosterName};
 pub(crate) use self::tables::{AddColumns, CreateTable, DropTable};
 use crate::wire::Wire;
@@ -83,6 +86,15 @@ registry! {
     20 MANIFEST_V1     Format                  "the first form of shard manifests";
     21 PEER_V1         Format                  "the first form of peer messages";
     22 SPLIT           Event(Split)            "splitting a shard";
+    // Release 0.1.0 ends here.
+    23 DESCRIPTION     Note                    "descriptions of tables and columns";
+    24 UNIT            Note                    "units of tables and columns";
+    25 DATABASE_RULES  Snapshot(DatabaseRules) "a checkpoint's retention and deletions";
+    26 SET_RETENTION   Event(SetRetention)     "retention";
+    27 DROP_FIELD      Event(DropField)        "dropping a field";
+    28 RENAME_FIELD    Event(RenameField<'_>)  "renaming a field";
+    29 DELETE_ROWS     Event(DeleteRows)       "deleting rows";
+    30 TOKEN           Setting                 "a scoped token";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.
@@ -121,9 +133,11 @@ pub fn record_type(id: RecordId) -> Option<&'static RecordType> {
     TYPES.get(usize::from(id.0).checked_sub(1)?)
 }
 
-/// The gated types that raising the level from `from` to `to` would allow.
+/// The features that raising the level from `from` to `to` would allow.
 pub fn unlocked_between(from: Level, to: Level) -> impl Iterator<Item = &'static RecordType> {
-    TYPES.iter().filter(move |row| row.class != Class::Note && from < row.id.level() && row.id.level() <= to)
+    TYPES.iter().filter(move |row| {
+        !matches!(row.class, Class::Note | Class::Snapshot) && from < row.id.level() && row.id.level() <= to
+    })
 }
 
 /// A record on one line, for people.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use windlass_base::{DecodeError, Incarnation, Sequence};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Effect, Event, WRONG_SCOPE, ensure, write};
+use super::{DatabaseRules, Effect, Event, WRONG_SCOPE, ensure, write};
 use crate::dropped::DroppedTables;
 use crate::state::NextIds;
 use crate::{Attachments, Catalog, Database, Member, Position, RosterEntry, Scope, Shard, wire_struct};
@@ -28,6 +28,15 @@ impl Catalog {
             };
             write(out, Scope::Database(database.id), &state);
             database.attachments.write(out);
+            if database.retention.is_some() || !database.rules.is_empty() {
+                let tables =
+                    database.tables_with_rules().map(|(table, rules)| (table, rules.clone())).collect();
+                write(
+                    out,
+                    Scope::Database(database.id),
+                    &DatabaseRules { retention: database.retention, tables },
+                );
+            }
         }
     }
 
@@ -120,6 +129,8 @@ impl Event for DatabaseState {
             invalidated: self.invalidated,
             table_count: self.table_count,
             attachments: Attachments::default(),
+            retention: None,
+            rules: Default::default(),
             shards: Arc::new(self.shards.into_iter().map(Arc::new).collect()),
         })
     }

@@ -60,6 +60,7 @@ impl Event for DropTable<'_> {
         let database = catalog.database_mut(database)?;
         database.table_count = database.table_count.saturating_sub(1);
         database.invalidated = sequence;
+        database.rules.remove(&table);
         Ok(())
     }
 

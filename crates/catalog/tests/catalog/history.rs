@@ -2,8 +2,13 @@
 //!
 //! What each produced at its release is in `released/`, so a released history may not be edited.
 
+use std::time::Duration;
+
 use windlass_base::{ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, ShardId, TableId};
-use windlass_catalog::{Blocker, Change, Gate, NodeInfo, Position, Record, RecordId, Refusal, Scope};
+use windlass_catalog::{
+    Blocker, Change, Gate, Grant, NodeInfo, Note, Position, Record, RecordId, Refusal, RowFilter, Scope,
+    Token,
+};
 
 use crate::model::{Model, ensure};
 
@@ -17,7 +22,7 @@ pub struct History {
 
 /// Oldest first.
 pub fn histories() -> Vec<History> {
-    vec![release_0_1_0()]
+    vec![release_0_1_0(), release_0_2_0()]
 }
 
 /// A skip-safe record of a type that no release will know. An empty body deletes.
@@ -92,4 +97,54 @@ fn release_0_1_0() -> History {
         Refusal::Overtaken,
     ];
     History { release: "0.1.0", level: new, model, changes, refusals }
+}
+
+fn release_0_2_0() -> History {
+    let (old, new, database, table) = (Level(22), Level(30), DatabaseId(1), TableId(1));
+    let mut model = Model::new(old, &[("a", new)]);
+    let (tag, float) = (ColumnKind::Tag, ColumnKind::Float);
+    let [site, device, mistyped, misnamed] = [0, 1, 2, 3].map(ColumnId);
+    let delete = |table, first, last, tags: &[(ColumnId, &str)], nonce| {
+        let tags = tags.iter().map(|&(column, value)| (column, value.into())).collect();
+        Change::DeleteRows { database, table, rows: RowFilter { first, last, tags }, nonce }
+    };
+    let token = |name: &str, hash| {
+        let (wind, all) = (Some("wind".into()), None);
+        let grants = vec![
+            Grant { database: wind, read: false, write: true },
+            Grant { database: all, read: true, write: false },
+        ];
+        Change::CreateToken(Token { name: name.into(), hash: [hash; 32], grants, created_at: 9 })
+    };
+    let changes = vec![
+        ensure(
+            "wind",
+            "turbine",
+            &[("site", tag), ("device", tag), ("rpm", ColumnKind::String), ("sped", float)],
+        ),
+        ensure("wind", "mast", &[("height", float)]),
+        Note::Description.set(Scope::Table(database, table), "One row a second"),
+        Note::Description.set(Scope::Column(database, table, site), "Removed"),
+        Note::Description.set(Scope::Column(database, table, site), ""),
+        Note::Unit.set(Scope::Column(database, table, mistyped), "dropped"),
+        Note::Unit.set(Scope::Column(database, table, misnamed), "m/s"),
+        Change::Raise { level: new, despite_hold: false },
+        Change::SetRetention { database, table: None, retention: Some(Duration::from_millis(86_400_500)) },
+        Change::SetRetention { database, table: Some(TableId(2)), retention: Some(Duration::from_secs(60)) },
+        Change::SetRetention { database, table: Some(TableId(2)), retention: None },
+        Change::SetRetention { database, table: Some(table), retention: Some(Duration::MAX) },
+        Change::DropField { database, table, column: mistyped },
+        ensure("wind", "turbine", &[("rpm", float)]),
+        Change::RenameField { database, table, column: misnamed, name: "speed".into() },
+        delete(table, -5, 10, &[(device, "d1"), (site, "north")], 1),
+        delete(table, 0, 20, &[(site, "south")], 2),
+        delete(table, i64::MIN, i64::MAX, &[(site, "north")], 3),
+        delete(TableId(2), 0, 0, &[], 4),
+        Change::DropTable { database, table: TableId(2) },
+        token("kept", 1),
+        token("revoked", 2),
+        Change::RevokeToken { hash: [2; 32] },
+    ];
+    changes.iter().for_each(|change| model.commit(change.clone()).unwrap());
+    History { release: "0.2.0", level: new, model, changes, refusals: vec![Refusal::Exists("e".into())] }
 }

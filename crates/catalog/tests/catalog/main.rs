@@ -1,5 +1,6 @@
 //! The catalog as a state machine, with no I/O.
 
+mod data_rules;
 mod history;
 mod model;
 mod mutation;

@@ -87,9 +87,10 @@ fn mutated_entries_are_refused_or_leave_a_usable_state() {
 
 #[test]
 fn mutated_roots_are_refused_or_usable() {
-    let (root, _) = checkpoint(&histories().pop().unwrap().model);
+    let roots: Vec<_> = histories().iter().map(|history| checkpoint(&history.model).0).collect();
     mutate_many(|rng| {
-        let Ok(root) = Root::decode(&reseal(&root, |body| mutate(rng, body)), SUPPORTED_LEVEL) else {
+        let root = &roots[rng.random_range(0..roots.len())];
+        let Ok(root) = Root::decode(&reseal(root, |body| mutate(rng, body)), SUPPORTED_LEVEL) else {
             return false;
         };
         for database in root.catalog.databases() {
@@ -117,14 +118,17 @@ fn mutated_blocks_are_refused_or_readable() {
 
 #[test]
 fn mutated_intents_are_refused_or_make_entries_that_apply() {
-    let (steps, history) = (steps(), histories().pop().unwrap());
+    let (steps, histories) = (steps(), histories());
+    let changes: Vec<_> = histories.iter().flat_map(|history| &history.changes).collect();
+    let refusals: Vec<_> = histories.iter().flat_map(|history| &history.refusals).collect();
     mutate_many(|rng| {
-        let _ = Refusal::decode(&mutate(rng, &history.refusals[0].encode())).map(|why| why.to_string());
+        let refusal = refusals[rng.random_range(0..refusals.len())];
+        let _ = Refusal::decode(&mutate(rng, &refusal.encode())).map(|why| why.to_string());
         let mut model = steps[rng.random_range(1..steps.len())].0.clone();
         let mut intents = Vec::new();
         for _ in 0..3 {
             let mut change = || {
-                let change = &history.changes[rng.random_range(0..history.changes.len())];
+                let change = changes[rng.random_range(0..changes.len())];
                 Change::decode(&mutate(rng, &change.encode())).unwrap_or(change.clone())
             };
             intents.push(Intent::from(vec![change(), change()]));

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::sleep;
-use windlass_base::{ColumnKind, Env, Sequence};
+use windlass_base::{ColumnId, ColumnKind, Env, Sequence};
 use windlass_catalog::checkpoint::Root;
-use windlass_catalog::{BASE_LEVEL, Change, Intent, Record, RecordId, SUPPORTED_LEVEL, Scope};
+use windlass_catalog::{
+    BASE_LEVEL, Change, Grant, Intent, Record, RecordId, RowFilter, SUPPORTED_LEVEL, Scope, Token,
+};
 use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key, read_root, run_of_pack};
 use windlass_log::{Log, LogConfig, audit};
 
@@ -59,7 +61,8 @@ async fn random_change(env: &Env, log: &Log) -> Change {
     let catalog = log.current();
     let name = |prefix, bound| format!("{prefix}{}", pick(bound));
     let ensure = || {
-        let columns = (0..pick(4)).map(|_| (name("c", 30), ColumnKind::ALL[pick(12) / 10])).collect();
+        let column = |number: usize| (format!("c{number}"), ColumnKind::ALL[(number + pick(12) / 11) % 3]);
+        let columns = (0..pick(4)).map(|_| column(pick(30))).collect();
         Change::EnsureTable { database: name("db", 3), table: name("t", 6), columns }
     };
     let Some(database) = catalog.database_named(&name("db", 3)) else { return ensure() };
@@ -69,21 +72,43 @@ async fn random_change(env: &Env, log: &Log) -> Change {
         Scope::Cluster,
         Scope::Database(database.id),
         Scope::Table(database.id, table.id),
-        Scope::Column(database.id, table.id, windlass_base::ColumnId(pick(3) as u32)),
+        Scope::Column(database.id, table.id, ColumnId(pick(3) as u32)),
     ];
-    match pick(40) {
-        0 => Change::DropDatabase { database: database.id },
-        1..=3 => Change::DropTable { database: database.id, table: table.id },
+    let (column, period) = (ColumnId(pick(8) as u32), Duration::from_secs(pick(3) as u64));
+    let (database, table, hash) = (database.id, table.id, [pick(3) as u8; 32]);
+    match pick(52) {
+        0 => Change::DropDatabase { database },
+        1..=3 => Change::DropTable { database, table },
         4..=5 => Change::Assign { shard: shard.id, expected: shard.epoch, owner, home: Some(name("n", 3)) },
         6..=8 => {
-            let at = windlass_catalog::Position::new(table.id, env.random());
+            let at = windlass_catalog::Position::new(table, env.random());
             Change::Split { shard: shard.id, expected: shard.epoch, at, owners: [owner; 2] }
         }
         9 => [Change::Hold, Change::Resume][pick(2)].clone(),
-        10 => Change::Raise { level: SUPPORTED_LEVEL, despite_hold: true },
+        10 | 35..=37 => Change::Raise { level: SUPPORTED_LEVEL, despite_hold: true },
         11 => Change::Drain { member: owner },
         12 => Change::Forget { name: name("n", 4) },
         13..=22 => note(scopes[pick(4)], pick(2) as u64, (pick(3) > 0).then(|| env.random())),
+        23..=24 => Change::SetRetention {
+            database,
+            table: [None, Some(table)][pick(2)],
+            retention: Some(period).filter(|period| !period.is_zero()),
+        },
+        25..=27 => Change::DropField { database, table, column },
+        28..=30 => Change::RenameField { database, table, column, name: name("c", 30) },
+        31..=32 => {
+            let rows = RowFilter {
+                first: pick(4) as i64,
+                last: pick(8) as i64,
+                tags: vec![(column, name("v", 2)); pick(2)],
+            };
+            Change::DeleteRows { database, table, rows, nonce: env.random() }
+        }
+        33 => {
+            let grants = vec![Grant { database: None, read: true, write: false }];
+            Change::CreateToken(Token { name: name("token", 3), hash, grants, created_at: 0 })
+        }
+        34 => Change::RevokeToken { hash },
         _ => ensure(),
     }
 }

@@ -1,0 +1,169 @@
+//! The rules for retention, fields, row deletions and tokens.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, TableId};
+
+use super::{Draft, Step, within};
+use crate::names::{check_column_name, check_length};
+use crate::records::{DeleteRows, DropField, RenameField, SetRetention};
+use crate::{
+    Column, Database, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE, MAX_TOKENS,
+    Refusal, RowFilter, Scope, TableSchema, Token, TokenHash, check_database_name,
+};
+
+impl Draft<'_> {
+    pub(super) fn set_retention(
+        &mut self,
+        database: DatabaseId,
+        table: Option<TableId>,
+        retention: Option<Duration>,
+    ) -> Step {
+        if retention == Some(Duration::ZERO) {
+            return Err(Refusal::Invalid("a retention period of zero would delete everything".into()).into());
+        }
+        let found = self.database(database)?;
+        let (scope, before) = match table {
+            Some(table) => (
+                Scope::Table(database, self.existing_table(database, table)?.id),
+                found.rules(table).retention,
+            ),
+            None => (Scope::Database(database), found.retention),
+        };
+        if retention != before {
+            self.write(scope, &SetRetention { retention });
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_field(&mut self, database: DatabaseId, table: TableId, column: ColumnId) -> Step {
+        let schema = self.existing_table(database, table)?;
+        if !self.database(database)?.rules(table).is_field_dropped(column) {
+            field(&schema, column, "dropped")?;
+            self.write(Scope::Column(database, table, column), &DropField {});
+        }
+        Ok(())
+    }
+
+    pub(super) fn rename_field(
+        &mut self,
+        database: DatabaseId,
+        table: TableId,
+        column: ColumnId,
+        name: &str,
+    ) -> Step {
+        let schema = self.existing_table(database, table)?;
+        if field(&schema, column, "renamed")?.name == name {
+            return Ok(());
+        }
+        check_column_name(name)?;
+        if schema.column(name).is_some() {
+            return Err(Refusal::Exists(format!("column '{name}' of table '{}'", schema.name)).into());
+        }
+        self.write(Scope::Column(database, table, column), &RenameField { name });
+        Ok(())
+    }
+
+    pub(super) fn delete_rows(
+        &mut self,
+        database: DatabaseId,
+        table: TableId,
+        rows: &RowFilter,
+        nonce: u64,
+    ) -> Step {
+        let (schema, found) = (self.existing_table(database, table)?, self.database(database)?);
+        let earlier = &found.rules(table).deletes;
+        let rows = checked_filter(&schema, rows)?;
+        if earlier.iter().any(|delete| delete.nonce == nonce && delete.rows == rows) {
+            return Ok(());
+        }
+        let covered = earlier.iter().filter(|delete| rows.covers(&delete.rows)).count();
+        let what = |place: String| {
+            format!("row deletions in force in {place}; one that covers earlier ones replaces them")
+        };
+        within(earlier.len() - covered + 1, MAX_DELETES_PER_TABLE, || {
+            what(format!("table '{}'", schema.name))
+        })?;
+        let all: usize = found.tables_with_rules().map(|(_, rules)| rules.deletes.len()).sum();
+        within(all - covered + 1, MAX_DELETES_PER_DATABASE, || what(format!("database '{}'", found.name)))?;
+        self.write(Scope::Table(database, table), &DeleteRows { rows, nonce });
+        Ok(())
+    }
+
+    pub(super) fn create_token(&mut self, token: &Token) -> Step {
+        check_length("token", &token.name)?;
+        token
+            .grants
+            .iter()
+            .filter_map(|grant| grant.database.as_deref())
+            .try_for_each(check_database_name)?;
+        if !token.grants.iter().any(|grant| grant.read || grant.write) {
+            return Err(Refusal::Invalid("a token must allow reading or writing some database".into()).into());
+        }
+        let rival = self.catalog.tokens().find(|other| other.name == token.name || other.hash == token.hash);
+        match rival {
+            Some(same) if same == *token => return Ok(()),
+            Some(other) => return Err(Refusal::Exists(format!("token '{}'", other.name)).into()),
+            None => within(self.catalog.tokens().count() + 1, MAX_TOKENS, || "tokens in a cluster".into())?,
+        }
+        self.attach(&Token::record(&token.hash, Some(token)).as_raw())
+    }
+
+    pub(super) fn revoke_token(&mut self, hash: &TokenHash) -> Step {
+        self.catalog.token(hash).map_or(Ok(()), |_| self.attach(&Token::record(hash, None).as_raw()))
+    }
+
+    fn database(&self, id: DatabaseId) -> Step<Arc<Database>> {
+        Ok(self
+            .catalog
+            .database(id)
+            .ok_or_else(|| Refusal::NotFound(Scope::Database(id).to_string()))?
+            .clone())
+    }
+
+    fn existing_table(&mut self, database: DatabaseId, table: TableId) -> Step<Arc<TableSchema>> {
+        Ok(self
+            .table(database, table)?
+            .ok_or_else(|| Refusal::NotFound(Scope::Table(database, table).to_string()))?)
+    }
+}
+
+fn column(schema: &TableSchema, id: ColumnId) -> Result<Column<'_>, Refusal> {
+    schema
+        .column_by_id(id)
+        .ok_or_else(|| Refusal::NotFound(Scope::Column(schema.database, schema.id, id).to_string()))
+}
+
+/// The column, unless it is a tag: tags say which series a row belongs to.
+fn field<'a>(schema: &'a TableSchema, id: ColumnId, verb: &str) -> Result<Column<'a>, Refusal> {
+    match column(schema, id)? {
+        Column { name, kind: ColumnKind::Tag, .. } => {
+            Err(Refusal::Invalid(format!("'{name}' is a tag, and only a field can be {verb}")))
+        }
+        field => Ok(field),
+    }
+}
+
+/// The filter with its tags in column order.
+fn checked_filter(schema: &TableSchema, rows: &RowFilter) -> Result<RowFilter, Refusal> {
+    if rows.first > rows.last {
+        return Err(Refusal::Invalid("the time range of the deletion is empty".into()));
+    }
+    let mut tags = rows.tags.clone();
+    tags.sort();
+    tags.dedup();
+    for (index, (id, value)) in tags.iter().enumerate() {
+        let Column { name, kind, .. } = column(schema, *id)?;
+        let fault = match () {
+            () if kind != ColumnKind::Tag => "is a field, and rows are deleted by time and tags only",
+            () if value.is_empty() => "is compared with an empty value, which no tag has",
+            () if index > 0 && tags[index - 1].0 == *id => "cannot have two values at once",
+            () => continue,
+        };
+        return Err(Refusal::Invalid(format!("'{name}' {fault}")));
+    }
+    let bytes = tags.iter().map(|(_, value)| value.len()).sum();
+    within(bytes, MAX_DELETE_TAG_BYTES, || "bytes of tag values in a deletion".into())?;
+    Ok(RowFilter { tags, ..*rows })
+}

@@ -1,0 +1,133 @@
+//! Retention, dropped and renamed fields, and deleted rows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use windlass_base::{DecodeError, Sequence, TableId};
+
+use super::{Effect, Event, WRONG_SCOPE, ensure};
+use crate::{Catalog, RowDelete, RowFilter, Scope, TableRules, TableSchema, wire_struct};
+
+const NO_FIELD: &str = "a record names a field that does not exist";
+
+wire_struct!(TableRules { invalidated, retention, dropped_fields, deletes });
+wire_struct!(RowDelete { sequence, rows, nonce });
+wire_struct!(RowFilter { first, last, tags });
+
+/// Sets or clears the retention of the database or table of its scope.
+#[derive(Debug)]
+pub(crate) struct SetRetention {
+    pub retention: Option<Duration>,
+}
+
+wire_struct!(SetRetention { retention });
+
+impl Event for SetRetention {
+    fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
+        match scope {
+            Scope::Database(database) => catalog.database_mut(database)?.retention = self.retention,
+            Scope::Table(database, table) => {
+                catalog.database_mut(database)?.edit_rules(table, |rules| rules.retention = self.retention);
+            }
+            Scope::Cluster | Scope::Column(..) => return Err(WRONG_SCOPE),
+        }
+        Ok(())
+    }
+}
+
+/// Drops the field of its scope, with its attachments. Its name is free again, and its ID never is.
+#[derive(Debug)]
+pub(crate) struct DropField {}
+
+wire_struct!(DropField {});
+
+impl Event for DropField {
+    fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
+        let Scope::Column(.., column) = scope else { return Err(WRONG_SCOPE) };
+        invalidate(catalog, scope, |rules, sequence| {
+            let place = rules.dropped_fields.partition_point(|&(id, _)| id < column);
+            rules.dropped_fields.insert(place, (column, sequence));
+        })
+    }
+
+    fn apply_to_table(self, scope: Scope, table: &mut Option<TableSchema>) -> Effect {
+        let (Scope::Column(.., column), Some(table)) = (scope, table) else { return Err(WRONG_SCOPE) };
+        table.attachments.drop_scope(scope);
+        ensure(table.rename(column, None), NO_FIELD)
+    }
+}
+
+/// Gives the field of its scope another name. Its data stays with it.
+#[derive(Debug)]
+pub(crate) struct RenameField<'a> {
+    pub name: &'a str,
+}
+
+wire_struct!(RenameField<'a> { name });
+
+impl Event for RenameField<'_> {
+    fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
+        invalidate(catalog, scope, |_, _| {})
+    }
+
+    fn apply_to_table(self, scope: Scope, table: &mut Option<TableSchema>) -> Effect {
+        let (Scope::Column(.., column), Some(table)) = (scope, table) else { return Err(WRONG_SCOPE) };
+        ensure(table.column(self.name).is_none(), "two columns have one name")?;
+        ensure(table.rename(column, Some(self.name)), NO_FIELD)
+    }
+}
+
+/// Deletes rows of the table of its scope. It takes the place of the earlier deletions that it covers, since
+/// it applies to all the data that they did.
+#[derive(Debug)]
+pub(crate) struct DeleteRows {
+    pub rows: RowFilter,
+    pub nonce: u64,
+}
+
+wire_struct!(DeleteRows { rows, nonce });
+
+impl Event for DeleteRows {
+    fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
+        let Self { rows, nonce } = self;
+        invalidate(catalog, scope, |rules, sequence| {
+            rules.deletes.retain(|earlier| !rows.covers(&earlier.rows));
+            rules.deletes.push(RowDelete { sequence, rows, nonce });
+        })
+    }
+}
+
+/// In a checkpoint's root: the rules of the database of its scope. Written only if it has any.
+#[derive(Debug)]
+pub(crate) struct DatabaseRules {
+    pub retention: Option<Duration>,
+    pub tables: Vec<(TableId, TableRules)>,
+}
+
+wire_struct!(DatabaseRules { retention, tables });
+
+impl Event for DatabaseRules {
+    fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
+        let Scope::Database(database) = scope else { return Err(WRONG_SCOPE) };
+        let database = catalog.database_mut(database)?;
+        database.retention = self.retention;
+        database.rules = self.tables.into_iter().map(|(table, rules)| (table, Arc::new(rules))).collect();
+        Ok(())
+    }
+}
+
+/// Changes a table's rules in a way that voids the writes resolved before this entry.
+fn invalidate(
+    catalog: &mut Catalog,
+    scope: Scope,
+    edit: impl FnOnce(&mut TableRules, Sequence),
+) -> Result<(), DecodeError> {
+    let ((database, table), sequence) = (scope.table().ok_or(WRONG_SCOPE)?, catalog.sequence);
+    let database = catalog.database_mut(database)?;
+    database.invalidated = sequence;
+    database.edit_rules(table, |rules| {
+        rules.invalidated = sequence;
+        edit(rules, sequence);
+    });
+    Ok(())
+}

@@ -1,0 +1,70 @@
+//! What operators have decided about a table's data: how long it is kept, and what was taken out of it.
+//!
+//! Flushes, compactions and scans need these without loading a schema, so every node holds them all.
+
+use std::time::Duration;
+
+use windlass_base::{ColumnId, Sequence};
+
+/// The most row deletions that a table may have in force. One that a later deletion covers does not count.
+pub const MAX_DELETES_PER_TABLE: usize = 1000;
+/// The same for all tables of a database together, since every checkpoint's root carries them.
+pub const MAX_DELETES_PER_DATABASE: usize = 20_000;
+/// The most bytes of tag values in one row deletion.
+pub const MAX_DELETE_TAG_BYTES: usize = 4096;
+
+/// The rules of one table. Most tables have none.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TableRules {
+    /// The last entry that dropped or renamed one of its fields or deleted rows. Writes stamped before it
+    /// must be resolved again.
+    pub invalidated: Sequence,
+    /// Overrides its database's. `Duration::MAX` keeps data for ever.
+    pub retention: Option<Duration>,
+    /// In ID order, each with the entry that dropped it. Their stored values are never read again.
+    pub dropped_fields: Vec<(ColumnId, Sequence)>,
+    /// In log order.
+    pub deletes: Vec<RowDelete>,
+}
+
+/// Which rows of a table to delete.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowFilter {
+    /// The first and last time, both included, in nanoseconds.
+    pub first: i64,
+    pub last: i64,
+    /// A row must have every one of these tag values. In the catalog they are in column order.
+    pub tags: Vec<(ColumnId, String)>,
+}
+
+/// A deletion of the matching rows of every batch stamped below `sequence`, and of no others.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowDelete {
+    pub sequence: Sequence,
+    pub rows: RowFilter,
+    /// Chosen by the requester, so that a resend does not also delete what was written in between.
+    pub nonce: u64,
+}
+
+impl TableRules {
+    pub(crate) const NONE: &'static Self =
+        &Self { invalidated: Sequence(0), retention: None, dropped_fields: Vec::new(), deletes: Vec::new() };
+
+    pub fn is_field_dropped(&self, column: ColumnId) -> bool {
+        self.dropped_fields.binary_search_by_key(&column, |&(id, _)| id).is_ok()
+    }
+
+    /// The deletions that apply to data stamped `stamp`.
+    pub fn deletes_after(&self, stamp: Sequence) -> &[RowDelete] {
+        &self.deletes[self.deletes.partition_point(|delete| delete.sequence <= stamp)..]
+    }
+}
+
+impl RowFilter {
+    /// Whether it matches every row that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.first <= other.first
+            && other.last <= self.last
+            && self.tags.iter().all(|tag| other.tags.contains(tag))
+    }
+}
