@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
-use windlass_base::{ClusterId, Env, Hasher, TableId};
+use windlass_base::{ClusterId, Env, Hasher, Sequence, TableId};
 use windlass_scan::{Scan, TimeRange};
 
 use crate::compact::SEGMENT_BYTES;
 use crate::format::{Root, TableIndex};
 use crate::scan::SLICE_COST;
-use crate::{Built, Compaction, Execution, Segment, SegmentError, SegmentId, Snapshot, flush};
+use crate::{Built, Compaction, Erase, Execution, Segment, SegmentError, SegmentId, Snapshot, Waste, flush};
 
 /// An index larger than this is decoded on a compute thread.
 const INLINE_INDEX_BYTES: usize = 64 << 10;
@@ -29,7 +29,8 @@ pub type Keep = Arc<dyn Fn(TableId) -> Option<RangeInclusive<u64>> + Send + Sync
 pub struct Engine {
     pub(crate) env: Env,
     pub(crate) sizes: Sizes,
-    cluster: ClusterId,
+    pub(crate) cluster: ClusterId,
+    pub(crate) erase: Option<Erase>,
     cache: Arc<Cache<CacheKey, Decoded, ByHeapBytes, Hasher>>,
 }
 
@@ -76,7 +77,7 @@ impl Engine {
             .expect("both capacities are given");
         let cache = Cache::with_options(options, ByHeapBytes, Hasher::default(), DefaultLifecycle::default());
         let sizes = Sizes { segment_bytes: SEGMENT_BYTES, slice_cost: SLICE_COST };
-        Self { env, sizes, cluster, cache: Arc::new(cache) }
+        Self { env, sizes, cluster, erase: None, cache: Arc::new(cache) }
     }
 
     #[must_use]
@@ -84,11 +85,32 @@ impl Engine {
         Self { sizes, ..self }
     }
 
+    /// An engine, with the same cache, whose scans hide what `erase` removes and whose flushes and
+    /// compactions leave it out. Once a table has a delete, no other may flush or compact it.
+    #[must_use]
+    pub fn erasing(&self, erase: Erase) -> Self {
+        Self { erase: Some(erase), ..self.clone() }
+    }
+
+    /// The stamp of a segment made of data stamped up to `newest`. `None` if the catalog behind the
+    /// erasures is older than that, since the segment would then claim deletes that it has missed.
+    pub(crate) fn output_stamp(&self, newest: Sequence) -> Option<Sequence> {
+        Some(self.erase.as_ref().map_or(newest, |erase| erase.sequence)).filter(|&stamp| stamp >= newest)
+    }
+
+    /// What compacting `segment` would remove. Reads only its root.
+    pub async fn waste(&self, segment: &Segment, keep: &Keep) -> Result<Waste, SegmentError> {
+        Ok(Waste::of(&segment.summary, &*self.root(segment).await?, keep, self.erase.as_ref()))
+    }
+
     /// Writes `memtables` as one segment; `None` if nothing of them is kept.
     pub async fn flush(&self, memtables: Vec<Snapshot>, keep: Keep) -> Option<Built> {
         let (cluster, id) = (self.cluster, SegmentId { set: self.env.random(), part: 0 });
-        let stamp = memtables.iter().map(Snapshot::stamp).max()?;
-        self.env.compute(move || flush::write(&memtables, &keep).finish(cluster, id, stamp)).await
+        let stamp = self.output_stamp(memtables.iter().map(Snapshot::stamp).max()?);
+        let (stamp, erase) = (stamp.expect("a flush knows the catalog of its batches"), self.erase.clone());
+        self.env
+            .compute(move || flush::write(&memtables, &keep, erase.as_ref()).finish(cluster, id, stamp))
+            .await
     }
 
     /// Runs `scan`, which passes [`Scan::validate`], over the series whose hashes lie in `hashes`.
@@ -106,7 +128,7 @@ impl Engine {
 
     /// Merges `segments`, which are oldest first. See [`crate::plan_compaction`] for which may be.
     pub fn compact(&self, segments: Vec<Segment>, keep: Keep) -> Compaction {
-        Compaction::new(self.env.clone(), self.cluster, segments, keep, self.sizes.segment_bytes)
+        Compaction::new(self, segments, keep)
     }
 
     /// The index of `table` in `segment`, unless it has no rows in `time` there.

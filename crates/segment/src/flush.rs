@@ -11,7 +11,7 @@ use crate::format::SegmentWriter;
 use crate::memtable::{Series, Written};
 use crate::tags::Probes;
 use crate::timeline::STRETCH_WEIGHT;
-use crate::{Keep, Snapshot};
+use crate::{Erase, Erasures, Keep, Snapshot};
 
 /// Rows with long strings end a stretch early.
 const STRETCH_BYTES: usize = 4 << 20;
@@ -19,14 +19,16 @@ const STRETCH_BYTES: usize = 4 << 20;
 const PREFETCH_ROWS: usize = 4;
 const PREFETCH_BYTES: usize = 1024;
 
-/// Writes what `keep` keeps of `memtables`.
-pub fn write(memtables: &[Snapshot], keep: &Keep) -> SegmentWriter {
+/// Writes what `keep` keeps of `memtables` and `erase` does not remove.
+pub fn write(memtables: &[Snapshot], keep: &Keep, erase: Option<&Erase>) -> SegmentWriter {
+    let stamp = memtables.iter().map(Snapshot::lowest_stamp).min().unwrap_or_default();
     let mut tables: Vec<TableId> = memtables.iter().flat_map(Snapshot::tables).collect();
     tables.sort_unstable();
     tables.dedup();
     let (mut flush, mut rows) = (Flush::default(), Vec::new());
     for table in tables {
         let Some(hashes) = keep(table) else { continue };
+        flush.erasures = Erasures::of(erase, table, TimeRange::ALL, stamp);
         let mut series: Vec<(Arc<Series>, &Snapshot)> = Vec::new();
         for memtable in memtables {
             let kept =
@@ -38,9 +40,11 @@ pub fn write(memtables: &[Snapshot], keep: &Keep) -> SegmentWriter {
         }
         for same in series.chunk_by(|a, b| a.0.key == b.0.key) {
             rows.clear();
-            same.iter().for_each(|(series, memtable)| memtable.rows(series, TimeRange::ALL, &mut rows));
+            let (key, time) = (&same[0].0.key, flush.erasures.unexpired());
+            same.iter().for_each(|(series, memtable)| memtable.rows(series, time, &mut rows));
+            flush.erasures.remove_from(&flush.erasures.holes(key), &mut rows);
             Written::sort(&mut rows);
-            flush.write_series(table, &same[0].0.key, &rows);
+            flush.write_series(table, key, &rows);
         }
     }
     flush.writer
@@ -49,6 +53,7 @@ pub fn write(memtables: &[Snapshot], keep: &Keep) -> SegmentWriter {
 #[derive(Default)]
 struct Flush<'a> {
     writer: SegmentWriter,
+    erasures: Erasures,
     sheet: Sheet,
     /// The stretch being gathered: its rows, for each the position of its time, and the times.
     rows: Vec<Row<'a>>,
@@ -109,6 +114,10 @@ impl<'a> Flush<'a> {
     fn write_stretch(&mut self, table: TableId, key: &[u8]) {
         for id in self.used.drain(..) {
             let column = &mut self.columns[id as usize];
+            if self.erasures.is_dropped(ColumnId(id)) {
+                column.clear();
+                continue;
+            }
             let first = self.rows[column[0].0 as usize].value(column[0].1).expect("rows are validated");
             let cells = self.sheet.column(ColumnId(id), first.kind());
             cells.extend(column, &self.rows);

@@ -8,6 +8,8 @@
 //! memtables, later means a higher [`WriteOrder`] and then a later line. Memtables are later than
 //! segments, and segments are passed oldest first.
 //!
+//! [`Engine::erasing`] makes all three leave out expired rows, dropped fields and deleted rows.
+//!
 //! This crate does no I/O and knows no catalog. It reads through a [`RangeReader`], and returns
 //! what it builds for the caller to store.
 
@@ -16,6 +18,7 @@ mod codec;
 mod compact;
 mod cpu;
 mod engine;
+mod erase;
 mod flush;
 mod format;
 mod memtable;
@@ -27,6 +30,7 @@ mod timeline;
 
 pub use compact::{Compaction, Effort, Plan, plan_compaction};
 pub use engine::{Engine, Keep, Sizes};
+pub use erase::{Delete, Erase, Erasures, Waste};
 pub use memtable::{Memtable, Snapshot, WriteOrder};
 pub use scan::Execution;
 pub use source::{RangeReader, Segment, SegmentError};

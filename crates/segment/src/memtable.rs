@@ -59,6 +59,7 @@ struct State {
     batches: u32,
     bytes: usize,
     stamp: Sequence,
+    lowest_stamp: Sequence,
 }
 
 /// Series are named by their position in `series`.
@@ -100,6 +101,7 @@ pub(crate) struct Written<'a> {
 
 struct Batch {
     order: WriteOrder,
+    stamp: Sequence,
     rows: Rows,
 }
 
@@ -136,8 +138,9 @@ impl Memtable {
             series.longest_row = series.longest_row.max(row.as_bytes().len() as u32);
             series.rows.push(RowPlace { time: row.time(), batch: state.batches, offset });
         }
-        let fresh = self.0.batches.slot(state.batches).set(Batch { order, rows }).is_ok();
+        let fresh = self.0.batches.slot(state.batches).set(Batch { order, stamp, rows }).is_ok();
         assert!(fresh, "batches are appended under the lock");
+        state.lowest_stamp = if state.batches == 0 { stamp } else { state.lowest_stamp.min(stamp) };
         state.batches += 1;
         state.bytes += added;
         state.stamp = state.stamp.max(stamp);
@@ -206,6 +209,11 @@ impl Snapshot {
         self.stamp
     }
 
+    /// No batch has a lower stamp.
+    pub(crate) fn lowest_stamp(&self) -> Sequence {
+        if self.batches == 0 { Sequence(u64::MAX) } else { self.shared.state.read().lowest_stamp }
+    }
+
     pub(crate) fn tables(&self) -> Vec<TableId> {
         self.shared.state.read().tables.keys().copied().collect()
     }
@@ -260,6 +268,10 @@ impl<'a> Written<'a> {
                 a.time.cmp(&b.time).then_with(|| (a.batch.order, a.offset).cmp(&(b.batch.order, b.offset)))
             });
         }
+    }
+
+    pub fn stamp(self) -> Sequence {
+        self.batch.stamp
     }
 
     /// Starts fetching the cache line `offset` bytes into the row. A series' rows lie far apart.

@@ -43,7 +43,7 @@ pub struct Summary {
     pub bulk: TimeRange,
     pub series: u64,
     pub points: u64,
-    /// No row was written under a later catalog than this.
+    /// No row was written under a later catalog than this, and every delete up to it has been applied.
     pub stamp: Sequence,
 }
 

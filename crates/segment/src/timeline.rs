@@ -9,7 +9,7 @@ use std::ops::Range;
 use windlass_base::DecodeError;
 use windlass_scan::TimeRange;
 
-use crate::cells::Cells;
+use crate::cells::{Cells, DROPPED};
 
 /// The weight (see [`Piece::weight`]) that is decoded at once. It keeps a column in the CPU's cache.
 pub const STRETCH_WEIGHT: usize = 4096;
@@ -17,6 +17,7 @@ pub const STRETCH_WEIGHT: usize = 4096;
 /// Some rows of a series, from wherever `place` says.
 #[derive(Clone, Copy, Debug)]
 pub struct Piece<P> {
+    /// Of the rows at `place`, only those in this range belong to the piece.
     pub time: TimeRange,
     /// Its rows, or more if they hold long strings.
     pub weight: u32,
@@ -170,6 +171,17 @@ impl Timeline {
                 piece.start = first;
             }
         }
+    }
+
+    /// Removes the times for which `keep` is false. Returns each former row's new one, or [`DROPPED`].
+    pub fn retain(&mut self, keep: &[bool]) -> Vec<u32> {
+        let (mut flags, mut kept) = (keep.iter(), 0);
+        self.times.retain(|_| flags.next() == Some(&true));
+        let number = |&keep: &bool| {
+            kept += u32::from(keep);
+            if keep { kept - 1 } else { DROPPED }
+        };
+        keep.iter().map(number).collect()
     }
 
     /// The rows of a piece that are in the stretch.

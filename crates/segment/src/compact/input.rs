@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use windlass_base::{ClusterId, ColumnId, ColumnKind, DecodeError, TableId};
+use windlass_base::{ClusterId, ColumnId, ColumnKind, DecodeError, Sequence, TableId};
 
 use crate::format::{Root, TableEntry, TableIndex};
 use crate::{Keep, SegmentError, Summary};
@@ -13,6 +13,7 @@ const TIMES: u32 = u32::MAX;
 
 /// A segment in memory and a position in it.
 pub struct Input {
+    stamp: Sequence,
     bytes: Bytes,
     remaining: std::vec::IntoIter<TableEntry>,
     /// `None` at the end.
@@ -22,6 +23,8 @@ pub struct Input {
 /// The table that an input is at.
 pub struct Table {
     pub id: TableId,
+    /// The segment's.
+    pub stamp: Sequence,
     pub index: TableIndex,
     /// The series that the input is at.
     pub series: usize,
@@ -50,7 +53,7 @@ impl Input {
         keep: &Keep,
     ) -> Result<Self, SegmentError> {
         let root = Root::decode(&bytes[Root::range(summary).start as usize..], cluster, summary)?;
-        let mut input = Self { bytes, remaining: root.tables.into_iter(), table: None };
+        let mut input = Self { stamp: summary.stamp, bytes, remaining: root.tables.into_iter(), table: None };
         input.advance(keep)?;
         Ok(input)
     }
@@ -68,7 +71,16 @@ impl Input {
                 &entry,
             )?;
             let (id, pages) = (entry.table, self.bytes.slice(entry.pages.start as usize..));
-            let mut table = Table { id, index, series: 0, hashes, pages, runs: Vec::new(), ends: Vec::new() };
+            let mut table = Table {
+                id,
+                stamp: self.stamp,
+                index,
+                series: 0,
+                hashes,
+                pages,
+                runs: Vec::new(),
+                ends: Vec::new(),
+            };
             if table.seek(0) {
                 table.find_runs()?;
                 self.table = Some(table);

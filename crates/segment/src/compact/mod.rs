@@ -8,35 +8,41 @@ mod plan;
 mod series;
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 pub use plan::{Effort, Plan, plan_compaction};
-use windlass_base::{ClusterId, DecodeError, Env, Sequence};
+use windlass_base::{ClusterId, DecodeError, Env, Sequence, TableId};
+use windlass_scan::TimeRange;
 
 use self::input::Input;
 use self::series::SeriesMerger;
-use crate::{Built, Keep, Segment, SegmentError, SegmentId};
+use crate::{Built, Engine, Erase, Erasures, Keep, Segment, SegmentError, SegmentId};
 
 /// An output ends with the series that takes it past this size. The store moves an object this
 /// large without delaying the WAL's small ones much.
 pub(crate) const SEGMENT_BYTES: usize = 16 << 20;
-/// A compaction gives up its compute thread after writing this much: some ten milliseconds' work.
-const STEP_BYTES: usize = 1 << 20;
+/// A compaction gives up its compute thread after this many rows: some ten milliseconds' work.
+const STEP_WEIGHT: usize = 32 << 10;
 
 /// A merge in progress. After an error, or if a call is dropped halfway, it only gives errors.
 pub struct Compaction {
     env: Env,
-    /// Away while a compute thread works on it.
-    state: Option<Box<State>>,
+    /// Or why there is none. It is away while a compute thread works on it.
+    state: Result<Box<State>, &'static str>,
 }
 
 struct State {
     cluster: ClusterId,
     keep: Keep,
-    stamp: Sequence,
+    erase: Option<Erase>,
+    /// From the lowest of the inputs to that of the outputs.
+    stamps: RangeInclusive<Sequence>,
     segment_bytes: usize,
     /// Oldest first.
     sets: Vec<InputSet>,
+    /// The table whose erasures the merger has.
+    table: Option<TableId>,
     merger: SeriesMerger,
     /// What each of the merger's writers will be called.
     ids: [SegmentId; 2],
@@ -55,13 +61,12 @@ enum Step {
 }
 
 impl Compaction {
-    pub(crate) fn new(
-        env: Env,
-        cluster: ClusterId,
-        segments: Vec<Segment>,
-        keep: Keep,
-        segment_bytes: usize,
-    ) -> Self {
+    pub(crate) fn new(engine: &Engine, segments: Vec<Segment>, keep: Keep) -> Self {
+        let (env, segment_bytes) = (engine.env.clone(), engine.sizes.segment_bytes);
+        let stamps = || segments.iter().map(|segment| segment.summary.stamp);
+        let Some(stamp) = engine.output_stamp(stamps().max().unwrap_or_default()) else {
+            return Self { env, state: Err("the catalog is older than the segments") };
+        };
         let sets = plan::sets(segments.iter().map(|segment| &segment.summary));
         let merger = SeriesMerger::new(plan::late_cut(&sets.iter().collect::<Vec<_>>(), segment_bytes));
         let input_set = |set: &plan::Set| {
@@ -70,27 +75,25 @@ impl Compaction {
             unread.sort_by_key(|segment| segment.summary.id.part);
             InputSet { unread: unread.into(), input: None }
         };
-        let stamp = segments.iter().map(|segment| segment.summary.stamp).max().unwrap_or_default();
-        let ids = [(); 2].map(|()| SegmentId { set: env.random(), part: 0 });
         let state = State {
-            cluster,
+            cluster: engine.cluster,
             keep,
-            stamp,
+            erase: engine.erase.clone(),
+            stamps: stamps().min().unwrap_or_default()..=stamp,
             segment_bytes,
             sets: sets.iter().map(input_set).collect(),
+            table: None,
             merger,
-            ids,
+            ids: [(); 2].map(|()| SegmentId { set: env.random(), part: 0 }),
         };
-        Self { env, state: Some(Box::new(state)) }
+        Self { env, state: Ok(Box::new(state)) }
     }
 
     /// The next output. Outputs share no points, so any order is correct; a manifest lists them by
     /// [`SegmentId`] so that the planner finds each set's parts together.
     pub async fn next(&mut self) -> Result<Option<Built>, SegmentError> {
-        let mut state = self
-            .state
-            .take()
-            .ok_or_else(|| SegmentError::Unavailable("the compaction was stopped".into()))?;
+        let state = std::mem::replace(&mut self.state, Err("the compaction was stopped"));
+        let mut state = state.map_err(|reason| SegmentError::Unavailable(reason.into()))?;
         let mut arrived = None;
         loop {
             let step;
@@ -102,7 +105,7 @@ impl Compaction {
                 }
                 Step::Again => None,
                 Step::Output(built) => {
-                    self.state = Some(state);
+                    self.state = Ok(state);
                     return Ok(built);
                 }
             };
@@ -117,8 +120,8 @@ impl State {
             let segment = set.unread.pop_front().expect("only unread segments are read");
             set.input = Some(Input::open(bytes, self.cluster, &segment.summary, &self.keep)?);
         }
-        let pause_at = self.written() + STEP_BYTES;
-        while self.written() < pause_at {
+        self.merger.weight = 0;
+        while self.merger.weight < STEP_WEIGHT {
             if let Some(full) =
                 self.merger.writers.iter().position(|writer| writer.bytes() >= self.segment_bytes)
             {
@@ -137,10 +140,6 @@ impl State {
         Ok(Step::Again)
     }
 
-    fn written(&self) -> usize {
-        self.merger.writers.iter().map(|writer| writer.bytes()).sum()
-    }
-
     /// False if no series is left.
     fn merge_least_series(&mut self) -> Result<bool, DecodeError> {
         let tables =
@@ -150,6 +149,10 @@ impl State {
             tables().filter(|(_, table)| table.position() == least).unzip();
         if !self.merger.writers.iter().all(|writer| writer.precedes(least)) {
             return Err(DecodeError("the segments of a set are out of order"));
+        }
+        if self.table.replace(least.0) != Some(least.0) {
+            self.merger.erasures =
+                Erasures::of(self.erase.as_ref(), least.0, TimeRange::ALL, *self.stamps.start());
         }
         self.merger.merge(&tables)?;
         for position in positions {
@@ -161,7 +164,7 @@ impl State {
     fn finish(&mut self, writer: usize) -> Option<Built> {
         let id = self.ids[writer];
         self.ids[writer].part += 1;
-        std::mem::take(&mut self.merger.writers[writer]).finish(self.cluster, id, self.stamp)
+        std::mem::take(&mut self.merger.writers[writer]).finish(self.cluster, id, *self.stamps.end())
     }
 }
 

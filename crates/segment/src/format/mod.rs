@@ -19,7 +19,7 @@ mod root;
 mod table_writer;
 mod writer;
 
-pub(crate) use index::{Chunk, TableIndex};
+pub(crate) use index::{Chunk, ColumnPages, TableIndex};
 use page::PageRuns;
 pub(crate) use root::{Root, TableEntry};
 use windlass_base::DecodeError;

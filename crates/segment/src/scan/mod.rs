@@ -31,12 +31,12 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use windlass_scan::{Frame, Merger, Output, Scan};
 
-use self::pages::Pages;
+use self::pages::{Pages, Witnesses};
 use self::plan::Planner;
 use self::query::Query;
 use self::slice::Slice;
 use self::source::Source;
-use crate::{Engine, Segment, SegmentError, Snapshot};
+use crate::{Engine, Erasures, Segment, SegmentError, Snapshot};
 
 /// A slice decodes about this many values: a millisecond's work, and a frame of 2 MB.
 pub(crate) const SLICE_COST: usize = 256 << 10;
@@ -71,14 +71,21 @@ impl Execution {
         segments: Vec<Segment>,
         memtables: Vec<Snapshot>,
     ) -> Self {
-        let time = scan.time;
+        let stored = segments
+            .iter()
+            .map(|segment| &segment.summary)
+            .filter(|summary| summary.may_hold(scan.table, scan.time));
+        let stamp =
+            stored.map(|summary| summary.stamp).chain(memtables.iter().map(Snapshot::lowest_stamp)).min();
+        let erasures = Erasures::of(engine.erase.as_ref(), scan.table, scan.time, stamp.unwrap_or_default());
+        let time = scan.time.intersect(erasures.unexpired());
         let passes_through = match &scan.output {
             Output::Rows(_) => true,
             Output::Top(top) => top.limit as usize * (1 + top.columns.len()) > engine.sizes.slice_cost,
             Output::Aggregate { .. } => false,
         };
         Self {
-            planner: Planner::new(engine, Query::new(scan, hashes), time, segments, memtables),
+            planner: Planner::new(engine, Query::new(scan, hashes, erasures), time, segments, memtables),
             sources: Arc::new([]),
             slices: VecDeque::new(),
             running: FuturesOrdered::new(),
@@ -153,16 +160,23 @@ async fn run_slice(
     slice: Slice,
     heavy: bool,
 ) -> Result<Frame, SegmentError> {
-    let mut parts = Vec::new();
-    for (source, positions) in &slice.parts {
-        if let Source::Stored { segment, index, series } = &sources[*source] {
-            parts.push((
-                segment,
-                Pages::locate(index, &series[positions.clone()], slice.time, &query.columns),
-            ));
+    let slice = Arc::new(slice);
+    for witnesses in [Witnesses::Few, Witnesses::All] {
+        let mut parts = Vec::new();
+        for (source, positions) in &slice.parts {
+            if let Source::Stored { segment, index, series } = &sources[*source] {
+                parts.push((
+                    segment,
+                    Pages::locate(index, &series[positions.clone()], slice.time, &query, witnesses),
+                ));
+            }
+        }
+        try_join_all(parts.iter_mut().map(|(segment, pages)| pages.fetch(segment))).await?;
+        let pages = parts.into_iter().map(|part| part.1).collect();
+        let (query, sources, slice) = (query.clone(), sources.clone(), slice.clone());
+        if let Some(frame) = engine.run(heavy, move || walk::run(&query, &sources, &slice, pages)).await? {
+            return Ok(frame);
         }
     }
-    try_join_all(parts.iter_mut().map(|(segment, pages)| pages.fetch(segment))).await?;
-    let pages = parts.into_iter().map(|part| part.1).collect();
-    Ok(engine.run(heavy, move || walk::run(&query, &sources, &slice, pages)).await?)
+    unreachable!("all witnesses are always enough")
 }

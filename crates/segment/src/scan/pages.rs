@@ -7,14 +7,29 @@ use bytes::Bytes;
 use windlass_base::{ColumnKind, DecodeError};
 use windlass_scan::{Column, TimeRange};
 
+use super::query::Query;
 use super::source::chunks_in;
-use crate::format::{Chunk, TableIndex};
+use crate::codec::run::Run;
+use crate::format::{Chunk, ColumnPages, TableIndex};
 use crate::{Segment, SegmentError};
 
 const NO_RUN: u32 = u32::MAX;
+/// One field that every row has is usually among the first few.
+const FEW_WITNESSES: usize = 2;
 
-/// Columns are named by position in the query's list, with the times after the last.
+/// Which other fields to fetch where a dropped one is still stored. A row exists only if one of them
+/// has a value in it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Witnesses {
+    Few,
+    All,
+}
+
+/// Columns are named by position: the query's, then the times, then the witnesses.
 pub struct Pages {
+    time_column: usize,
+    /// The witnesses' kinds, if any are needed; and whether they are all the fields there are.
+    witnesses: Option<(Vec<ColumnKind>, bool)>,
     index: Arc<TableIndex>,
     /// The groups that hold the slice's chunks, rising.
     groups: Vec<u32>,
@@ -41,35 +56,106 @@ enum Page {
     },
 }
 
+impl Page {
+    /// Adds the page to the `wanted` ranges, unless the index holds it.
+    #[inline]
+    fn locate(index: &TableIndex, column: ColumnPages, group: u32, wanted: &mut Vec<Range<u64>>) -> Self {
+        let Some(bytes) = index.page(column, group as usize) else { return Self::Absent };
+        if index.inline.is_some() {
+            return Self::Closed { buffer: 0, bytes: bytes.start as u32..bytes.end as u32 };
+        }
+        let range = index.offset + bytes.start as u64..index.offset + bytes.end as u64;
+        match wanted.last_mut() {
+            Some(last) if last.end == range.start => last.end = range.end,
+            _ => wanted.push(range.clone()),
+        }
+        let start = (range.start - wanted[wanted.len() - 1].start) as u32;
+        Self::Closed { buffer: wanted.len() as u32 - 1, bytes: start..start + bytes.len() as u32 }
+    }
+}
+
 impl Pages {
-    /// Works out which pages hold `columns` of `series` in `time`.
-    pub fn locate(index: &Arc<TableIndex>, series: &[u32], time: TimeRange, columns: &[Column]) -> Self {
+    /// Works out which pages `query` needs of `series` in `time`.
+    pub fn locate(
+        index: &Arc<TableIndex>,
+        series: &[u32],
+        time: TimeRange,
+        query: &Query,
+        witnesses: Witnesses,
+    ) -> Self {
         let mut groups = Vec::new();
         for (chunk, _) in series.iter().flat_map(|&series| chunks_in(index, series as usize, time)) {
             let group = index.group_of(chunk) as u32;
             groups.extend((groups.last() != Some(&group)).then_some(group));
         }
-        let (mut pages, mut wanted) =
-            (Vec::with_capacity(groups.len() * (columns.len() + 1)), Vec::<Range<u64>>::new());
-        let field = |column: &Column| {
-            if column.kind == ColumnKind::Tag { <_>::default() } else { index.column(column.id, column.kind) }
+        let is_dropped = |id| query.erasures.is_dropped(id);
+        let in_slice =
+            |column: ColumnPages| groups.iter().any(|&group| index.page(column, group as usize).is_some());
+        let holds_dropped = !query.erasures.dropped_columns.is_empty()
+            && index.columns.iter().any(|column| is_dropped(column.0) && in_slice(column.2));
+        let mut live = index
+            .columns
+            .iter()
+            .filter(|column| holds_dropped && !is_dropped(column.0) && in_slice(column.2));
+        let most = if !holds_dropped {
+            0
+        } else if witnesses == Witnesses::Few {
+            FEW_WITNESSES
+        } else {
+            usize::MAX
         };
-        for column in columns.iter().map(field).chain([index.times]) {
-            pages.extend(groups.iter().map(|&group| {
-                let Some(bytes) = index.page(column, group as usize) else { return Page::Absent };
-                if index.inline.is_some() {
-                    return Page::Closed { buffer: 0, bytes: bytes.start as u32..bytes.end as u32 };
-                }
-                let range = index.offset + bytes.start as u64..index.offset + bytes.end as u64;
-                match wanted.last_mut() {
-                    Some(last) if last.end == range.start => last.end = range.end,
-                    _ => wanted.push(range.clone()),
-                }
-                let start = (range.start - wanted[wanted.len() - 1].start) as u32;
-                Page::Closed { buffer: wanted.len() as u32 - 1, bytes: start..start + bytes.len() as u32 }
-            }));
+        let chosen: Vec<_> = live.by_ref().take(most).collect();
+        let witnesses =
+            holds_dropped.then(|| (chosen.iter().map(|column| column.1).collect(), live.next().is_none()));
+
+        let field = |column: &Column| match column.kind == ColumnKind::Tag || is_dropped(column.id) {
+            true => ColumnPages::default(),
+            false => index.column(column.id, column.kind),
+        };
+        let time_column = query.columns.len();
+        let (mut pages, mut wanted) = (Vec::with_capacity(groups.len() * (time_column + 1)), Vec::new());
+        for column in
+            query.columns.iter().map(field).chain([index.times]).chain(chosen.iter().map(|column| column.2))
+        {
+            pages.extend(groups.iter().map(|&group| Page::locate(index, column, group, &mut wanted)));
         }
-        Self { index: index.clone(), groups, pages, wanted, buffers: Vec::new(), run_starts: Vec::new() }
+        Self {
+            time_column,
+            witnesses,
+            index: index.clone(),
+            groups,
+            pages,
+            wanted,
+            buffers: Vec::new(),
+            run_starts: Vec::new(),
+        }
+    }
+
+    /// Each witness's position and kind.
+    pub fn witnesses(&self) -> Vec<(usize, ColumnKind)> {
+        (self.time_column + 1..)
+            .zip(self.witnesses.iter().flat_map(|witnesses| &witnesses.0).copied())
+            .collect()
+    }
+
+    /// Whether the witnesses can tell which rows of a doubtful chunk exist.
+    pub fn has_all_witnesses(&self) -> bool {
+        self.witnesses.as_ref().is_none_or(|witnesses| witnesses.1)
+    }
+
+    /// Whether some of a chunk's rows may have no field left.
+    #[inline]
+    pub fn is_doubtful(&mut self, slot: u32, chunk: usize) -> Result<bool, DecodeError> {
+        let Some((kinds, _)) = &self.witnesses else { return Ok(false) };
+        let rows = self.chunk(chunk).rows.into();
+        for column in (self.time_column + 1..).take(kinds.len()) {
+            if let Some(bytes) = self.run(column, slot, chunk)?
+                && (Run { bytes, rows }).statistics()?.count == rows
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub async fn fetch(&mut self, segment: &Segment) -> Result<(), SegmentError> {
@@ -100,11 +186,7 @@ impl Pages {
     #[inline]
     pub fn times(&mut self, slot: u32, position: usize, out: &mut Vec<i64>) -> Result<(), DecodeError> {
         let chunk = self.chunk(position);
-        let run = if chunk.irregular {
-            self.run(self.pages.len() / self.groups.len() - 1, slot, position)?
-        } else {
-            None
-        };
+        let run = if chunk.irregular { self.run(self.time_column, slot, position)? } else { None };
         chunk.times(run, out)
     }
 

@@ -5,12 +5,14 @@ use std::ops::RangeInclusive;
 use windlass_base::{ColumnId, HashMap, TableId};
 use windlass_scan::{Aggregate, Column, Output, Predicate, Scan, Top};
 
+use crate::Erasures;
 use crate::tags::TagFilter;
 
 /// What every part of an execution shares.
 pub struct Query {
     pub table: TableId,
     pub hashes: RangeInclusive<u64>,
+    pub erasures: Erasures,
     pub tags: TagFilter,
     /// The filters that must look at each row.
     pub filters: Vec<Predicate>,
@@ -23,7 +25,7 @@ pub struct Query {
 }
 
 impl Query {
-    pub fn new(scan: Scan, hashes: RangeInclusive<u64>) -> Self {
+    pub fn new(scan: Scan, hashes: RangeInclusive<u64>, erasures: Erasures) -> Self {
         let Scan { table, mut filters, output, .. } = scan;
         let tags = TagFilter::extract(&mut filters);
         let (mut columns, mut positions) = (Vec::new(), HashMap::default());
@@ -46,7 +48,7 @@ impl Query {
                     .collect(),
             };
         filters.iter().for_each(|filter| filter.for_each_column(&mut |column| _ = position(column)));
-        Self { table, hashes, tags, filters, output, columns, inputs, positions }
+        Self { table, hashes, erasures, tags, filters, output, columns, inputs, positions }
     }
 
     /// The position in `columns` of one that a filter tests.

@@ -34,6 +34,8 @@ pub struct StoredChunk {
     pub chunk: u32,
     /// See [`Pages::slot_of`].
     pub slot: u32,
+    /// See [`Pages::is_doubtful`].
+    pub doubtful: bool,
 }
 
 /// Columns are named by position in [`Query::columns`].
@@ -96,8 +98,10 @@ impl<'a> View<'a> {
         self.timeline.clear();
         for piece in pieces {
             self.places.push(piece.place);
-            self.timeline.add(stretch, matches!(piece.place, Place::Stored(_)), |times| {
-                match piece.place {
+            self.timeline.add(
+                stretch.intersect(piece.time),
+                matches!(piece.place, Place::Stored(_)),
+                |times| match piece.place {
                     Place::Stored(at) => {
                         self.pages[at.part as usize].times(at.slot, at.chunk as usize, times)
                     }
@@ -105,11 +109,42 @@ impl<'a> View<'a> {
                         times.extend(self.written[start as usize..end as usize].iter().map(|row| row.time));
                         Ok(())
                     }
-                }
-            })?;
+                },
+            )?;
         }
         self.timeline.merge();
+        if self.places.iter().any(|place| matches!(place, Place::Stored(at) if at.doubtful)) {
+            let existing = self.existing_rows()?;
+            self.retain(&existing);
+        }
         Ok(())
+    }
+
+    /// For each row, whether any piece gives it a field that has not been dropped.
+    fn existing_rows(&mut self) -> Result<Vec<bool>, DecodeError> {
+        let (mut existing, mut cells) = (vec![false; self.times().len()], Cells::new(ColumnKind::Integer));
+        for (piece, &place) in self.places.iter().enumerate() {
+            let mut mark = |cells: &mut Cells| {
+                self.timeline.place(piece, cells, 0);
+                cells.rows.iter().for_each(|&row| existing[row as usize] = true);
+                cells.clear();
+            };
+            let Place::Stored(at @ StoredChunk { doubtful: true, .. }) = place else {
+                cells.rows.extend(self.timeline.inside(piece));
+                mark(&mut cells);
+                continue;
+            };
+            let pages = &mut self.pages[at.part as usize];
+            let rows = pages.chunk(at.chunk as usize).rows.into();
+            for (column, kind) in pages.witnesses() {
+                if let Some(bytes) = pages.run(column, at.slot, at.chunk as usize)? {
+                    cells.kind = kind;
+                    Run { bytes, rows }.decode(self.timeline.inside(piece), &mut cells)?;
+                    mark(&mut cells);
+                }
+            }
+        }
+        Ok(existing)
     }
 
     /// Rising.
@@ -138,6 +173,9 @@ impl<'a> View<'a> {
                 cells.rows.extend(0..self.timeline.times.len() as u32);
                 cells.words.resize(cells.rows.len(), cells.texts.push(value));
             }
+            return Ok(());
+        }
+        if self.query.erasures.is_dropped(id) {
             return Ok(());
         }
         for (piece, &place) in self.places.iter().enumerate() {
@@ -181,17 +219,10 @@ impl<'a> View<'a> {
         if !keep.contains(&false) {
             return;
         }
-        let mut flags = keep.iter();
-        self.timeline.times.retain(|_| flags.next() == Some(&true));
-        if self.timeline.times.is_empty() {
-            return;
+        if !keep.contains(&true) {
+            return self.timeline.times.clear();
         }
-        let mut kept = 0;
-        let number = |&keep: &bool| {
-            kept += u32::from(keep);
-            if keep { kept - 1 } else { DROPPED }
-        };
-        let new_rows: Vec<u32> = keep.iter().map(number).collect();
+        let new_rows = self.timeline.retain(keep);
         for (cells, _) in self.columns.iter_mut().zip(&self.loaded).filter(|(_, loaded)| **loaded) {
             cells.renumber(0, |row| new_rows[row as usize]);
         }

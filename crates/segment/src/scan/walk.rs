@@ -40,13 +40,13 @@ pub trait Sink {
     fn finish(self) -> Frame;
 }
 
-/// `pages` has an entry for each of the slice's segments.
+/// `pages` has an entry for each of the slice's segments. Gives `None` if they need more witnesses.
 pub fn run(
     query: &Query,
     sources: &[Source],
     slice: &Slice,
     pages: Vec<Pages>,
-) -> Result<Frame, DecodeError> {
+) -> Result<Option<Frame>, DecodeError> {
     let parts = slice.parts.iter().map(|(source, series)| (&sources[*source], series.clone())).collect();
     let walk = Walk {
         view: View::new(query, pages),
@@ -74,18 +74,20 @@ struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
-    fn run(mut self, mut sink: impl Sink) -> Result<Frame, DecodeError> {
+    fn run(mut self, mut sink: impl Sink) -> Result<Option<Frame>, DecodeError> {
         let mut holders = Vec::new();
         while let Some(key) = self.least_key(&mut holders) {
             if self.view.query.tags.accepts(key) {
                 self.view.key = key;
-                self.gather(&holders);
+                if !self.gather(&holders)? {
+                    return Ok(None);
+                }
                 sink.start_series();
                 self.offer(&mut sink)?;
             }
             holders.iter().for_each(|&part| self.parts[part].1.start += 1);
         }
-        Ok(sink.finish())
+        Ok(Some(sink.finish()))
     }
 
     /// The next series. Sets `holders` to the parts that have it.
@@ -108,34 +110,40 @@ impl<'a> Walk<'a> {
         least
     }
 
-    /// Lists the pieces of the next series.
-    fn gather(&mut self, holders: &[usize]) {
-        let View { pages, written, .. } = &mut self.view;
+    /// Lists the pieces of the next series. False if the pages need more witnesses.
+    fn gather(&mut self, holders: &[usize]) -> Result<bool, DecodeError> {
+        let View { query, pages, written, key, .. } = &mut self.view;
+        let holes = query.erasures.holes(key);
         self.pieces.clear();
         written.clear();
         for &part in holders {
-            match &self.parts[part] {
-                (Source::Stored { index, series, .. }, next) => {
-                    self.pieces.extend(chunks_in(index, series[next.start] as usize, self.time).map(
-                        |(position, chunk)| {
-                            let at = StoredChunk {
-                                part: part as u32,
-                                chunk: position as u32,
-                                slot: pages[part].slot_of(position),
-                            };
-                            Piece {
-                                time: chunk.time.intersect(self.time),
-                                weight: chunk.weight,
-                                place: Place::Stored(at),
-                            }
-                        },
-                    ));
-                }
+            let (segment, index, series) = match &self.parts[part] {
+                (Source::Stored { segment, index, series }, next) => (segment, index, series[next.start]),
                 &(Source::Memory { snapshot, series }, ref next) => {
-                    snapshot.rows(&series[next.start], self.time, written)
+                    snapshot.rows(&series[next.start], self.time, written);
+                    continue;
                 }
+            };
+            for (position, chunk) in chunks_in(index, series as usize, self.time) {
+                let slot = pages[part].slot_of(position);
+                let doubtful = pages[part].is_doubtful(slot, position)?;
+                if doubtful && !pages[part].has_all_witnesses() {
+                    return Ok(false);
+                }
+                let place =
+                    Place::Stored(StoredChunk { part: part as u32, chunk: position as u32, slot, doubtful });
+                holes.for_each_remnant(segment.summary.stamp, chunk.time.intersect(self.time), |time| {
+                    self.pieces.push(Piece { time, weight: chunk.weight, place });
+                });
             }
         }
+        query.erasures.remove_from(&holes, written);
+        self.add_written_pieces();
+        Ok(true)
+    }
+
+    fn add_written_pieces(&mut self) {
+        let written = &mut self.view.written;
         Written::sort(written);
         written.iter().take(PREFETCH_ROWS).for_each(|row| row.prefetch_start());
         for (start, rows) in (0..).step_by(MAX_CHUNK_ROWS).zip(written.chunks(MAX_CHUNK_ROWS)) {
@@ -146,14 +154,14 @@ impl<'a> Walk<'a> {
     }
 
     fn offer(&mut self, sink: &mut impl Sink) -> Result<(), DecodeError> {
-        let Self { view, time, pieces, waiting, .. } = self;
+        let Self { view, pieces, waiting, .. } = self;
         let filters = &view.query.filters;
         for_each_by_time(pieces, |piece, alone| {
             if let Place::Stored(chunk) = piece.place
                 && alone
             {
                 let passes = filter::foresee(view, chunk, filters)?;
-                let whole = passes == Some(true) && time.covers(view.chunk(chunk).time);
+                let whole = passes == Some(true) && !chunk.doubtful && piece.time == view.chunk(chunk).time;
                 if passes == Some(false) || sink.glance(view, chunk, whole)? {
                     return Ok(());
                 }
@@ -162,7 +170,7 @@ impl<'a> Walk<'a> {
             Ok(())
         })?;
         for_each_stretch(waiting, |stretch, pieces| {
-            view.show(stretch.intersect(*time), pieces)?;
+            view.show(stretch, pieces)?;
             filter::apply(view)?;
             if view.times().is_empty() { Ok(()) } else { sink.take(view) }
         })

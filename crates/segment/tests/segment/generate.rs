@@ -2,12 +2,13 @@
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use windlass_base::{ColumnId, ColumnKind, TableId};
+use windlass_base::{ColumnId, ColumnKind, Sequence, TableId};
 use windlass_batch::{Rows, RowsBuilder, SeriesKey, Value};
 use windlass_scan::{
     Aggregate, Column, Comparison, Function, Literal, Output, Predicate, Scan, SortKey, Test, TimeBucket,
     TimeRange, Top,
 };
+use windlass_segment::{Delete, Erasures};
 
 pub const TABLES: u32 = 3;
 const COLUMNS: u32 = 16;
@@ -231,6 +232,30 @@ impl Generator {
                     bucket: self.rng.random_bool(0.5).then_some(bucket),
                     aggregates: self.some(0..4, Self::aggregate),
                 }
+            }
+        }
+    }
+
+    pub fn erasure(&mut self, sequence: Sequence, erasures: &mut Erasures) {
+        let start = self.rng.random_range(-300..=self.now) * TICK;
+        match self.rng.random_range(0..8) {
+            0 => erasures.keep_from = erasures.keep_from.max(start / 4 - 100 * TICK),
+            1 | 2 => {
+                // Dropping most fields leaves rows with none.
+                let share = self.pick(&[0.1, 0.8]);
+                let fields = (0..COLUMNS).map(column).filter(|column| column.kind != ColumnKind::Tag);
+                let dropped = fields.filter(|_| self.rng.random_bool(share));
+                erasures.dropped_columns.extend(dropped.map(|column| (column.id, sequence)));
+            }
+            _ => {
+                let near = TimeRange { min: start, max: start + self.pick(&[0, 3, 40, 700]) * TICK };
+                let time = self.pick(&[near, near, TimeRange { min: i64::MIN, ..near }, TimeRange::ALL]);
+                let tags = self.some(0..3, |this| {
+                    let tag = column(this.pick(&[0, 2, 9]));
+                    let Literal::Text(value) = this.literal(tag) else { unreachable!() };
+                    (tag.id, value)
+                });
+                erasures.deletes.push(Delete { sequence, time, tags });
             }
         }
     }

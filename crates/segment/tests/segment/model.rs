@@ -9,6 +9,7 @@ use windlass_scan::{
     Aggregate, Column, Comparison, Datum, Frame, Function, Literal, Output, Predicate, Scan, SortKey, Test,
     Top,
 };
+use windlass_segment::{Delete, Erasures};
 
 /// Sorts as its value does. A float is held as the integer that [`f64::total_cmp`] compares.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -158,6 +159,29 @@ impl Model {
                 Value::Float(_) | Value::Decimal { .. } => (column, Cell::float(value.as_f64().unwrap())),
             }));
         }
+    }
+
+    pub fn delete(&mut self, table: TableId, delete: &Delete) {
+        self.rows.retain(|key, cells| {
+            let named =
+                delete.tags.iter().all(|(tag, value)| cells.get(tag) == Some(&Cell::Text(value.clone())));
+            !(key.0 == table && named && (delete.time.min..=delete.time.max).contains(&key.2))
+        });
+    }
+
+    /// Removes what has expired and the fields that were dropped.
+    pub fn erase(&mut self, table: TableId, erasures: &Erasures) {
+        self.rows.retain(|key, cells| {
+            if key.0 == table {
+                erasures.dropped_columns.iter().for_each(|dropped| _ = cells.remove(&dropped.0));
+            }
+            key.0 != table || (key.2 >= erasures.keep_from && cells.len() > SeriesKey::tags(&key.1).count())
+        });
+    }
+
+    /// The number of field values.
+    pub fn points(&self) -> u64 {
+        self.rows.iter().map(|(key, cells)| (cells.len() - SeriesKey::tags(&key.1).count()) as u64).sum()
     }
 
     /// Panics unless `frame` is a right answer to `scan`.

@@ -6,18 +6,21 @@ use rand::RngExt;
 use windlass_base::{Reader, Sequence, TableId};
 use windlass_batch::series_hash;
 use windlass_scan::{Frame, Scan};
-use windlass_segment::{Effort, Sizes};
+use windlass_segment::{Effort, Erase, Erasures, Plan, Sizes, Waste};
 
 use crate::generate::{Generator, TABLES, column};
 use crate::model::Model;
 use crate::shard::Shard;
 
 const STEPS: usize = 40;
+const ERASED_TABLE: TableId = TableId(1);
 
 struct History {
     generator: Generator,
     shard: Shard,
     model: Model,
+    /// Of [`ERASED_TABLE`].
+    erasures: Erasures,
 }
 
 impl History {
@@ -30,7 +33,7 @@ impl History {
             };
             shard.engine = shard.engine.with_sizes(sizes);
         }
-        Self { generator, shard, model: Model::default() }
+        Self { generator, shard, model: Model::default(), erasures: Erasures::default() }
     }
 
     /// Batches reach the memtables out of order, as when a WAL is replayed beside new writes.
@@ -40,12 +43,58 @@ impl History {
         self.forget_what_is_not_kept();
         let first = self.generator.rng.random_range(0..2);
         for (order, rows) in [batches[first].clone(), batches[1 - first].clone()] {
-            self.shard.memtables[self.generator.rng.random_range(0..2)].append(order, Sequence(1), rows);
+            self.shard.memtables[self.generator.rng.random_range(0..2)].append(
+                order,
+                Sequence(self.shard.slot),
+                rows,
+            );
         }
+        self.publish_erasures();
     }
 
     fn forget_what_is_not_kept(&mut self) {
         self.model.rows.retain(|(_, key, _), _| self.shard.hashes.contains(&series_hash(key)));
+        self.model.erase(ERASED_TABLE, &self.erasures);
+    }
+
+    fn erase(&mut self) {
+        self.shard.slot += 1;
+        let deletes = self.erasures.deletes.len();
+        self.generator.erasure(Sequence(self.shard.slot), &mut self.erasures);
+        self.erasures.deletes[deletes..].iter().for_each(|delete| self.model.delete(ERASED_TABLE, delete));
+        self.forget_what_is_not_kept();
+        self.publish_erasures();
+    }
+
+    fn publish_erasures(&mut self) {
+        let erasures = self.erasures.clone();
+        let of_table =
+            Arc::new(move |table| if table == ERASED_TABLE { erasures.clone() } else { Erasures::default() });
+        self.shard.engine =
+            self.shard.engine.erasing(Erase { sequence: Sequence(self.shard.slot), of_table });
+    }
+
+    /// Unlists the segments that are said to be all waste.
+    async fn sweep(&mut self) {
+        for segment in std::mem::take(&mut self.shard.segments) {
+            let waste = self.shard.engine.waste(&segment, &self.shard.keep).await.unwrap();
+            self.shard.segments.extend((!waste.all).then_some(segment));
+        }
+    }
+
+    /// After one merge of everything, exactly the model's points are stored.
+    async fn check_that_nothing_else_is_stored(&mut self) {
+        self.shard
+            .merge(&Plan { inputs: (0..self.shard.segments.len()).collect(), anchor: 0 })
+            .await
+            .unwrap();
+        assert_eq!(
+            self.shard.segments.iter().map(|segment| segment.summary.points).sum::<u64>(),
+            self.model.points()
+        );
+        for segment in &self.shard.segments {
+            assert_eq!(self.shard.engine.waste(segment, &self.shard.keep).await, Ok(Waste::default()));
+        }
     }
 
     fn split(&mut self) {
@@ -72,13 +121,17 @@ impl History {
         model.check(&scan, &self.shard.scan_at(&scan, snapshots).await.unwrap());
     }
 
-    async fn run(&mut self) {
+    async fn run(&mut self, erases: bool) {
         for _ in 0..STEPS {
             match self.generator.rng.random_range(0..40) {
                 0 => self.split(),
                 1 | 2 => self.shard.compact(Effort::Full).await,
                 3 | 4 => self.check_that_a_snapshot_ignores_later_writes().await,
                 5..10 => self.write(),
+                36..40 if erases => {
+                    self.erase();
+                    self.sweep().await;
+                }
                 10..22 => {
                     self.write();
                     self.shard.flush().await;
@@ -92,7 +145,7 @@ impl History {
             }
         }
         self.shard.flush().await;
-        self.shard.compact(Effort::Full).await;
+        self.check_that_nothing_else_is_stored().await;
         for table in 0..TABLES {
             self.check(&Scan::rows(TableId(table), (0..16).map(column).collect())).await;
         }
@@ -102,6 +155,13 @@ impl History {
 #[tokio::test]
 async fn every_scan_agrees_with_a_naive_model() {
     for seed in crate::seeds(24) {
-        History::new(seed).run().await;
+        History::new(seed).run(false).await;
+    }
+}
+
+#[tokio::test]
+async fn deletes_drops_and_expiry_agree_with_a_naive_model() {
+    for seed in crate::seeds(24) {
+        History::new(seed).run(true).await;
     }
 }

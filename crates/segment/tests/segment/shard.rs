@@ -18,7 +18,8 @@ pub struct Shard {
     pub memtables: [Memtable; 2],
     pub hashes: RangeInclusive<u64>,
     pub keep: Keep,
-    slot: u64,
+    /// Also serves as the catalog sequence.
+    pub slot: u64,
 }
 
 impl Shard {

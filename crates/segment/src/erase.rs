@@ -1,0 +1,155 @@
+//! What the catalog has removed since data was written: expired times, dropped fields, deleted rows.
+//!
+//! Nothing is marked in place. Scans hide what is erased, and flushes and compactions leave it out.
+//!
+//! A delete removes the rows written before it and spares later ones. Catalog sequences tell them
+//! apart: a batch carries the *stamp* it was resolved under, and no batch stamped before a delete is
+//! acknowledged after it. A segment has one stamp, no lower than any of its batches'. Whoever wrote
+//! it applied every delete up to that stamp, and every later delete applies to all of its rows.
+
+use std::sync::Arc;
+
+use windlass_base::{ColumnId, Sequence, TableId};
+use windlass_batch::SeriesKey;
+use windlass_scan::TimeRange;
+
+use crate::format::Root;
+use crate::memtable::Written;
+use crate::{Keep, Summary};
+
+/// The erasures of one catalog.
+#[derive(Clone)]
+pub struct Erase {
+    /// The catalog's sequence. It must be at least the stamp of all data that is read.
+    pub sequence: Sequence,
+    pub of_table: Arc<dyn Fn(TableId) -> Erasures + Send + Sync>,
+}
+
+/// What has been removed from one table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Erasures {
+    /// Rows before this time have expired, whenever they were written.
+    pub keep_from: i64,
+    /// Each with the sequence of its drop. A row that has no other field no longer exists.
+    pub dropped_columns: Vec<(ColumnId, Sequence)>,
+    pub deletes: Vec<Delete>,
+}
+
+/// Removes the rows in `time` of the series that have all of `tags`, if stamped below `sequence`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Delete {
+    pub sequence: Sequence,
+    pub time: TimeRange,
+    pub tags: Vec<(ColumnId, String)>,
+}
+
+/// What rewriting a segment would gain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Waste {
+    /// A delete or the drop of a field may apply to it. That also slows its scans.
+    pub masked: bool,
+    /// An estimate of the bytes that have expired or belong to tables that are not kept.
+    pub expired_bytes: u64,
+    /// Nothing of it is needed, so it can be unlisted without a rewrite.
+    pub all: bool,
+}
+
+impl Default for Erasures {
+    fn default() -> Self {
+        Self { keep_from: i64::MIN, dropped_columns: Vec::new(), deletes: Vec::new() }
+    }
+}
+
+impl Erasures {
+    /// The erasures of `table`, without those that cannot touch data in `time` stamped `stamp` or later.
+    pub(crate) fn of(erase: Option<&Erase>, table: TableId, time: TimeRange, stamp: Sequence) -> Self {
+        let mut erasures = erase.map_or_else(Self::default, |erase| (erase.of_table)(table));
+        erasures.deletes.retain(|delete| delete.sequence > stamp && delete.time.overlaps(time));
+        erasures.deletes.sort_by_key(|delete| delete.time.min);
+        erasures.dropped_columns.sort_unstable();
+        erasures
+    }
+
+    /// The times that have not expired.
+    pub(crate) fn unexpired(&self) -> TimeRange {
+        TimeRange { min: self.keep_from, max: i64::MAX }
+    }
+
+    pub(crate) fn is_dropped(&self, column: ColumnId) -> bool {
+        self.dropped_columns.binary_search_by_key(&column, |dropped| dropped.0).is_ok()
+    }
+
+    /// The deletes that name a series.
+    #[inline]
+    pub(crate) fn holes(&self, key: &[u8]) -> Holes {
+        let names = |delete: &&Delete| {
+            delete.tags.iter().all(|(tag, value)| SeriesKey::tag(key, *tag) == Some(value))
+        };
+        Holes(self.deletes.iter().filter(names).map(|delete| (delete.sequence, delete.time)).collect())
+    }
+
+    /// Removes those of a series' rows that are deleted, or have only dropped fields.
+    #[inline]
+    pub(crate) fn remove_from(&self, holes: &Holes, rows: &mut Vec<Written<'_>>) {
+        if !holes.0.is_empty() {
+            rows.retain(|row| {
+                !holes.0.iter().any(|&(sequence, time)| row.stamp() < sequence && time.contains(row.time))
+            });
+        }
+        if !self.dropped_columns.is_empty() {
+            rows.retain(|row| row.row().fields().any(|(column, _)| !self.is_dropped(column)));
+        }
+    }
+}
+
+/// The deletes of one series, by rising start.
+pub(crate) struct Holes(Vec<(Sequence, TimeRange)>);
+
+impl Holes {
+    /// Calls `visit` with each part of `time` that is left of a segment stamped `stamp`.
+    #[inline]
+    pub fn for_each_remnant(&self, stamp: Sequence, mut time: TimeRange, mut visit: impl FnMut(TimeRange)) {
+        for &(sequence, hole) in &self.0 {
+            if sequence <= stamp || !hole.overlaps(time) {
+                continue;
+            }
+            if time.min < hole.min {
+                visit(TimeRange { min: time.min, max: hole.min - 1 });
+            }
+            if time.max <= hole.max {
+                return;
+            }
+            time.min = hole.max + 1;
+        }
+        if !time.is_empty() {
+            visit(time);
+        }
+    }
+}
+
+impl Waste {
+    pub(crate) fn of(summary: &Summary, root: &Root, keep: &Keep, erase: Option<&Erase>) -> Self {
+        let mut waste = Self { all: true, ..Self::default() };
+        for entry in &root.tables {
+            let (time, bytes) = (entry.time, entry.index.end - entry.pages.start);
+            let erasures = Erasures::of(erase, entry.table, time, summary.stamp);
+            let left = time.intersect(erasures.unexpired());
+            let deletes_all = |delete: &Delete| delete.tags.is_empty() && delete.time.covers(left);
+            if keep(entry.table).is_none() || left.is_empty() {
+                waste.expired_bytes += bytes;
+                continue;
+            }
+            waste.all &= erasures.deletes.iter().any(deletes_all);
+            waste.masked |= erasures.deletes.iter().any(|delete| delete.time.overlaps(left));
+            waste.masked |= erasures.dropped_columns.iter().any(|dropped| dropped.1 > summary.stamp);
+            // Rows are taken to lie evenly over the bulk; a few late ones expire long before it does.
+            let dense = Some(time.intersect(summary.bulk)).filter(|dense| !dense.is_empty()).unwrap_or(time);
+            if erasures.keep_from > time.min {
+                let expired = erasures.keep_from.max(dense.min).abs_diff(dense.min) as f64;
+                let share = (expired / (dense.max.abs_diff(dense.min) as f64 + 1.0)).min(1.0);
+                waste.expired_bytes += ((bytes as f64 * share) as u64).max(1);
+            }
+        }
+        waste
+    }
+}
