@@ -13,6 +13,8 @@ use crate::tags::Probes;
 use crate::timeline::STRETCH_WEIGHT;
 use crate::{Erase, Erasures, Keep, Snapshot};
 
+/// A segment is seldom larger than its memtables over this.
+const TYPICAL_SHRINKAGE: usize = 3;
 /// Rows with long strings end a stretch early.
 const STRETCH_BYTES: usize = 4 << 20;
 /// How far ahead rows are fetched into the cache, and how much of each.
@@ -26,6 +28,7 @@ pub fn write(memtables: &[Snapshot], keep: &Keep, erase: Option<&Erase>) -> Segm
     tables.sort_unstable();
     tables.dedup();
     let (mut flush, mut rows) = (Flush::default(), Vec::new());
+    flush.writer.reserve(memtables.iter().map(Snapshot::bytes).sum::<usize>() / TYPICAL_SHRINKAGE);
     for table in tables {
         let Some(hashes) = keep(table) else { continue };
         flush.erasures = Erasures::of(erase, table, TimeRange::ALL, stamp);

@@ -209,6 +209,11 @@ impl Snapshot {
         self.stamp
     }
 
+    /// About the memory held, or more.
+    pub(crate) fn bytes(&self) -> usize {
+        self.shared.state.read().bytes
+    }
+
     /// No batch has a lower stamp.
     pub(crate) fn lowest_stamp(&self) -> Sequence {
         if self.batches == 0 { Sequence(u64::MAX) } else { self.shared.state.read().lowest_stamp }

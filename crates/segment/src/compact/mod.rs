@@ -39,6 +39,8 @@ struct State {
     /// From the lowest of the inputs to that of the outputs.
     stamps: RangeInclusive<Sequence>,
     segment_bytes: usize,
+    /// Of one output.
+    expected_bytes: usize,
     /// Oldest first.
     sets: Vec<InputSet>,
     /// The table whose erasures the merger has.
@@ -75,12 +77,14 @@ impl Compaction {
             unread.sort_by_key(|segment| segment.summary.id.part);
             InputSet { unread: unread.into(), input: None }
         };
+        let input_bytes: u64 = segments.iter().map(|segment| segment.summary.bytes).sum();
         let state = State {
             cluster: engine.cluster,
             keep,
             erase: engine.erase.clone(),
             stamps: stamps().min().unwrap_or_default()..=stamp,
             segment_bytes,
+            expected_bytes: (input_bytes as usize).min(segment_bytes + segment_bytes / 8),
             sets: sets.iter().map(input_set).collect(),
             table: None,
             merger,
@@ -119,6 +123,11 @@ impl State {
             let set = &mut self.sets[set];
             let segment = set.unread.pop_front().expect("only unread segments are read");
             set.input = Some(Input::open(bytes, self.cluster, &segment.summary, &self.keep)?);
+        }
+        // The timely writer gets nearly all. Memory that is reserved and never touched costs nothing.
+        let timely = &mut self.merger.writers[1];
+        if timely.bytes() == 0 {
+            timely.reserve(self.expected_bytes);
         }
         self.merger.weight = 0;
         while self.merger.weight < STEP_WEIGHT {
@@ -164,7 +173,7 @@ impl State {
     fn finish(&mut self, writer: usize) -> Option<Built> {
         let id = self.ids[writer];
         self.ids[writer].part += 1;
-        std::mem::take(&mut self.merger.writers[writer]).finish(self.cluster, id, *self.stamps.end())
+        self.merger.writers[writer].finish(self.cluster, id, *self.stamps.end())
     }
 }
 

@@ -1,5 +1,6 @@
 //! Writing a segment, a series at a time in the order of tables and keys.
 
+use std::mem::take;
 use std::ops::Range;
 
 use windlass_base::{ClusterId, ColumnId, ColumnKind, Sequence, TableId};
@@ -35,6 +36,11 @@ pub struct SegmentWriter {
 }
 
 impl SegmentWriter {
+    /// Makes room for a segment of about this size, which spares copying it each time it doubles.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.out.reserve(bytes);
+    }
+
     /// About the size so far.
     pub fn bytes(&self) -> usize {
         self.out.len() + self.table.bytes()
@@ -126,15 +132,15 @@ impl SegmentWriter {
         }
     }
 
-    /// `None` if nothing was written.
-    pub fn finish(mut self, cluster: ClusterId, id: SegmentId, stamp: Sequence) -> Option<Built> {
+    /// `None` if nothing was written. The writer is then ready for the next segment.
+    pub fn finish(&mut self, cluster: ClusterId, id: SegmentId, stamp: Sequence) -> Option<Built> {
         self.finish_table();
-        let (low, high) = self.hashes?;
-        let tables = self.entries[0].table..=self.table_id;
+        let (low, high) = self.hashes.take()?;
+        let tables = self.entries[0].table..=take(&mut self.table_id);
         let time = self.entries.iter().fold(TimeRange::EMPTY, |time, entry| time.union(entry.time));
-        let root = Root { tables: self.entries }.encode(cluster, id);
+        let root = Root { tables: take(&mut self.entries) }.encode(cluster, id);
         self.out.extend_from_slice(&root);
-        self.out.shrink_to_fit();
+
         let summary = Summary {
             id,
             bytes: self.out.len() as u64,
@@ -142,12 +148,12 @@ impl SegmentWriter {
             tables,
             hashes: low..=high,
             time,
-            bulk: bulk(&mut self.spans),
-            series: self.series,
-            points: self.points,
+            bulk: bulk(&mut take(&mut self.spans)),
+            series: take(&mut self.series),
+            points: take(&mut self.points),
             stamp,
         };
-        Some(Built { bytes: self.out.into(), summary })
+        Some(Built { bytes: take(&mut self.out).into(), summary })
     }
 }
 

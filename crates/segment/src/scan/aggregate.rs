@@ -227,6 +227,14 @@ fn from_statistics(function: Function, column: Column, statistics: Statistics) -
         Function::Max => statistics.bounds.map(|bounds| Some(bounds.1)),
         Function::Sum => statistics.sum.map(Some),
         Function::FloatSum if column.kind == ColumnKind::Float => statistics.sum.map(Some),
+        Function::FloatSum => {
+            // A run of integers this small has a sum that cannot have wrapped.
+            let small = |word: u64| f64::from_bits(float_sum(column.kind, &[word])).abs() < 1e15;
+            let sum = statistics
+                .sum
+                .filter(|_| statistics.bounds.is_some_and(|(min, max)| small(min) && small(max)));
+            sum.map(|sum| Some(float_sum(column.kind, &[sum])))
+        }
         _ => None,
     }
 }
