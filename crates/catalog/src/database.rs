@@ -6,6 +6,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use windlass_base::{DatabaseId, Sequence, TableId};
 
+use crate::rules::Expiry;
 use crate::{Attachments, Position, Shard, TableRules};
 
 /// A database and its shards.
@@ -21,6 +22,7 @@ pub struct Database {
     pub attachments: Attachments,
     /// How long its data is kept, unless a table says otherwise. `None` is for ever.
     pub retention: Option<Duration>,
+    pub(crate) expiries: Vec<Expiry>,
     pub(crate) rules: OrdMap<TableId, Arc<TableRules>>,
     /// In range order, covering every position once.
     pub(crate) shards: Arc<Vec<Arc<Shard>>>,
@@ -67,8 +69,25 @@ impl Database {
 
     /// The earliest time that a table still keeps at the wall time `now`, which is `i64::MIN` if nothing expires.
     pub fn kept_from(&self, table: TableId, now: i64) -> i64 {
-        let period = self.retention_of(table).and_then(|period| u64::try_from(period.as_nanos()).ok());
-        period.map_or(i64::MIN, |nanos| now.saturating_sub_unsigned(nanos))
+        kept_from(self.retention_of(table), now)
+    }
+
+    /// For each time that a table's retention was lengthened, the entry that did so and the earliest time
+    /// that was still kept then. Earlier rows of batches stamped below that entry stay expired.
+    pub fn expiries(&self, table: TableId) -> impl Iterator<Item = (Sequence, i64)> {
+        let all = self.expiries.iter().chain(&self.rules(table).expiries);
+        all.filter(move |expiry| !expiry.spares(table)).map(|expiry| (expiry.sequence, expiry.before))
+    }
+
+    /// The entry that last lengthened the database's own retention, if any has. A table without
+    /// [`Self::rules`] has no [`Self::expiries`] unless one has.
+    pub fn last_expiry(&self) -> Option<Sequence> {
+        self.expiries.last().map(|expiry| expiry.sequence)
+    }
+
+    /// Whether writes to a table that exists, resolved at `stamp`, must be resolved again.
+    pub(crate) fn table_changed_since(&self, table: TableId, stamp: Sequence) -> bool {
+        self.rules(table).invalidated > stamp || self.expiries(table).any(|(sequence, _)| sequence > stamp)
     }
 
     pub(crate) fn edit_rules(&mut self, table: TableId, edit: impl FnOnce(&mut TableRules)) {
@@ -82,4 +101,9 @@ impl Database {
     pub(crate) fn shard_index(&self, position: Position) -> usize {
         self.shards.partition_point(|shard| shard.range.start <= position) - 1
     }
+}
+
+pub(crate) fn kept_from(retention: Option<Duration>, now: i64) -> i64 {
+    let nanos = retention.and_then(|period| u64::try_from(period.as_nanos()).ok());
+    nanos.map_or(i64::MIN, |nanos| now.saturating_sub_unsigned(nanos))
 }

@@ -102,10 +102,12 @@ pub enum Change {
     Attach(Record),
     /// Sets how long a table's data is kept, or with `table: None` a database's. With `retention: None` a
     /// table follows its database, and a database keeps data for ever. So does `Duration::MAX`.
+    /// `now` is the requester's wall clock: what has expired by then stays so under a longer period.
     SetRetention {
         database: DatabaseId,
         table: Option<TableId>,
         retention: Option<Duration>,
+        now: i64,
     },
     /// Drops a field and its values. A later write may use the name again, with any type.
     DropField {

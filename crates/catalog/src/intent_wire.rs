@@ -27,7 +27,7 @@ wire_enum!(Change {
     13 => Hold,
     14 => Resume,
     15 => Attach(record),
-    16 => SetRetention { database, table, retention },
+    16 => SetRetention { database, table, retention, now },
     17 => DropField { database, table, column },
     18 => RenameField { database, table, column, name },
     19 => DeleteRows { database, table, rows, nonce },

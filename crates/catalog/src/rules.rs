@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use windlass_base::{ColumnId, Sequence};
+use windlass_base::{ColumnId, Sequence, TableId};
 
 /// The most row deletions that a table may have in force. One that a later deletion covers does not count.
 pub const MAX_DELETES_PER_TABLE: usize = 1000;
@@ -16,7 +16,8 @@ pub const MAX_DELETE_TAG_BYTES: usize = 4096;
 /// The rules of one table. Most tables have none.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TableRules {
-    /// The last entry that dropped or renamed one of its fields or deleted rows. Writes stamped before it
+    /// The last entry that dropped or renamed one of its fields, deleted rows or lengthened its
+    /// own retention. Writes stamped before it
     /// must be resolved again.
     pub invalidated: Sequence,
     /// Overrides its database's. `Duration::MAX` keeps data for ever.
@@ -25,6 +26,34 @@ pub struct TableRules {
     pub dropped_fields: Vec<(ColumnId, Sequence)>,
     /// In log order.
     pub deletes: Vec<RowDelete>,
+    /// Read through [`crate::Database::expiries`].
+    pub(crate) expiries: Vec<Expiry>,
+}
+
+/// What had expired when a retention period was lengthened. It stays expired, or a value whose overwrite is
+/// already gone from the store could show again. So this deletes the rows before `before` of every batch
+/// stamped below `sequence`, and later backfill is kept.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Expiry {
+    pub sequence: Sequence,
+    pub before: i64,
+    /// For a database's: the tables that had a period of their own then, in ID order.
+    pub exempt: Vec<TableId>,
+}
+
+impl Expiry {
+    /// Adds this to a list, in place of those it covers.
+    pub fn add_to(self, expiries: &mut Vec<Self>) {
+        let covers = |earlier: &Self| {
+            earlier.before <= self.before && self.exempt.iter().all(|&table| earlier.spares(table))
+        };
+        expiries.retain(|earlier| !covers(earlier));
+        expiries.push(self);
+    }
+
+    pub fn spares(&self, table: TableId) -> bool {
+        self.exempt.binary_search(&table).is_ok()
+    }
 }
 
 /// Which rows of a table to delete.
@@ -47,8 +76,13 @@ pub struct RowDelete {
 }
 
 impl TableRules {
-    pub(crate) const NONE: &'static Self =
-        &Self { invalidated: Sequence(0), retention: None, dropped_fields: Vec::new(), deletes: Vec::new() };
+    pub(crate) const NONE: &'static Self = &Self {
+        invalidated: Sequence(0),
+        retention: None,
+        dropped_fields: Vec::new(),
+        deletes: Vec::new(),
+        expiries: Vec::new(),
+    };
 
     pub fn is_field_dropped(&self, column: ColumnId) -> bool {
         self.dropped_fields.binary_search_by_key(&column, |&(id, _)| id).is_ok()

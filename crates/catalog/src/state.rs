@@ -229,7 +229,7 @@ impl Catalog {
     ) -> bool {
         self.database(database).is_none_or(|database| {
             let changed =
-                |table| self.dropped_tables.contains(table) || database.rules(table).invalidated > stamp;
+                |table| self.dropped_tables.contains(table) || database.table_changed_since(table, stamp);
             database.invalidated > stamp && tables.into_iter().any(changed)
         })
     }

@@ -29,7 +29,7 @@ pub struct RigArgs {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// How long the nodes are given to share the shards out
-    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     settle: Duration,
 }
 
@@ -53,7 +53,7 @@ impl Rig {
             bucket.delete(&object.key).await?;
         }
         let (estate, began) = (Arc::new(Estate::new(args.size.clone(), args.seed)), Instant::now());
-        seed(&bucket, &estate).await?;
+        seed(&bucket, &estate, options.nodes).await?;
         eprintln!("wrote the history in {:.0?}", began.elapsed());
         if let Some((put, get)) = options.store_latency {
             for store in cluster.names(Role::Store) {

@@ -21,7 +21,8 @@ const ENTRY_INTENTS: usize = 2000;
 const SCRATCH_TABLES: usize = 1000;
 const SCRATCH_WIDTH: usize = 60;
 
-pub async fn seed(bucket: &Bucket, estate: &Estate) -> Result<()> {
+/// The shards are left at home with `node1` to `nodeN` in turn, as if those had been running all along.
+pub async fn seed(bucket: &Bucket, estate: &Estate, nodes: u16) -> Result<()> {
     let rounds: Vec<_> = (0..estate.width()).step_by(estate.size.columns_per_record).collect();
     let (early, late) = rounds.split_at(rounds.len().div_ceil(2));
 
@@ -36,6 +37,14 @@ pub async fn seed(bucket: &Bucket, estate: &Estate) -> Result<()> {
         churn(&log, estate).await?;
     }
     add_columns(&log, estate, late).await?;
+    let (catalog, owner) = (log.current(), log.incarnation());
+    let homes = catalog.shards().zip((1..=nodes).cycle()).map(|(shard, node)| Change::Assign {
+        shard: shard.id,
+        expected: shard.epoch,
+        owner,
+        home: Some(format!("node{node}")),
+    });
+    commit(&log, homes).await?;
     log.commit(Change::Leave { member: log.incarnation() }).await?;
     env.cancel();
     Ok(())

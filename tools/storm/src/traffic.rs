@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -23,6 +24,8 @@ use crate::rig::Rig;
 const RACED: f64 = 0.2;
 const PLAIN_FIELDS: usize = 20;
 const QUERIES_PER_SECOND: f64 = 5.0;
+/// Each takes a socket. Further writes wait here, which counts in their latency.
+const MAX_OPEN_WRITES: usize = 5000;
 const MAX_ATTEMPTS: usize = 10;
 const RESEND_AFTER: Duration = Duration::from_millis(50);
 
@@ -56,6 +59,7 @@ pub struct Traffic {
     seed: u64,
     /// Numbers the requests, which makes their names and random draws distinct.
     requests: AtomicU64,
+    open_writes: Semaphore,
     tally: Mutex<Tally>,
 }
 
@@ -63,7 +67,15 @@ impl Traffic {
     pub fn new(rig: &Rig, mix: Mix) -> Arc<Self> {
         let nodes = Nodes::new(rig.cluster.urls(), rig.cluster.token());
         let (estate, requests, tally) = (rig.estate.clone(), AtomicU64::new(0), Mutex::default());
-        Arc::new(Self { nodes, estate, mix, seed: rig.seed, requests, tally })
+        Arc::new(Self {
+            nodes,
+            estate,
+            mix,
+            seed: rig.seed,
+            requests,
+            tally,
+            open_writes: Semaphore::new(MAX_OPEN_WRITES),
+        })
     }
 
     /// Offers traffic with `rate` new columns a second for as long as `during` runs.
@@ -156,6 +168,7 @@ impl Traffic {
         for (index, name) in fields.enumerate() {
             let _ = write!(line, "{}{name}={value}", if index == 0 { ' ' } else { ',' });
         }
+        let _open = self.open_writes.acquire().await;
         let (body, database, mut status) = (Body::plain(line), self.estate.database(table), None);
         for _ in 0..MAX_ATTEMPTS {
             match self.nodes.write(self.nodes.pick(), &database, &body, WRITE_TIMEOUT).await {

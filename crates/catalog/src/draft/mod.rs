@@ -155,8 +155,8 @@ impl<'a> Draft<'a> {
             Change::Hold => self.set_hold(true),
             Change::Resume => self.set_hold(false),
             Change::Attach(ref record) => self.attach(&record.as_raw()),
-            Change::SetRetention { database, table, retention } => {
-                self.set_retention(database, table, retention)
+            Change::SetRetention { database, table, retention, now } => {
+                self.set_retention(database, table, retention, now)
             }
             Change::DropField { database, table, column } => self.drop_field(database, table, column),
             Change::RenameField { database, table, column, ref name } => {

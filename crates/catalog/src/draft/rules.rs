@@ -19,6 +19,7 @@ impl Draft<'_> {
         database: DatabaseId,
         table: Option<TableId>,
         retention: Option<Duration>,
+        now: i64,
     ) -> Step {
         if retention == Some(Duration::ZERO) {
             return Err(Refusal::Invalid("a retention period of zero would delete everything".into()).into());
@@ -32,7 +33,7 @@ impl Draft<'_> {
             None => (Scope::Database(database), found.retention),
         };
         if retention != before {
-            self.write(scope, &SetRetention { retention });
+            self.write(scope, &SetRetention { retention, now });
         }
         Ok(())
     }

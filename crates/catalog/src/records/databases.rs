@@ -28,6 +28,7 @@ impl Event for CreateDatabase {
             table_count: 0,
             attachments: Attachments::default(),
             retention: None,
+            expiries: Vec::new(),
             rules: Default::default(),
             shards: Arc::new(vec![Arc::new(shard)]),
         })

@@ -6,32 +6,54 @@ use std::time::Duration;
 use windlass_base::{DecodeError, Sequence, TableId};
 
 use super::{Effect, Event, WRONG_SCOPE, ensure};
+use crate::database::kept_from;
+use crate::rules::Expiry;
 use crate::{Catalog, RowDelete, RowFilter, Scope, TableRules, TableSchema, wire_struct};
 
 const NO_FIELD: &str = "a record names a field that does not exist";
 
-wire_struct!(TableRules { invalidated, retention, dropped_fields, deletes });
+wire_struct!(TableRules { invalidated, retention, dropped_fields, deletes, expiries });
+wire_struct!(Expiry { sequence, before, exempt });
 wire_struct!(RowDelete { sequence, rows, nonce });
 wire_struct!(RowFilter { first, last, tags });
 
-/// Sets or clears the retention of the database or table of its scope.
+/// Sets or clears the retention of the database or table of its scope. If that lengthens it, what had
+/// expired by the wall time `now` stays expired.
 #[derive(Debug)]
 pub(crate) struct SetRetention {
     pub retention: Option<Duration>,
+    pub now: i64,
 }
 
-wire_struct!(SetRetention { retention });
+wire_struct!(SetRetention { retention, now });
 
 impl Event for SetRetention {
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
+        let (Self { retention, now }, sequence) = (self, catalog.sequence);
         match scope {
-            Scope::Database(database) => catalog.database_mut(database)?.retention = self.retention,
-            Scope::Table(database, table) => {
-                catalog.database_mut(database)?.edit_rules(table, |rules| rules.retention = self.retention);
+            Scope::Database(database) => {
+                let database = catalog.database_mut(database)?;
+                let before = kept_from(std::mem::replace(&mut database.retention, retention), now);
+                if kept_from(retention, now) < before {
+                    let exempt = database.tables_with_rules().filter(|(_, rules)| rules.retention.is_some());
+                    let exempt = exempt.map(|(table, _)| table).collect();
+                    Expiry { sequence, before, exempt }.add_to(&mut database.expiries);
+                    database.invalidated = sequence;
+                }
+                Ok(())
             }
-            Scope::Cluster | Scope::Column(..) => return Err(WRONG_SCOPE),
+            Scope::Table(database, table) => {
+                let database = catalog.database_mut(database)?;
+                let before = database.kept_from(table, now);
+                database.edit_rules(table, |rules| rules.retention = retention);
+                if database.kept_from(table, now) >= before {
+                    return Ok(());
+                }
+                let expiry = Expiry { sequence, before, exempt: Vec::new() };
+                invalidate(catalog, scope, |rules, _| expiry.add_to(&mut rules.expiries))
+            }
+            Scope::Cluster | Scope::Column(..) => Err(WRONG_SCOPE),
         }
-        Ok(())
     }
 }
 
@@ -101,16 +123,18 @@ impl Event for DeleteRows {
 #[derive(Debug)]
 pub(crate) struct DatabaseRules {
     pub retention: Option<Duration>,
+    pub expiries: Vec<Expiry>,
     pub tables: Vec<(TableId, TableRules)>,
 }
 
-wire_struct!(DatabaseRules { retention, tables });
+wire_struct!(DatabaseRules { retention, expiries, tables });
 
 impl Event for DatabaseRules {
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
         let Scope::Database(database) = scope else { return Err(WRONG_SCOPE) };
         let database = catalog.database_mut(database)?;
         database.retention = self.retention;
+        database.expiries = self.expiries;
         database.rules = self.tables.into_iter().map(|(table, rules)| (table, Arc::new(rules))).collect();
         Ok(())
     }

@@ -28,13 +28,17 @@ impl Catalog {
             };
             write(out, Scope::Database(database.id), &state);
             database.attachments.write(out);
-            if database.retention.is_some() || !database.rules.is_empty() {
+            if database.retention.is_some() || !database.expiries.is_empty() || !database.rules.is_empty() {
                 let tables =
                     database.tables_with_rules().map(|(table, rules)| (table, rules.clone())).collect();
                 write(
                     out,
                     Scope::Database(database.id),
-                    &DatabaseRules { retention: database.retention, tables },
+                    &DatabaseRules {
+                        retention: database.retention,
+                        expiries: database.expiries.clone(),
+                        tables,
+                    },
                 );
             }
         }
@@ -130,6 +134,7 @@ impl Event for DatabaseState {
             table_count: self.table_count,
             attachments: Attachments::default(),
             retention: None,
+            expiries: Vec::new(),
             rules: Default::default(),
             shards: Arc::new(self.shards.into_iter().map(Arc::new).collect()),
         })

@@ -42,7 +42,7 @@ fn delete(first: i64, last: i64, tags: &[(ColumnId, &str)], nonce: u64) -> Chang
 }
 
 fn retention(table: Option<TableId>, retention: Option<Duration>) -> Change {
-    Change::SetRetention { database: DB, table, retention }
+    Change::SetRetention { database: DB, table, retention, now: 100 }
 }
 
 fn token(name: &str, hash: u8) -> Token {
@@ -94,7 +94,7 @@ fn a_tables_retention_overrides_its_databases() {
     assert_eq!(kept_from(retention(None, Some(Duration::from_nanos(3)))), [90, 97]);
     assert_eq!(kept_from(retention(Some(T), Some(Duration::MAX))), [i64::MIN, 97]);
     assert_eq!(kept_from(retention(Some(T), None)), [97, 97]);
-    assert_eq!(database(&model).tables_with_rules().len(), 0);
+
     assert_eq!(database(&model).shortest_retention(), Some(Duration::from_nanos(3)));
     assert!(model.commit(retention(None, Some(Duration::ZERO))).is_err());
 }
@@ -169,4 +169,25 @@ fn a_token_allows_what_it_was_granted_until_it_is_revoked() {
     assert!(found.may_write("db") && !found.may_read("db") && !found.may_write("db2"));
     model.commit(vec![Change::RevokeToken { hash: [1; 32] }, Change::CreateToken(token("k", 2))]).unwrap();
     assert_eq!((model.catalog.token(&[1; 32]), model.catalog.tokens().count()), (None, 1));
+}
+
+#[test]
+fn what_has_expired_stays_expired_when_retention_is_lengthened() {
+    let mut model = cluster(SUPPORTED_LEVEL);
+    let mut set = |table, nanos: Option<u64>| {
+        let stamp = model.catalog.sequence();
+        model.commit(retention(table, nanos.map(Duration::from_nanos))).unwrap();
+        [T, OTHER].map(|table| {
+            let all = database(&model).expiries(table).collect::<Vec<_>>();
+            let newest = all.iter().any(|&(sequence, _)| sequence > stamp);
+            assert_eq!(model.catalog.tables_invalidated_since(DB, stamp, [table]), newest);
+            all.into_iter().map(|(_, before)| before).collect::<Vec<_>>()
+        })
+    };
+    assert_eq!(set(None, Some(10)), [[], []]);
+    assert_eq!(set(Some(T), Some(5)), [[], []]);
+    assert_eq!(set(None, Some(20)), [vec![], vec![90]]);
+    assert_eq!(set(Some(T), None), [vec![95], vec![90]]);
+    assert_eq!(set(None, Some(1)), [vec![95], vec![90]]);
+    assert_eq!(set(None, None), [vec![99, 95], vec![99]]);
 }

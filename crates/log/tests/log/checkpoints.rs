@@ -93,6 +93,7 @@ async fn random_change(env: &Env, log: &Log) -> Change {
             database,
             table: [None, Some(table)][pick(2)],
             retention: Some(period).filter(|period| !period.is_zero()),
+            now: env.wall_nanos(),
         },
         25..=27 => Change::DropField { database, table, column },
         28..=30 => Change::RenameField { database, table, column, name: name("c", 30) },
