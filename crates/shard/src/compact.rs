@@ -1,7 +1,6 @@
 //! Running compactions. Which segments to merge is [`plan_compaction`]'s choice.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
@@ -21,7 +20,7 @@ const IDLE_AMPLIFICATION: u64 = 8;
 /// What an idle shard may rewrite in any case.
 const IDLE_MIN_BYTES: u64 = 4 << 20;
 /// How long a failed compaction rests.
-const RETRY_AFTER: Duration = Duration::from_secs(10);
+pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 /// Compacts a serving tenure after each flush, and harder when flushes stop.
 pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
@@ -34,17 +33,22 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
         }
         sleep(owner.env.jitter(RETRY_AFTER)).await;
     };
+    let mut flushes = tenure.flushed.subscribe();
     // A shard that has only been lent, while its own node restarts, is gone again before this.
-    let _ = timeout(owner.config.flush_interval, tenure.flushed.notified()).await;
+    let _ = timeout(owner.config.flush_interval, flushes.changed()).await;
     let mut spent = 0;
     loop {
         compact(Effort::Routine, u64::MAX).await;
-        if timeout(owner.config.flush_interval * IDLE_INTERVALS, tenure.flushed.notified()).await.is_err() {
-            let earned = tenure.flushed_bytes.load(Relaxed) * IDLE_AMPLIFICATION;
+        if timeout(owner.config.flush_interval * IDLE_INTERVALS, flushes.changed()).await.is_err() {
+            let earned = *tenure.flushed.borrow() * IDLE_AMPLIFICATION;
             spent = earned.min(spent + compact(Effort::Full, IDLE_MIN_BYTES + earned - spent).await);
-            tenure.flushed.notified().await;
+            let _ = flushes.changed().await;
         }
     }
+}
+
+pub(crate) fn inputs(segments: &[Arc<StoredSegment>], plan: &Plan) -> Vec<Arc<StoredSegment>> {
+    plan.inputs.iter().map(|&index| segments[index].clone()).collect()
 }
 
 /// The bytes that a plan reads.
@@ -73,19 +77,22 @@ pub(crate) async fn compact(
         let affordable = |plan: &Plan| cost(&segments, plan) <= allowance - rewritten;
         let Some(plan) = plan(&segments, effort).filter(affordable) else { break };
         rewritten += cost(&segments, &plan);
-        let inputs: Vec<_> = plan.inputs.iter().map(|&index| segments[index].clone()).collect();
+        let inputs = inputs(&segments, &plan);
         drop(segments);
         let outputs = merge(owner, tenure, &inputs).await?;
-        if tenure.commit(owner, |manifest| replace(manifest, &plan, outputs), |_| {}).await.is_ok() {
-            owner.env.spawn(sweep::after_compaction(owner.clone(), tenure.clone(), inputs));
-        }
+        replace(owner, tenure, &plan, inputs, outputs).await;
     }
     Ok(rewritten)
 }
 
-async fn merge(owner: &Owner, tenure: &Tenure, inputs: &[Arc<StoredSegment>]) -> Result<Vec<Listing>, Error> {
+pub(crate) async fn merge(
+    owner: &Owner,
+    tenure: &Tenure,
+    inputs: &[Arc<StoredSegment>],
+) -> Result<Vec<Listing>, Error> {
     let segments = inputs.iter().map(StoredSegment::for_engine).collect();
-    let mut compaction = owner.engine.compact(segments, tenure.keep(owner));
+    let (engine, keep) = tenure.rewriter(owner);
+    let mut compaction = engine.compact(segments, keep);
     let mut outputs = Vec::new();
     loop {
         match compaction.next().await {
@@ -108,15 +115,27 @@ async fn merge(owner: &Owner, tenure: &Tenure, inputs: &[Arc<StoredSegment>]) ->
     }
 }
 
-/// The plan's positions still hold, since a flush only appends.
-fn replace(manifest: &mut Manifest, plan: &Plan, mut outputs: Vec<Listing>) {
-    for (index, listing) in std::mem::take(&mut manifest.segments).into_iter().enumerate() {
-        if index == plan.anchor {
-            manifest.segments.append(&mut outputs);
+/// Lists `outputs` in place of a plan's `inputs`, which are then deleted. The plan's positions still hold,
+/// since the caller has the tenure's `compacting` lock and a flush only appends.
+pub(crate) async fn replace(
+    owner: &Arc<Owner>,
+    tenure: &Arc<Tenure>,
+    plan: &Plan,
+    inputs: Vec<Arc<StoredSegment>>,
+    mut outputs: Vec<Listing>,
+) {
+    let change = |manifest: &mut Manifest| {
+        for (index, listing) in std::mem::take(&mut manifest.segments).into_iter().enumerate() {
+            if index == plan.anchor {
+                manifest.segments.append(&mut outputs);
+            }
+            if plan.inputs.binary_search(&index).is_err() {
+                manifest.segments.push(listing);
+            }
         }
-        if plan.inputs.binary_search(&index).is_err() {
-            manifest.segments.push(listing);
-        }
+        assert!(outputs.is_empty(), "a plan's anchor lies within the manifest");
+    };
+    if tenure.commit(owner, change, |_| {}).await.is_ok() {
+        owner.env.spawn(sweep::after_compaction(owner.clone(), tenure.shard.clone(), inputs));
     }
-    assert!(outputs.is_empty(), "a plan's anchor lies within the manifest");
 }

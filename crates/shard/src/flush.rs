@@ -1,7 +1,6 @@
 //! Turning a memtable into a segment, so that its memory and its WAL can go.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -55,12 +54,12 @@ async fn flush(owner: &Owner, tenure: &Tenure) -> Result<(), Fenced> {
     };
     // An urge that came while this flush waited for its turn was about the memtable just frozen.
     let _ = futures::FutureExt::now_or_never(tenure.urged.notified());
-    let mut listing = None;
+    let (engine, keep) = tenure.rewriter(owner);
+    let (mut listing, mut bytes) = (None, 0);
     if let Some(memtable) = memtable
-        && let Some(built) = owner.engine.flush(vec![memtable], tenure.keep(owner)).await
+        && let Some(built) = engine.flush(vec![memtable], keep).await
     {
-        owner.metrics.flushed_bytes.inc_by(built.summary.bytes);
-        tenure.flushed_bytes.fetch_add(built.summary.bytes, Relaxed);
+        bytes = built.summary.bytes;
         listing = Some(tenure.store(owner, built).await);
     }
     let change = |manifest: &mut Manifest| {
@@ -71,7 +70,8 @@ async fn flush(owner: &Owner, tenure: &Tenure) -> Result<(), Fenced> {
     let mut flushed = None;
     tenure.commit(owner, change, |contents| flushed = contents.frozen.take()).await?;
     owner.holds.lock().flushed(tenure.id(), watermark);
-    tenure.flushed.notify_one();
+    owner.metrics.flushed_bytes.inc_by(bytes);
+    tenure.flushed.send_modify(|total| *total += bytes);
     // Freeing a hundred megabytes in small pieces would hold up acknowledgements.
     if flushed.is_some() {
         owner.env.compute(move || drop(flushed)).await;

@@ -21,6 +21,7 @@ mod cache;
 mod claim;
 mod compact;
 mod config;
+mod erase;
 mod error;
 mod flush;
 #[cfg(test)]
@@ -32,6 +33,7 @@ mod manifest;
 mod meter;
 mod metrics;
 mod owner;
+mod reclaim;
 mod scan;
 mod shards;
 mod sweep;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use windlass_base::{DatabaseId, Env, Epoch, ShardId};
+use windlass_base::{DatabaseId, Env, Epoch, HashSet, ShardId};
 use windlass_blob::Bucket;
 use windlass_catalog::Position;
 use windlass_gather::SegmentInfo;
@@ -15,7 +15,7 @@ use windlass_segment::Effort;
 
 use crate::owner::Owner;
 use crate::tenure::Tenure;
-use crate::{Config, Phase, compact, flush, janitor, scan, wal, write};
+use crate::{Config, Phase, compact, flush, janitor, reclaim, scan, wal, write};
 
 /// The shards of one incarnation. Clones share them.
 #[derive(Clone)]
@@ -114,14 +114,17 @@ impl Shards {
         self.flush_tenures(self.tenures()).await;
     }
 
-    /// Flushes every shard, and merges its segments as far as they go.
+    /// Flushes every shard, merges its segments as far as they go, and frees erased rows.
     pub async fn compact_all(&self) -> Result<(), CompactionFailed> {
         self.flush_all().await;
         let compactions = self.tenures().into_iter().map(|tenure| {
             let (owner, shard) = (self.0.clone(), tenure.shard.id);
             tenure.env.clone().spawn(async move {
-                let done = compact::compact(&owner, &tenure, Effort::Full, u64::MAX).await;
-                done.map(drop).map_err(|error| CompactionFailed { shard, reason: error.to_string() })
+                let done = async {
+                    compact::compact(&owner, &tenure, Effort::Full, u64::MAX).await?;
+                    reclaim::reclaim(&owner, &tenure, &mut HashSet::default()).await
+                };
+                done.await.map_err(|error| CompactionFailed { shard, reason: error.to_string() })
             })
         });
         join_all(compactions).await.into_iter().flatten().collect()

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use windlass_base::{DatabaseId, HashSet, ShardId};
+use windlass_catalog::Shard;
 
 use crate::Error;
 use crate::cache::StoredSegment;
@@ -27,13 +28,7 @@ use crate::tenure::Tenure;
 const SCAN_POLL: Duration = Duration::from_millis(500);
 
 /// Deletes the inputs of a committed compaction, once no scan reads them.
-pub(crate) async fn after_compaction(
-    owner: Arc<Owner>,
-    tenure: Arc<Tenure>,
-    inputs: Vec<Arc<StoredSegment>>,
-) {
-    let shard = tenure.shard.clone();
-    drop(tenure);
+pub(crate) async fn after_compaction(owner: Arc<Owner>, shard: Arc<Shard>, inputs: Vec<Arc<StoredSegment>>) {
     // A former owner's scans may be reading what an earlier tenure wrote, and they are not known here.
     if inputs.iter().any(|input| input.listing.epoch < shard.epoch) {
         sleep(owner.config.deletion_delay).await;

@@ -20,7 +20,7 @@ use crate::manifest::Unflushed;
 use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
 use crate::wal::{Survey, replay};
-use crate::{compact, flush, sweep};
+use crate::{compact, flush, reclaim, sweep};
 
 /// How long a claimed shard waits for others' claims, so as to share their replay.
 const GATHER_CLAIMS: Duration = Duration::from_millis(300);
@@ -77,6 +77,7 @@ async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>, w
             owner.metrics.takeover_seconds.observe(tenure.began.elapsed().as_secs_f64());
             tenure.env.spawn(flush::run(owner.clone(), tenure.clone(), !earlier.is_empty()));
             tenure.env.spawn(compact::run(owner.clone(), tenure.clone()));
+            tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));
             if !earlier.is_empty() {
                 tenure.env.spawn(sweep::after_takeover(owner.clone(), tenure.clone()));
             }

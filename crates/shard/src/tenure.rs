@@ -1,7 +1,6 @@
 //! One shard under one epoch on this node.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -10,10 +9,11 @@ use windlass_base::{Env, Epoch, Reservation, Sequence, ShardId};
 use windlass_batch::{Batch, Rows};
 use windlass_catalog::Shard;
 use windlass_gather::SegmentInfo;
-use windlass_segment::{Built, Keep, Memtable, Snapshot, Summary, WriteOrder};
+use windlass_segment::{Built, Engine, Keep, Memtable, Snapshot, Summary, WriteOrder};
 
 use crate::cache::StoredSegment;
 use crate::claim::Stored;
+use crate::erase::erasures;
 use crate::error::{Fenced, insist};
 use crate::manifest::{Listing, Manifest};
 use crate::meter::Meter;
@@ -66,9 +66,8 @@ pub(crate) struct Tenure {
     pub written: Notify,
     /// The live memtable should be flushed now.
     pub urged: Notify,
-    /// A flush has ended, and how many bytes of segments all flushes have written.
-    pub flushed: Notify,
-    pub flushed_bytes: AtomicU64,
+    /// The bytes of segments that flushes have written. Each flush sends it.
+    pub flushed: watch::Sender<u64>,
 }
 
 /// Everything that a query reads. A flush swaps its memtable for its segment under one lock.
@@ -112,8 +111,7 @@ impl Tenure {
             compacting: Default::default(),
             written: Notify::new(),
             urged: Notify::new(),
-            flushed: Notify::new(),
-            flushed_bytes: AtomicU64::new(0),
+            flushed: watch::Sender::new(0),
         }
     }
 
@@ -215,12 +213,15 @@ impl Tenure {
         }
     }
 
-    /// What a flush or a compaction keeps: this shard's range, less the tables that were dropped.
-    pub fn keep(&self, owner: &Owner) -> Keep {
+    /// The engine for a flush or a compaction, and what it keeps: this shard's range, less the tables that
+    /// were dropped. Call this once the input is chosen, so that the catalog is at least as new.
+    pub fn rewriter(&self, owner: &Owner) -> (Engine, Keep) {
         let (catalog, shard) = (owner.log.current(), self.shard.clone());
-        Arc::new(move |table| {
+        let engine = owner.engine.erasing(erasures(&catalog, shard.database, owner.clock.now(&owner.env)));
+        let keep = move |table| {
             shard.range.hashes_of(table).filter(|_| !catalog.is_table_dropped(shard.database, table))
-        })
+        };
+        (engine, Arc::new(keep))
     }
 
     /// Puts a segment in the store and the cache. It is garbage until a manifest lists it.

@@ -15,6 +15,7 @@ use windlass_segment::{Execution, SegmentError, Snapshot};
 
 use super::share;
 use crate::cache::StoredSegment;
+use crate::erase::erasures;
 use crate::flush;
 use crate::manifest::Listing;
 use crate::owner::Owner;
@@ -55,8 +56,8 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<
         Some(pin) => pin,
         None => keep(owner, &open, serving(owner, (open.shard, open.epoch)).await?.pin()),
     };
-    let mut pager = Pager { replies, run: owner.env.random(), stamp: pin.stamp };
-    let mut run = Run::of(owner, &open.scan, pin)?;
+    let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
+    let mut pager = Pager { replies, run: owner.env.random(), stamp };
     let helpers = share::helpers(owner, &run);
     let mut running = run.clone().start(owner);
     if helpers.is_empty() {
@@ -77,8 +78,7 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<
     drop(running);
     if !run.memtables.is_empty() {
         let pin = keep(owner, &open, flushed(owner, &open).await?);
-        pager.stamp = pin.stamp;
-        run = Run::of(owner, &open.scan, pin)?;
+        (run, pager.stamp) = Run::of(owner, &open.scan, pin)?;
     }
     let mut frames = share::frames(owner, &run, helpers);
     while let Some(frame) = frames.try_next().await? {
@@ -141,7 +141,10 @@ fn keep(owner: &Owner, open: &Open, pin: Pin) -> Pin {
 }
 
 impl Run {
-    fn of(owner: &Owner, scan: &Scan, Pin { shard, segments, memtables, .. }: Pin) -> Result<Self, Reply> {
+    /// Also returns the catalog that the asker must have planned with. That includes the table's last drop
+    /// of a field, which would otherwise read as a column of NULLs.
+    fn of(owner: &Owner, scan: &Scan, pin: Pin) -> Result<(Self, Sequence), Reply> {
+        let Pin { shard, segments, memtables, stamp } = pin;
         scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
         // Asked after pinning: a flush or compaction that left out the table's rows knew of its drop.
         let catalog = owner.log.current();
@@ -153,7 +156,12 @@ impl Run {
         let relevant =
             |segment: &&Arc<StoredSegment>| segment.listing.summary.may_hold(scan.table, scan.time);
         let segments = segments.iter().filter(relevant).cloned().collect();
-        Ok(Self { scan: scan.clone(), catalog, database: shard.database, hashes, segments, memtables })
+        let rules = catalog.database(shard.database).map(|database| database.rules(scan.table));
+        let stamp = rules.map_or(stamp, |rules| stamp.max(rules.invalidated));
+        Ok((
+            Self { scan: scan.clone(), catalog, database: shard.database, hashes, segments, memtables },
+            stamp,
+        ))
     }
 
     pub fn within(mut self, time: TimeRange) -> Self {
@@ -163,9 +171,10 @@ impl Run {
     }
 
     pub fn start(self, owner: &Owner) -> Running {
-        let Self { scan, hashes, segments, memtables, .. } = self;
+        let Self { scan, catalog, database, hashes, segments, memtables } = self;
+        let engine = owner.engine.erasing(erasures(&catalog, database, owner.env.wall_nanos()));
         let for_engine = segments.iter().map(StoredSegment::for_engine).collect();
-        Running { execution: owner.engine.scan(scan, hashes, for_engine, memtables), segments }
+        Running { execution: engine.scan(scan, hashes, for_engine, memtables), segments }
     }
 }
 

@@ -1,0 +1,133 @@
+//! Retention, row deletes and drops: hidden at once, freed soon, and ordered against writes.
+
+use std::time::Duration;
+
+use windlass_base::ColumnId;
+use windlass_batch::{Cause, Verdict};
+use windlass_catalog::{Change, RowFilter};
+use windlass_gather::Error;
+
+use crate::harness::{Cluster, Node, Table, fleet, pass, scan, settle};
+
+const SECOND: i64 = 1_000_000_000;
+
+fn delete_device(table: Table, device: u32) -> Change {
+    let rows = RowFilter { first: i64::MIN, last: i64::MAX, tags: vec![(ColumnId(0), device.to_string())] };
+    Change::DeleteRows { database: table.database, table: table.id, rows, nonce: device.into() }
+}
+
+fn retain(table: Table, seconds: Option<u64>) -> Change {
+    Change::SetRetention {
+        database: table.database,
+        table: None,
+        retention: seconds.map(Duration::from_secs),
+    }
+}
+
+fn stored_points(node: &Node) -> u64 {
+    node.shards.segment_infos().iter().map(|segment| segment.points).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_removes_earlier_writes_only_across_a_replay_and_a_rewrite() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &[(1, 1, 1), (1, 2, 1), (2, 1, 1)]).await;
+    a.shards.flush_all().await;
+    cluster.write(table, &[(1, 3, 1)]).await;
+    cluster.commit(delete_device(table, 1)).await;
+    assert_eq!(cluster.read(table).await, [(2, 1, 1)]);
+    cluster.write(table, &[(1, 2, 2)]).await;
+    cluster.kill(&a).await;
+    cluster.hand(table, &b).await;
+    assert_eq!(cluster.read(table).await, [(1, 2, 2), (2, 1, 1)]);
+    pass(45).await;
+    assert_eq!(stored_points(&b), 2);
+    assert_eq!(cluster.read(table).await, [(1, 2, 2), (2, 1, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_a_delete_overtakes_is_not_acknowledged() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    a.link.hold("put wal/");
+    let verdict = cluster.send(&a, &cluster.batch(table, &cluster.shard(table), &[(1, 1, 1)]));
+    settle().await;
+    cluster.commit(delete_device(table, 1)).await;
+    a.link.release("put wal/");
+    assert_eq!(verdict.await.unwrap(), Verdict::Unknown(Cause::Stale));
+    assert_eq!(cluster.read(table).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_has_not_heard_of_a_delete_does_not_show_its_rows() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &[(1, 1, 1), (2, 1, 1)]).await;
+    cluster.deafen(&a).await;
+    cluster.commit(delete_device(table, 1)).await;
+    let answer = cluster.try_read(table);
+    settle().await;
+    cluster.undeafen(&a);
+    assert_eq!(answer.await.unwrap().unwrap(), [(2, 1, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_that_began_before_a_delete_is_rewritten_after_it() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &[(1, 1, 1), (2, 1, 1)]).await;
+    a.link.hold("put shard/");
+    pass(80).await;
+    cluster.commit(delete_device(table, 1)).await;
+    pass(60).await;
+    a.link.release("put shard/");
+    pass(5).await;
+    assert_eq!(stored_points(&a), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_shard_frees_rows_as_they_expire() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let now = a.env.wall_nanos();
+    for age in (0..10).rev() {
+        cluster.write(table, &fleet(now - age * 100 * SECOND, age)).await;
+    }
+    a.shards.flush_all().await;
+    cluster.commit(retain(table, Some(450))).await;
+    assert_eq!(cluster.read(table).await.len(), 500);
+    pass(90).await;
+    assert_eq!(stored_points(&a), 500);
+    pass(500).await;
+    assert_eq!(cluster.segment_keys().await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_field_or_table_is_freed_and_a_query_never_sees_it_as_null() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let other = cluster.add_table("db", "other").await;
+    for table in [table, other] {
+        cluster.write(table, &fleet(1, 1)).await;
+    }
+    a.shards.flush_all().await;
+    let query = cluster.reader().begin().await.unwrap();
+    query.table(table.database, "t").await.unwrap();
+    cluster
+        .commit(Change::DropField { database: table.database, table: table.id, column: ColumnId(1) })
+        .await;
+    settle().await;
+    assert_eq!(query.scan(table.database, scan(table)).await.err(), Some(Error::Replan));
+    pass(60).await;
+    assert_eq!(stored_points(&a), 100);
+    cluster.commit(Change::DropTable { database: other.database, table: other.id }).await;
+    pass(60).await;
+    assert_eq!(cluster.segment_keys().await, [""; 0]);
+}
