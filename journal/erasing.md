@@ -1,26 +1,20 @@
-# Deletes without tombstones
+# Freeing erased rows
 
-**Problem.** A row delete must remove what was written before it and spare what is written after, in segments that are
-immutable, without a change to their format.
+**Problem.** Retention, row deletes and dropped fields must take effect at once on every node, be ordered against writes, and
+really give the space back, on shards that nobody writes to as well.
 
-| Option | Why not, or why |
-|---|---|
-| Write tombstones into each shard | A second durable path, with its own fence, to every shard that the table touches |
-| Store a sequence with each row or chunk | Space on every row, for a rare operation |
-| **One stamp for each segment** | The summary had it already |
+**No answer depends on the rewrite.** Scans mask by the catalog, and an owner first catches up with the query's catalog. The
+scan message carried that sequence from the first release, before anything used it, because adding it later would have
+needed a second form. The rewrite is only housekeeping, so it needs no record of its progress: a segment's stamp says which
+deletes it has had, and a new owner simply looks again.
 
-The stamp is enough because whoever writes a segment applies every delete up to the stamp that it records. So a delete is
-either wholly applied to a segment or applies to all of it. In memtables each batch still has its own stamp. A flush or a
-merge whose catalog is older than its data would break this silently, so it is refused.
+**Expiry is not monotonic by itself.** A merge drops an expired overwrite, while the value under it still sits in an older
+segment. If the cut-off then moves back, the old value shows. It can move back in two ways.
 
-A delete needs no mask of rows. It cuts a chunk's time range into the pieces that are left, and the merge already handles
-pieces. A chunk that has been cut is no longer whole, which turns off statistics and copying for that chunk alone.
+| Cause | Options | Choice |
+|---|---|---|
+| The retention is lengthened | A floor that never falls would hide later backfill, acknowledged, for ever. Destroying strictly oldest first never proceeds in a segment that also holds a table without retention | Lengthening is recorded as a delete of what had expired, ordered by stamp like any other |
+| The next owner's clock is behind | Clocks cannot be trusted, and retention is defined by one | Rows are destroyed a minute after they are hidden, by a clock that cannot jump ahead |
 
-**Dropped fields** were harder: a row whose only field was dropped no longer exists, even for `count(*)`, so a scan has to
-look at fields that it did not ask for. Fetching them all would multiply its reads by the table's width until the segment is
-rewritten. It fetches two *witnesses* first. If one has a value in every row of each chunk, as is usual, that settles it;
-otherwise the slice runs again with every field.
-
-**Retention must not move back.** A merge may discard an expired overwrite while an older value of the same point remains in
-another segment. If the cut-off then moved back, the older value would show. Lengthening a retention therefore has to act as
-a delete of what had expired.
+**A dropped field must not read as NULL.** A query planned just before the drop would have got the column with every value
+missing, which is true of no moment. The owner reports the table's last erasure as the snapshot's stamp, so the query plans again.

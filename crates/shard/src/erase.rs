@@ -19,10 +19,18 @@ pub(crate) fn erasures(catalog: &Catalog, database: DatabaseId, now: i64) -> Era
             time: TimeRange { min: rows.first, max: rows.last },
             tags: rows.tags.clone(),
         };
+        // What had expired when a retention was lengthened stays gone, like rows that were deleted then.
+        let expired = database.expiries(table).filter_map(|(sequence, before)| {
+            Some(Delete {
+                sequence,
+                time: TimeRange { min: i64::MIN, max: before.checked_sub(1)? },
+                tags: vec![],
+            })
+        });
         Erasures {
             keep_from: database.kept_from(table, now),
             dropped_columns: rules.dropped_fields.clone(),
-            deletes: rules.deletes.iter().map(delete).collect(),
+            deletes: rules.deletes.iter().map(delete).chain(expired).collect(),
         }
     };
     Erase { sequence: catalog.sequence(), of_table: Arc::new(of_table) }

@@ -16,12 +16,9 @@ fn delete_device(table: Table, device: u32) -> Change {
     Change::DeleteRows { database: table.database, table: table.id, rows, nonce: device.into() }
 }
 
-fn retain(table: Table, seconds: Option<u64>) -> Change {
-    Change::SetRetention {
-        database: table.database,
-        table: None,
-        retention: seconds.map(Duration::from_secs),
-    }
+fn retain(table: Table, seconds: Option<u64>, now: i64) -> Change {
+    let retention = seconds.map(Duration::from_secs);
+    Change::SetRetention { database: table.database, table: None, retention, now }
 }
 
 fn stored_points(node: &Node) -> u64 {
@@ -100,7 +97,7 @@ async fn an_idle_shard_frees_rows_as_they_expire() {
         cluster.write(table, &fleet(now - age * 100 * SECOND, age)).await;
     }
     a.shards.flush_all().await;
-    cluster.commit(retain(table, Some(450))).await;
+    cluster.commit(retain(table, Some(450), now)).await;
     assert_eq!(cluster.read(table).await.len(), 500);
     pass(90).await;
     assert_eq!(stored_points(&a), 500);
@@ -130,4 +127,22 @@ async fn a_dropped_field_or_table_is_freed_and_a_query_never_sees_it_as_null() {
     cluster.commit(Change::DropTable { database: other.database, table: other.id }).await;
     pass(60).await;
     assert_eq!(cluster.segment_keys().await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lifting_a_retention_brings_nothing_back_but_lets_old_times_be_written() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let now = a.env.wall_nanos();
+    cluster.write(table, &[(1, 1, 1), (1, now, 1)]).await;
+    a.shards.flush_all().await;
+    cluster.commit(retain(table, Some(3600), now)).await;
+    cluster.write(table, &[(1, 1, 2)]).await;
+    a.shards.flush_all().await;
+    cluster.commit(retain(table, None, now)).await;
+    cluster.write(table, &[(2, 1, 3)]).await;
+    assert_eq!(cluster.read(table).await, [(1, now, 1), (2, 1, 3)]);
+    pass(120).await;
+    assert_eq!(stored_points(&a), 2);
 }
