@@ -5,12 +5,17 @@
 //! plan is left as it is. Asking the owners for each column's last value by group would be wrong: where two
 //! series of a group tie, it could mix their rows.
 
+use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Aggregate, BinaryExpr, Expr, Filter, LogicalPlan, Operator, SortExpr};
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, col,
+};
 
 use super::scans::Read;
 use crate::fetch::Fetch;
-use crate::push::Wanted;
+use crate::push::{Stored, Wanted};
+
+const EXTREME: &str = "__extreme_time";
 
 /// `DISTINCT ON (device) … ORDER BY device, time DESC`, which reaches here as `first_value` aggregates.
 pub(super) fn under_aggregate(aggregate: &Aggregate) -> Option<LogicalPlan> {
@@ -50,6 +55,39 @@ pub(super) fn under_row_number(filter: &Filter) -> Option<LogicalPlan> {
     let read = Read::whole(&window.input)?;
     let last = direction(&read, "first_value", call.params.order_by.first()?)?;
     end_rows(&read, &LogicalPlan::Filter(filter.clone()), &call.params.partition_by, last)
+}
+
+/// `time = (SELECT max(time) …)`, where both read the same rows. This becomes one scan, and so also cannot miss
+/// its row because a point arrived between two.
+pub(super) fn at_latest_time(filter: &Filter) -> Option<LogicalPlan> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = &filter.predicate else {
+        return None;
+    };
+    let ((time, Expr::ScalarSubquery(inner)) | (Expr::ScalarSubquery(inner), time)) = (&**left, &**right)
+    else {
+        return None;
+    };
+    let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) = &*inner.subquery else {
+        return None;
+    };
+    let ([], [Expr::AggregateFunction(call)]) = (&group_expr[..], &aggr_expr[..]) else { return None };
+    let (read, inner) = (Read::whole(&filter.input)?, Read::whole(input)?);
+    let is_time = |read: &Read, expr| {
+        read.in_table(expr).and_then(|expr| read.source.pusher().stored(&expr)) == Some(Stored::Time)
+    };
+    let is_plain = matches!(call.func.name(), "min" | "max") && call.params.filter.is_none();
+    if !is_plain
+        || !is_time(&read, time)
+        || !is_time(&inner, &call.params.args[0])
+        || read.scan()? != inner.scan()?
+    {
+        return None;
+    }
+    let rows = end_rows(&read, &filter.input, &[], call.func.name() == "max")?;
+    let extreme = Expr::from(WindowFunction::new(call.func.clone(), vec![time.clone()])).alias(EXTREME);
+    let plan =
+        LogicalPlanBuilder::new(rows).window([extreme]).ok()?.filter(time.clone().eq(col(EXTREME))).ok()?;
+    plan.project(filter.input.schema().columns().into_iter().map(Expr::Column)).ok()?.build().ok()
 }
 
 /// The `x` of `x = 1`, `x <= 1` or `x < 2`.

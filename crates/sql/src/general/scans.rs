@@ -62,7 +62,9 @@ pub(super) fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
                 .or_else(|| groups(aggregate))
                 .or_else(|| partial::split(aggregate)),
             LogicalPlan::Sort(sort) => top(sort),
-            LogicalPlan::Filter(filter) => latest::under_row_number(filter),
+            LogicalPlan::Filter(filter) => {
+                latest::under_row_number(filter).or_else(|| latest::at_latest_time(filter))
+            }
             _ => None,
         };
         Ok(pushed.map_or(Transformed::no(plan), Transformed::yes))

@@ -121,7 +121,13 @@ impl Random {
 
     fn latest(&mut self, from: &str) -> String {
         let (key, way) = (self.pick(&["id", "site"]), self.pick(&["ASC", "DESC"]));
-        match self.0.random_range(0..4) {
+        match self.0.random_range(0..5) {
+            4 => {
+                let (end, inner) = (self.pick(&["min", "max"]), if self.0.random() { from } else { "t" });
+                format!(
+                    "SELECT id, n FROM (SELECT * FROM {from}) WHERE time = (SELECT {end}(time) FROM {inner}) ORDER BY id"
+                )
+            }
             0 => format!("SELECT DISTINCT ON ({key}) * FROM {from} ORDER BY {key}, time {way}, id"),
             1 => format!(
                 "SELECT id, time, n FROM (SELECT *, row_number() OVER (PARTITION BY {key} ORDER BY time {way}, id) \

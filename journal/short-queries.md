@@ -1,0 +1,60 @@
+# Making short queries cheap
+
+**Problem.** The mix sends 500 queries a second to tables of up to 200 columns, with about one core for all of their work,
+and one field of one device should take 0.45 ms from end to end. DataFusion alone spends more than that before it reads a
+row: 0.4 ms on a narrow table and 2.3 ms on `SELECT *` of 200 fields.
+
+## Options
+
+Microseconds a query, medians of seven rounds on an idle 8-core AMD EPYC machine, with scans that cost nothing. The
+first three columns are from `experiments/plan-cache` and flatter their options: one thread, no JSON, and no work to find
+the shape. The last two are from `crates/sql/examples/routes.rs` and count everything from text to JSON.
+
+| Query | Stock DataFusion | Cached logical plan | Cached physical plan | General route | **Direct route** |
+|---|---|---|---|---|---|
+| Latest reading, 5 fields | 383 | 72 | 12 | 729 | **20** |
+| Latest reading, 50 fields | 711 | 120 | 42 | 1,245 | **36** |
+| Latest reading, 200 fields | 2,252 | 252 | 120 | 4,123 | **104** |
+| One field, 120 rows | 563 | 114 | 11 | 654 | **35** |
+| Three averages, 60 buckets | 1,468 | 486 | 30 | 1,271 | **60** |
+
+A hit on a cached physical plan is as cheap as the direct route. What rules the cache out is how rarely it hits. A shape
+is a table and the fields asked for; there are 80,000 tables, and each query goes to a random node:
+
+| Hits in an unbounded cache | After 10 minutes | After an hour |
+|---|---|---|
+| 6 nodes | 56% | 69% |
+| 150 nodes | 34% | 46% |
+
+At 69% the misses alone average over 300 µs a query, seven times the direct route. A rolling upgrade, which is when the
+benchmark is measured, empties every cache, and each of 50 new columns a second would void more plans. The cache would
+also need memory, invalidation, and a way to change literals inside a physical plan.
+
+**Chosen: recognise the shapes that one scan answers whole, and skip planning.** It keeps no state, so the first query
+after a restart costs what the millionth does. Every query of the mix takes this route.
+
+## Keeping it from becoming a second SQL engine
+
+The danger is two routes that disagree. Three things limit it:
+
+- The direct route has DataFusion convert each expression, so literals, functions and column names mean the same. It
+  implements only the clauses: name resolution in `GROUP BY` and `ORDER BY`, a sort, and a limit.
+- Both routes build scans with the same code (`push`), which accepts an expression before or after DataFusion's casts.
+- It never reports an error. On any doubt it steps aside, and the general route explains.
+
+A test runs random queries on both routes and on DataFusion with no push-down, and compares names, types and rows.
+
+## The general route
+
+It costs more than stock DataFusion in the table because it counts CPU on all threads: the hand-over to a low-priority
+runtime and back, and JSON. That is the price of never planning on a thread that acknowledges writes.
+
+- The planner is shown only the columns that the text names, unless there is a `*`. Its cost grows with a table's width.
+- One partition. Owners already scan in parallel, and a long query then takes one core, not all of them.
+- `Env::compute` was the first idea for keeping heavy queries away from writes. DataFusion's operators wait on the network
+  and spawn tasks, so they got a runtime of their own. A direct query moves there once its scan passes 256 KiB.
+
+## Not done
+
+`HAVING`, `DISTINCT` and arithmetic on aggregates take the general route, at about 1 ms, with the same scans. Each would
+add an evaluator to the direct route, for queries that the mix does not send.
