@@ -6,6 +6,9 @@ use super::{Tokens, fold_case};
 use crate::table::SCHEMA;
 use crate::{Error, Params, Result};
 
+const TABLES: &str =
+    "SELECT table_catalog, table_schema, table_name, table_type FROM information_schema.tables";
+
 /// The query that `statement` stands for, if it is one of these.
 pub(super) fn as_query(statement: &Statement) -> Option<Result<Statement>> {
     let is_plain = |options: &ShowStatementOptions| {
@@ -15,7 +18,7 @@ pub(super) fn as_query(statement: &Statement) -> Option<Result<Statement>> {
         Statement::ShowTables { show_options, .. }
             if is_plain(show_options) && show_options.show_in.is_none() =>
         {
-            Tokens::new("SELECT * FROM information_schema.tables", None).and_then(Tokens::parse)
+            Tokens::new(TABLES, None).and_then(Tokens::parse)
         }
         Statement::ShowColumns { show_options, .. } if is_plain(show_options) => {
             match &show_options.show_in {
@@ -35,7 +38,7 @@ fn columns(table: &ObjectName) -> Result<Statement> {
     let mut parts = table.0.iter().rev().filter_map(|part| part.as_ident()).map(fold_case);
     let (table, schema) = (parts.next().unwrap_or_default(), parts.next().unwrap_or(SCHEMA.into()));
     let params = Params::from_json(&serde_json::json!({"schema": schema, "table": table}))?;
-    let sql = "SELECT column_name, data_type, column_kind FROM information_schema.columns \
+    let sql = "SELECT column_name, data_type, column_kind, unit, description FROM information_schema.columns \
                WHERE table_schema = $schema AND table_name = $table";
     Tokens::new(sql, Some(&params))?.parse()
 }

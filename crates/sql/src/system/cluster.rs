@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType::{Boolean, UInt64, Utf8};
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::Expr;
 use windlass_catalog::{Position, Shard};
 
-use super::{Definition, Rows, all_at_once};
+use super::{Asked, Definition, Rows, all_at_once};
 use crate::session::Session;
 use crate::table::TIME_TYPE;
 
@@ -71,7 +70,7 @@ fn number(value: impl Into<u64>) -> ScalarValue {
     value.into().into()
 }
 
-fn nodes(session: Arc<Session>, _: &[Expr]) -> Rows {
+fn nodes(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
         let catalog = session.view.catalog();
         let rows = catalog.members().map(|node| {
@@ -91,7 +90,7 @@ fn nodes(session: Arc<Session>, _: &[Expr]) -> Rows {
     })
 }
 
-fn shards(session: Arc<Session>, _: &[Expr]) -> Rows {
+fn shards(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
         let catalog = session.view.catalog();
         let position =
@@ -113,7 +112,7 @@ fn shards(session: Arc<Session>, _: &[Expr]) -> Rows {
     })
 }
 
-fn segments(session: Arc<Session>, _: &[Expr]) -> Rows {
+fn segments(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
         let rows = session.view.segments().await?.into_iter().map(|segment| {
             let (first, last) = (time(segment.time.min), time(segment.time.max));
@@ -132,7 +131,7 @@ fn segments(session: Arc<Session>, _: &[Expr]) -> Rows {
 }
 
 /// A query's text can hold data, so it is shown only to those who can read the same database.
-fn queries(session: Arc<Session>, _: &[Expr]) -> Rows {
+fn queries(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
         let running = session.engine.running.list().into_iter();
         let rows = running

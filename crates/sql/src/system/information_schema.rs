@@ -1,7 +1,8 @@
-//! `information_schema`. Listing tables needs only their names, and listing columns loads a few tables at a
+//! `information_schema`. Listing tables needs only their names. Anything more loads a few schemas at a
 //! time, and only those that the query's filters allow.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
 use arrow::datatypes::DataType::{UInt64, Utf8};
@@ -10,14 +11,15 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, col};
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::ColumnKind;
-use windlass_catalog::TableSchema;
+use windlass_catalog::{Note, TableSchema};
 
-use super::{Definition, Rows, all_at_once, definitions};
+use super::{Asked, Definition, Row, Rows, all_at_once, definitions};
 use crate::Result;
 use crate::session::Session;
 use crate::table::{CATALOG, SCHEMA, TIME_TYPE, all_columns, data_type};
 
 const INFORMATION_SCHEMA: &str = "information_schema";
+const BASE_TABLE: &str = "BASE TABLE";
 /// How many tables' schemas are being loaded at once.
 const LOADS_AT_ONCE: usize = 16;
 
@@ -42,6 +44,8 @@ pub(super) static TABLES: [Definition; 3] = [
             ("table_schema", Utf8),
             ("table_name", Utf8),
             ("table_type", Utf8),
+            ("description", Utf8),
+            ("retention_seconds", UInt64),
         ],
         rows: tables,
     },
@@ -57,41 +61,64 @@ pub(super) static TABLES: [Definition; 3] = [
             ("is_nullable", Utf8),
             ("data_type", Utf8),
             ("column_kind", Utf8),
+            ("unit", Utf8),
+            ("description", Utf8),
         ],
         rows: columns,
     },
 ];
 
-fn tables(session: Arc<Session>, _: &[Expr]) -> Rows {
-    all_at_once(async move {
-        let row = |schema: &str, name: &str, kind: &str| {
-            [CATALOG, schema, name, kind].map(ScalarValue::from).to_vec()
-        };
-        let names = session.view.table_names().await?;
-        let stored = names.iter().map(|name| row(SCHEMA, name, "BASE TABLE"));
-        Ok(stored.chain(definitions().map(|table| row(table.schema, table.name, "VIEW"))).collect())
-    })
+fn tables(session: Arc<Session>, asked: &Asked) -> Rows {
+    let built_in =
+        definitions().map(|table| table_row([table.schema, table.name, "VIEW"], None, None)).collect();
+    let stored = if asked.columns.iter().any(|column| ["description", "retention_seconds"].contains(column)) {
+        let catalog = session.view.catalog();
+        for_each_table(session, asked, move |table| {
+            let retention =
+                catalog.database(table.database).and_then(|database| database.retention_of(table.id));
+            vec![table_row([SCHEMA, &table.name, BASE_TABLE], table.note(Note::Description, None), retention)]
+        })
+    } else {
+        all_at_once(async move {
+            let names = session.view.table_names().await?;
+            Ok(names.iter().map(|name| table_row([SCHEMA, name, BASE_TABLE], None, None)).collect())
+        })
+    };
+    stored.chain(stream::iter([Ok(built_in)])).boxed()
 }
 
-fn columns(session: Arc<Session>, filters: &[Expr]) -> Rows {
-    let filters = filters.to_vec();
-    let stored = async move {
+fn table_row([schema, name, kind]: [&str; 3], description: Option<&str>, retention: Option<Duration>) -> Row {
+    let retention = retention.map(|kept| kept.as_secs()).into();
+    vec![CATALOG.into(), schema.into(), name.into(), kind.into(), description.into(), retention]
+}
+
+fn columns(session: Arc<Session>, asked: &Asked) -> Rows {
+    let built_in = definitions().flat_map(|table| {
+        table.columns.iter().enumerate().map(|(index, (name, data_type))| {
+            column_row([table.schema, table.name, name, &data_type.to_string()], index, [None; 3])
+        })
+    });
+    for_each_table(session, asked, stored_columns).chain(stream::iter([Ok(built_in.collect())])).boxed()
+}
+
+fn for_each_table(
+    session: Arc<Session>,
+    asked: &Asked,
+    rows: impl Fn(&TableSchema) -> Vec<Row> + Send + 'static,
+) -> Rows {
+    let filters = asked.filters.clone();
+    let tables = async move {
         let names = allowed(session.view.table_names().await?, &filters, &session)?;
         let load = move |name: Arc<str>| {
             let session = session.clone();
-            async move {
-                Ok(session.view.table(&name).await?.map_or_else(Vec::new, |table| stored_columns(&table)))
-            }
+            async move { session.view.table(&name).await }
         };
         Result::<_>::Ok(stream::iter(names).map(load).buffered(LOADS_AT_ONCE))
     };
-    let built_in = definitions().flat_map(|table| {
-        let columns = table.columns.iter().enumerate();
-        columns.map(|(index, (name, data_type))| {
-            column([table.schema, table.name, name], index, data_type.to_string(), None)
-        })
-    });
-    stream::once(stored).try_flatten().chain(stream::iter([Ok(built_in.collect())])).boxed()
+    stream::once(tables)
+        .try_flatten()
+        .map_ok(move |table| table.map_or_else(Vec::new, |table| rows(&table)))
+        .boxed()
 }
 
 /// The names that pass those of `filters` that look at nothing but `table_name`.
@@ -123,7 +150,7 @@ fn allowed(mut names: Vec<Arc<str>>, filters: &[Expr], session: &Session) -> Res
     Ok(names)
 }
 
-fn stored_columns(table: &TableSchema) -> Vec<Vec<ScalarValue>> {
+fn stored_columns(table: &TableSchema) -> Vec<Row> {
     let rows = all_columns(table).into_iter().enumerate().map(|(index, (name, stored))| {
         let (type_name, kind) = match stored.map(|column| column.kind) {
             None => (TIME_TYPE.to_string(), "time"),
@@ -131,27 +158,22 @@ fn stored_columns(table: &TableSchema) -> Vec<Vec<ScalarValue>> {
             Some(ColumnKind::Tag) => ("Dictionary(Int32, Utf8)".into(), "tag"),
             Some(kind) => (data_type(kind).to_string(), "field"),
         };
-        column([SCHEMA, &table.name, name], index, type_name, Some(kind))
+        let note = |note| table.note(note, Some(stored?.id));
+        column_row(
+            [SCHEMA, &table.name, name, &type_name],
+            index,
+            [Some(kind), note(Note::Unit), note(Note::Description)],
+        )
     });
     rows.collect()
 }
 
-fn column(
-    [schema, table, name]: [&str; 3],
-    index: usize,
-    type_name: String,
-    kind: Option<&str>,
-) -> Vec<ScalarValue> {
-    let nullable = if kind == Some("time") { "NO" } else { "YES" };
-    let position = (index as u64).into();
-    vec![
-        CATALOG.into(),
-        schema.into(),
-        table.into(),
-        name.into(),
-        position,
-        nullable.into(),
-        type_name.into(),
-        kind.into(),
-    ]
+fn column_row([schema, table, name, data_type]: [&str; 4], index: usize, extras: [Option<&str>; 3]) -> Row {
+    let [kind, unit, description] = extras.map(ScalarValue::from);
+    let nullable = if extras[0] == Some("time") { "NO" } else { "YES" };
+    let place = [CATALOG, schema, table, name].map(ScalarValue::from);
+    place
+        .into_iter()
+        .chain([(index as u64).into(), nullable.into(), data_type.into(), kind, unit, description])
+        .collect()
 }

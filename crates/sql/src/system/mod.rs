@@ -20,15 +20,23 @@ use crate::Result;
 use crate::operator::Operator;
 use crate::session::Session;
 
+type Row = Vec<ScalarValue>;
 /// Rows, a group at a time.
-type Rows = BoxStream<'static, Result<Vec<Vec<ScalarValue>>>>;
+type Rows = BoxStream<'static, Result<Vec<Row>>>;
 
 struct Definition {
     schema: &'static str,
     name: &'static str,
     columns: &'static [(&'static str, DataType)],
-    /// It is given the query's filters, and may use them to leave rows out.
-    rows: fn(Arc<Session>, &[Expr]) -> Rows,
+    rows: fn(Arc<Session>, &Asked) -> Rows,
+}
+
+/// What a query wants of a table, by which work can be saved.
+struct Asked {
+    /// Other columns may be left NULL.
+    columns: Vec<&'static str>,
+    /// Rows that fail these may be left out.
+    filters: Vec<Expr>,
 }
 
 fn definitions() -> impl Iterator<Item = &'static Definition> {
@@ -39,7 +47,7 @@ pub(crate) fn schemas() -> impl Iterator<Item = &'static str> {
     definitions().map(|table| table.schema)
 }
 
-fn all_at_once(rows: impl Future<Output = Result<Vec<Vec<ScalarValue>>>> + Send + 'static) -> Rows {
+fn all_at_once(rows: impl Future<Output = Result<Vec<Row>>> + Send + 'static) -> Rows {
     stream::once(rows).boxed()
 }
 
@@ -91,7 +99,9 @@ impl TableProvider for SystemTable {
         let columns =
             projection.map_or_else(|| (0..self.definition.columns.len()).collect(), <[usize]>::to_vec);
         let schema = Arc::new(self.schema().project(&columns)?);
-        let (rows, session, filters) = (self.definition.rows, self.session.clone(), filters.to_vec());
+        let names = columns.iter().map(|&column| self.definition.columns[column].0);
+        let asked = Asked { columns: names.collect(), filters: filters.to_vec() };
+        let (rows, session) = (self.definition.rows, self.session.clone());
         Ok(Operator::plan(
             "SystemTable",
             Arc::new(format!("{self:?}")),
@@ -100,18 +110,14 @@ impl TableProvider for SystemTable {
             move |_, _| {
                 let (schema, columns) = (schema.clone(), columns.clone());
                 let groups =
-                    rows(session.clone(), &filters).try_filter(|rows| std::future::ready(!rows.is_empty()));
+                    rows(session.clone(), &asked).try_filter(|rows| std::future::ready(!rows.is_empty()));
                 groups.map(move |rows| batch(&rows?, &schema, &columns)).boxed()
             },
         ))
     }
 }
 
-fn batch(
-    rows: &[Vec<ScalarValue>],
-    schema: &SchemaRef,
-    columns: &[usize],
-) -> datafusion::common::Result<RecordBatch> {
+fn batch(rows: &[Row], schema: &SchemaRef, columns: &[usize]) -> datafusion::common::Result<RecordBatch> {
     let arrays =
         columns.iter().map(|&column| ScalarValue::iter_to_array(rows.iter().map(|row| row[column].clone())));
     let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
