@@ -43,6 +43,10 @@ reach it. With those, both the history check and a direct test catch the missing
 
 Adopting the highest vote has no test that fails without it.
 
+A kill keeps the page cache, so only real power loss tests the syncs. Three machines lost power together three times under the
+`ledger` example, and once one of them also lost its disk: 34,829 acknowledged puts, none lost. A build without the log's sync
+lost an acknowledged object at the first cut.
+
 ## Bugs
 
 **A snapshot threw away a replica's own bodies.** Found by rereading the claim "a committed body is on two disks". A
@@ -58,7 +62,8 @@ once ([store-speed.md](store-speed.md)). With the leader's copy damaged, the fol
 and the get failed with 503. A read now keeps asking for 1.5 s.
 
 **A stalled store used up its client's file descriptors.** Found when the benchmark died on an overloaded machine. Every
-waiting request was a new connection. The client now allows 200 for each endpoint.
+waiting request was a new connection. A bound of 200 for each endpoint saved the client, and was still far too many for
+the store ([store-speed.md](store-speed.md#collapse-under-a-fleet)).
 
 **Restore refused an emptied bucket.** Found by the cluster test of a real recovery. A node tests conditional puts before it
 finds the bucket empty and exits, and can leave its trial object. Backup and restore now ignore those.

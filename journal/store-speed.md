@@ -30,19 +30,19 @@ that came and went while it was away.
 
 The first version used 1.07 to 1.17 cores on a shared machine. In its profile, copying and checksums were about 4%. A third was the
 kernel under the log's syncs, and most of the rest was sends, wake-ups and the kernel around them. So the changes were to send less.
-In the order run, on a quiet 8-core machine, three rounds each:
 
-| Version | Cores |
-|---|---|
-| openraft as it comes | 0.84–0.99 |
-| No message that only advances the commit index | 0.79–0.90 |
-| And the second follower gets a batch every 25 ms (chosen) | 0.69–0.87 |
-| And a delete waits up to 10 ms to share a put's sync | 0.49–0.69 |
-| openraft as it comes, again | 0.68–0.75 |
+Running the versions one after another settled nothing: on an otherwise idle machine the unchanged one gave 0.84–0.99 cores and
+then 0.68–0.75, and the changed one 0.68–0.89. So two versions were run *at the same time* on one 8-core machine. That raises
+both figures, but their ratio is steady over three rounds:
 
-The last row shows how far the machine had drifted. Holding deletes showed no gain on the shared machine (0.77–0.79 cores
-against 0.74–0.81) and doubled their p99, so it was dropped. Real deletes come in bursts, and the database now sends each burst as one
-`DeleteObjects`, which is one log entry.
+| Change | Cores without | Cores with | Saving |
+|---|---|---|---|
+| The second follower gets a batch every 25 ms | 1.17–1.45 | 1.01–1.28 | 11–15% |
+| That, and no message that only advances the commit index (chosen) | 1.28–1.50 | 1.02–1.24 | 17–21% |
+| On top of those, a delete waits up to 10 ms to share a put's sync | 1.07–1.20 | 0.94–1.09 | 9–13% |
+
+Holding deletes was dropped all the same. It pays only when they trickle in one at a time, as in this benchmark. Real ones come in
+bursts, and a burst can go as one `DeleteObjects`, which is one log entry.
 
 Decided without building the alternative:
 
@@ -68,3 +68,19 @@ openraft reports "not the leader" both for an entry it never took and for one it
 every failed proposal is an unknown outcome, and a planned hand-over would have produced some each time. The leader therefore
 lets its writes finish and holds new ones until the successor has the whole log. The held ones were never proposed, and go to
 the successor.
+
+## Collapse under a fleet
+
+With 132 nodes and six store machines, a step from idle to 30 million points a second stopped all progress within a second, for
+good. The stores had 7,000 to 10,000 descriptors each, and one exited on running out. Every time-out had been chosen to find one
+dead process quickly, and under overload each of them added work:
+
+| Cause | Change |
+|---|---|
+| Every cold node sent unknown directories to process 0 | The first endpoint is random, and a 503 moves one directory only |
+| One late probe aborted all requests to an endpoint; each then reconnected and resent its body | Any response counts as life, and each verdict of silence doubles the time-out |
+| 200 connections from each node to each endpoint, and no bound on forwarding | 16 in each of three lanes (catalog, WAL, the rest); 48 forwards to a peer |
+| Late heartbeats started elections | Any reply keeps a peer up, a late greeting doubles its time-out, and a follower asks its leader before it campaigns |
+| Running out of descriptors was taken for a failed disk | Clients get half of them, and opening a file waits |
+
+Failover from a killed or paused process stayed at 0.7 to 0.9 s. The causes were read from the symptoms, not isolated one by one.
