@@ -8,6 +8,7 @@ mod commands;
 mod http;
 mod limits;
 mod promises;
+mod releases;
 mod restarts;
 mod support;
 mod tls;

@@ -1,0 +1,138 @@
+//! Every release leaves a small store in `tests/cluster/stores`, which every later version must open whole.
+//!
+//! An archive holds the store processes' folders, and the answers that the release gave from them.
+
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use reqwest::Method;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use windlass_harness::{Options, Role};
+
+use crate::support::{BINARY, Fixture, minio, send};
+
+const ROOT: &str = env!("CARGO_MANIFEST_DIR");
+const ANSWERS: &str = "answers.json";
+const START: i64 = 1_740_787_200;
+
+#[derive(Serialize, Deserialize)]
+struct Recorded {
+    database: String,
+    sql: String,
+    rows: Value,
+}
+
+fn archive(version: &str) -> PathBuf {
+    Path::new(ROOT).join(format!("tests/cluster/stores/{version}.tar.gz"))
+}
+
+fn tar(mode: &str, version: &str, dir: &Path, names: &[String]) {
+    let mut tar = Command::new("tar");
+    tar.args(["--numeric-owner", mode]).arg(archive(version)).arg("-C").arg(dir).args(names);
+    assert!(tar.status().unwrap().success(), "tar {mode} failed for release {version}");
+}
+
+async fn assert_answers(cluster: &Fixture, recorded: &[Recorded], when: &str) {
+    for Recorded { database, sql, rows } in recorded {
+        let found = cluster.sql(0, database, sql).await.expect(200).json();
+        assert!(found == *rows, "{when}: {sql} has another answer in {database}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_store_of_every_release_opens_whole() {
+    if minio().is_some() {
+        return;
+    }
+    let releases: toml::Table = include_str!("../../releases.toml").parse().unwrap();
+    for release in releases["release"].as_array().unwrap() {
+        let (version, dir) = (release["version"].as_str().unwrap(), tempfile::tempdir().unwrap());
+        tar("-xzf", version, dir.path(), &[]);
+        let recorded = std::fs::read(dir.path().join(ANSWERS)).unwrap();
+        let recorded: Vec<Recorded> = serde_json::from_slice(&recorded).unwrap();
+
+        let options = Options { nodes: 1, dir: Some(dir.path().into()), ..Options::new(BINARY) };
+        let cluster = Fixture::with(options).await;
+        assert_answers(&cluster, &recorded, &format!("{version}, as it was left")).await;
+        cluster.post(0, "/api/upgrade/finalize", "").await;
+        cluster.write(0, "later", "t v=1").await.expect(204);
+        cluster.post(0, "/api/node/compact", "").await.expect(200);
+        cluster.restart("node1").await.unwrap();
+        assert_answers(&cluster, &recorded, &format!("{version}, finalized and compacted")).await;
+    }
+}
+
+/// Every kind of value, with gaps, and enough series for the shard to split.
+fn readings(second: i64, shift: i64) -> String {
+    let mut lines = String::new();
+    for id in 0..150 {
+        let n = id * 7 + second + shift;
+        let (site, noise) = (id % 4, (n as f64).sqrt());
+        write!(lines, "turbine,id=WT{id},site=S{site} kw={}.{},starts={}i", n % 900, n % 10, -n).unwrap();
+        if n % 3 != 0 {
+            write!(lines, ",noise={noise},wh={n}u,brake={},state=\"s\\\"{}\",zero=-0", n % 2 == 0, n % 5)
+                .unwrap();
+        }
+        writeln!(lines, " {}", START + second).unwrap();
+    }
+    lines
+}
+
+async fn write_until_split(cluster: &Fixture) {
+    loop {
+        let lines: String = (0..20).map(|second| readings(second, 0)).collect();
+        cluster.write(0, "plant", lines).await.expect(204);
+        let shards = cluster.sql(0, "plant", "SELECT * FROM system.shards").await.expect(200).json();
+        if shards.as_array().unwrap().len() > 1 {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Leaves splits, compacted and fresh segments, a checkpoint with a tail, drops, and writes that are only in
+/// the WAL of a killed node.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "run it once when cutting a release"]
+async fn write_the_store_of_this_release() {
+    let cluster = Fixture::start(2, &["--split-above", "1", "--balance-interval", "200ms"]).await;
+    write_until_split(&cluster).await;
+    cluster.drain("node2").await.unwrap();
+    for column in 0..200 {
+        cluster
+            .write(0, "grid", format!("Trafo\\ Öl,ort=風力 s{column}={column}i {column}"))
+            .await
+            .expect(204);
+    }
+    cluster.write(0, "grid", "feeder kv=1i 1").await.expect(204);
+    cluster.write(0, "gone", "t v=1 1").await.expect(204);
+    cluster.post(0, "/api/node/compact", "").await.expect(200);
+    for path in ["table?db=grid&table=feeder", "database?db=gone"] {
+        assert!(
+            send(cluster.request(0, Method::DELETE, &format!("/api/v3/configure/{path}"))).await.status < 300
+        );
+    }
+    cluster.write(0, "grid", "feeder kv=\"retyped\" 2").await.expect(204);
+    cluster.write(0, "plant", readings(3, 1) + &readings(-30 * 86_400, 30 * 86_400)).await.expect(204);
+    cluster.post(0, "/api/node/flush", "").await.expect(200);
+    cluster.write(0, "plant", readings(3, 2) + &readings(20, 0)).await.expect(204);
+
+    let mut recorded = Vec::new();
+    for (database, sql, count) in [
+        ("plant", "SELECT * FROM turbine ORDER BY id, time", 22 * 150),
+        ("grid", "SELECT * FROM \"Trafo Öl\" ORDER BY time", 200),
+        ("grid", "SELECT * FROM feeder", 1),
+    ] {
+        let rows = cluster.sql(0, database, sql).await.expect(200).json();
+        assert_eq!(rows.as_array().unwrap().len(), count);
+        recorded.push(Recorded { database: database.into(), sql: sql.into(), rows });
+    }
+    cluster.kill("node1").await.unwrap();
+    cluster.stop().await.unwrap();
+    std::fs::write(cluster.dir().join(ANSWERS), serde_json::to_vec(&recorded).unwrap()).unwrap();
+    let names = [cluster.names(Role::Store), vec![ANSWERS.into()]].concat();
+    tar("-czf", env!("CARGO_PKG_VERSION"), cluster.dir(), &names);
+}
