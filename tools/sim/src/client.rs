@@ -1,12 +1,13 @@
 //! Requests to nodes, recorded in the history.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::time::{Instant, timeout};
 use windlass_base::ColumnKind;
-use windlass_catalog::{Change, Intent, Refusal, TableSchema};
+use windlass_catalog::{Change, Intent, Refusal, RowFilter, TableSchema};
 use windlass_gather::{Error, Query};
 use windlass_ingest::{Outcome, Precision, WriteOptions};
 use windlass_log::{CommitError, LogError};
@@ -14,13 +15,16 @@ use windlass_node::Session;
 use windlass_scan::{Aggregate, Column, Datum, Frame, Function, Output, Scan, TimeBucket};
 
 use crate::Sim;
-use crate::history::{Contents, Field, Line, NEVER, Place, Read, Removal, Span, Table, Tick, Write};
+use crate::history::{Contents, Field, Line, NEVER, Place, Read, Removal, Span, Table, Target, Tick, Write};
 use crate::world::NodeId;
 
 /// Telegraf's time-out. A node that is running must answer a write within it, whatever else is wrong.
 const WRITE_DEADLINE: Duration = Duration::from_secs(5);
 /// When clients give up on other requests.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// How the names of renamed fields begin.
+const RETIRED: &str = "retired";
 
 impl Sim {
     /// A line of float fields.
@@ -81,24 +85,26 @@ impl Sim {
         answer
     }
 
-    /// Drops a table, or a whole database. Returns whether it is known to be gone.
-    pub async fn remove(&self, node: NodeId, database: &'static str, table: Option<&'static str>) -> bool {
-        let span = Span { start: self.tick(), end: NEVER };
-        tracing::info!(target: "sim", "drop {} on node {node}: {database} {table:?}", span.start);
+    /// Drops or deletes something. Returns whether it is known to be gone.
+    pub async fn remove(&self, node: NodeId, table: Table, what: Target) -> bool {
+        let start = self.tick();
+        tracing::info!(target: "sim", "removal {start} on node {node}: {what:?} of {table}");
         let index = {
             let removals = &mut self.history.lock().removals;
-            removals.push(Removal { span, database, table });
+            removals.push(Removal { span: Span { start, end: NEVER }, table, what: what.clone() });
             removals.len() - 1
         };
-        let answer =
-            self.on(node, move |session| timeout(CLIENT_TIMEOUT, remove(session, database, table))).await;
-        tracing::info!(target: "sim", "drop {}: {answer:?}", span.start);
-        let gone = matches!(answer, Some(Ok(Ok(()) | Err(CommitError::Refused(Refusal::NotFound(_))))));
-        if gone {
-            let end = self.tick();
-            self.history.lock().removals[index].span.end = end;
+        let answer = self.on(node, move |it| timeout(CLIENT_TIMEOUT, remove(it, table, what, start))).await;
+        tracing::info!(target: "sim", "removal {start}: {answer:?}");
+        let end = self.tick();
+        let span = &mut self.history.lock().removals[index].span;
+        match answer {
+            Some(Ok(Ok(()) | Err(CommitError::Refused(Refusal::NotFound(_))))) => span.end = end,
+            // The level never falls, so no earlier try can have been granted.
+            Some(Ok(Err(CommitError::Refused(Refusal::Gated(_))))) => span.start = NEVER,
+            _ => {}
         }
-        gone
+        span.end != NEVER
     }
 
     /// Asks for a change to the catalog, as an operator or the steward would.
@@ -116,18 +122,37 @@ impl Sim {
     }
 }
 
-async fn remove(session: Arc<Session>, database: &str, table: Option<&str>) -> Result<(), CommitError> {
-    let Some(database) = session.log.fresh().await?.database_named(database).map(|it| it.id) else {
+async fn remove(session: Arc<Session>, table: Table, what: Target, nonce: u64) -> Result<(), CommitError> {
+    let log = &session.log;
+    let Some(database) = log.fresh().await?.database_named(table.database).map(|it| it.id) else {
         return Ok(());
     };
-    let change = match table {
-        None => Change::DropDatabase { database },
-        Some(name) => match session.log.table(database, name).await? {
-            Some(table) => Change::DropTable { database, table: table.id },
-            None => return Ok(()),
-        },
+    let schema = log.table(database, table.name).await?;
+    let change = || {
+        let table = || Some(schema.as_ref()?.id);
+        let column = |name: &str| Some(schema.as_ref()?.column(name)?.id);
+        Some(match what {
+            Target::Database => Change::DropDatabase { database },
+            Target::Table => Change::DropTable { database, table: table()? },
+            Target::Field(name) => Change::DropField { database, table: table()?, column: column(name)? },
+            Target::FieldName(name) => Change::RenameField {
+                database,
+                table: table()?,
+                column: column(name)?,
+                name: format!("{RETIRED}{nonce}"),
+            },
+            Target::Rows { series, times } => {
+                let tag = column("series")?;
+                let tags = series.map(|series| (tag, series.to_string())).into_iter().collect();
+                let rows = RowFilter { first: *times.start(), last: *times.end(), tags };
+                Change::DeleteRows { database, table: table()?, rows, nonce }
+            }
+        })
     };
-    session.log.commit(change).await.map(drop)
+    match change() {
+        Some(change) => log.commit(change).await.map(drop),
+        None => Ok(()),
+    }
 }
 
 /// `SELECT *`, planned as the SQL engine plans it. If `grouped`, the same rows come by way of partial
@@ -178,7 +203,12 @@ fn contents(schema: &TableSchema, frames: &[Frame]) -> Contents {
                 (Datum::Word(id), _) => values.push((column.name.into(), id)),
             }
         }
-        contents.rows.push((place, values.into_iter().collect()));
+        let mut values: BTreeMap<String, _> = values.into_iter().collect();
+        let only_retired =
+            values.extract_if(.., |name, _| name.starts_with(RETIRED)).count() > 0 && values.is_empty();
+        if !only_retired {
+            contents.rows.push((place, values));
+        }
     }
     contents
 }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Write as _};
 
+use std::ops::RangeInclusive;
+
 use windlass_ingest::Outcome;
 
 /// Orders the starts and ends of operations, even within one instant.
@@ -71,13 +73,27 @@ pub struct Read {
     pub contents: Contents,
 }
 
-/// A drop that was attempted. Its span never ends unless it was acknowledged.
+/// A drop or deletion that may have happened. Its span never ends unless it was acknowledged.
 #[derive(Clone, Debug)]
 pub struct Removal {
     pub span: Span,
-    pub database: &'static str,
-    /// `None` for the whole database.
-    pub table: Option<&'static str>,
+    pub table: Table,
+    pub what: Target,
+}
+
+/// What a [`Removal`] takes from its table.
+#[derive(Clone, Debug)]
+pub enum Target {
+    /// With all its other tables.
+    Database,
+    Table,
+    Field(&'static str),
+    /// Renames the field to something that queries then ignore, so to its old name it is a drop.
+    FieldName(&'static str),
+    Rows {
+        series: Option<u32>,
+        times: RangeInclusive<i64>,
+    },
 }
 
 #[derive(Debug, Default)]
@@ -97,8 +113,26 @@ impl History {
 }
 
 impl Removal {
-    pub fn covers(&self, table: Table) -> bool {
-        self.database == table.database && self.table.is_none_or(|name| name == table.name)
+    pub fn concerns(&self, table: Table) -> bool {
+        self.table == table
+            || (matches!(self.what, Target::Database) && self.table.database == table.database)
+    }
+
+    pub fn takes_column(&self, field: &str) -> bool {
+        match self.what {
+            Target::Database | Target::Table => true,
+            Target::Field(name) | Target::FieldName(name) => name == field,
+            Target::Rows { .. } => false,
+        }
+    }
+
+    pub fn takes_value(&self, place: Place, field: &str) -> bool {
+        match &self.what {
+            Target::Rows { series, times } => {
+                series.is_none_or(|it| it == place.series) && times.contains(&place.time)
+            }
+            _ => self.takes_column(field),
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 use windlass_ingest::Outcome;
 
 use crate::Sim;
-use crate::history::{Field, Line, Place, Table};
+use crate::history::{Field, Line, Place, Table, Target};
 use crate::world::NodeId;
 
 /// Never dropped, so every check applies in full.
@@ -16,9 +16,13 @@ pub const LASTING: [Table; 3] = [
     Table { database: "grid", name: "meter" },
     Table { database: "lab", name: "probe" },
 ];
-/// Dropped now and then: the first alone, beside a lasting table, and the second with its database too.
-pub const FLEETING: [Table; 2] =
-    [Table { database: "lab", name: "trial" }, Table { database: "scratch", name: "pad" }];
+/// Each loses fields and rows now and then, in shards that it may share with lasting tables. The second
+/// is also dropped, and the third with its database.
+pub const FLEETING: [Table; 3] = [
+    Table { database: "grid", name: "relay" },
+    Table { database: "lab", name: "trial" },
+    Table { database: "scratch", name: "pad" },
+];
 
 const SERIES: u32 = 4;
 const HOUR: i64 = 3_600_000_000_000;
@@ -58,12 +62,14 @@ impl Workload {
     /// Gives the reason if the request fails.
     async fn request(self, sim: &Sim, node: NodeId) -> Option<String> {
         let world = &sim.world;
-        let table = if world.chance(0.25) { world.pick(&FLEETING) } else { world.pick(&LASTING) };
-        if self.drops && world.chance(0.03) {
-            let table = world.pick(&FLEETING);
-            let whole_database = table == FLEETING[1] && world.chance(0.5);
-            let gone = sim.remove(node, table.database, (!whole_database).then_some(table.name)).await;
-            return (!gone).then(|| "a drop".into());
+        let table = if world.chance(if self.drops { 0.5 } else { 0.2 }) {
+            world.pick(&FLEETING)
+        } else {
+            world.pick(&LASTING)
+        };
+        if self.drops && world.chance(0.05) {
+            let (table, what) = random_removal(sim);
+            return (!sim.remove(node, table, what).await).then(|| "a removal".into());
         }
         if world.chance(0.3) {
             return sim.read(node, table).await.err().map(|error| error.to_string());
@@ -75,6 +81,19 @@ impl Workload {
             Some(Outcome::Saved | Outcome::Refused { .. }) => None,
             failure => Some(format!("{failure:?}")),
         }
+    }
+}
+
+fn random_removal(sim: &Sim) -> (Table, Target) {
+    let world = &sim.world;
+    let (table, field) = (world.pick(&FLEETING), world.pick(&["a", "b", "contested0"]));
+    let times = world.pick(&[NOW..=NOW, NOW - 3 * HOUR..=NOW + world.range(0..1_000), i64::MIN..=i64::MAX]);
+    match world.range(0..8) {
+        0 => (FLEETING[2], Target::Database),
+        1 | 2 => (world.pick(&FLEETING[1..]), Target::Table),
+        3 => (table, Target::Field(field)),
+        4 => (table, Target::FieldName(field)),
+        _ => (table, Target::Rows { series: world.chance(0.7).then(|| world.range(0..SERIES)), times }),
     }
 }
 

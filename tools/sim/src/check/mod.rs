@@ -42,7 +42,7 @@ pub fn check(history: &History) -> Vec<String> {
     }
     let mut violations = Vec::new();
     for (table, mut facts) in tables {
-        facts.removals = history.removals.iter().filter(|removal| removal.covers(table)).collect();
+        facts.removals = history.removals.iter().filter(|removal| removal.concerns(table)).collect();
         let mut reads: Vec<_> = history.reads.iter().filter(|read| read.table == table).collect();
         reads.sort_by_key(|read| read.span.end);
         let found = reads::check(&facts, &reads).into_iter().chain(refusals::check(&facts, &reads));
@@ -92,16 +92,16 @@ impl Sent<'_> {
 }
 
 impl Facts<'_> {
-    /// Whether a drop could have taken `sent` by `time`.
-    fn may_be_dropped(&self, sent: &Sent<'_>, time: Tick) -> bool {
-        self.removals.iter().any(|removal| removal.span.start < time && removal.span.end > sent.span.start)
+    /// The removals that could have come between `sent` and `time`.
+    fn maybe_between(&self, sent: &Sent<'_>, time: Tick) -> impl Iterator<Item = &Removal> {
+        let start = sent.span.start;
+        self.removals.iter().copied().filter(move |it| it.span.start < time && it.span.end > start)
     }
 
-    /// Whether a drop that began after `sent` was acknowledged had been acknowledged by `time`.
-    fn must_be_dropped(&self, sent: &Sent<'_>, time: Tick) -> bool {
-        self.removals
-            .iter()
-            .any(|removal| sent.acknowledged() < removal.span.start && removal.span.end < time)
+    /// The removals that began after `sent` was acknowledged, and were acknowledged by `time`.
+    fn surely_between(&self, sent: &Sent<'_>, time: Tick) -> impl Iterator<Item = &Removal> {
+        let acknowledged = sent.acknowledged();
+        self.removals.iter().copied().filter(move |it| acknowledged < it.span.start && it.span.end < time)
     }
 }
 

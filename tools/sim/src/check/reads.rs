@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::{Facts, Fate, Sent};
-use crate::history::{Place, Read, Tick};
+use crate::history::{Place, Read, Removal, Target, Tick};
 
 type Values<'a> = BTreeMap<(Place, &'a str), usize>;
 
@@ -64,10 +64,10 @@ impl Checker<'_> {
                 let fault = match sent.fate {
                     Fate::Refused | Fate::Voided => Some("400: a refused line is visible"),
                     Fate::NotSaved => Some("503: a line that was not saved is visible"),
-                    _ => self
-                        .facts
-                        .must_be_dropped(&sent, read.span.start)
-                        .then_some("a dropped line is visible"),
+                    _ => {
+                        let mut removals = self.facts.surely_between(&sent, read.span.start);
+                        removals.any(|it| it.takes_value(*place, name)).then_some("a dropped line is visible")
+                    }
                 };
                 if let Some(fault) = fault {
                     self.report(read, format!("{fault}: {}", sent.line));
@@ -83,14 +83,20 @@ impl Checker<'_> {
         values.values().for_each(|&index| shown[index] = true);
         for (index, sent) in self.facts.sent.iter().enumerate() {
             let promise = match () {
-                // A row is shown whole, so a drop is no excuse for half of it.
                 () if shown[index] => "P4: a line is shown in part",
-                () if self.facts.may_be_dropped(sent, read.span.end) => continue,
                 () if sent.acknowledged() < read.span.start => "P1: an acknowledged line is missing",
                 () if self.known_from[index] < read.span.start => "P1: a line that was visible is missing",
                 () => continue,
             };
             for field in &sent.line.fields {
+                // A row is shown whole, so only the loss of a single field excuses half of one.
+                let excuses = |removal: &Removal| {
+                    removal.takes_value(sent.line.place, &field.name)
+                        && (!shown[index] || matches!(removal.what, Target::Field(_) | Target::FieldName(_)))
+                };
+                if self.facts.maybe_between(sent, read.span.end).any(excuses) {
+                    continue;
+                }
                 match values.get(&(sent.line.place, &field.name)).map(|&winner| self.facts.sent[winner]) {
                     None => self.report(read, format!("{promise}: {}", sent.line)),
                     Some(winner) if winner.precedes(sent) => {

@@ -6,7 +6,7 @@ use crate::history::{Line, Read};
 pub(super) fn check(facts: &Facts<'_>, reads: &[&Read]) -> Vec<String> {
     let mut violations = Vec::new();
     for sent in &facts.sent {
-        let mut rivals = facts.sent.iter().filter(|other| clash(sent.line, other.line));
+        let mut rivals = facts.sent.iter().filter(|other| clashes(sent.line, other.line).next().is_some());
         let fault = match sent.fate {
             Fate::Saved if sent.line.malformed => "204: a malformed line was accepted",
             Fate::Saved if facts.removals.is_empty() && rivals.any(|rival| rival.fate == Fate::Saved) => {
@@ -31,8 +31,11 @@ pub(super) fn check(facts: &Facts<'_>, reads: &[&Read]) -> Vec<String> {
     violations
 }
 
-fn clash(a: &Line, b: &Line) -> bool {
-    a.fields.iter().any(|a| b.fields.iter().any(|b| a.integer != b.integer && a.name == b.name))
+/// The fields to which two lines give different kinds.
+fn clashes<'a>(a: &'a Line, b: &'a Line) -> impl Iterator<Item = &'a str> {
+    let clashing =
+        a.fields.iter().filter(|a| b.fields.iter().any(|b| a.integer != b.integer && a.name == b.name));
+    clashing.map(|field| &*field.name)
 }
 
 fn may_have_made_columns(sent: &Sent<'_>) -> bool {
@@ -44,5 +47,6 @@ fn explains(facts: &Facts<'_>, rival: &Sent<'_>, refused: &Sent<'_>) -> bool {
     let same_request = rival.span.start == refused.span.start;
     // Where tables are dropped, a line can make its columns and still be refused in the next table.
     let made_columns = may_have_made_columns(rival) || same_request || !facts.removals.is_empty();
-    made_columns && rival.span.start < refused.span.end && !facts.must_be_dropped(rival, refused.span.start)
+    let may_remain = |name| !facts.surely_between(rival, refused.span.start).any(|it| it.takes_column(name));
+    made_columns && rival.span.start < refused.span.end && clashes(rival.line, refused.line).any(may_remain)
 }

@@ -3,7 +3,9 @@
 use windlass_ingest::{Outcome, RefusedLine};
 
 use super::check;
-use crate::history::{Contents, Field, History, Line, NEVER, Place, Read, Removal, Span, Table, Write};
+use crate::history::{
+    Contents, Field, History, Line, NEVER, Place, Read, Removal, Span, Table, Target, Write,
+};
 
 const TABLE: Table = Table { database: "d", name: "t" };
 const PLACE: Place = Place { series: 0, time: 0 };
@@ -42,10 +44,14 @@ impl Script {
         self
     }
 
-    fn drop_table(mut self, acknowledged: bool) -> Self {
+    fn drop_table(self, acknowledged: bool) -> Self {
+        self.remove(Target::Table, acknowledged)
+    }
+
+    fn remove(mut self, what: Target, acknowledged: bool) -> Self {
         let Span { start, end } = self.span();
         let span = Span { start, end: if acknowledged { end } else { NEVER } };
-        self.0.removals.push(Removal { span, database: "d", table: Some("t") });
+        self.0.removals.push(Removal { span, table: TABLE, what });
         self
     }
 
@@ -95,4 +101,16 @@ fn what_the_promises_leave_open_passes() {
     Script::default().write(&["a"], 504).write(&["a"], 204).read(&[("a", 2)]).read(&[("a", 1)]).passes();
     saved(&["a"]).drop_table(false).read(&[("a", 1)]).read(&[]).passes();
     saved(&["a"]).write(&["ai"], 400).drop_table(true).write(&["ai"], 204).read(&[("a", 3)]).passes();
+}
+
+#[test]
+fn a_removal_takes_exactly_what_it_names() {
+    let without_b = || saved(&["a", "b"]).remove(Target::Field("b"), true);
+    without_b().read(&[("a", 1)]).passes();
+    without_b().read(&[]).breaks("P1");
+    without_b().read(&[("a", 1), ("b", 1)]).breaks("a dropped line");
+    let without = |series| saved(&["a"]).remove(Target::Rows { series: Some(series), times: 0..=0 }, true);
+    without(0).read(&[("a", 1)]).breaks("a dropped line");
+    without(1).read(&[]).breaks("P1");
+    without(0).write(&["ai"], 400).read(&[]).passes();
 }

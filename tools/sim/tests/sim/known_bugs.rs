@@ -9,7 +9,7 @@ use windlass_catalog::{BASE_LEVEL, Change, Refusal, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
 use windlass_log::CommitError;
 use windlass_peer::Service;
-use windlass_sim::history::{Place, Table};
+use windlass_sim::history::{Place, Table, Target};
 use windlass_sim::world::Moment::{After, Before};
 use windlass_sim::world::Step;
 use windlass_sim::{LONG_PAUSE, Sim};
@@ -154,7 +154,7 @@ fn ids_of_dropped_things_are_not_reused_after_a_checkpoint() {
     play(async |sim| {
         sim.config.lock().log.checkpoint_entries = 1;
         let it = Stage::new(sim, SUPPORTED_LEVEL).await;
-        assert!(it.remove(ADMIN, TABLE.database, None).await);
+        assert!(it.remove(ADMIN, TABLE, Target::Database).await);
         sleep(Duration::from_secs(30)).await;
         it.nodes().into_iter().for_each(|node| it.kill(node));
         it.start_cluster(4, SUPPORTED_LEVEL).await;
@@ -218,7 +218,7 @@ fn a_new_node_starts_from_an_old_nodes_checkpoint_with_the_same_catalog() {
         let it = Stage::new(sim, BASE_LEVEL).await;
         it.commit(ADMIN, Change::Hold).await.unwrap();
         add_columns(&it, Table { name: "doomed", ..TABLE }, 2).await;
-        assert!(it.remove(ADMIN, TABLE.database, Some("doomed")).await);
+        assert!(it.remove(ADMIN, Table { name: "doomed", ..TABLE }, Target::Table).await);
         it.drain(B).await;
         add_columns(&it, TABLE, 4).await;
         sleep(Duration::from_secs(30)).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use windlass_ingest::Outcome;
 use windlass_peer::Service;
-use windlass_sim::history::{Place, Table};
+use windlass_sim::history::{Place, Table, Target};
 use windlass_sim::world::Moment::{After, Before};
 use windlass_sim::world::{Outage, Step, World};
 
@@ -103,7 +103,7 @@ fn a_batch_resolved_again_gets_a_new_id() {
         let put = it.world.trap(A, Before, Step::Put, "wal/");
         let write = it.send(RECEIVER, 1);
         put.sprung().await;
-        assert!(it.remove(ADMIN, TABLE.database, Some(TABLE.name)).await);
+        assert!(it.remove(ADMIN, TABLE, Target::Table).await);
         drop(put);
         assert_eq!(write.await.unwrap(), SAVED);
         assert_eq!(it.ask(ADMIN).await.unwrap(), Some(1));
@@ -220,7 +220,7 @@ fn the_tail_is_read_before_a_line_is_refused() {
     play(async |sim| {
         let it = Stage::manual(sim).await;
         let deaf = it.deafen(RECEIVER);
-        assert!(it.remove(ADMIN, TABLE.database, Some(TABLE.name)).await);
+        assert!(it.remove(ADMIN, TABLE, Target::Table).await);
         let mut line = it.line(TABLE, Place { series: 0, time: 1 }, &["kw"]);
         line.fields[0].integer = true;
         let hear = async {
@@ -243,7 +243,7 @@ fn drops_do_not_starve_writes_to_other_tables() {
         let _later_puts = it.world.trap(A, Before, Step::Put, "wal/");
         let write = it.send(RECEIVER, 1);
         first_put.sprung().await;
-        assert!(it.remove(ADMIN, doomed.database, Some(doomed.name)).await);
+        assert!(it.remove(ADMIN, doomed, Target::Table).await);
         drop(first_put);
         assert_eq!(write.await.unwrap(), SAVED);
     });
