@@ -110,7 +110,12 @@ RULES: dict[str, list[Edit]] = {
             "let moved = ||",
             "let id = owner.tenures().iter().map(|it| it.id()).find(|it| it.0 == id.0).unwrap_or(id);"
             "let moved = ||",
-        )
+        ),
+        # The query's sequence would tell the owner the same.
+        ("shard/src/scan/run.rs", "owner.log.catch_up(sequence)", "owner.log.catch_up(sequence.min(Sequence(1)))"),
+    ],
+    "A claim marks where earlier WALs end": [
+        ("shard/src/wal/replay.rs", "from..until.expect(", "from..until.map(|_| Slot(u64::MAX)).expect(")
     ],
     "A query begins with a read of the tail": [("gather/src/query.rs", "self.log.fresh().await?", "self.log.current()")],
     "A query catches up with its data's stamp": [("gather/src/query.rs", "if stamp > planned_at {", "if false {")],

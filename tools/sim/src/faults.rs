@@ -215,8 +215,13 @@ async fn overtake(sim: &Sim) {
         sleep(world.any_scale(3_000)).await;
     }
     drop(trap);
-    sleep(world.any_scale(500)).await;
-    drop(deaf);
+    sleep(world.any_scale(1_000)).await;
+    if world.chance(0.3) {
+        // What the deaf have logged meanwhile is then never sent again, and everything is replayed.
+        nodes.iter().for_each(|&node| sim.kill(node));
+        drop(deaf);
+        restart_after(sim, &nodes, Duration::ZERO).await;
+    }
 }
 
 /// Strikes at once, or while one of the node's requests is in the air.

@@ -126,7 +126,8 @@ fn the_messages_are_frozen() {
 fn damaged_requests_are_refused_or_fully_readable() {
     let (intact, mut rng) = (sample_request().encode(), SmallRng::seed_from_u64(2));
     assert!((0..intact.len()).all(|length| WriteRequest::decode(&intact.slice(..length)).is_err()));
-    for _ in 0..100_000 {
+    let factor: u64 = std::env::var("WINDLASS_FUZZ").map_or(1, |factor| factor.parse().unwrap());
+    for _ in 0..100_000 * factor {
         let mut bytes = intact.to_vec();
         for _ in 0..rng.random_range(1..4) {
             bytes[rng.random_range(0..intact.len())] = rng.random::<u8>() >> rng.random_range(0..8);
