@@ -14,8 +14,8 @@ use crate::replica::Replica;
 
 /// How many members read the tail from the store in a large cluster.
 const TOP_RELAYS: usize = 2;
-/// How many members one relay serves.
-const RELAY_FAN_OUT: usize = 32;
+/// How many members one relay serves. Every level adds a round trip to every query, so the tree is wide.
+const RELAY_FAN_OUT: usize = 128;
 /// After this many members have been silent, a node commits for itself.
 const MAX_SILENT: usize = 3;
 /// How long silence is held against members.
@@ -105,5 +105,11 @@ pub(crate) fn tail_relay(catalog: &Catalog, me: Incarnation, direct_readers: usi
     let elders = catalog.members().filter(|m| m.incarnation < me && m.state == MemberState::Active);
     let elders: Vec<_> = elders.collect();
     let below_top = elders.len().checked_sub(TOP_RELAYS)?;
-    Some(elders[below_top / RELAY_FAN_OUT].peer_address.as_str().into())
+    // The first level alternates, so that the top relays share it.
+    let relay = if below_top < TOP_RELAYS * RELAY_FAN_OUT {
+        below_top % TOP_RELAYS
+    } else {
+        below_top / RELAY_FAN_OUT
+    };
+    Some(elders[relay].peer_address.as_str().into())
 }

@@ -23,8 +23,9 @@ use crate::replica::Replica;
 use crate::stored::read_blocks;
 use crate::{Halt, LogError};
 
-/// Blocks get this fraction of the cache. They save requests only while neighbouring tables are loaded.
-const BLOCK_SHARE: usize = 16;
+/// Blocks get this fraction of the cache. A block holds some sixty tables in half the memory that they take
+/// decoded, so a node that meets every table makes one request for each sixty.
+const BLOCK_SHARE: usize = 2;
 /// How many of a batch's tables are loaded at once.
 const PREFETCH_WINDOW: usize = 64;
 

@@ -26,8 +26,14 @@ use crate::route::tail_relay;
 use crate::stored::{entry_key, read_entries, read_entry};
 use crate::{Halt, LogError};
 
-/// The most reads in flight at once.
-const MAX_READS: usize = 4;
+/// The most reads in flight at once, and the most to which another is added only because they are slow.
+const MAX_READS: usize = 16;
+const MAX_HEDGED_READS: usize = 4;
+/// The least time between overlapping requests to a relay, which cost nothing at the store.
+const RELAY_SPACING: Duration = Duration::from_millis(1);
+/// How many reads of the store overlap. A caller waits that fraction of a read for one to begin, and on S3
+/// each costs a large cluster about $250 a month.
+const STORE_OVERLAP: u32 = 2;
 /// A read that takes longer makes room for another. What it applied meanwhile is kept.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long callers wait on reads in flight before another is begun for them.
@@ -184,6 +190,8 @@ struct Pace {
     /// A moving average of how long a read takes.
     typical: Duration,
     last_begun: Instant,
+    /// Whether that read went to a relay.
+    relayed: bool,
     failed_at: Option<Instant>,
     relay: (Sequence, Option<Address>),
     relay_rests_until: Instant,
@@ -195,10 +203,13 @@ impl Pace {
         if in_flight == MAX_READS {
             None
         } else if wanted > tail.begun.load(SeqCst) {
-            // Overlapping by half keeps a caller's wait near one read, at twice the requests at most.
-            let after = if in_flight == 0 { Duration::ZERO } else { self.typical / 2 };
+            let after = match in_flight {
+                0 => Duration::ZERO,
+                _ if self.relayed => RELAY_SPACING.max(self.typical / MAX_READS as u32),
+                _ => self.typical / STORE_OVERLAP * (in_flight as u32).div_ceil(STORE_OVERLAP),
+            };
             Some(self.last_begun + if self.failed_at.is_some() { RETRY_AFTER } else { after })
-        } else if wanted > *tail.done.borrow() {
+        } else if wanted > *tail.done.borrow() && in_flight < MAX_HEDGED_READS {
             Some(
                 self.failed_at
                     .filter(|_| in_flight == 0)
@@ -237,15 +248,21 @@ impl Pace {
 pub(crate) async fn serve_readers(replica: Arc<Replica>) {
     let (replica, tail, now) = (&*replica, &replica.tail, Instant::now());
     let relay = (Sequence(0), None);
-    let mut pace =
-        Pace { typical: Duration::ZERO, last_begun: now, failed_at: None, relay, relay_rests_until: now };
+    let mut pace = Pace {
+        typical: Duration::ZERO,
+        last_begun: now,
+        relayed: false,
+        failed_at: None,
+        relay,
+        relay_rests_until: now,
+    };
     let mut reads = FuturesUnordered::new();
     loop {
         let start = pace.next_start(tail, reads.len());
         if start.is_some_and(|start| start <= Instant::now()) {
             let (number, began, relay) =
                 (tail.begun.fetch_add(1, SeqCst) + 1, Instant::now(), pace.relay(replica));
-            pace.last_begun = began;
+            (pace.last_begun, pace.relayed) = (began, relay.is_some());
             reads.push(async move {
                 let too_slow = |_| Err(LogError::Unavailable("the blob store does not answer".into()));
                 (number, began, timeout(READ_TIMEOUT, replica.read(relay)).await.unwrap_or_else(too_slow))
