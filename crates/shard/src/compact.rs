@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use windlass_segment::{Effort, Plan, plan_compaction};
 
@@ -19,6 +20,8 @@ const IDLE_INTERVALS: u32 = 10;
 const IDLE_AMPLIFICATION: u64 = 8;
 /// What an idle shard may rewrite in any case.
 const IDLE_MIN_BYTES: u64 = 4 << 20;
+/// With two, small shards do not wait behind one long merge.
+const MERGES_AT_ONCE: usize = 2;
 /// How long a failed compaction rests.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(10);
 
@@ -47,6 +50,34 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     }
 }
 
+/// Bounds how many merges a node runs at once, and the memory that they take.
+pub(crate) struct Turns {
+    merges: Semaphore,
+    mebibytes: Semaphore,
+    /// The most that one merge is charged, so that it can always run, and a small one beside it.
+    largest_charge: u32,
+}
+
+impl Turns {
+    pub fn new(working_bytes: usize) -> Self {
+        let mebibytes = (working_bytes >> 20).clamp(8, 1 << 20);
+        let largest_charge = (mebibytes - mebibytes / 8) as u32;
+        Self { merges: Semaphore::new(MERGES_AT_ONCE), mebibytes: Semaphore::new(mebibytes), largest_charge }
+    }
+
+    pub async fn wait(&self) -> impl Sized {
+        self.merges.acquire().await
+    }
+
+    /// A merge holds one segment of each input set, and about as much again of output as the largest.
+    async fn reserve(&self, inputs: &[Arc<StoredSegment>]) -> impl Sized {
+        let sets = inputs.chunk_by(|a, b| a.listing.summary.id.set == b.listing.summary.id.set);
+        let held = sets.filter_map(|set| set.iter().map(|segment| segment.listing.summary.bytes).max());
+        let bytes = held.clone().sum::<u64>() + held.max().unwrap_or(0);
+        self.mebibytes.acquire_many((bytes >> 20).min(self.largest_charge.into()) as u32).await
+    }
+}
+
 pub(crate) fn inputs(segments: &[Arc<StoredSegment>], plan: &Plan) -> Vec<Arc<StoredSegment>> {
     plan.inputs.iter().map(|&index| segments[index].clone()).collect()
 }
@@ -71,7 +102,7 @@ pub(crate) async fn compact(
     let _alone = tenure.compacting.lock().await;
     let mut rewritten = 0;
     while tenure.reached(Phase::Serving).await.is_ok() && plan(&tenure.segments(), effort).is_some() {
-        let _turn = owner.compactions.acquire().await;
+        let _turn = owner.compactions.wait().await;
         // More may have been flushed during the wait, and one larger merge is cheaper than two.
         let segments = tenure.segments();
         let affordable = |plan: &Plan| cost(&segments, plan) <= allowance - rewritten;
@@ -90,6 +121,7 @@ pub(crate) async fn merge(
     tenure: &Tenure,
     inputs: &[Arc<StoredSegment>],
 ) -> Result<Vec<Listing>, Error> {
+    let _memory = owner.compactions.reserve(inputs).await;
     let segments = inputs.iter().map(StoredSegment::for_engine).collect();
     let (engine, keep) = tenure.rewriter(owner);
     let mut compaction = engine.compact(segments, keep);

@@ -13,6 +13,8 @@ pub struct Config {
     pub index_cache_bytes: usize,
     /// Bytes of segments kept in memory when there is no disk cache, or it cannot be written.
     pub memory_cache_bytes: usize,
+    /// Bytes that compactions may hold, and that scans whose pages are being pulled may.
+    pub working_bytes: usize,
     /// A folder for copies of segments. Nothing is lost with it.
     pub cache_dir: Option<PathBuf>,
     /// How much of the disk that folder may take.
@@ -47,13 +49,13 @@ impl PutBudget {
 }
 
 impl Config {
-    /// The defaults for shards that may use `bytes` of memory in all. A quarter is left for the
-    /// working memory of flushes, compactions and scans.
+    /// The defaults for shards that may use `bytes` of memory in all.
     pub fn with_memory(bytes: usize) -> Self {
         Self {
             unflushed_bytes: bytes / 2,
             index_cache_bytes: bytes / 8,
             memory_cache_bytes: bytes / 8,
+            working_bytes: bytes / 4,
             cache_dir: None,
             disk_cache_bytes: 8 << 30,
             wal_linger: Duration::from_millis(40),

@@ -27,8 +27,6 @@ use crate::{Config, compact, takeover};
 const CLAIMS_AT_ONCE: usize = 128;
 /// A drain flushes hundreds of small shards, each waiting for two puts.
 const FLUSHES_AT_ONCE: usize = 64;
-/// With two, small shards do not wait behind one long merge. Each holds its inputs in memory.
-const COMPACTIONS_AT_ONCE: usize = 2;
 
 /// Locks are taken in the order `tenures`, `ledger`, `holds`, a tenure's `contents`.
 pub(crate) struct Owner {
@@ -51,7 +49,7 @@ pub(crate) struct Owner {
     pub scans: Scans,
     pub claims: Semaphore,
     pub flushes: Semaphore,
-    pub compactions: Semaphore,
+    pub compactions: compact::Turns,
     tenures: RwLock<Tenures>,
 }
 
@@ -81,7 +79,7 @@ impl Owner {
             scans: Scans::default(),
             claims: Semaphore::new(CLAIMS_AT_ONCE),
             flushes: Semaphore::new(FLUSHES_AT_ONCE),
-            compactions: Semaphore::new(COMPACTIONS_AT_ONCE),
+            compactions: compact::Turns::new(config.working_bytes),
             tenures: RwLock::default(),
             bucket,
             log,

@@ -90,7 +90,7 @@ pub(crate) async fn reclaim(
         drop(segments);
         let mut outputs = Vec::new();
         if fate == Fate::Rewrite {
-            let _turn = owner.compactions.acquire().await;
+            let _turn = owner.compactions.wait().await;
             outputs = compact::merge(owner, tenure, &inputs).await?;
         }
         seen.extend(outputs.iter().map(Listing::file));

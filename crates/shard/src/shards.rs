@@ -164,8 +164,15 @@ impl Shards {
         self.0.tenures()
     }
 
-    async fn flush_tenures(&self, tenures: Vec<Arc<Tenure>>) {
-        join_all(tenures.iter().map(|tenure| flush::spawn(&self.0, tenure))).await;
+    /// A hot shard takes many writes while it flushes, and queries would wait for their replay. So it is
+    /// flushed again, and each round is shorter than the last.
+    async fn flush_tenures(&self, mut tenures: Vec<Arc<Tenure>>) {
+        const MAX_ROUNDS: usize = 3;
+        const QUICK_REPLAY_BYTES: usize = 4 << 20;
+        for _ in 0..MAX_ROUNDS {
+            join_all(tenures.iter().map(|tenure| flush::spawn(&self.0, tenure))).await;
+            tenures.retain(|tenure| !tenure.has_ended() && tenure.live_bytes() > QUICK_REPLAY_BYTES);
+        }
         self.0.refresh_gauges();
     }
 }

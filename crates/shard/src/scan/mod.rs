@@ -3,7 +3,7 @@
 mod run;
 mod share;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,8 +16,10 @@ use windlass_gather::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, 
 use crate::owner::Owner;
 use crate::tenure::Pin;
 
-/// Each open cursor holds a snapshot and up to three frames.
 const MAX_CURSORS: usize = 512;
+/// About what a scan of many pages holds: frames being made, one waiting, and one kept for a resend.
+const PAGING_BYTES: usize = 20 << 20;
+const MIN_SEATS: usize = 4;
 /// A cursor that has not been asked for a page for this long is closed. A join may leave one side unread
 /// for as long as the other takes.
 const CURSOR_LIFETIME: Duration = Duration::from_secs(300);
@@ -28,10 +30,14 @@ const PIN_LIFETIME: Duration = Duration::from_secs(10);
 pub(crate) struct Scans {
     cursors: Mutex<HashMap<CursorId, Arc<Cursor>>>,
     pins: Mutex<HashMap<PinKey, (Pin, Instant)>>,
+    /// The queries with a scan of several pages here, each for as long as one of those holds its seat.
+    seats: Mutex<HashMap<QueryId, Weak<Seat>>>,
     /// Held while this node shares a scan, and while it helps with another's.
     sharing: tokio::sync::Mutex<()>,
     helping: tokio::sync::Mutex<()>,
 }
+
+struct Seat;
 
 type PinKey = (QueryId, ShardId, Epoch, TableId);
 
@@ -63,6 +69,18 @@ impl Drop for Cursor {
 impl Scans {
     pub fn open_count(&self) -> usize {
         self.cursors.lock().len()
+    }
+
+    /// Admits a scan that will hold memory for as long as its asker takes to read it. All the scans of one
+    /// query share a seat, or a table with more shards here than there are seats could never be read.
+    fn seat(&self, query: QueryId, working_bytes: usize) -> Option<Arc<Seat>> {
+        let mut seats = self.seats.lock();
+        seats.retain(|_, seat| seat.strong_count() > 0);
+        seats.get(&query).and_then(Weak::upgrade).or_else(|| {
+            let seat = Arc::new(Seat);
+            let free = seats.len() < MIN_SEATS.max(working_bytes / PAGING_BYTES);
+            free.then(|| seats.insert(query, Arc::downgrade(&seat))).map(|_| seat)
+        })
     }
 
     fn close(&self, id: CursorId) {

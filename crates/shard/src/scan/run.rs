@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DatabaseId, Epoch, Sequence, ShardId};
 use windlass_catalog::Catalog;
-use windlass_gather::message::{Help, Open, Page, Reply};
+use windlass_gather::message::{Help, Open, Page, QueryId, Reply};
 use windlass_scan::{Frame, Scan, TimeRange};
 use windlass_segment::{Execution, SegmentError, Snapshot};
 
@@ -60,9 +60,6 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<
     let mut pager = Pager { replies, run: owner.env.random(), stamp };
     let helpers = share::helpers(owner, &run);
     let mut running = run.clone().start(owner);
-    if helpers.is_empty() {
-        return pager.drain(running).await;
-    }
     let turn_to_share = async {
         sleep(share::ALONE_FOR).await;
         // One at a time, so that a node that is merely overloaded does not spread that to the rest.
@@ -70,10 +67,8 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<
     };
     let _turn = tokio::select! {
         biased;
-        first = running.next() => {
-            return if pager.send(first?, &running).await { pager.drain(running).await } else { Ok(()) };
-        }
-        turn = turn_to_share => turn,
+        first = running.next() => return pager.finish(owner, open.query, first?, running).await,
+        turn = turn_to_share, if !helpers.is_empty() => turn,
     };
     drop(running);
     if !run.memtables.is_empty() {
@@ -194,17 +189,31 @@ impl Running {
 }
 
 impl Pager<'_> {
-    async fn drain(&self, mut running: Running) -> Result<(), Reply> {
-        while self.send(running.next().await?, &running).await {}
-        Ok(())
+    /// Sends a scan's first page and the rest. Until then the asker can still be told to come back later.
+    async fn finish(
+        &self,
+        owner: &Owner,
+        query: QueryId,
+        first: Option<Frame>,
+        running: Running,
+    ) -> Result<(), Reply> {
+        if first.is_none() || running.execution.is_finished() {
+            self.page(first, true).await;
+            return Ok(());
+        }
+        let _seat = owner.scans.seat(query, owner.config.working_bytes).ok_or(Reply::Busy)?;
+        self.page(first, false).await;
+        self.drain(running).await
     }
 
-    /// Returns whether more pages follow.
-    fn send(&self, frame: Option<Frame>, running: &Running) -> impl Future<Output = bool> + use<'_> {
-        let last = frame.is_none() || running.execution.is_finished();
-        async move {
+    async fn drain(&self, mut running: Running) -> Result<(), Reply> {
+        loop {
+            let frame = running.next().await?;
+            let last = frame.is_none() || running.execution.is_finished();
             self.page(frame, last).await;
-            !last
+            if last {
+                return Ok(());
+            }
         }
     }
 

@@ -178,3 +178,26 @@ async fn a_scan_beside_the_tail_read_is_done_again_if_its_node_was_behind() {
     cluster.add_table("db", "new").await;
     assert_eq!(tokio::join!(reader.read(finds_new), news_arrives()).0, Ok(true));
 }
+
+#[tokio::test(start_paused = true)]
+async fn unread_scans_are_bounded_and_keep_out_only_their_like() {
+    let cluster = Cluster::with_config(Config { working_bytes: 0, ..Config::default() }).await;
+    let a = cluster.node("a").await;
+    let (large, small) = (cluster.table("large", &a).await, cluster.table("small", &a).await);
+    let longer: Vec<_> = (0..100).flat_map(|device| (0..10_000).map(move |time| (device, time, 0))).collect();
+    cluster.write(large, &longer).await;
+    cluster.write(small, &[(1, 1, 1)]).await;
+    let mut unread = Vec::new();
+    for _ in 0..4 {
+        let query = cluster.reader().begin().await.unwrap();
+        for _ in 0..2 {
+            unread.push(query.scan(large.database, scan(large)).await.unwrap());
+        }
+    }
+    assert!(matches!(cluster.try_read(large).await.unwrap(), Err(Error::Unavailable(_))));
+    assert_eq!(cluster.read(small).await, [(1, 1, 1)]);
+    let waiting = cluster.try_read(large);
+    pass(1).await;
+    unread.truncate(6);
+    assert_eq!(waiting.await.unwrap().unwrap().len(), longer.len());
+}
