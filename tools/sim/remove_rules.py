@@ -23,9 +23,11 @@ RULES: dict[str, list[Edit]] = {
         (
             "shard/src/write.rs",
             "let checks = async {",
-            "let mut batch = batch;"
-            "batch.epoch = owner.log.current().shard(batch.shard).map_or(batch.epoch, |it| it.epoch);"
-            "let checks = async {",
+            (
+                "let mut batch = batch;"
+                "batch.epoch = owner.log.current().shard(batch.shard).map_or(batch.epoch, |it| it.epoch);"
+                "let checks = async {"
+            ),
         )
     ],
     "Put, then check": [
@@ -43,25 +45,57 @@ RULES: dict[str, list[Edit]] = {
         )
     ],
     "The owner remembers a batch's ID": [
-        ("shard/src/ledger.rs", "if id < self.low_water {", "self.verdicts.remove(&id); if id < self.low_water {")
+        (
+            "shard/src/ledger.rs",
+            "if id < self.low_water {",
+            "self.verdicts.remove(&id); if id < self.low_water {",
+        )
     ],
-    "IDs below the low-water mark are ignored": [("shard/src/ledger.rs", "if id < self.low_water {", "if false {")],
+    "IDs below the low-water mark are ignored": [
+        ("shard/src/ledger.rs", "if id < self.low_water {", "if false {")
+    ],
     "A batch resolved again gets a new ID": [
-        ("ingest/src/progress.rs", "deadline: Instant,", "deadline: Instant, pub ids: Mutex<Vec<(u32, u64)>>,"),
-        ("ingest/src/progress.rs", "Self { deadline:", "Self { ids: Mutex::default(), deadline:"),
+        (
+            "ingest/src/progress.rs",
+            "deadline: Instant,",
+            "deadline: Instant, pub ids: Mutex<Vec<(u32, u64)>>,",
+        ),
+        (
+            "ingest/src/progress.rs",
+            "Self { deadline:",
+            "Self { ids: Mutex::default(), deadline:",
+        ),
         (
             "ingest/src/deliver.rs",
             "let (id, stamp) = (ticket.id, catalog.sequence());",
-            "let mut ids = self.progress.ids.lock(); ids.push((shard.id.0, ticket.id.0));"
-            "let id = windlass_batch::BatchId(ids.iter().find(|it| it.0 == shard.id.0).unwrap().1);"
-            "let stamp = catalog.sequence();",
+            (
+                "let mut ids = self.progress.ids.lock(); ids.push((shard.id.0, ticket.id.0));"
+                "let id = windlass_batch::BatchId(ids.iter().find(|it| it.0 == shard.id.0).unwrap().1);"
+                "let stamp = catalog.sequence();"
+            ),
         ),
-        ("ingest/src/deliver.rs", "shared.tickets.low_water()", "windlass_batch::BatchId(0)"),
+        (
+            "ingest/src/deliver.rs",
+            "shared.tickets.low_water()",
+            "windlass_batch::BatchId(0)",
+        ),
     ],
     "Only the highest epoch may answer": [
-        ("ingest/src/progress.rs", "deadline: Instant,", "deadline: Instant, pub saved: Arc<tokio::sync::Notify>,"),
-        ("ingest/src/progress.rs", "Self { deadline:", "Self { saved: Arc::default(), deadline:"),
-        ("ingest/src/progress.rs", "use std::time::Duration;", "use std::{sync::Arc, time::Duration};"),
+        (
+            "ingest/src/progress.rs",
+            "deadline: Instant,",
+            "deadline: Instant, pub saved: Arc<tokio::sync::Notify>,",
+        ),
+        (
+            "ingest/src/progress.rs",
+            "Self { deadline:",
+            "Self { saved: Arc::default(), deadline:",
+        ),
+        (
+            "ingest/src/progress.rs",
+            "use std::time::Duration;",
+            "use std::{sync::Arc, time::Duration};",
+        ),
         (
             "ingest/src/deliver.rs",
             "answer = shared.network.call(&address, Service::Write, request.encode()) => answer,",
@@ -82,8 +116,10 @@ RULES: dict[str, list[Edit]] = {
         (
             "ingest/src/receiver.rs",
             "deliver(self, parcel, progress).await",
-            "(tokio::select! { it = deliver(self, parcel, progress) => it,"
-            "() = progress.saved.notified() => Delivered::Saved })",
+            (
+                "(tokio::select! { it = deliver(self, parcel, progress) => it,"
+                "() = progress.saved.notified() => Delivered::Saved })"
+            ),
         ),
     ],
     "After a WAL may have been reached, only 504": [
@@ -95,7 +131,11 @@ RULES: dict[str, list[Edit]] = {
         ),
     ],
     "Flush nothing until replay is done": [
-        ("shard/src/flush.rs", "tenure.reached(Phase::Serving)", "tenure.reached(Phase::Replaying)")
+        (
+            "shard/src/flush.rs",
+            "tenure.reached(Phase::Serving)",
+            "tenure.reached(Phase::Replaying)",
+        )
     ],
     "Answer only if the claim is still the newest": [
         (
@@ -108,38 +148,74 @@ RULES: dict[str, list[Edit]] = {
         (
             "shard/src/scan/run.rs",
             "let moved = ||",
-            "let id = owner.tenures().iter().map(|it| it.id()).find(|it| it.0 == id.0).unwrap_or(id);"
-            "let moved = ||",
+            (
+                "let id = owner.tenures().iter().map(|it| it.id()).find(|it| it.0 == id.0).unwrap_or(id);"
+                "let moved = ||"
+            ),
         ),
         # The query's sequence would tell the owner the same.
-        ("shard/src/scan/run.rs", "owner.log.catch_up(sequence)", "owner.log.catch_up(sequence.min(Sequence(1)))"),
+        (
+            "shard/src/scan/run.rs",
+            "owner.log.catch_up(sequence)",
+            "owner.log.catch_up(sequence.min(Sequence(1)))",
+        ),
     ],
     "A claim marks where earlier WALs end": [
-        ("shard/src/wal/replay.rs", "from..until.expect(", "from..until.map(|_| Slot(u64::MAX)).expect(")
+        (
+            "shard/src/wal/replay.rs",
+            "from..until.expect(",
+            "from..until.map(|_| Slot(u64::MAX)).expect(",
+        )
     ],
-    "A query begins with a read of the tail": [("gather/src/query.rs", "self.log.fresh().await?", "self.log.current()")],
-    "A query catches up with its data's stamp": [("gather/src/query.rs", "if stamp > planned_at {", "if false {")],
-    "The tail is read before a line is refused": [("ingest/src/resolve.rs", "read_tail: false", "read_tail: true")],
+    "A query begins with a read of the tail": [
+        ("gather/src/query.rs", "self.log.fresh().await?", "self.log.current()")
+    ],
+    "A query catches up with its data's stamp": [
+        ("gather/src/query.rs", "if stamp > planned_at {", "if false {")
+    ],
+    "The tail is read before a line is refused": [
+        ("ingest/src/resolve.rs", "read_tail: false", "read_tail: true")
+    ],
     "The check notices a drop": [
         ("shard/src/wal/writer.rs", "is_stale(&catalog, &batch)", "false")
     ],
     "A lower epoch never claims over a higher": [
         ("shard/src/claim.rs", "|| next.claimed() > Some(tenure.epoch)", ""),
     ],
-    "A split seals the parent": [("shard/src/claim.rs", "if manifest.sealed {", "if true {")],
-    "The watermark covers only settled slots": [("shard/src/flush.rs", "holds.settled()", "holds.next()")],
+    "A split seals the parent": [
+        ("shard/src/claim.rs", "if manifest.sealed {", "if true {")
+    ],
+    "The watermark covers only settled slots": [
+        ("shard/src/flush.rs", "holds.settled()", "holds.next()")
+    ],
     "A WAL stays until every heir is past it": [
-        ("shard/src/manifest.rs", "self.tenures.first().is_some_and(|oldest|", "self.tenures.last().is_some_and(|oldest|")
+        (
+            "shard/src/manifest.rs",
+            "self.tenures.first().is_some_and(|oldest|",
+            "self.tenures.last().is_some_and(|oldest|",
+        )
     ],
     "An inherited segment stays until every heir lets go": [
-        ("shard/src/sweep.rs", "for heir in heirs {", "for heir in heirs.into_iter().take(1) {")
+        (
+            "shard/src/sweep.rs",
+            "for heir in heirs {",
+            "for heir in heirs.into_iter().take(1) {",
+        )
     ],
-    "A join must support the level": [("catalog/src/draft/cluster.rs", "if level < self.catalog.level {", "if false {")],
+    "A join must support the level": [
+        (
+            "catalog/src/draft/cluster.rs",
+            "if level < self.catalog.level {",
+            "if false {",
+        )
+    ],
 }
 
 
 def cargo(*arguments: str) -> str:
-    done = subprocess.run([CARGO, *arguments], capture_output=True, text=True, check=False)
+    done = subprocess.run(
+        [CARGO, *arguments], capture_output=True, text=True, check=False
+    )
     if "could not compile" in done.stderr:
         sys.exit(done.stderr)
     return done.stdout
@@ -156,26 +232,48 @@ def apply(edit: Edit) -> None:
 
 def try_without(rule: str) -> bool:
     """Prints a row of the table, and returns whether anything noticed."""
-    originals = {file: file.read_text() for file in (Path("crates", edit[0]) for edit in RULES[rule])}
+    originals = {
+        file: file.read_text()
+        for file in (Path("crates", edit[0]) for edit in RULES[rule])
+    }
     try:
         for edit in RULES[rule]:
             apply(edit)
-        tests = cargo("test", "-p", "windlass-sim", "--test", "sim", "--", "--skip", "seeds::")
-        seeds = cargo("run", "-p", "windlass-sim", "--", f"--count={SEEDS}", f"--max-failures={SEEDS}", "--threads=8")
+        tests = cargo(
+            "test", "-p", "windlass-sim", "--test", "sim", "--", "--skip", "seeds::"
+        )
+        seeds = cargo(
+            "run",
+            "-p",
+            "windlass-sim",
+            "--",
+            f"--count={SEEDS}",
+            f"--max-failures={SEEDS}",
+            "--threads=4",
+        )
     finally:
         for file, text in originals.items():
             file.write_text(text)
     failed = sorted(re.findall(r"^test \w+::(\w+) \.\.\. FAILED", tests, re.MULTILINE))
-    complaints = dict(re.findall(r"^seed (\d+): (?:at \S+ )?([^:\n]*)", seeds, re.MULTILINE)[::-1])
+    complaints = dict(
+        re.findall(r"^seed (\d+): (?:at \S+ )?([^:\n]*)", seeds, re.MULTILINE)[::-1]
+    )
     kinds = Counter(re.sub(r" \d+", "", complaint) for complaint in complaints.values())
     counts = ", ".join(f"{kind}: {count}" for kind, count in kinds.most_common())
-    print(f"| {rule} | {', '.join(failed) or 'none'} | {len(complaints)} ({counts}) |", flush=True)
+    print(
+        f"| {rule} | {', '.join(failed) or 'none'} | {len(complaints)} ({counts}) |",
+        flush=True,
+    )
     return bool(failed or complaints)
 
 
 def main() -> None:
-    print(f"| Rule removed | Staged races that fail | Random seeds of {SEEDS} that fail |\n|---|---|---|")
-    chosen = [rule for rule in RULES if any(word in rule for word in sys.argv[1:] or [""])]
+    print(
+        f"| Rule removed | Staged races that fail | Random seeds of {SEEDS} that fail |\n|---|---|---|"
+    )
+    chosen = [
+        rule for rule in RULES if any(word in rule for word in sys.argv[1:] or [""])
+    ]
     noticed = [try_without(rule) for rule in chosen]
     sys.exit(not all(noticed))
 

@@ -1,6 +1,8 @@
 //! Schema on write, and refusals.
 
 use bytes::Bytes;
+use windlass_base::{ColumnId, DatabaseId, TableId};
+use windlass_catalog::Change;
 use windlass_ingest::{
     MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, Precision, ReceiverConfig, RefusedLine, WriteOptions,
 };
@@ -97,4 +99,18 @@ async fn a_request_that_saves_nothing_creates_no_database() {
     assert!(matches!(it.write("# only a comment\n").await, Outcome::Invalid(_)));
     assert_eq!(refused_numbers(it.write("m").await), [1]);
     assert_eq!(it.admin.fresh().await.unwrap().databases().len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_layouts_follow_the_drop_and_the_renaming_of_a_field() {
+    let it = Fixture::new().await;
+    assert_eq!(it.write("m a=1,b=1 1").await, Outcome::Saved);
+    let (database, table) = (DatabaseId(1), TableId(1));
+    let drop_a = Change::DropField { database, table, column: ColumnId(0) };
+    let rename_b = Change::RenameField { database, table, column: ColumnId(1), name: "c".into() };
+    it.admin.commit(vec![drop_a, rename_b]).await.unwrap();
+    assert_eq!(it.write("m a=2i,b=t,c=2 2").await, Outcome::Saved);
+    assert_eq!(it.columns("m").await, ["c float", "a integer", "b boolean"]);
+    let rows = it.batches().pop().unwrap().rows;
+    assert!(rows.iter().flat_map(|row| row.fields()).map(|(column, _)| column.0).eq([1, 2, 3]));
 }

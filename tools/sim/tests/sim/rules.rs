@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+use windlass_base::TableId;
+use windlass_catalog::{Change, Position};
 use windlass_ingest::Outcome;
 use windlass_peer::Service;
+use windlass_sim::Sim;
 use windlass_sim::history::{Place, Table, Target};
 use windlass_sim::world::Moment::{After, Before};
 use windlass_sim::world::{Outage, Step, World};
@@ -263,6 +266,41 @@ fn a_write_that_lands_in_an_ended_tenure_is_not_replayed_under_a_later_one() {
         assert_ne!(it.write(A, vec![it.line(TABLE, place, &["kw", "rpm"])], true).await, SAVED);
         it.kill(A);
         it.move_to(RECEIVER).await;
+        it.look().await;
+    });
+}
+
+/// A has not heard of the split. If it could still flush, it would delete a WAL that the children need.
+#[test]
+fn a_split_seals_the_parent() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let (catalog, deaf) = (it.catalog(), it.deafen(A));
+        let (shard, heir) = (catalog.shards().next().unwrap(), catalog.member_named(&Sim::name(B)).unwrap());
+        let (at, owners) = (Position::new(TableId(1), 1 << 63), [heir.incarnation; 2]);
+        it.commit(ADMIN, Change::Split { shard: shard.id, expected: shard.epoch, at, owners }).await.unwrap();
+        settle().await;
+        it.flush(A).await;
+        sleep(Duration::from_secs(3)).await;
+        drop(deaf);
+        it.restart(B).await;
+        it.look().await;
+    });
+}
+
+/// B sleeps through its whole tenure, and wakes to claim a manifest that its successor already has.
+#[test]
+fn a_lower_epoch_never_claims_over_a_higher() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let claim = it.world.trap(B, Before, Step::Get, "manifest");
+        it.move_to(B).await;
+        let _deaf = it.deafen(B);
+        it.move_to(RECEIVER).await;
+        drop(claim);
+        settle().await;
+        it.flush(RECEIVER).await;
+        it.save(ADMIN, 1).await;
         it.look().await;
     });
 }
