@@ -1,6 +1,7 @@
 //! Result formats. Each turns Arrow batches into bytes as they arrive, so memory does not follow the size
 //! of the result.
 
+mod text;
 mod time;
 
 use std::mem::take;
@@ -9,21 +10,21 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use arrow::json;
 use arrow::json::writer::{JsonArray, LineDelimited};
-use arrow::util::pretty::pretty_format_batches_with_schema;
-use arrow::{csv, json};
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 
+use self::text::Table;
 use crate::{Error, Result};
 
 /// A Parquet row group is written out once it holds this much.
 const ROW_GROUP_BYTES: usize = 16 << 20;
 /// Aligning columns needs all their rows, so a long result is printed as several tables of about this size.
-const TABLE_ROWS: usize = 10_000;
+const TABLE_BYTES: usize = 4 << 20;
 
 /// How a result is written.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -77,9 +78,13 @@ pub struct Encoder {
 enum State {
     Json(json::ArrayWriter<Vec<u8>>),
     JsonLines(json::LineDelimitedWriter<Vec<u8>>),
-    Csv { started: bool },
+    /// With the header, until that has been sent.
+    Csv(String),
     Parquet(Box<ArrowWriter<Vec<u8>>>),
-    Pretty { waiting: Vec<RecordBatch>, started: bool },
+    Pretty {
+        waiting: Table,
+        started: bool,
+    },
 }
 
 impl Encoder {
@@ -88,8 +93,8 @@ impl Encoder {
         let state = match format {
             Format::Json => State::Json(json().build::<_, JsonArray>(Vec::new())),
             Format::JsonLines => State::JsonLines(json().build::<_, LineDelimited>(Vec::new())),
-            Format::Csv => State::Csv { started: false },
-            Format::Pretty => State::Pretty { waiting: Vec::new(), started: false },
+            Format::Csv => State::Csv(text::csv_header(&schema)),
+            Format::Pretty => State::Pretty { waiting: Table::new(&schema), started: false },
             Format::Parquet => {
                 let options =
                     WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
@@ -114,7 +119,10 @@ impl Encoder {
                 writer.write(batch)?;
                 take(writer.get_mut())
             }
-            State::Csv { started } => csv_rows(batch, !std::mem::replace(started, true))?,
+            State::Csv(out) => {
+                text::csv_rows(batch, out)?;
+                take(out).into()
+            }
             State::Parquet(writer) => {
                 writer.write(batch)?;
                 if writer.memory_size() >= ROW_GROUP_BYTES {
@@ -123,12 +131,12 @@ impl Encoder {
                 take(writer.inner_mut())
             }
             State::Pretty { waiting, started } => {
-                waiting.push(batch.clone());
-                if waiting.iter().map(RecordBatch::num_rows).sum::<usize>() < TABLE_ROWS {
+                waiting.push(batch)?;
+                if waiting.bytes() < TABLE_BYTES {
                     return Ok(Bytes::new());
                 }
                 *started = true;
-                table(&self.schema, &take(waiting))?
+                std::mem::replace(waiting, Table::new(&self.schema)).print()
             }
         };
         Ok(ready.into())
@@ -141,25 +149,13 @@ impl Encoder {
                 writer.finish()?;
                 writer.into_inner()
             }
-            State::Csv { started: false } => csv_rows(&RecordBatch::new_empty(self.schema), true)?,
+            State::Csv(header) => header.into(),
             State::Parquet(writer) => writer.into_inner()?,
-            State::Pretty { waiting, started } if !started || !waiting.is_empty() => {
-                table(&self.schema, &waiting)?
-            }
-            State::JsonLines(_) | State::Csv { .. } | State::Pretty { .. } => Vec::new(),
+            State::Pretty { waiting, started } if !started || waiting.rows() > 0 => waiting.print(),
+            State::JsonLines(_) | State::Pretty { .. } => Vec::new(),
         };
         Ok(rest.into())
     }
-}
-
-fn csv_rows(batch: &RecordBatch, header: bool) -> Result<Vec<u8>> {
-    let mut writer = csv::WriterBuilder::new().with_header(header).build(Vec::new());
-    writer.write(batch)?;
-    Ok(writer.into_inner())
-}
-
-fn table(schema: &SchemaRef, batches: &[RecordBatch]) -> Result<Vec<u8>> {
-    Ok(format!("{}\n", pretty_format_batches_with_schema(schema.clone(), batches)?).into_bytes())
 }
 
 impl From<ParquetError> for Error {

@@ -1,46 +1,38 @@
-//! Timestamps in JSON. Arrow's own formatter goes through the calendar and `fmt` for every value; rows of
+//! Timestamps as text. Arrow's own formatter goes through the calendar and `fmt` for every value; rows of
 //! one result mostly share their day, so this one works the date out only when it changes.
 
 use arrow::array::{Array, AsArray};
-use arrow::datatypes::{DataType, FieldRef, TimeUnit, TimestampNanosecondType};
+use arrow::datatypes::{FieldRef, TimestampNanosecondType};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder};
 use chrono::DateTime;
 
+use crate::table::TIME_TYPE;
+
 const SECOND: i64 = 1_000_000_000;
 const DAY: i64 = 86_400 * SECOND;
 
-#[derive(Debug)]
-pub(super) struct JsonTimes;
-
-impl EncoderFactory for JsonTimes {
-    fn make_default_encoder<'a>(
-        &self,
-        _field: &'a FieldRef,
-        array: &'a dyn Array,
-        _options: &'a EncoderOptions,
-    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
-        if array.data_type() != &DataType::Timestamp(TimeUnit::Nanosecond, None) {
-            return Ok(None);
-        }
-        let values = array.as_primitive::<TimestampNanosecondType>().values();
-        let times = Times { values, day: i64::MAX, date: String::new() };
-        Ok(Some(NullableEncoder::new(Box::new(times), array.nulls().cloned())))
-    }
-}
-
-struct Times<'a> {
+pub(super) struct Times<'a> {
     values: &'a [i64],
     day: i64,
     date: String,
 }
 
-impl Encoder for Times<'_> {
-    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+impl<'a> Times<'a> {
+    /// `None` unless `array` holds times without a zone.
+    pub fn of(array: &'a dyn Array) -> Option<Self> {
+        let values = (*array.data_type() == TIME_TYPE)
+            .then(|| array.as_primitive::<TimestampNanosecondType>())?
+            .values();
+        Some(Self { values, day: i64::MAX, date: String::new() })
+    }
+
+    /// Gives `out` the text of one time, in parts. It has 0, 3, 6 or 9 decimals.
+    pub fn write(&mut self, row: usize, mut out: impl FnMut(&str)) {
         let nanos = self.values[row];
         if nanos.div_euclid(DAY) != self.day {
             self.day = nanos.div_euclid(DAY);
-            self.date = format!("\"{}T", DateTime::from_timestamp_nanos(nanos).date_naive());
+            self.date = format!("{}T", DateTime::from_timestamp_nanos(nanos).date_naive());
         }
         let (seconds, fraction) = (nanos.rem_euclid(DAY) / SECOND, nanos.rem_euclid(SECOND));
         let mut clock = *b"00:00:00.000000000";
@@ -54,9 +46,8 @@ impl Encoder for Times<'_> {
             _ if fraction % 1_000 == 0 => 15,
             _ => 18,
         };
-        out.extend_from_slice(self.date.as_bytes());
-        out.extend_from_slice(&clock[..length]);
-        out.push(b'"');
+        out(&self.date);
+        out(str::from_utf8(&clock[..length]).expect("digits are ASCII"));
     }
 }
 
@@ -64,5 +55,28 @@ fn digits(out: &mut [u8], mut value: i64) {
     for digit in out.iter_mut().rev() {
         *digit = b'0' + (value % 10) as u8;
         value /= 10;
+    }
+}
+
+/// Has Arrow's JSON writer use [`Times`].
+#[derive(Debug)]
+pub(super) struct JsonTimes;
+
+impl EncoderFactory for JsonTimes {
+    fn make_default_encoder<'a>(
+        &self,
+        _field: &'a FieldRef,
+        array: &'a dyn Array,
+        _options: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        Ok(Times::of(array).map(|times| NullableEncoder::new(Box::new(times), array.nulls().cloned())))
+    }
+}
+
+impl Encoder for Times<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        out.push(b'"');
+        self.write(row, |part| out.extend_from_slice(part.as_bytes()));
+        out.push(b'"');
     }
 }

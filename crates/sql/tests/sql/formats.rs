@@ -66,3 +66,14 @@ async fn results_use_only_types_that_grafana_reads() {
     let types: Vec<_> = batch.columns().iter().map(|column| column.data_type().to_string()).collect();
     assert_eq!(types, ["Utf8", "Utf8", "Utf8", "Timestamp(ns)"]);
 }
+
+#[tokio::test]
+async fn awkward_text_in_csv_and_tables() {
+    let database = Database::new("");
+    let sql = "SELECT 'é,\"x' AS \"a,b\", 'one' || chr(10) || 'two' AS c, NULL::timestamp AS d";
+    assert_eq!(text(&database, sql, Format::Csv).await, "\"a,b\",c,d\n\"é,\"\"x\",\"one\ntwo\",\n");
+    assert_eq!(text(&database, "SELECT NULL AS a", Format::Csv).await, "a\n\"\"\n");
+    let rule = "+------+-----+---+";
+    let lines = [rule, "| a,b  | c   | d |", rule, "| é,\"x | one |   |", "|      | two |   |", rule, ""];
+    assert_eq!(text(&database, sql, Format::Pretty).await, lines.join("\n"));
+}
