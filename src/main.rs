@@ -1,8 +1,10 @@
 //! The `windlass` command.
 
+mod admin;
 mod allocator;
 mod catalog;
 mod client;
+mod columns;
 mod daemon;
 mod logging;
 mod serve;
@@ -14,8 +16,6 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use windlass_store::{BackupArgs, Copied};
-
-use crate::client::admin;
 
 /// A clustered time-series database that is upgraded one node at a time
 #[derive(Parser)]
@@ -31,10 +31,16 @@ enum Command {
     Write(client::write::Args),
     /// Run SQL, given or at a prompt
     Query(client::query::Args),
-    /// List, create and drop databases
-    Database(admin::Args<admin::Database>),
-    /// List, create and drop tables
-    Table(admin::Args<admin::Table>),
+    /// List, create and drop databases, and set their retention
+    Database(admin::Args<admin::database::Command>),
+    /// List, create, describe and drop tables, and set their retention
+    Table(admin::Args<admin::table::Command>),
+    /// Drop and rename fields
+    Field(admin::Args<admin::field::Command>),
+    /// Delete rows by time and tags
+    Delete(admin::rows::Args),
+    /// Make and revoke tokens that are good for some databases only
+    Token(admin::Args<admin::token::Command>),
     /// Watch and steer a rolling upgrade
     Upgrade(upgrade::Args),
     /// Print and verify the catalog log and its checkpoint
@@ -52,8 +58,11 @@ fn main() -> ExitCode {
         Command::Store(args) => return args.run(windlass_store::run),
         Command::Write(args) => on_this_thread(client::write::run(args)),
         Command::Query(args) => on_this_thread(client::query::run(args)),
-        Command::Database(args) => on_this_thread(admin::database(args)),
-        Command::Table(args) => on_this_thread(admin::table(args)),
+        Command::Database(args) => on_this_thread(args.run(admin::database::run)),
+        Command::Table(args) => on_this_thread(args.run(admin::table::run)),
+        Command::Field(args) => on_this_thread(args.run(admin::field::run)),
+        Command::Delete(args) => on_this_thread(admin::rows::run(args)),
+        Command::Token(args) => on_this_thread(args.run(admin::token::run)),
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
         Command::Catalog(args) => on_this_thread(catalog::run(args)),
         Command::Backup(args) => on_this_thread(copy(windlass_store::backup(&args))),

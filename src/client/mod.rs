@@ -1,6 +1,5 @@
 //! The commands that talk to a running cluster, and the HTTP client that they share.
 
-pub mod admin;
 mod chunks;
 pub mod query;
 mod shell;
@@ -15,6 +14,7 @@ use reqwest::{Certificate, Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use windlass_local::{Cluster, Role};
+use windlass_server::api::ClusterView;
 
 use crate::up::DEFAULT_DIR;
 
@@ -85,6 +85,29 @@ impl Client {
     /// Another node of the same cluster.
     pub fn at(&self, url: &str) -> Self {
         Self { url: url.into(), ..self.clone() }
+    }
+
+    /// This node or, while releases are mixed, one of the newest if it can be reached. Only that one knows
+    /// the new features: it can name what an upgrade unlocks, and say why one is still refused.
+    pub async fn best_informed(self) -> Result<Self> {
+        let view: ClusterView = self.get("/api/cluster").await?;
+        let newest = view
+            .nodes
+            .iter()
+            .filter(|node| node.level == view.upgrade.newest_level && node.state == "active");
+        if let Some(node) =
+            newest.min_by_key(|node| node.url != self.url).filter(|_| !view.upgrade.blockers.is_empty())
+        {
+            let other = self.at(&node.url);
+            // The token must not leave TLS, which a proxy in front of plain nodes may be providing.
+            let is_as_safe = other.url.starts_with("https:") || self.url.starts_with("http:");
+            if is_as_safe
+                && other.send(other.request(Method::GET, "/ready").timeout(CONNECT_TIMEOUT)).await.is_ok()
+            {
+                return Ok(other);
+            }
+        }
+        Ok(self)
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -79,10 +79,12 @@ impl Session {
         copied.or_else(|error| if closed(&error) { Ok(()) } else { Err(error) })
     }
 
+    pub fn database(&self) -> Result<&str> {
+        self.database.as_deref().context("no database is chosen: pass --db, or \\use one at the prompt")
+    }
+
     async fn start(&self, sql: &str) -> Result<reqwest::Response> {
-        let database =
-            self.database.as_ref().context("no database is chosen: pass --db, or \\use one at the prompt")?;
-        let query = json!({"db": database, "q": sql, "format": self.format, "params": self.params});
+        let query = json!({"db": self.database()?, "q": sql, "format": self.format, "params": self.params});
         self.client.send(self.client.request(Method::POST, "/api/v3/query_sql").json(&query)).await
     }
 }

@@ -6,8 +6,8 @@ use anyhow::{Result, bail, ensure};
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 
-use super::admin;
 use super::query::{FORMATS, Session};
+use crate::admin::{database, table};
 
 const HELP: &str = r"End SQL with a semicolon. Ctrl-C cancels a query, and Ctrl-D leaves.
   \l          list databases        \use NAME     choose one
@@ -16,7 +16,7 @@ const HELP: &str = r"End SQL with a semicolon. Ctrl-C cancels a query, and Ctrl-
 const HISTORY_FILE: &str = ".windlass_history";
 
 pub async fn run(mut session: Session) -> Result<()> {
-    let databases = admin::databases(&session.client).await?;
+    let databases = database::names(&session.client).await?;
     if let (None, [only]) = (&session.database, &databases[..]) {
         session.database = Some(only.clone());
     }
@@ -89,24 +89,14 @@ async fn execute(session: &mut Session, statement: &str) -> Result<()> {
     let (verb, argument) =
         command.trim_end_matches(';').split_once(' ').unwrap_or((command.trim_end_matches(';'), ""));
     match (verb, argument.trim()) {
-        ("l", "") => admin::databases(&session.client).await?.iter().for_each(|name| println!("{name}")),
+        ("l", "") => database::names(&session.client).await?.iter().for_each(|name| println!("{name}")),
         ("use" | "c", name) if !name.is_empty() => {
-            let known = admin::databases(&session.client).await?;
+            let known = database::names(&session.client).await?;
             ensure!(known.iter().any(|known| known == name), r"database not found: {name}; \l lists them");
             session.database = Some(name.into());
         }
-        ("d", "") => {
-            let tables =
-                "SELECT table_name FROM information_schema.tables WHERE table_schema = 'iox' ORDER BY 1";
-            session.print(tables).await?;
-        }
-        ("d", table) => {
-            let table = table.trim_matches('"').replace('\'', "''");
-            let columns = "SELECT column_name, data_type FROM information_schema.columns";
-            session
-                .print(&format!("{columns} WHERE table_schema = 'iox' AND table_name = '{table}'"))
-                .await?;
-        }
+        ("d", "") => table::list(&session.client, session.database()?).await?,
+        ("d", name) => table::show(&session.client, session.database()?, name.trim_matches('"')).await?,
         ("format", format) if FORMATS.contains(&format) => session.format = format.into(),
         ("?" | "h" | "help", _) => println!("{HELP}"),
         _ => bail!("unknown command {statement}\n{HELP}"),

@@ -10,6 +10,7 @@ use reqwest::Method;
 use windlass_server::api::ClusterView;
 
 use crate::client::{Client, Connection};
+use crate::columns::align;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,7 +49,7 @@ pub async fn run(args: Args) -> Result<()> {
             println!("{:#}", open()?.get::<serde_json::Value>("/api/cluster").await?);
             return Ok(());
         }
-        Command::Status { json: false } => best_informed(&open()?).await?,
+        Command::Status { json: false } => open()?.best_informed().await?.get("/api/cluster").await?,
         Command::Hold => order(&open()?, "hold", &[]).await?,
         Command::Resume => order(&open()?, "resume", &[]).await?,
         Command::Finalize => order(&open()?, "finalize", &[]).await?,
@@ -60,17 +61,6 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn order(client: &Client, action: &str, parameters: &[(&str, &str)]) -> Result<ClusterView> {
     client.json(client.request(Method::POST, &format!("/api/upgrade/{action}")).query(parameters)).await
-}
-
-/// Only a node of the new release can name what that release unlocks.
-async fn best_informed(client: &Client) -> Result<ClusterView> {
-    let view: ClusterView = client.get("/api/cluster").await?;
-    Ok(match view.nodes.iter().max_by_key(|node| node.level) {
-        Some(newest) if !view.upgrade.blockers.is_empty() => {
-            client.at(&newest.url).get("/api/cluster").await.unwrap_or(view)
-        }
-        _ => view,
-    })
 }
 
 fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
@@ -87,11 +77,7 @@ fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
         .chain(members)
         .chain(absent)
         .collect();
-    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
-    let (names, versions, mut text) = (width(0), width(1), String::new());
-    for [name, version, level, state] in &rows {
-        writeln!(text, "{name:names$}  {version:versions$}  {level:5}  {state}")?;
-    }
+    let mut text = align(&rows);
 
     let (committed, upgrade) = (view.committed_level, &view.upgrade);
     writeln!(text, "\nCommitted level: {committed}{}", if view.held { ", on hold" } else { "" })?;

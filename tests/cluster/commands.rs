@@ -30,7 +30,7 @@ async fn write_loads_a_large_gzipped_file_and_gives_true_line_numbers() {
 #[tokio::test]
 async fn databases_tables_and_the_level_are_managed_from_the_command_line() {
     let cluster = Fixture::start(2, &[]).await;
-    let command = async |line: &str| cluster.command(&line.split(' ').collect::<Vec<_>>(), b"").await;
+    let command = async |line: &str| cluster.typed(line).await;
     command("database create grid").await.ok();
     command("table create -d grid bay --tags id --fields kv:float64,on:bool").await.ok();
     assert_eq!(command("table list -d grid").await.ok(), "bay\n");

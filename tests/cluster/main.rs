@@ -5,6 +5,7 @@
 mod buckets;
 mod cases;
 mod commands;
+mod editing;
 mod http;
 mod limits;
 mod promises;
@@ -12,3 +13,4 @@ mod releases;
 mod restarts;
 mod support;
 mod tls;
+mod tokens;

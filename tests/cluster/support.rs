@@ -162,6 +162,11 @@ impl Fixture {
         answer.expect(200).json()[0]["n"].as_u64().unwrap()
     }
 
+    /// Runs a command whose arguments hold no spaces.
+    pub async fn typed(&self, line: &str) -> Ran {
+        self.command(&line.split(' ').collect::<Vec<_>>(), b"").await
+    }
+
     /// Runs the binary with the first node's URL and the token in its environment.
     pub async fn command(&self, arguments: &[&str], input: &[u8]) -> Ran {
         let mut command = Command::new(BINARY);

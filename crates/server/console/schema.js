@@ -18,8 +18,8 @@ const reporting = (action) => (...values) => action(...values).catch((error) => 
 export const load = reporting(async () => {
   const listed = await get('api/v3/configure/database');
   const known = new Map(databases.map((database) => [database.name, database]));
-  databases = listed.map(({ 'iox::database': name, tables: count }) =>
-    (known.get(name)?.count === count ? known.get(name) : { name, count, open: known.get(name)?.open ?? listed.length === 1 }));
+  databases = listed.map(({ 'iox::database': name, tables: count, retention_period }) =>
+    (known.get(name)?.count === count ? known.get(name) : { name, count, retention_period, open: known.get(name)?.open ?? listed.length === 1 }));
   everything = undefined;
   sql.offer(databases.map(({ name }) => name));
   await Promise.all(databases.filter((database) => database.open).map(loadTables));
@@ -80,10 +80,12 @@ function draw() {
 
 function element(row, index) {
   const { database, table, column } = row;
-  const [kind, name, note, open] = column ? ['column', column.name, column.type, undefined]
+  const [kind, name, note, open] = column ? ['column', column.name, column.unit ?? column.type, undefined]
     : table ? ['table', table.name, '', Boolean(table.open)]
     : ['database', database.name, database.count.toLocaleString('en'), row.open];
-  const attributes = { class: kind, title: name, 'aria-expanded': open, 'data-row': index, onclick: () => choose(row) };
+  const { description, type, retention_period: kept } = column ?? table ?? database;
+  const title = [name, type, description, kept && `Kept for ${kept}`].filter(Boolean).join('\n');
+  const attributes = { class: kind, title, 'aria-expanded': open, 'data-row': index, onclick: () => choose(row) };
   return html('button', { ...attributes, style: { top: `${index * ROW_HEIGHT}px` } }, html('span', { class: 'name' }, name), html('small', {}, note));
 }
 
@@ -96,8 +98,8 @@ const choose = reporting(async ({ database, table, column }) => {
   } else if (table.open) {
     table.open = false;
   } else {
-    [{ columns: table.columns }] = await get('api/v3/configure/table', { db: database.name, table: table.name });
-    table.open = true;
+    const [described] = await get('api/v3/configure/table', { db: database.name, table: table.name });
+    Object.assign(table, described, { open: true });
     sql.suggest(database.name, table);
   }
   arrange();

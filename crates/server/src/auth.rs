@@ -1,14 +1,12 @@
-//! Finding the token in a request, however the client sends it, and checking it.
+//! Finding the token in a request, however the client sends it, and the operator's tokens.
 
 use std::borrow::Cow;
 
-use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::http::{HeaderMap, Uri, header};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::Deserialize;
 use subtle::ConstantTimeEq;
-
-use crate::error::{ApiError, ApiResult};
 
 /// Long enough that it cannot be guessed over a network, if it is random.
 const MIN_TOKEN_BYTES: usize = 16;
@@ -29,18 +27,12 @@ impl Tokens {
         Ok(Self(tokens))
     }
 
-    pub(crate) fn check(&self, headers: &HeaderMap, uri: &Uri) -> ApiResult<()> {
-        let refuse = |message| ApiError::new(StatusCode::UNAUTHORIZED, message);
-        let presented = presented(headers, uri)
-            .ok_or_else(|| refuse("no token was sent: add the header `Authorization: Bearer TOKEN`"))?;
-        match self.0.iter().any(|token| token.as_bytes().ct_eq(&presented).into()) {
-            true => Ok(()),
-            false => Err(refuse("the token is not valid for this cluster")),
-        }
+    pub(crate) fn contains(&self, presented: &[u8]) -> bool {
+        self.0.iter().any(|token| token.as_bytes().ct_eq(presented).into())
     }
 }
 
-fn presented<'a>(headers: &'a HeaderMap, uri: &Uri) -> Option<Cow<'a, [u8]>> {
+pub(crate) fn presented<'a>(headers: &'a HeaderMap, uri: &Uri) -> Option<Cow<'a, [u8]>> {
     // The parameter wins, because the v1 Python client adds `root:root` to every request.
     from_v1_parameter(uri).map(Cow::Owned).or_else(|| from_header(headers))
 }
@@ -79,7 +71,7 @@ mod tests {
             headers.insert(header::AUTHORIZATION, authorization.parse().unwrap());
         }
         let tokens = Tokens::new(vec!["the-token-being-retired".into(), TOKEN.into()]).unwrap();
-        tokens.check(&headers, &uri.parse().unwrap()).is_ok()
+        presented(&headers, &uri.parse().unwrap()).is_some_and(|token| tokens.contains(&token))
     }
 
     #[test]

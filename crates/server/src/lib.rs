@@ -3,6 +3,7 @@
 //! This crate turns requests into calls on a [`Node`] and the SQL [`Engine`], and their outcomes into the
 //! statuses and bodies that InfluxDB's clients expect. It knows nothing of shards, the WAL or the store.
 
+mod access;
 pub mod api;
 mod auth;
 mod body;
@@ -18,6 +19,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use windlass_base::{Budget, Env};
+use windlass_catalog::Catalog;
+use windlass_log::LogError;
 use windlass_node::{Node, Session};
 use windlass_sql::Engine;
 
@@ -35,6 +38,9 @@ const LARGEST_BODIES_AT_ONCE: usize = 4;
 /// How long a request waits for a node that is between two incarnations. With the receiver's own
 /// patience, it stays inside Telegraf's five seconds.
 const REJOIN_PATIENCE: Duration = Duration::from_millis(400);
+
+/// How long a request waits for the catalog log.
+const CATALOG_PATIENCE: Duration = Duration::from_secs(4);
 
 pub struct Config {
     pub tokens: Tokens,
@@ -102,6 +108,13 @@ impl Server {
         self.draining.load(Relaxed)
     }
 
+    /// The session, and the catalog as of now.
+    async fn fresh(&self) -> ApiResult<(Arc<Session>, Arc<Catalog>)> {
+        let session = self.session().await?;
+        let catalog = patiently(session.log.fresh()).await?;
+        Ok((session, catalog))
+    }
+
     async fn session(&self) -> ApiResult<Arc<Session>> {
         if let Some(session) = self.node.session() {
             return Ok(session);
@@ -110,5 +123,13 @@ impl Server {
             Ok(joined) => joined.map_err(ApiError::unavailable),
             Err(_) => Err(ApiError::unavailable("this node is not a member of the cluster at the moment")),
         }
+    }
+}
+
+/// Waits for a read of the catalog log.
+async fn patiently<T>(read: impl Future<Output = Result<T, LogError>>) -> ApiResult<T> {
+    match tokio::time::timeout(CATALOG_PATIENCE, read).await {
+        Ok(result) => result.map_err(ApiError::unavailable),
+        Err(_) => Err(ApiError::unavailable("the catalog cannot be read: the store is not answering")),
     }
 }

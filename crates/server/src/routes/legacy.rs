@@ -1,14 +1,16 @@
 //! `/query`, of InfluxDB 1: statements on databases are answered here, and the rest is InfluxQL.
 
-use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::{Method, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use serde_json::json;
 use windlass_catalog::Change;
 use windlass_influxql::{InfluxQl, Parameters};
 
-use super::{Shared, commit, document, parameters, patiently};
+use super::input::{parameters, small_body};
+use super::{Shared, commit};
+use crate::access::{Caller, Reading};
 use crate::error::{ApiError, ApiResult};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -18,34 +20,45 @@ enum Statement {
     Show,
 }
 
-pub(super) async fn query(State(server): Shared, request: Request) -> ApiResult<Response> {
+pub(super) async fn query(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    request: Request,
+) -> ApiResult<Response> {
     let mut given = parameters::<Parameters>(request.uri())?;
     let is_post = request.method() == Method::POST;
     let content_type = request.headers().get(header::CONTENT_TYPE);
     if content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/x-www-form-urlencoded")) {
-        let form = serde_urlencoded::from_bytes::<Parameters>(&document(&server, request).await?);
+        let form = serde_urlencoded::from_bytes::<Parameters>(&small_body(&server, request).await?);
         given = form.map_err(ApiError::invalid)?.or(given);
     }
     let text = given.q.as_deref().ok_or_else(|| ApiError::invalid("the parameter q is missing"))?;
     let Some(statement) = parse(text) else {
-        let body = InfluxQl { engine: &server.engine, source: &*server }.json(&given).await?;
+        let reading = Reading { server, caller };
+        let body = InfluxQl { engine: &reading.server.engine, source: &reading }.json(&given).await?;
         return Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response());
     };
 
-    let session = server.session().await?;
-    let catalog = patiently(session.log.fresh()).await?;
+    let (session, catalog) = server.fresh().await?;
     let mut result = json!({"statement_id": 0});
     match statement {
-        Statement::Create(name) if catalog.database_named(&name).is_some() => {}
-        Statement::Create(name) => drop(commit(&session, Change::EnsureDatabase { name }).await?),
+        Statement::Create(name) => {
+            // Its first write would create it just the same.
+            caller.check_write(&name)?;
+            if catalog.database_named(&name).is_none() {
+                commit(&session, Change::EnsureDatabase { name }).await?;
+            }
+        }
         Statement::Drop(_) if !is_post => return Err(ApiError::invalid("DROP DATABASE needs POST")),
         Statement::Drop(name) => {
+            caller.check_operator()?;
             if let Some(database) = catalog.database_named(&name) {
                 commit(&session, Change::DropDatabase { database: database.id }).await?;
             }
         }
         Statement::Show => {
             let mut names: Vec<_> = catalog.databases().map(|database| [&database.name]).collect();
+            names.retain(|[name]| caller.may_read(name));
             names.sort();
             result["series"] = json!([{"name": "databases", "columns": ["name"], "values": names}]);
         }

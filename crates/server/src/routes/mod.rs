@@ -4,6 +4,7 @@ mod cluster;
 mod configure;
 mod console;
 mod flight;
+mod input;
 mod legacy;
 mod observe;
 mod query;
@@ -11,68 +12,85 @@ mod upgrade;
 mod write;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode, Uri, Version, header};
+use axum::http::{HeaderValue, StatusCode, Version, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 use windlass_catalog::{Catalog, Intent, Refusal};
-use windlass_log::{CommitError, LogError};
+use windlass_log::CommitError;
 use windlass_node::Session;
 
-use crate::Server;
-use crate::body;
+use crate::access::{Caller, Confirm};
 use crate::error::{ApiError, ApiResult};
+use crate::{CATALOG_PATIENCE, Server, body};
 
 type Shared = State<Arc<Server>>;
 
-/// How long a request waits for the catalog log.
-const CATALOG_PATIENCE: Duration = Duration::from_secs(4);
-/// For every body but a write's.
-const MAX_DOCUMENT_BYTES: usize = 1 << 20;
+/// Who may use a group of routes.
+#[derive(Clone, Copy)]
+enum Need {
+    /// The handler checks the grants of the [`Caller`], which it finds in the request's extensions.
+    AnyToken(Confirm),
+    Operator,
+}
 
 pub(crate) fn all(server: Arc<Server>) -> Router {
-    let guarded = Router::new()
+    let guard = |need| from_fn_with_state((server.clone(), need), admit);
+    let queries = Router::new().route("/api/v3/query_sql", get(query::sql).post(query::sql));
+    let for_any_token = configure::listings()
         .route("/api/v3/write_lp", post(write::v3))
         .route(write::V2_PATH, post(write::v2))
         .route("/write", post(write::v1))
-        .route("/api/v3/query_sql", get(query::sql).post(query::sql))
         .route("/query", get(legacy::query).post(legacy::query))
-        .route("/api/v3/configure/database", configure::databases())
-        .route("/api/v3/configure/table", configure::tables())
         .route("/api/cluster", get(cluster::view))
+        .route("/metrics", get(observe::metrics));
+    let for_the_operator = configure::changes()
         .route("/api/upgrade/{action}", post(upgrade::act))
         .route("/api/node/flush", post(cluster::flush))
-        .route("/api/node/compact", post(cluster::compact))
-        .route("/metrics", get(observe::metrics))
-        .route_layer(from_fn_with_state(server.clone(), require_token));
-    Router::new()
+        .route("/api/node/compact", post(cluster::compact));
+    console::routes()
         .route("/health", get(async || "OK"))
         .route("/ready", get(observe::ready))
         .route("/ping", get(observe::ping).post(observe::ping))
+        // These two check the token themselves, because they must word the refusal for a browser or for gRPC.
         .route("/api/traffic", observe::traffic())
-        .merge(console::routes())
-        .merge(guarded)
-        .merge(flight::routes(&server))
+        .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))
+        .merge(queries.route_layer(guard(Need::AnyToken(Confirm::WhenReading))))
+        .merge(for_any_token.route_layer(guard(Need::AnyToken(Confirm::Now))))
+        .merge(for_the_operator.route_layer(guard(Need::Operator)))
         .fallback(unknown_path)
         .method_not_allowed_fallback(unknown_method)
         .layer(from_fn_with_state(server.clone(), shed_connections))
         .with_state(server)
 }
 
-async fn require_token(State(server): Shared, request: Request, next: Next) -> Response {
-    let Err(refusal) = server.tokens.check(request.headers(), request.uri()) else {
-        return next.run(request).await;
+async fn admit(State((server, need)): State<(Arc<Server>, Need)>, request: Request, next: Next) -> Response {
+    let (mut head, body) = request.into_parts();
+    let caller = match need {
+        Need::AnyToken(confirm) => Caller::identify(&server, &head, confirm).await,
+        Need::Operator => {
+            let caller = Caller::identify(&server, &head, Confirm::Now).await;
+            caller.and_then(|caller| caller.check_operator().map(|()| caller))
+        }
     };
-    let is_v2 = request.uri().path() == write::V2_PATH;
-    body::discard(request.into_body()).await;
-    if is_v2 { refusal.into_v2_response() } else { refusal.into_response() }
+    match caller {
+        Ok(caller) => {
+            head.extensions.insert(caller);
+            next.run(Request::from_parts(head, body)).await
+        }
+        Err(refusal) => {
+            body::discard(body).await;
+            if head.uri.path() == write::V2_PATH {
+                refusal.into_v2_response()
+            } else {
+                refusal.into_response()
+            }
+        }
+    }
 }
 
 /// Moves clients off their kept-alive connections while that is harmless. Closing an idle connection later
@@ -101,34 +119,6 @@ async fn unknown_path(State(server): Shared, request: Request) -> ApiError {
 
 async fn unknown_method(server: Shared, request: Request) -> ApiError {
     ApiError { status: StatusCode::METHOD_NOT_ALLOWED, ..unknown_path(server, request).await }
-}
-
-fn parameters<T: DeserializeOwned>(uri: &Uri) -> ApiResult<T> {
-    serde_urlencoded::from_str(uri.query().unwrap_or_default())
-        .map_err(|error| ApiError::invalid(format!("bad parameters in the URL: {error}")))
-}
-
-/// Reads a small body, such as JSON or a form.
-async fn document(server: &Server, request: Request) -> ApiResult<Bytes> {
-    let (head, mut body) = request.into_parts();
-    let limits = body::Limits { max_bytes: MAX_DOCUMENT_BYTES, budget: server.bodies.budget.clone() };
-    let read = limits.read(&head.headers, &mut body).await;
-    if read.is_err() {
-        body::discard(body).await;
-    }
-    read
-}
-
-fn json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
-    serde_json::from_slice(body).map_err(|error| ApiError::invalid(format!("bad JSON body: {error}")))
-}
-
-/// Waits for a read of the catalog log.
-async fn patiently<T>(read: impl Future<Output = Result<T, LogError>>) -> ApiResult<T> {
-    match timeout(CATALOG_PATIENCE, read).await {
-        Ok(result) => result.map_err(ApiError::unavailable),
-        Err(_) => Err(ApiError::unavailable("the catalog cannot be read: the store is not answering")),
-    }
 }
 
 async fn commit(session: &Session, intent: impl Into<Intent>) -> ApiResult<Arc<Catalog>> {

@@ -5,14 +5,17 @@ use std::sync::atomic::AtomicU64;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use prometheus_client::metrics::counter::Counter;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Shared, parameters};
+use super::Shared;
+use super::input::parameters;
+use crate::access::{Caller, Confirm};
 use crate::error::{ApiError, ApiResult};
 use crate::{Server, process};
 
@@ -78,20 +81,18 @@ pub(super) fn traffic() -> MethodRouter<Arc<Server>> {
             (header::ACCESS_CONTROL_MAX_AGE, "600"),
         ]
     };
-    get(async move |State(server): Shared, headers: HeaderMap, uri: Uri| {
-        (cors(), recent_traffic(&server, &headers, &uri))
-    })
-    .options(async move || (StatusCode::NO_CONTENT, cors()))
+    get(async move |State(server): Shared, head: Parts| (cors(), recent_traffic(&server, &head).await))
+        .options(async move || (StatusCode::NO_CONTENT, cors()))
 }
 
-fn recent_traffic(server: &Server, headers: &HeaderMap, uri: &Uri) -> ApiResult<Json<Value>> {
+async fn recent_traffic(server: &Server, head: &Parts) -> ApiResult<Json<Value>> {
     #[derive(Deserialize)]
     struct Since {
         #[serde(default)]
         since: i64,
     }
-    server.tokens.check(headers, uri)?;
+    Caller::identify(server, head, Confirm::Now).await?;
     let now = server.traffic.now();
-    let seconds = server.traffic.seconds(parameters::<Since>(uri)?.since..now);
+    let seconds = server.traffic.seconds(parameters::<Since>(&head.uri)?.since..now);
     Ok(Json(json!({"now": now, "resident_bytes": process::resident_bytes(), "seconds": seconds})))
 }

@@ -2,8 +2,9 @@
 
 use std::time::Instant;
 
+use axum::Extension;
 use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::{FromRequest, Request, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
@@ -11,8 +12,9 @@ use serde::Deserialize;
 use serde_json::Value;
 use windlass_sql::{Format, Params};
 
-use super::{Shared, document, json, parameters};
-use crate::Server;
+use super::Shared;
+use super::input::{Document, parameters};
+use crate::access::{Caller, Reading};
 use crate::error::{ApiError, ApiResult};
 use crate::traffic::Kind;
 
@@ -25,17 +27,21 @@ struct Query {
     params: Value,
 }
 
-pub(super) async fn sql(State(server): Shared, request: Request) -> Response {
-    let started = Instant::now();
-    let response = answer(&server, request).await.into_response();
-    server.traffic.answered(Kind::Query, response.status(), started.elapsed());
+pub(super) async fn sql(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    request: Request,
+) -> Response {
+    let (started, reading) = (Instant::now(), Reading { server, caller });
+    let response = answer(&reading, request).await.into_response();
+    reading.server.traffic.answered(Kind::Query, response.status(), started.elapsed());
     response
 }
 
-async fn answer(server: &Server, request: Request) -> ApiResult {
+async fn answer(reading: &Reading, request: Request) -> ApiResult {
     let accepted = accepted_format(request.headers());
     let mut query: Query = match *request.method() {
-        Method::POST => json(&document(server, request).await?)?,
+        Method::POST => Document::from_request(request, &reading.server).await?.0,
         _ => parameters(request.uri())?,
     };
     if let Value::String(text) = &query.params {
@@ -45,7 +51,7 @@ async fn answer(server: &Server, request: Request) -> ApiResult {
     let format = query.format.map_or(Ok(accepted), |name| name.parse())?;
     let request =
         windlass_sql::Request { database: query.db, sql: query.q, params: Params::from_json(&query.params)? };
-    let answer = server.engine.query(server, request).await?;
+    let answer = reading.server.engine.query(reading, request).await?;
     let body = match answer.encode(format).await? {
         windlass_sql::Body::Whole(bytes) => Body::from(bytes),
         // The status has gone out by now. Breaking the connection is what tells the client that rows are missing.

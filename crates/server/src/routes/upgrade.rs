@@ -8,7 +8,8 @@ use windlass_catalog::{Catalog, Change, records};
 use windlass_cluster::{Outlook, UpgradeStatus};
 use windlass_node::Session;
 
-use super::{Shared, cluster, commit, parameters, patiently};
+use super::input::parameters;
+use super::{Shared, cluster, commit};
 use crate::api::{ClusterView, UpgradeView};
 use crate::error::{ApiError, ApiResult};
 
@@ -25,8 +26,7 @@ pub(super) async fn act(
     Path(action): Path<String>,
     uri: Uri,
 ) -> ApiResult<Json<ClusterView>> {
-    let session = server.session().await?;
-    let catalog = patiently(session.log.fresh()).await?;
+    let (session, catalog) = server.fresh().await?;
     let change = match &*action {
         "hold" => Change::Hold,
         "resume" => Change::Resume,

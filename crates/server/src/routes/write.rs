@@ -11,7 +11,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_ingest::{Outcome, Precision, RefusedLine, WriteOptions};
 
-use super::{Shared, parameters, with_retention_policy};
+use super::input::parameters;
+use super::{Shared, with_retention_policy};
+use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::traffic::Kind;
 use crate::{Server, body};
@@ -62,6 +64,7 @@ async fn respond(server: &Server, api: Api, request: Request) -> Response {
 
 async fn write(server: &Server, api: Api, head: &Parts, body: &mut Body) -> ApiResult<()> {
     let (database, options) = target(api, &head.uri)?;
+    head.extensions.get::<Caller>().expect("the route is guarded").check_write(&database)?;
     let body = server.bodies.read(&head.headers, body).await?;
     match server.session().await?.receiver.write(&database, body, options).await {
         Outcome::Saved => Ok(()),

@@ -1,0 +1,132 @@
+//! Who is asking, and what they may do.
+//!
+//! An operator's token may do anything. A scoped token is known to the catalog by its hash, and its grants
+//! never change, so the one thing that a node can be behind on is whether it exists. Both answers need a
+//! read of the log's tail that began after the request arrived: a new token must not be refused, because
+//! Telegraf would drop the batch, and a revoked one must not be accepted.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use sha2::{Digest, Sha256};
+use windlass_catalog::{Token, TokenHash};
+use windlass_node::Session;
+use windlass_sql::{Answer, Attempt, Error, Source, View};
+
+use crate::error::{ApiError, ApiResult};
+use crate::{Server, auth};
+
+/// Begins every scoped token, so that other wrong tokens are refused without a read of the store.
+const SCOPED_PREFIX: &str = "wl_";
+const NOT_VALID: &str = "the token is not valid for this cluster";
+
+#[derive(Clone)]
+pub(crate) enum Caller {
+    Operator,
+    Scoped(Arc<Token>),
+}
+
+/// When a scoped token is checked against the log's tail.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Confirm {
+    Now,
+    /// By [`Reading`], on the read that every query makes anyway.
+    WhenReading,
+}
+
+/// A new scoped token, of 192 random bits.
+pub(crate) fn mint() -> (String, TokenHash) {
+    let token = format!("{SCOPED_PREFIX}{}", hex::encode(rand::random::<[u8; 24]>()));
+    let hash = Sha256::digest(&token).into();
+    (token, hash)
+}
+
+impl Caller {
+    pub async fn identify(server: &Server, head: &Parts, confirm: Confirm) -> ApiResult<Self> {
+        let refuse = |message| ApiError::new(StatusCode::UNAUTHORIZED, message);
+        let presented = auth::presented(&head.headers, &head.uri)
+            .ok_or_else(|| refuse("no token was sent: add the header `Authorization: Bearer TOKEN`"))?;
+        if server.tokens.contains(&presented) {
+            return Ok(Self::Operator);
+        } else if !presented.starts_with(SCOPED_PREFIX.as_bytes()) {
+            return Err(refuse(NOT_VALID));
+        }
+        let hash = Sha256::digest(&presented).into();
+        let token = match server.session().await?.log.current().token(&hash) {
+            Some(token) if confirm == Confirm::WhenReading => Some(token),
+            _ => server.fresh().await?.1.token(&hash),
+        };
+        token.map(|token| Self::Scoped(token.into())).ok_or_else(|| refuse(NOT_VALID))
+    }
+
+    pub fn may_read(&self, database: &str) -> bool {
+        self.check_read(database).is_ok()
+    }
+
+    pub fn check_read(&self, database: &str) -> ApiResult<()> {
+        self.check(|token| token.may_read(database), format_args!("read the database {database}"))
+    }
+
+    pub fn check_write(&self, database: &str) -> ApiResult<()> {
+        self.check(|token| token.may_write(database), format_args!("write to the database {database}"))
+    }
+
+    pub fn check_operator(&self) -> ApiResult<()> {
+        self.check(|_| false, format_args!("do this: it takes the operator's token"))
+    }
+
+    fn check(&self, allowed: impl FnOnce(&Token) -> bool, action: std::fmt::Arguments) -> ApiResult<()> {
+        match self {
+            Self::Scoped(token) if !allowed(token) => Err(ApiError::new(
+                StatusCode::FORBIDDEN,
+                format!("the token {} may not {action}", token.name),
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// What one caller may read. SQL, InfluxQL and Flight open every database through this.
+pub(crate) struct Reading {
+    pub server: Arc<Server>,
+    pub caller: Caller,
+}
+
+impl Reading {
+    /// Runs `work`, which reads the log's tail, and keeps its result back if the token is gone by then.
+    async fn guarded<T, Work>(
+        &self,
+        database: &str,
+        work: impl FnOnce(Arc<Session>) -> Work,
+    ) -> Result<T, Error>
+    where
+        Work: Future<Output = Result<T, Error>>,
+    {
+        self.caller.check_read(database).map_err(|refusal| Error::Denied(refusal.message))?;
+        let session = self.server.session().await.map_err(|refusal| Error::Unavailable(refusal.message))?;
+        let result = work(session.clone()).await;
+        match &self.caller {
+            Caller::Scoped(token) if session.log.current().token(&token.hash).is_none() => {
+                Err(Error::Denied(NOT_VALID.into()))
+            }
+            _ => result,
+        }
+    }
+}
+
+#[async_trait]
+impl Source for Reading {
+    async fn open(&self, database: &str) -> Result<Box<dyn View>, Error> {
+        self.guarded(database, |session| async move { Source::open(&session.reader, database).await }).await
+    }
+
+    async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Answer, Error> {
+        self.guarded(
+            database,
+            |session| async move { Source::read(&session.reader, database, attempt).await },
+        )
+        .await
+    }
+}

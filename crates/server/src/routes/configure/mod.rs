@@ -1,0 +1,77 @@
+//! Changes to the catalog that an operator asks for, at InfluxDB 3's paths where it has them.
+//!
+//! Every request refuses keys that it does not know. One might have been meant to narrow a drop, or be a
+//! setting that its sender would then take for granted.
+
+mod columns;
+mod databases;
+mod retention;
+mod rows;
+mod tables;
+mod tokens;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::routing::{delete, get, post, put};
+use windlass_catalog::{Catalog, Column, Database, TableSchema};
+use windlass_node::Session;
+
+use crate::error::{ApiError, ApiResult};
+use crate::{Server, patiently};
+
+const DATABASE: &str = "/api/v3/configure/database";
+const TABLE: &str = "/api/v3/configure/table";
+
+/// For any token. Each shows only what the caller may read.
+pub(super) fn listings() -> Router<Arc<Server>> {
+    Router::new().route(DATABASE, get(databases::list)).route(TABLE, get(tables::list))
+}
+
+/// For the operator.
+pub(super) fn changes() -> Router<Arc<Server>> {
+    Router::new()
+        .route(DATABASE, post(databases::create).put(retention::set_on_database).delete(databases::remove))
+        .route(TABLE, post(tables::create).put(retention::set_on_table).delete(tables::remove))
+        .route("/api/v3/configure/database/retention_period", delete(retention::clear_on_database))
+        .route("/api/v3/configure/table/retention_period", delete(retention::clear_on_table))
+        .route("/api/v3/configure/field", put(columns::rename).delete(columns::remove))
+        .route("/api/v3/configure/description", put(columns::describe))
+        .route("/api/v3/delete", post(rows::remove))
+        .route("/api/v3/configure/token", get(tokens::list).post(tokens::create).delete(tokens::revoke))
+        .route("/api/v3/enterprise/configure/token", post(tokens::create))
+}
+
+fn database_named<'a>(catalog: &'a Catalog, name: &str) -> ApiResult<&'a Arc<Database>> {
+    catalog.database_named(name).ok_or_else(|| ApiError::not_found(format!("database not found: {name}")))
+}
+
+/// A table as of now, and the session in which to change it.
+async fn find_table(
+    server: &Server,
+    database: &str,
+    name: &str,
+) -> ApiResult<(Arc<Session>, Arc<TableSchema>)> {
+    let (session, catalog) = server.fresh().await?;
+    let table = patiently(session.log.table(database_named(&catalog, database)?.id, name)).await?;
+    Ok((session, table.ok_or_else(|| ApiError::not_found(format!("table not found: {name}")))?))
+}
+
+fn column_named<'a>(table: &'a TableSchema, name: &str) -> ApiResult<Column<'a>> {
+    table
+        .column(name)
+        .ok_or_else(|| ApiError::not_found(format!("table {} has no column {name}", table.name)))
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DatabaseName {
+    db: String,
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TableName {
+    db: String,
+    table: String,
+}

@@ -1,0 +1,158 @@
+//! How long databases and tables keep their data.
+
+use std::fmt;
+use std::time::Duration;
+
+use axum::extract::State;
+use serde::Deserialize;
+use windlass_catalog::{Catalog, Change, records};
+
+use super::{DatabaseName, TableName, database_named, find_table};
+use crate::Server;
+use crate::error::{ApiError, ApiResult};
+use crate::routes::input::{Document, Parameters};
+use crate::routes::{Shared, commit};
+
+const FOREVER: &str = "forever";
+const DAY_SECONDS: u64 = 24 * 3600;
+
+/// A length of time such as `30d`, or `forever`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub(super) struct Period(pub Duration);
+
+impl TryFrom<String> for Period {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        // Whoever writes `6m` for six months would lose all but six minutes.
+        if text.split(|character: char| !character.is_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m"))
+        {
+            return Err(format!("the retention period {text} is ambiguous: write min or months"));
+        }
+        match humantime::parse_duration(&text) {
+            _ if text == FOREVER => Ok(Self(Duration::MAX)),
+            Ok(period) if !period.is_zero() => Ok(Self(period)),
+            _ => Err(format!(
+                "{text:?} is not a retention period: write one such as 12h, 30d, 2y or {FOREVER}"
+            )),
+        }
+    }
+}
+
+impl fmt::Display for Period {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.0.as_secs() {
+            u64::MAX => f.write_str(FOREVER),
+            seconds @ 1.. if seconds % DAY_SECONDS == 0 => write!(f, "{}d", seconds / DAY_SECONDS),
+            seconds @ 1.. if seconds % 3600 == 0 => write!(f, "{}h", seconds / 3600),
+            _ => write!(f, "{}s", self.0.as_secs_f64()),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct OnDatabase {
+    db: String,
+    retention_period: Period,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct OnTable {
+    db: String,
+    table: String,
+    retention_period: Period,
+}
+
+pub(super) async fn set_on_database(
+    State(server): Shared,
+    Document(order): Document<OnDatabase>,
+) -> ApiResult<()> {
+    set(&server, &order.db, None, Some(order.retention_period)).await
+}
+
+pub(super) async fn set_on_table(State(server): Shared, Document(order): Document<OnTable>) -> ApiResult<()> {
+    set(&server, &order.db, Some(&order.table), Some(order.retention_period)).await
+}
+
+pub(super) async fn clear_on_database(
+    State(server): Shared,
+    Parameters(named): Parameters<DatabaseName>,
+) -> ApiResult<()> {
+    set(&server, &named.db, None, None).await
+}
+
+pub(super) async fn clear_on_table(
+    State(server): Shared,
+    Parameters(named): Parameters<TableName>,
+) -> ApiResult<()> {
+    set(&server, &named.db, Some(&named.table), None).await
+}
+
+/// Asked before something is created with a period, so that a refusal leaves nothing behind.
+pub(super) fn check_unlocked(catalog: &Catalog, period: Option<Period>) -> ApiResult<()> {
+    let gate = period.map(|_| catalog.require("retention", records::SET_RETENTION.level()));
+    gate.unwrap_or(Ok(())).map_err(ApiError::unavailable)
+}
+
+/// The second commit of a creation: a period names its database or table by ID.
+pub(super) async fn set_on_new(
+    server: &Server,
+    database: &str,
+    table: Option<&str>,
+    period: Option<Period>,
+) -> ApiResult<()> {
+    if period.is_none() {
+        return Ok(());
+    }
+    set(server, database, table, period).await.map_err(|failure| {
+        ApiError::unknown_outcome(format!("it was created, but set its retention again: {}", failure.message))
+    })
+}
+
+async fn set(server: &Server, database: &str, table: Option<&str>, period: Option<Period>) -> ApiResult<()> {
+    let (session, database, table) = match table {
+        Some(table) => {
+            let (session, table) = find_table(server, database, table).await?;
+            (session, table.database, Some(table.id))
+        }
+        None => {
+            let (session, catalog) = server.fresh().await?;
+            (session, database_named(&catalog, database)?.id, None)
+        }
+    };
+    commit(
+        &session,
+        Change::SetRetention {
+            database,
+            table,
+            retention: period.map(|period| period.0),
+            now: server.env.wall_nanos(),
+        },
+    )
+    .await
+    .map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_reads_back_as_it_is_printed() {
+        for (text, printed) in
+            [("30d", "30d"), ("2w", "14d"), ("1y", "8766h"), ("90min", "5400s"), ("forever", "forever")]
+        {
+            let period = Period::try_from(text.to_owned()).unwrap();
+            assert_eq!(
+                (period.to_string(), Period::try_from(printed.to_owned())),
+                (printed.into(), Ok(period))
+            );
+        }
+        for text in ["6m", "6M", "1h 30m", "0s", "30", ""] {
+            assert!(Period::try_from(text.to_owned()).is_err(), "{text}");
+        }
+    }
+}

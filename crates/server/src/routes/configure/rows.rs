@@ -1,0 +1,57 @@
+//! Deleting rows by time and tags.
+
+use std::collections::BTreeMap;
+
+use axum::extract::State;
+use chrono::DateTime;
+use serde::Deserialize;
+use windlass_catalog::{Change, RowFilter};
+
+use super::{column_named, find_table};
+use crate::error::{ApiError, ApiResult};
+use crate::routes::input::Document;
+use crate::routes::{Shared, commit};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Deletion {
+    db: String,
+    table: String,
+    /// Included.
+    start: Option<String>,
+    /// Not included.
+    stop: Option<String>,
+    #[serde(default)]
+    tags: BTreeMap<String, String>,
+}
+
+pub(super) async fn remove(State(server): Shared, Document(order): Document<Deletion>) -> ApiResult<()> {
+    if order.start.is_none() && order.stop.is_none() && order.tags.is_empty() {
+        return Err(ApiError::invalid("give a start, a stop or tags; to delete every row, drop the table"));
+    }
+    let first = order.start.as_deref().map_or(Ok(i64::MIN), nanoseconds)?;
+    let last = order
+        .stop
+        .as_deref()
+        .map(nanoseconds)
+        .transpose()?
+        .map_or(Some(i64::MAX), |stop| stop.checked_sub(1));
+    let last =
+        last.filter(|last| first <= *last).ok_or_else(|| ApiError::invalid("start must come before stop"))?;
+    let (session, table) = find_table(&server, &order.db, &order.table).await?;
+    let tags = order.tags.into_iter().map(|(name, value)| Ok((column_named(&table, &name)?.id, value)));
+    let rows = RowFilter { first, last, tags: tags.collect::<ApiResult<_>>()? };
+    let nonce = server.env.random();
+    commit(&session, Change::DeleteRows { database: table.database, table: table.id, rows, nonce })
+        .await
+        .map(drop)
+}
+
+/// A deletion cannot be undone, so neither a unit nor a time zone is guessed.
+fn nanoseconds(text: &str) -> ApiResult<i64> {
+    let time = DateTime::parse_from_rfc3339(text).map_err(|_| {
+        ApiError::invalid(format!("{text:?} is not a time with a zone, such as 2025-03-01T00:00:00Z"))
+    })?;
+    time.timestamp_nanos_opt()
+        .ok_or_else(|| ApiError::invalid(format!("{text} is outside the years 1678 to 2261")))
+}

@@ -1,0 +1,53 @@
+//! A request's parameters and small bodies, refused in the same form as everything else.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::Uri;
+use axum::http::request::Parts;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+
+use crate::error::{ApiError, ApiResult};
+use crate::{Server, body};
+
+/// For every body but a write's.
+const MAX_DOCUMENT_BYTES: usize = 1 << 20;
+
+/// The parameters in the URL.
+pub(super) struct Parameters<T>(pub T);
+
+/// A JSON body, whatever its `Content-Type`.
+pub(super) struct Document<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(head: &mut Parts, _: &S) -> ApiResult<Self> {
+        parameters(&head.uri).map(Self)
+    }
+}
+
+impl<T: DeserializeOwned> FromRequest<Arc<Server>> for Document<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, server: &Arc<Server>) -> ApiResult<Self> {
+        let parsed = serde_json::from_slice(&small_body(server, request).await?);
+        parsed.map(Self).map_err(|error| ApiError::invalid(format!("bad JSON body: {error}")))
+    }
+}
+
+pub(super) fn parameters<T: DeserializeOwned>(uri: &Uri) -> ApiResult<T> {
+    serde_urlencoded::from_str(uri.query().unwrap_or_default())
+        .map_err(|error| ApiError::invalid(format!("bad parameters in the URL: {error}")))
+}
+
+pub(super) async fn small_body(server: &Server, request: Request) -> ApiResult<Bytes> {
+    let (head, mut body) = request.into_parts();
+    let limits = body::Limits { max_bytes: MAX_DOCUMENT_BYTES, budget: server.bodies.budget.clone() };
+    let read = limits.read(&head.headers, &mut body).await;
+    if read.is_err() {
+        body::discard(body).await;
+    }
+    read
+}
