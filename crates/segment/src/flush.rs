@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use windlass_base::{ColumnId, TableId};
+use windlass_base::{ColumnId, HashMap, TableId};
 use windlass_batch::{Cell, Row};
 use windlass_scan::TimeRange;
 
@@ -17,6 +17,8 @@ use crate::{Erase, Erasures, Keep, Snapshot};
 const TYPICAL_SHRINKAGE: usize = 3;
 /// Rows with long strings end a stretch early.
 const STRETCH_BYTES: usize = 4 << 20;
+/// Columns below this ID are found in an array, whose size it bounds, and the rest by hashing.
+const LOW_COLUMNS: u32 = 1 << 16;
 /// How far ahead rows are fetched into the cache, and how much of each.
 const PREFETCH_ROWS: usize = 4;
 const PREFETCH_BYTES: usize = 1024;
@@ -64,6 +66,7 @@ struct Flush<'a> {
     times: Vec<i64>,
     /// By column ID, the cells that are present with their rows; and the IDs that have any.
     columns: Vec<Vec<(u32, Cell)>>,
+    high_columns: HashMap<u32, Vec<(u32, Cell)>>,
     used: Vec<u32>,
 }
 
@@ -97,16 +100,25 @@ impl<'a> Flush<'a> {
         let position = self.rows.len() as u32;
         for run in row.runs() {
             let ids = run.columns();
-            if self.columns.len() < ids.end as usize {
-                self.columns.resize(ids.end as usize, Vec::new());
-            }
-            let columns = &mut self.columns[ids.start as usize..ids.end as usize];
-            for ((column, cell), id) in columns.iter_mut().zip(run.cells()).zip(ids) {
+            let mut add = |column: &mut Vec<_>, cell: Cell, id| {
                 if !cell.is_absent() {
                     if column.is_empty() {
                         self.used.push(id);
                     }
                     column.push((position, cell));
+                }
+            };
+            let low = ids.start.min(LOW_COLUMNS) as usize..ids.end.min(LOW_COLUMNS) as usize;
+            if self.columns.len() < low.end {
+                self.columns.resize(low.end, Vec::new());
+            }
+            for ((column, cell), id) in self.columns[low.clone()].iter_mut().zip(run.cells()).zip(ids.clone())
+            {
+                add(column, cell, id);
+            }
+            if ids.end > LOW_COLUMNS {
+                for (ColumnId(id), cell) in run.iter().skip(low.len()) {
+                    add(self.high_columns.entry(id).or_default(), cell, id);
                 }
             }
         }
@@ -116,7 +128,8 @@ impl<'a> Flush<'a> {
 
     fn write_stretch(&mut self, table: TableId, key: &[u8]) {
         for id in self.used.drain(..) {
-            let column = &mut self.columns[id as usize];
+            let column = self.columns.get_mut(id as usize).or_else(|| self.high_columns.get_mut(&id));
+            let column = column.expect("a used column exists");
             if self.erasures.is_dropped(ColumnId(id)) {
                 column.clear();
                 continue;

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{join, join_all, try_join_all};
 use windlass_scan::{Frame, Output, SortKey, TimeRange};
 
 use super::cost::Costs;
@@ -124,16 +124,21 @@ impl Planner {
     }
 
     async fn select_all(&self) -> Result<Vec<Source>, SegmentError> {
-        let mut sources = Vec::new();
-        for segments in self.segments.chunks(MAX_INDEX_READS) {
-            let found =
-                try_join_all(segments.iter().map(|segment| self.select_stored(segment, self.unplanned)));
-            sources.extend(found.await?.into_iter().flatten());
-        }
-        for snapshot in &self.memtables {
-            sources.push(self.select(Origin::Memory(snapshot.clone()), self.unplanned).await);
-        }
-        Ok(sources)
+        let stored = async {
+            let mut sources = Vec::new();
+            for segments in self.segments.chunks(MAX_INDEX_READS) {
+                let found =
+                    try_join_all(segments.iter().map(|segment| self.select_stored(segment, self.unplanned)));
+                sources.extend(found.await?.into_iter().flatten());
+            }
+            Ok::<_, SegmentError>(sources)
+        };
+        let in_memory = self
+            .memtables
+            .iter()
+            .map(|snapshot| self.select(Origin::Memory(snapshot.clone()), self.unplanned));
+        let (stored, in_memory) = join(stored, join_all(in_memory)).await;
+        Ok(stored?.into_iter().chain(in_memory).collect())
     }
 
     /// Opens the most promising segments first, and none that lies beyond the horizon by then.

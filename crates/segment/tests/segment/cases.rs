@@ -16,6 +16,7 @@ use windlass_scan::{
 };
 use windlass_segment::{Effort, Engine, RangeReader, SegmentError};
 
+use crate::model::Model;
 use crate::shard::Shard;
 
 const TABLE: TableId = TableId(1);
@@ -101,6 +102,25 @@ async fn a_table_of_sparse_columns_costs_by_its_points() {
     shard.compact(Effort::Full).await;
     assert_eq!(shard.segments[0].summary.points, 20_000);
     assert!(shard.bytes() < 20 * 20_000, "{} bytes", shard.bytes());
+}
+
+#[tokio::test]
+async fn a_wide_row_may_lie_anywhere_among_the_column_ids() {
+    for first in [(1 << 16) - 300, u32::MAX - 700] {
+        // The builder would allocate by ID too, so the row's runs are moved afterwards.
+        let mut bytes = walks(1, 600, 0..1).as_bytes().to_vec();
+        let run_count = bytes[18].into();
+        for run in bytes[20 + key(0).len()..].as_chunks_mut::<8>().0.iter_mut().take(run_count) {
+            *run = (u64::from_le_bytes(*run) + u64::from(first - 1)).to_le_bytes();
+        }
+        let rows = Rows::decode(bytes.into()).unwrap();
+        let (mut model, shard) = (Model::default(), shard_of([rows.clone()]).await);
+        model.write(&rows);
+        let scan =
+            Scan::rows(TABLE, (first..first + 600).map(|id| Column { id: ColumnId(id), ..FIELD }).collect());
+        model.check(&scan, &shard.scan(&scan).await.unwrap());
+        assert_eq!(shard.segments[0].summary.points, 600);
+    }
 }
 
 #[tokio::test]
