@@ -35,14 +35,16 @@ pub async fn audit(bucket: &Bucket) -> Result<Audit, LogError> {
     let replay = async {
         let mut entries = std::pin::pin!(read_entries(bucket, Sequence(1), WINDOW));
         while let Some(entry) = entries.try_next().await? {
-            let applied = audit.whole.apply(&entry, SUPPORTED_LEVEL);
+            let applied = audit.whole.apply_in_bulk(&entry, SUPPORTED_LEVEL);
             applied.map_err(|error| unreadable(&entry_key(entry.sequence), error))?;
             audit.records += Records::new(&entry.records).count() as u64;
             audit.bytes += entry.object.len() as u64;
             if let Some((root, sections)) = checkpoint.take_if(|_| at == Some(entry.sequence)) {
+                audit.whole.settle()?;
                 compare(&audit.whole, &root, sections)?;
             }
         }
+        audit.whole.settle()?;
         Ok(audit.whole.catalog.sequence())
     };
     replay_whole(bucket, Sequence(0), replay).await?;

@@ -4,14 +4,14 @@
 //! one put of an entry can win.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
-use windlass_base::metrics::Counter;
-use windlass_base::{HashMap, Incarnation};
+use windlass_base::metrics::{Counter, Histogram};
+use windlass_base::{HashMap, HashSet, Incarnation};
 use windlass_blob::Created;
 use windlass_catalog::{Author, Catalog, Draft, Entry, Part, PartState, Verdict};
 
@@ -56,6 +56,8 @@ struct Queue {
 struct Waiting {
     batch: Batch,
     arrived: Instant,
+    /// Alive while the tables that it needs are being loaded.
+    loading: Weak<()>,
     /// Dropped unanswered to have the batch sent again.
     answer: oneshot::Sender<Refusals>,
 }
@@ -75,6 +77,22 @@ impl Queue {
             self.batches.push_back(waiting);
         }
     }
+
+    /// Moves out the batches whose tables are loaded, keeping each sender's in order.
+    fn take_ready(&mut self, ready: &mut Vec<Waiting>) {
+        let mut held_up = HashSet::default();
+        for waiting in std::mem::take(&mut self.batches) {
+            let channel = waiting.batch.header.channel;
+            if waiting.loading.strong_count() > 0 && waiting.arrived.elapsed() <= BATCH_LIFETIME
+                || held_up.contains(&channel)
+            {
+                held_up.insert(channel);
+                self.batches.push_back(waiting);
+            } else {
+                ready.push(waiting);
+            }
+        }
+    }
 }
 
 impl Replica {
@@ -86,10 +104,14 @@ impl Replica {
         if caught_up.is_err() || header.to != self.me() {
             return Reply::Gone;
         }
-        // Loading here, side by side, keeps one cold table from holding up everybody's entry.
-        self.prefetch(&batch.intents).await;
+        // Loading here, side by side, keeps one cold table from holding up everybody's entry. The batch takes
+        // its place first, or its sender's next one would overtake it and have it sent back.
+        let (cold, loading) = (self.cold_tables(&batch.intents), Arc::new(()));
         let (answer, answered) = oneshot::channel();
-        self.inbox.queue.lock().admit(Waiting { batch, arrived: Instant::now(), answer });
+        let waiting = Waiting { batch, arrived: Instant::now(), loading: Arc::downgrade(&loading), answer };
+        self.inbox.queue.lock().admit(waiting);
+        self.prefetch(cold).await;
+        drop(loading);
         self.inbox.wake.notify_one();
         tokio::select! {
             biased;
@@ -113,10 +135,14 @@ pub(crate) async fn commit_batches(replica: Arc<Replica>) {
         paid_until: Instant::now(),
         puts: metrics.counter("catalog_puts", "Catalog entries that this node tried to put"),
         commits: metrics.counter("catalog_commits", "Catalog entries that this node put"),
+        drafting: metrics.seconds("catalog_draft_seconds", "Time to judge the intents of one entry"),
+        putting: metrics.seconds("catalog_put_seconds", "Time to put and apply one entry"),
     };
     loop {
-        while committer.batches.is_empty() && replica.inbox.queue.lock().batches.is_empty() {
+        replica.inbox.queue.lock().take_ready(&mut committer.batches);
+        if committer.batches.is_empty() {
             replica.inbox.wake.notified().await;
+            continue;
         }
         if committer.next_entry > Instant::now() {
             sleep_until(committer.next_entry).await;
@@ -139,6 +165,8 @@ struct Committer<'a> {
     paid_until: Instant,
     puts: Counter,
     commits: Counter,
+    drafting: Histogram,
+    putting: Histogram,
 }
 
 /// The verdicts on the first few batches, and the entry that makes them true.
@@ -151,7 +179,7 @@ impl Committer<'_> {
     /// One try at one entry.
     async fn round(&mut self) -> Result<(), LogError> {
         let base = self.replica.live()?;
-        self.batches.extend(self.replica.inbox.queue.lock().batches.drain(..));
+        self.replica.inbox.queue.lock().take_ready(&mut self.batches);
         let coordinating = base.coordinator().is_some() && base.coordinator() == self.replica.me();
         self.batches.retain(|Waiting { batch: Batch { header, .. }, arrived, .. }| {
             let ours = header.term == base.term() && (coordinating || header.role != Role::Coordinator);
@@ -160,9 +188,11 @@ impl Committer<'_> {
         if self.batches.is_empty() {
             return Ok(());
         }
+        let began = Instant::now();
         let Some(Proposal { verdicts, entry }) = self.propose(&base, coordinating).await? else {
             return Ok(());
         };
+        self.drafting.observe(began.elapsed().as_secs_f64());
         let stands = match entry {
             Some(entry) => self.put(&base, entry).await?,
             // With no put to prove it, only a read shows that the verdicts did not come from a stale state.
@@ -258,6 +288,7 @@ impl Committer<'_> {
         // The entry stands even if it is our own eviction, or our tail read brought that just now.
         let _ = replica.accept(entry.clone());
         replica.push(&entry, Incarnation(0), Incarnation(u64::MAX));
+        self.putting.observe(began.elapsed().as_secs_f64());
         self.pace(began, base.members().len());
         Ok(true)
     }

@@ -112,6 +112,7 @@ impl Replica {
             if let Some(outcome) = self.attempt(intents).await.transpose() {
                 break outcome;
             }
+            self.env.metrics().counter("catalog_resends", "Batches of intents that were sent again").inc();
         };
         *self.outbox.latency.lock() = began.elapsed();
         let mut outcome = outcome.map(Vec::into_iter);

@@ -248,20 +248,22 @@ impl Replica {
         }
     }
 
-    /// Loads the tables that intents will be judged against. Failures show up again when they are.
-    pub async fn prefetch(&self, intents: &[Intent]) {
+    /// The tables that intents will be judged against, and that are not in memory.
+    pub fn cold_tables(&self, intents: &[Intent]) -> Vec<(DatabaseId, String)> {
         let catalog = self.current();
-        let cold: Vec<_> = (intents.iter().flat_map(|intent| &intent.changes))
-            .filter_map(|change| match change {
-                Change::EnsureTable { database, table, .. } => {
-                    Some((catalog.database_named(database)?.id, table))
-                }
-                _ => None,
-            })
-            .filter(|(database, table)| self.schemas.lock().table(*database, table).is_none())
-            .map(|(database, table)| self.load_table(database, table))
-            .collect();
-        futures::stream::iter(cold).buffer_unordered(PREFETCH_WINDOW).count().await;
+        let cold = |change: &Change| {
+            let Change::EnsureTable { database, table, .. } = change else { return None };
+            let database = catalog.database_named(database)?.id;
+            self.schemas.lock().table(database, table).is_none().then(|| (database, table.clone()))
+        };
+        intents.iter().flat_map(|intent| &intent.changes).filter_map(cold).collect()
+    }
+
+    /// Loads tables into the cache. A failure shows up again when one is used.
+    pub async fn prefetch(&self, tables: Vec<(DatabaseId, String)>) {
+        let load =
+            |(database, table): (_, String)| async move { drop(self.load_table(database, &table).await) };
+        futures::stream::iter(tables).for_each_concurrent(PREFETCH_WINDOW, load).await;
     }
 
     /// A part as of a root. `None` if one of its packs is gone.

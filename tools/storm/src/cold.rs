@@ -102,9 +102,12 @@ async fn replay(rig: &Rig) -> Result<()> {
     let (began, mut whole, mut records) = (Instant::now(), None, 0);
     let mut entries = std::pin::pin!(read_entries(&rig.bucket, Sequence(1), REPLAY_WINDOW));
     while let Some(entry) = entries.try_next().await? {
-        whole.get_or_insert_with(|| WholeCatalog::empty(entry.cluster)).apply(&entry, SUPPORTED_LEVEL)?;
+        whole
+            .get_or_insert_with(|| WholeCatalog::empty(entry.cluster))
+            .apply_in_bulk(&entry, SUPPORTED_LEVEL)?;
         records += Records::new(&entry.records).count();
     }
+    whole.as_mut().map(WholeCatalog::settle).transpose()?;
     let (took, entries) = (began.elapsed(), whole.as_ref().map_or(0, |whole| whole.catalog.sequence().0));
     let rate = records as f64 / took.as_secs_f64() / 1e6;
     println!(

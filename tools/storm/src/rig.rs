@@ -110,7 +110,7 @@ impl Metrics {
 
     /// How much a counter has grown since `before`, on the nodes that are still running.
     pub fn growth(&self, before: &Self, counter: &str) -> f64 {
-        let now = self.0.iter().filter(|((name, _), _)| name.strip_suffix("_total") == Some(counter));
+        let now = self.0.iter().filter(|((name, _), _)| name == counter);
         // A node that was restarted counts from zero again.
         now.map(|(key, value)| value - before.0.get(key).filter(|&before| before <= value).unwrap_or(&0.0))
             .sum()

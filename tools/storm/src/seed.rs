@@ -15,8 +15,8 @@ use crate::estate::Estate;
 
 const NAME: &str = "seed";
 const UNKNOWN_NOTE: RecordId = RecordId(60_000);
-/// About what an entry holds in a storm of 50,000 columns a second.
-const ENTRY_INTENTS: usize = 2000;
+/// One batch. An entry holds up to four.
+const BATCH_INTENTS: usize = 2000;
 /// Tables that come and go together, and the columns that each gets.
 const SCRATCH_TABLES: usize = 1000;
 const SCRATCH_WIDTH: usize = 60;
@@ -97,8 +97,8 @@ async fn churn(log: &Log, estate: &Estate) -> Result<()> {
 }
 
 async fn commit(log: &Log, changes: impl IntoIterator<Item = Change>) -> Result<()> {
-    let entries = stream::iter(changes).map(Intent::from).chunks(ENTRY_INTENTS);
-    let mut verdicts = entries.map(|intents| log.commit_all(intents)).buffer_unordered(2);
+    let batches = stream::iter(changes).map(Intent::from).chunks(BATCH_INTENTS);
+    let mut verdicts = batches.map(|intents| log.commit_all(intents)).buffer_unordered(4);
     while let Some(verdicts) = verdicts.try_next().await? {
         verdicts.into_iter().collect::<Result<(), _>>()?;
     }

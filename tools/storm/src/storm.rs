@@ -88,13 +88,18 @@ async fn stretch(
     };
     let (nodes, store) = (cores(Role::Node, nodes_cpu), cores(Role::Store, store_cpu).iter().sum::<f64>());
     let after = Metrics::read(&rig.cluster).await?;
-    let per_second = |counter| after.growth(&before, counter) / seconds;
+    let per_second = |counter: &str| after.growth(&before, counter) / seconds;
 
     if rate > 0.0 {
         println!("  added            {:.0} columns a second", tally.columns as f64 / seconds);
         println!("  adding writes    {}", spread(&tally.adding));
         let (entries, gap) = entries_and_longest_gap(rig, first).await?;
-        let puts = per_second("catalog_puts") / per_second("catalog_commits");
+        let puts = per_second("catalog_puts_total") / per_second("catalog_commits_total");
+        let millis = |name| {
+            1e3 * after.growth(&before, &format!("catalog_{name}_seconds_sum"))
+                / after.growth(&before, &format!("catalog_{name}_seconds_count"))
+        };
+        println!("  an entry         {:.1} ms to draft, {:.1} ms to put", millis("draft"), millis("put"));
         println!(
             "  entries          {:.1} a second, {puts:.3} puts each, longest gap {gap:.0?}",
             entries as f64 / seconds
@@ -102,7 +107,8 @@ async fn stretch(
     }
     println!("  plain writes     {}\n  queries          {}", spread(&tally.plain), spread(&tally.queries));
     let [gets, puts, tails, loads] =
-        ["blob_gets", "blob_puts", "catalog_tail_reads", "catalog_schema_loads"].map(per_second);
+        ["blob_gets_total", "blob_puts_total", "catalog_tail_reads_total", "catalog_schema_loads_total"]
+            .map(per_second);
     println!(
         "  each second      {gets:.0} gets, {puts:.0} puts, {tails:.0} tail reads of the store, {loads:.0} schema loads"
     );
@@ -112,7 +118,11 @@ async fn stretch(
     println!(
         "  cores            nodes {all:.1} (busiest {busiest:.2}), store {store:.1}; largest node {memory} MB"
     );
-    println!("  resends          {}", tally.resends);
+    println!(
+        "  resends          {} requests, {} batches",
+        tally.resends,
+        after.growth(&before, "catalog_resends_total")
+    );
     ensure!(tally.wrong.is_empty(), "{} wrong outcomes, such as: {}", tally.wrong.len(), tally.wrong[0]);
     Ok(tally)
 }

@@ -280,3 +280,20 @@ async fn an_audit_names_what_is_wrong() {
         bucket.put(&key, good).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_waits_for_a_cold_table_is_not_overtaken_by_its_senders_next() {
+    let cluster = Cluster::new(eager());
+    let first = cluster.join("n0").await;
+    for index in 0..9 {
+        first.commit(column("cold", &format!("c{index}"))).await.unwrap();
+    }
+    first.env.cancel();
+    let nodes = cluster.start(2).await;
+    let later = async {
+        sleep(GET + GET / 3).await;
+        nodes[1].commit(Change::Hold).await
+    };
+    let (cold, later) = tokio::join!(nodes[1].commit(column("cold", "new")), later);
+    assert!(cold.unwrap().sequence() <= later.unwrap().sequence());
+}
