@@ -46,3 +46,7 @@ The scenarios in `crates/node/tests/membership` run on a paused clock, so these 
   so it looked unanswered; the loop that would have asked again was waiting on a partitioned neighbour; and its
   watcher, waiting on the same neighbour, dated the report 1.8 s late. Asking the store now has a task of its
   own, and a report counts from when it arrived.
+- **An overloaded store caused a cascade after all.** On 150 machines at 30 million points a second, one store
+  process was saturated. The nodes that depended on it looked blind to watchers that happened to use another, and
+  18 were evicted in a minute, each adding a replay to the load. The watcher now needs a prompt answer of its own
+  (200 ms), and waits ten times as long if any of 32 other members is blind too.

@@ -61,6 +61,11 @@ impl Timing {
         self.0 * 3 / 2
     }
 
+    /// The same when other members are blind too.
+    pub fn shared_blind_limit(self) -> Duration {
+        self.0 * 20
+    }
+
     pub fn heartbeat_interval(self) -> Duration {
         self.0 * 3 / 4
     }

@@ -30,6 +30,8 @@ use crate::probe::{Answer, MAX_ASKED};
 const NEIGHBOURS: usize = 2;
 /// How many members are asked to try a suspect.
 const WITNESSES: usize = 3;
+/// How many members are asked whether the store is failing them too.
+const BLIND_SAMPLE: usize = 32;
 
 type Members = Vec<Arc<Member>>;
 
@@ -122,18 +124,33 @@ impl Detector {
     /// Evicts members that have long been unable to use a store that works for us. Each comes with the time
     /// of its report, which may be a whole probe's time-out ago.
     async fn judge_blind(&mut self, blind: Vec<(Arc<Member>, Instant)>) {
-        let (asked, limit) = (Instant::now(), self.node.timing.blind_limit());
+        let (asked, timing) = (Instant::now(), self.node.timing);
         if blind.is_empty()
             || !self.node.heartbeat.store_answers().await
-            || asked.elapsed() > self.node.timing.blind_after()
+            || asked.elapsed() > timing.probe_interval()
         {
             return self.blind.clear();
         }
         let since = |member: &Member| self.blind.get(&member.incarnation).copied().unwrap_or(asked);
-        let overdue = blind.iter().filter(|(member, at)| *at > since(member) + limit);
-        let overdue: Members = overdue.map(|(member, _)| member.clone()).collect();
+        let lasted = |(member, at): &(Arc<Member>, Instant)| at.saturating_duration_since(since(member));
+        let longest = blind.iter().max_by_key(|report| lasted(report)).map(|it| (it.0.clone(), lasted(it)));
         self.blind = blind.iter().map(|(member, _)| (member.incarnation, since(member))).collect();
-        self.evict(&overdue, "the store does not answer it").await;
+        if let Some((member, lasted)) = longest
+            && lasted > timing.blind_limit()
+            && (lasted > timing.shared_blind_limit() || self.is_blind_alone(&member).await)
+        {
+            self.evict(&[member], "the store does not answer it").await;
+        }
+    }
+
+    /// When several nodes are blind, the store is more likely overloaded than they are cut off, and each
+    /// takeover would add to its load.
+    async fn is_blind_alone(&self, member: &Member) -> bool {
+        let catalog = self.log.current();
+        let others = self.others(&catalog).filter(|other| other.incarnation != member.incarnation);
+        let sample: Members = others.take(BLIND_SAMPLE).cloned().collect();
+        let answers = self.node.prober.roll_call(&sample, &[], self.node.timing.second_opinion()).await;
+        !answers.into_iter().filter_map(Answer::into_pong).any(|pong| pong.blind)
     }
 
     async fn investigate(&mut self, suspects: &BTreeSet<Incarnation>) {

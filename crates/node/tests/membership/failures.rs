@@ -113,3 +113,13 @@ async fn a_node_cut_off_from_the_store_alone_is_evicted() {
         fleet.assert_settled(&without(victim)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn several_nodes_that_the_store_fails_are_given_longer() {
+    let fleet = Fleet::of(5, 10).await;
+    [1, 3].into_iter().for_each(|node| fleet.set_store(node, false));
+    seconds(15.0).await;
+    assert_eq!(fleet.members(), ALL);
+    seconds(20.0).await;
+    fleet.assert_settled(&[0, 2, 4]).await;
+}
