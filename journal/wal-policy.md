@@ -49,3 +49,30 @@ No one default suits both stores, and a wrong one costs either $16,000 a month o
 | One budget for the cluster, divided by its size | Right for S3 at any size, but throttles a large cluster on its own store |
 | A wait of ten times the recent put latency | A loaded local store would slow into S3's pace just when it is watched |
 | **The fastest put ever seen** | Chosen. One put under 15 ms proves that the store is near, and load cannot undo that |
+
+## On real processes
+
+The full mix on 6 nodes and 3 store processes on one 8-core machine, one 60 s run each
+(`windlass-load run --scale 1 --history 2m --serve-flags "--wal-linger 40ms"`). The host was shared with a large test, so
+compare rows only: on a quiet host the 40 ms row gave 24 and 52 ms, and 2.8 cores.
+
+| Linger | All puts a second | p50 ms | p99 ms | Store cores | All cores |
+|---|---|---|---|---|---|
+| 10 ms | 561 | 21 | 68 | 1.36 | 4.13 |
+| 20 ms | 354 | 21 | 51 | 1.11 | 3.72 |
+| **40 ms** | 204 | 33 | 73 | 0.98 | 3.63 |
+| 60 ms | 154 | 42 | 82 | 0.88 | 3.42 |
+| 80 ms | 130 | 52 | 100 | 0.81 | 3.35 |
+
+Going from 40 to 60 ms saves a tenth of a core in the store and spends the margin that restarts and schema writes need.
+
+Two things the model had not shown, with S3-like latency:
+
+- **Bulk loads crawled** at a million points a second. A metered node let only 8 MiB skip the wait, and the clients never had
+  that much in flight. A put for each megabyte costs half a cent a gigabyte, so the threshold is now the same on any store.
+- **Writes that add schema missed the gate,** at a p99 of 807 ms against 655 ms for the rest: they paid for a catalog commit
+  and then for a whole interval. Raising the budget would have broken the bill. The write message now says how long the write
+  has already waited, and that counts. Few writes add schema, so few puts come early.
+
+A wrong guess: page faults were a tenth of a saturated node's time, so the allocator was told to keep freed memory for a minute.
+Under the mix, clearing pages took 1.0 to 1.3% of node time with or without that.
