@@ -1,4 +1,4 @@
-# Example Prometheus rules, for a scrape job named "windlass" that covers the database nodes.
+# Example Prometheus rules, for the scrape jobs "windlass" (database nodes) and "windlass-store".
 groups:
   - name: windlass
     rules:
@@ -49,3 +49,27 @@ groups:
         for: 7d
         annotations:
           summary: An upgrade was never finished; see `windlass upgrade status`
+
+  - name: windlass-store
+    rules:
+      - alert: WindlassStoreProcessDown
+        expr: up{job="windlass-store"} == 0 or windlass_store_process_level == 0
+        for: 1m
+        annotations:
+          summary: A store process is down; restart no other until it is back
+
+      - alert: WindlassStoreDiskFilling
+        expr: windlass_store_free_bytes < 5e9
+        annotations:
+          summary: "{{ $labels.instance }} has under 5 GB free"
+
+      - alert: WindlassStoreDiskDamaged
+        expr: increase(windlass_store_damaged_chunks_total[1h]) > 0
+        annotations:
+          summary: "{{ $labels.instance }} read damaged data from its disk"
+
+      - alert: WindlassStoreUnderReplicated
+        expr: windlass_store_wanted_chunks > 0
+        for: 30m
+        annotations:
+          summary: "{{ $labels.instance }} still lacks data that it should hold"

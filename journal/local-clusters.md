@@ -27,6 +27,8 @@ have carried on with one node fewer each time. A roll now refuses to start while
 
 ## Bugs
 
+- **A failed local roll left its user stuck.** Found by rolling back to 0.1.0 after the level had risen. The first node exited, as it
+  should, but the next roll refused because a node was down, and nothing but its `argv` could start it. A local roll now starts what is down.
 - **A node restarted on the wrong bucket joined the cluster it found there.** Found by the history checker's `wrong-bucket` fault. A running
   node knew its cluster, but a fresh process had nothing to compare with. It now keeps the ID in `--dir`, or takes `--cluster-id`.
 - **`restore` refused the very bucket that it was needed for.** Nodes that exited on an emptied bucket had each left the object with which

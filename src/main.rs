@@ -72,7 +72,21 @@ fn main() -> ExitCode {
 }
 
 fn on_this_thread(command: impl Future<Output = Result<()>>) -> Result<()> {
+    exit_quietly_when_stdout_closes();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+/// `println!` panics once a reader such as `head` has gone. Restoring SIGPIPE would end that too, but would
+/// also end a command whose connection breaks, which should try again.
+fn exit_quietly_when_stdout_closes() {
+    const KILLED_BY_SIGPIPE: i32 = 141;
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
+        Some(message) if message.starts_with("failed printing to stdout: Broken pipe") => {
+            std::process::exit(KILLED_BY_SIGPIPE)
+        }
+        _ => report(panic),
+    }));
 }
 
 async fn copy(work: impl Future<Output = Result<Copied>>) -> Result<()> {

@@ -5,10 +5,11 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::process::Command;
-use windlass_local::{Cluster, Lifetime, Role, http_client};
-use windlass_server::api::NodeView;
+use windlass_local::{Cluster, Lifetime, Process, Role, http_client};
+use windlass_server::api::{ClusterView, NodeView};
 
 use crate::client::Client;
 
@@ -78,6 +79,27 @@ impl Local {
 
     pub fn names(&self, role: Role) -> Vec<String> {
         self.cluster.lock().with_role(role).map(|process| process.name.clone()).collect()
+    }
+
+    /// Starts what an earlier roll, or a crash, left down: `up` does not. A node that was forgotten stays down.
+    pub async fn start_stopped(&self, view: &ClusterView) -> Result<()> {
+        let expected: Vec<_> = view
+            .nodes
+            .iter()
+            .map(|node| &node.name)
+            .chain(view.absent.iter().map(|node| &node.name))
+            .collect();
+        let mut stopped = self.cluster.lock().processes.clone();
+        stopped.retain(|process| {
+            process.running_pid().is_none()
+                && (process.role == Role::Store || expected.contains(&&process.name))
+        });
+        let start = async |process: &Process| {
+            self.restart(&process.name)
+                .await
+                .map(|()| println!("{}: was down, and is ready again", process.name))
+        };
+        join_all(stopped.iter().map(start)).await.into_iter().collect()
     }
 
     /// Stopping a store process while another is behind would stop the store.

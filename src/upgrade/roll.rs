@@ -74,13 +74,17 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
             (Restarter::Local(local), client)
         }
     };
-    let view: ClusterView = client.get("/api/cluster").await?;
+    let mut view: ClusterView = client.get("/api/cluster").await?;
+    let mark = args.resume.or(view.nodes.iter().map(|node| node.incarnation).max()).unwrap_or(0);
+    if let Restarter::Local(local) = &restarter {
+        local.start_stopped(&view).await?;
+        view = client.get("/api/cluster").await?;
+    }
     if let Some(absent) = view.absent.first() {
         bail!("{0} is down. Start it, or if it is retired run `windlass upgrade forget {0}`", absent.name);
     }
     let fleet = view.nodes;
     ensure!(fleet.len() == 1 || args.batch.get() < fleet.len(), "--batch must leave a node running");
-    let mark = args.resume.or(fleet.iter().map(|node| node.incarnation).max()).unwrap_or(0);
     let mut due: Vec<_> = fleet.iter().filter(|node| node.incarnation <= mark).cloned().collect();
     due.retain(|node| args.to.as_ref() != Some(&node.version));
     // Last, so that the role moves once and not at every step.

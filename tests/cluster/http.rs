@@ -211,7 +211,18 @@ async fn the_cluster_and_its_metrics_are_described() {
     );
     let alerts = include_str!("../../docs/alerts.yml");
     let names = alerts.split(|character: char| !character.is_alphanumeric() && character != '_');
+    let store = match cluster.process("store1") {
+        Ok(store) => {
+            Some(send(cluster.client().get(format!("{}/metrics", store.url))).await.expect(200).text)
+        }
+        Err(_) => None,
+    };
     for name in names.filter(|word| word.starts_with("windlass_")) {
+        let Some(metrics) =
+            (if name.starts_with("windlass_store_") { store.as_ref() } else { Some(&metrics) })
+        else {
+            continue;
+        };
         assert!(metrics.contains(&format!("\n{name}")), "an example alert uses the unknown metric {name}");
     }
 }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use reqwest::Method;
 use windlass_harness::Signal;
 
-use crate::support::{Fixture, send};
+use crate::support::{BINARY, Fixture, send};
 
 const DATABASES: usize = 6;
 
@@ -109,6 +109,21 @@ async fn a_roll_restarts_every_process_and_fails_no_request() {
         tokio::join!(roll, join_all((0..4).map(|database| keep_busy(&cluster, database, &done))));
     assert!(progress.contains("[3/3]"), "{progress}");
     assert!(pids().iter().all(|pid| !before.contains(pid)));
+}
+
+#[tokio::test]
+async fn a_local_roll_into_a_broken_binary_costs_one_node_and_the_next_roll_brings_it_back() {
+    let cluster = Fixture::start(3, &["--grace", "0s"]).await;
+    write_round(&cluster, 1).await;
+    let broken = cluster.dir().join("broken");
+    std::fs::write(&broken, "#!/bin/sh\necho windlass cannot start\n").unwrap();
+    std::fs::set_permissions(&broken, std::fs::Permissions::from_mode(0o755)).unwrap();
+    assert!(cluster.typed("upgrade roll --dir . --binary broken").await.failed().contains("cannot start"));
+    assert_eq!(cluster.processes().iter().filter(|process| process.running_pid().is_none()).count(), 1);
+
+    let progress = cluster.command(&["upgrade", "roll", "--dir", ".", "--binary", BINARY], b"").await.ok();
+    assert!(progress.contains("was down") && progress.contains("[2/2]"), "{progress}");
+    assert_rounds(&cluster, 1).await;
 }
 
 #[tokio::test]

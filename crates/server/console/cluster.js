@@ -42,7 +42,10 @@ function showCharts(now) {
   // Traffic began part-way through the first busy step, so its rate would mislead.
   const known = (step) => firstBusy < 0 || step.time > all[firstBusy].time;
   const series = (name, value) => ({ name, points: steps.map((step) => [step.time, known(step) ? value(step) : NaN]) });
-  charts.points.show([series('all nodes', (step) => step.points / CHART_STEP_SECONDS)]);
+  const complete = (step) => step.time - CHART_STEP_SECONDS * 1000 > traffic.completeSince;
+  const rate = (name, wanted) => series(name, (step) => (complete(step) === wanted ? step.points / CHART_STEP_SECONDS : NaN));
+  const partial = rate('without nodes that restarted since', false);
+  charts.points.show([rate('all nodes', true), ...(partial.points.some(([, value]) => value > 0) ? [partial] : [])]);
   for (const kind of ['writes', 'queries']) {
     charts[kind].show([50, 99].map((rank) => series(`p${rank}`, (step) => traffic.percentile(step[kind], rank / 100))));
   }

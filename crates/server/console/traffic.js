@@ -9,7 +9,11 @@ const TIMEOUT_MS = 1500;
 /** By node name: `{seconds, next, memory, reachable}`. A restarted node's earlier seconds stay. */
 export const nodes = new Map();
 
+/** A node's figures start afresh with its process, so totals before this time may lack some. */
+export let completeSince;
+
 export async function refresh(members) {
+  completeSince ??= Math.max(...members.map((node) => Date.parse(node.joined_at)));
   await Promise.all(members.map(async ({ name, url }) => {
     if (!nodes.has(name)) nodes.set(name, { seconds: [], next: 0 });
     const node = nodes.get(name);

@@ -54,7 +54,8 @@ fn forget(catalog: &Catalog, name: String) -> ApiResult<Change> {
 pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
     let UpgradeStatus { committed, supported, newest, blockers, outlook, .. } =
         UpgradeStatus::of(catalog, session.soak);
-    let blockers: Vec<_> = blockers.into_iter().map(|blocker| blocker.name).collect();
+    let mut blockers: Vec<_> = blockers.into_iter().map(|blocker| blocker.name).collect();
+    blockers.sort();
     let rises_at = if let Outlook::RisesAt(time) = outlook { Some(cluster::timestamp(time)) } else { None };
     const FINALIZE: &str = "`windlass upgrade finalize` raises it now.";
     let (outlook, summary) = match outlook {

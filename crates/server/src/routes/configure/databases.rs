@@ -1,6 +1,7 @@
 //! Listing, creating and dropping databases.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
@@ -32,7 +33,7 @@ pub(super) async fn list(
     databases.sort_by_key(|database| &database.name);
     let row = |database: &Arc<Database>| {
         let mut row = json!({"iox::database": database.name, "tables": database.table_count});
-        if let Some(period) = database.retention {
+        if let Some(period) = database.retention.filter(|period| *period != Duration::MAX) {
             row["retention_period"] = Period(period).to_string().into();
         }
         row
