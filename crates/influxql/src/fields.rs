@@ -12,6 +12,8 @@ use crate::condition::{binary, is_numeric};
 use crate::{invalid, text};
 
 const SECOND: i64 = 1_000_000_000;
+/// SQL's limit on the length of an expression admits no more.
+const MAX_COLUMNS: usize = 750;
 const MATH: [&str; 18] = [
     "abs", "acos", "asin", "atan", "atan2", "ceil", "cos", "exp", "floor", "ln", "log10", "log2", "pow",
     "round", "sin", "sqrt", "tan", "log",
@@ -183,7 +185,11 @@ impl<'a> Stages<'a> {
 }
 
 /// The result's columns with their names, after `*` and regular expressions have been expanded.
-pub(crate) fn expand(select: &Select, table: &TableSchema, series_tags: &[&str]) -> Vec<(String, Expr)> {
+pub(crate) fn expand(
+    select: &Select,
+    table: &TableSchema,
+    series_tags: &[&str],
+) -> Result<Vec<(String, Expr)>> {
     let mut columns: Vec<_> = table.columns().filter(|column| !series_tags.contains(&column.name)).collect();
     columns.sort_by_key(|column| column.name);
     let by_name = |name: &str| Expr::Names(Pattern::Name(name.into()));
@@ -214,6 +220,9 @@ pub(crate) fn expand(select: &Select, table: &TableSchema, series_tags: &[&str])
             }
             _ => all.push((name, expr.clone())),
         }
+        if all.len() > MAX_COLUMNS {
+            return Err(invalid(format!("a result can have at most {MAX_COLUMNS} columns")));
+        }
     }
     let mut taken: windlass_base::HashSet<String> =
         series_tags.iter().chain(&["time"]).map(|name| name.to_string()).collect();
@@ -223,7 +232,7 @@ pub(crate) fn expand(select: &Select, table: &TableSchema, series_tags: &[&str])
         *name =
             candidates.find(|candidate| taken.insert(candidate.clone())).expect("the candidates never end");
     }
-    all
+    Ok(all)
 }
 
 fn default_name(expr: &Expr) -> String {

@@ -21,7 +21,7 @@ pub(crate) fn translate(
     let partition =
         if keys.is_empty() { String::new() } else { format!("PARTITION BY {} ", keys.join(", ")) };
     let mut stages = Stages::new(table, select, &partition);
-    let mut columns = expand(select, table, &tags);
+    let mut columns = expand(select, table, &tags)?;
     let distinct = take_distinct(&mut columns);
     let values: Vec<_> =
         columns.iter().map(|(_, expr)| Ok(stages.value(expr)?.sql)).collect::<Result<_>>()?;

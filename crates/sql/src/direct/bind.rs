@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, TableReference};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
@@ -23,6 +24,18 @@ use crate::general::Names;
 use crate::parse::{Survey, fold_case};
 use crate::push::{Constants, Order, Pick, Pusher, Stored, Wanted};
 use crate::table::{SCHEMA, TIME, all_columns, named_schema};
+
+/// Constants are evaluated on the thread that also serves writes, and other functions can take any time.
+const CHEAP_FUNCTIONS: [&str; 8] = [
+    "now",
+    "date_bin",
+    "date_trunc",
+    "get_field",
+    "from_unixtime",
+    "to_timestamp",
+    "to_timestamp_millis",
+    "to_timestamp_nanos",
+];
 
 /// A `SELECT` from one table, with no clause that this route lacks.
 pub(crate) struct Simple<'a> {
@@ -161,7 +174,12 @@ struct Columns<'a> {
 
 impl<'a> Binder<'a> {
     fn expr(&mut self, sql: &ast::Expr) -> Option<Expr> {
-        self.planner.sql_to_expr(sql.clone(), &self.schema, &mut self.context).ok()
+        let expr = self.planner.sql_to_expr(sql.clone(), &self.schema, &mut self.context).ok()?;
+        let is_dear = |part: &Expr| match part {
+            Expr::ScalarFunction(call) => Ok(!CHEAP_FUNCTIONS.contains(&call.name())),
+            other => Ok(matches!(other, Expr::HigherOrderFunction(_))),
+        };
+        (!expr.exists(is_dear).ok()?).then_some(expr)
     }
 
     fn star(&self, options: &WildcardAdditionalOptions) -> Option<Columns<'a>> {

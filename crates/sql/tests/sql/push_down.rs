@@ -50,6 +50,7 @@ async fn buckets_top_lists_and_thresholds() {
         ("SELECT id, time, kw FROM t ORDER BY kw DESC NULLS LAST, id LIMIT 10", "direct", &["by kw DESC"]),
         ("SELECT id, count(*) FROM t WHERE kw > 90 AND \"Rpm\" > 1.5 GROUP BY id", "direct", &["kw Compare(Greater, Float(90.0))", "Rpm Compare(Greater, Integer(1))"]),
         ("SELECT id FROM t GROUP BY id HAVING max(kw) > 90", "general", &["Max(kw)"]),
+        ("SELECT kw FROM t WHERE id = repeat('a', 2)", "general", &["Text(\"aa\")"]),
         ("SELECT DISTINCT id FROM t", "general", &["group_by=[id]"]),
         ("SELECT count(DISTINCT id) FROM t", "general", &["group_by=[id]"]),
     ];
