@@ -12,6 +12,8 @@ mod lexer;
 mod parser;
 mod select;
 mod show;
+#[cfg(test)]
+mod tests;
 mod text;
 
 use std::sync::Arc;
