@@ -1,7 +1,8 @@
 //! The Brightwater mix: preload, offer load on a fixed schedule, check every answer, audit, report.
 //!
 //! Every request has a due time that follows from the seed, and its latency counts from then, retries
-//! included. A stalled cluster therefore shows as latency, never as less load.
+//! included. A stalled cluster therefore shows as latency, never as less load. Only a bounded
+//! number of requests are open at once; later ones wait unbuilt, and that wait is latency too.
 //!
 //! A run can be split into parts, each on its own machine. A part owns every nth sender, with that sender's
 //! devices and the queries about them.
@@ -28,13 +29,16 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use windlass_harness::Cluster;
 
+pub(crate) use self::monitor::segment_bytes;
 use self::recorder::Recorder;
 pub use self::recorder::{Class, Latency, Phase, PhaseKind, Tally};
 pub use self::report::Report;
 use crate::client::{Failure, Nodes};
-use crate::data::{Fleet, Shape};
+use crate::data::{Fleet, Rng, Shape};
 
+/// About the pause after a first failure. It doubles with each further one, up to the longest.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// A request is abandoned this long after it was due.
 const RETRY_LIMIT: Duration = Duration::from_secs(120);
 /// Bodies are made this long before they are due, so that making them is not counted as latency.
@@ -252,7 +256,7 @@ impl Run {
         F: Future<Output = Result<T, Failure>>,
     {
         sleep_until(due).await;
-        let mut ticket = self.recorder.begin(class, due);
+        let (mut ticket, mut pause) = (self.recorder.begin(class, due), RETRY_PAUSE);
         loop {
             let node = self.nodes.pick();
             let outcome = attempt(node).await;
@@ -263,7 +267,9 @@ impl Run {
                     if due.elapsed() > RETRY_LIMIT {
                         return Err(failure);
                     }
-                    sleep(RETRY_PAUSE.max(due.elapsed() / 20)).await;
+                    let jitter = 0.5 + Rng::new(unix_now().as_nanos() as u64, node as u64).unit();
+                    sleep(pause.mul_f64(jitter)).await;
+                    pause = LONGEST_RETRY_PAUSE.min(pause * 2);
                 }
                 outcome => {
                     self.recorder.finish(ticket);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Class, Run};
@@ -24,6 +25,8 @@ const TABLE_WIDE_SECONDS: i64 = 600;
 const LARGE_TABLES: usize = 10;
 /// A part cannot see the other parts' acknowledgements, so its table-wide queries end this far back.
 const OTHER_PARTS_LAG: i64 = 40;
+/// Further queries wait for one of these to end.
+const MAX_OPEN_QUERIES: usize = 512;
 
 enum Query {
     /// `acknowledged` is the sender's progress when the query began.
@@ -58,12 +61,18 @@ impl Run {
             return;
         }
         let mut rng = Rng::new(self.fleet.shape.seed, 1000 + self.args.part as u64);
+        let turns = Arc::new(Semaphore::new(MAX_OPEN_QUERIES));
         for due in
             (0..).map(|n| start + Duration::from_secs_f64(f64::from(n) / rate)).take_while(|due| *due < end)
         {
             sleep_until(due).await;
+            let turn = turns.clone().acquire_owned().await;
             let (class, table, query) = self.draw_query(*rng.pick(&devices), &mut rng);
-            self.tasks.spawn(self.clone().ask(class, table, query, due));
+            let asked = self.clone().ask(class, table, query, due);
+            self.tasks.spawn(async move {
+                asked.await;
+                drop(turn);
+            });
         }
     }
 

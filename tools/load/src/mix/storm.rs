@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Class, Run};
@@ -19,6 +20,8 @@ const RACERS: [usize; 8] = [1, 1, 1, 1, 2, 2, 3, 5];
 /// The share of races that one more writer enters with integers in place of floats.
 const WRONG_TYPE_SHARE: f64 = 0.05;
 const READ_BACK_SHARE: f64 = 0.02;
+/// Further races wait for one of these to end.
+const MAX_OPEN_RACES: usize = 1024;
 
 struct Race {
     number: usize,
@@ -38,6 +41,7 @@ impl Run {
             (Zipf::new(tables), Rng::new(self.fleet.shape.seed, 2), vec![0; tables]);
         let due =
             |number: usize| start + Duration::from_secs_f64((number * columns) as f64 / self.args.storm);
+        let turns = Arc::new(Semaphore::new(MAX_OPEN_RACES));
         for number in (0..).take_while(|&number| due(number) < end) {
             let drawn = zipf.draw(&mut rng);
             let Some(table) =
@@ -52,11 +56,13 @@ impl Run {
             let race = Race { number, table, writers, read_back: rng.chance(READ_BACK_SHARE) };
             if number % self.args.parts == self.args.part {
                 sleep_until(due(number)).await;
+                let turn = turns.clone().acquire_owned().await;
                 let (run, due) = (self.clone(), due(number));
                 self.tasks.spawn(async move {
                     if let Err(error) = run.race(&race, due).await {
                         run.recorder.wrong(format!("storm race {number}: {error:#}"));
                     }
+                    drop(turn);
                 });
             }
         }

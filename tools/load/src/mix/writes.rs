@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
 use super::{Class, LEAD, Run};
@@ -13,16 +14,21 @@ const RESENT_SHARE: f64 = 0.005;
 const CORRECTED_SHARE: f64 = 0.001;
 /// A resend or a correction follows the acknowledgement within this time.
 const FOLLOW_UP: Duration = Duration::from_secs(5);
+/// A sender's open requests cover at most this long, or are one. It is longer than any gate allows.
+const OPEN_SECONDS: i64 = 3;
 
 impl Run {
     pub(super) async fn send_on_schedule(self: Arc<Self>, sender: usize, start: Instant, end: Instant) {
-        let period = Duration::from_secs(self.fleet.senders[sender].period() as u64);
+        let seconds = self.fleet.senders[sender].period();
+        let period = Duration::from_secs(seconds as u64);
+        let turns = Arc::new(Semaphore::new((OPEN_SECONDS / seconds).max(1) as usize));
         let first = start + period.mul_f64(self.rng_for(sender, -1).unit());
         for (batch, due) in
             (0..).map(|batch| (batch, first + period * batch)).take_while(|(_, due)| *due < end)
         {
             sleep_until(due - LEAD).await;
-            self.tasks.spawn(self.clone().send_batch(sender, batch.into(), due));
+            let turn = turns.clone().acquire_owned().await.expect("it is never closed");
+            self.tasks.spawn(self.clone().send_batch(sender, batch.into(), due, turn));
         }
     }
 
@@ -37,7 +43,13 @@ impl Run {
         (if sender.kind == SenderKind::Agent { Body::gzip(&lines) } else { Body::plain(lines) }, written)
     }
 
-    async fn send_batch(self: Arc<Self>, sender: usize, batch: i64, due: Instant) {
+    async fn send_batch(
+        self: Arc<Self>,
+        sender: usize,
+        batch: i64,
+        due: Instant,
+        turn: OwnedSemaphorePermit,
+    ) {
         // Compressing takes milliseconds, which would delay the timers of the task's neighbours.
         let (body, written) = if self.fleet.senders[sender].kind == SenderKind::Agent {
             let run = self.clone();
@@ -52,6 +64,7 @@ impl Run {
         let Some(attempts) = self.deliver(sender, class, due, &body).await else { return };
         self.progress[sender].lock().acknowledge(batch);
         self.recorder.saved(written.points, written.new_columns);
+        drop(turn);
 
         let mut rng = self.rng_for(sender, batch);
         let later = Instant::now() + FOLLOW_UP.mul_f64(rng.unit());

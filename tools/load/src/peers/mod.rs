@@ -18,7 +18,7 @@ use self::target::{Peer, Target};
 use crate::client::Body;
 use crate::data::{PEER_INTERVAL_SECONDS, PeerBatch, PeerData, SECOND};
 use crate::local::ClusterArgs;
-use crate::mix::{Latency, unix_now};
+use crate::mix::{Latency, segment_bytes, unix_now};
 
 const LONE_WRITES: i64 = 200;
 /// A database that acknowledges once a second would otherwise take minutes.
@@ -45,6 +45,9 @@ pub struct PeerArgs {
     /// Also time the queries before compaction. Their CPU time then counts against the settled figure
     #[arg(long)]
     pub fresh_queries: bool,
+    /// Take the stored bytes once they have not shrunk for this long. Replaced files are kept for a while
+    #[arg(long, default_value = "45s", value_parser = humantime::parse_duration)]
+    pub shrink_pause: Duration,
     /// Also start and measure this VictoriaMetrics binary
     #[arg(long)]
     pub victoria_metrics: Option<PathBuf>,
@@ -127,6 +130,7 @@ async fn measure(
         }
     }
     target.settle().await?;
+    let settled_cpu = target.cpu_seconds().zip(cpu_before).map(|(now, before)| now - before);
     note("million points per CPU-second, flushed and compacted", millions_per_cpu(points));
     if with_queries {
         for (name, millis) in queries::time_all(&target, data, args.samples).await? {
@@ -134,7 +138,11 @@ async fn measure(
         }
     }
     note("lone writer p50 ms", Some(lone_writer(&target, data.origin).await?.millis(0.5)));
-    let bytes = target.settled_bytes().await.zip(bytes_before);
+    let cpu_before_wait = target.cpu_seconds();
+    let bytes = target.settled_bytes(args.shrink_pause).await.zip(bytes_before);
+    let with_wait = || Some(points / 1e6 / (settled_cpu? + target.cpu_seconds()? - cpu_before_wait?));
+    note("million points per CPU-second, until space is back", with_wait());
+    note("stored bytes a point, in segments", segment_bytes(&target.nodes).await.map(|bytes| bytes / points));
     note("stored bytes a point, one replica", bytes.map(|(after, before)| (after - before) / points));
     Ok(figures)
 }

@@ -16,8 +16,6 @@ use crate::local::{ClusterArgs, bytes_per_replica, disk_usage, settle};
 const PATIENCE: Duration = Duration::from_secs(600);
 /// A database that uses less of a core than this has finished its background work.
 const IDLE_CORES: f64 = 0.2;
-/// Deleted files may take this long to leave the disk.
-const SHRINK_PAUSE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Dialect {
@@ -138,16 +136,17 @@ impl Target {
         Some(bytes as f64)
     }
 
-    /// The stored bytes once they have stopped shrinking.
-    pub async fn settled_bytes(&self) -> Option<f64> {
-        loop {
-            let before = self.stored_bytes()?;
-            sleep(SHRINK_PAUSE).await;
-            let after = self.stored_bytes()?;
-            if after > before * 0.99 {
-                return Some(after);
+    /// The stored bytes once they have not shrunk for `pause`.
+    pub async fn settled_bytes(&self, pause: Duration) -> Option<f64> {
+        let (mut least, mut since) = (self.stored_bytes()?, Instant::now());
+        while since.elapsed() < pause {
+            sleep(Duration::from_secs(1)).await;
+            let now = self.stored_bytes()?;
+            if now < least * 0.99 {
+                (least, since) = (now, Instant::now());
             }
         }
+        self.stored_bytes()
     }
 
     /// Asks for a flush and a full compaction where there is a way to, then waits until the database is idle.
