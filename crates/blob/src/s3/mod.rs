@@ -44,9 +44,12 @@ const LANE_WIDTH: usize = 16;
 /// The same where one endpoint stands for a whole service, such as S3.
 const SOLE_LANE_WIDTH: usize = 128;
 
-/// Acknowledgements wait for the catalog and the WAL, so those do not queue behind segments or each other.
+/// Every acknowledgement waits for the WAL and the catalog's tail, so those do not queue behind each other,
+/// behind the schema loads of a cold node, or behind segments. Keys with none of these prefixes share a lane.
+const LANES: [&str; 3] = ["catalog/checkpoint/", "catalog/", "wal/"];
+
 fn lane(key: &str) -> usize {
-    ["catalog/", "wal/"].iter().position(|prefix| key.starts_with(prefix)).unwrap_or(2)
+    LANES.iter().position(|prefix| key.starts_with(prefix)).unwrap_or(LANES.len())
 }
 
 /// The unit that `windlass store` places on a group: up to two folders of a key.
@@ -63,7 +66,7 @@ struct Endpoint {
     url: String,
     address: String,
     store: AmazonS3,
-    lanes: [Semaphore; 3],
+    lanes: [Semaphore; LANES.len() + 1],
 }
 
 pub struct S3 {
@@ -112,7 +115,7 @@ impl S3 {
                 url.zip(address).ok_or(format!("--store takes http(s)://HOST:PORT, not {text:?}"))?;
             let url = url.origin().ascii_serialization();
             let store = builder.clone().with_endpoint(&url).build().map_err(|error| describe(&error))?;
-            Ok(Endpoint { url, address, store, lanes: [width; 3].map(Semaphore::new) })
+            Ok(Endpoint { url, address, store, lanes: [width; LANES.len() + 1].map(Semaphore::new) })
         };
         let endpoints = args.endpoints.iter().map(endpoint).collect::<Result<Vec<_>, String>>()?;
         if endpoints.is_empty() {
