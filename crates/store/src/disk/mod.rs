@@ -18,8 +18,8 @@ pub mod writer;
 
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Write};
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
-
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +29,10 @@ use crate::codec::codec;
 
 /// A file is closed once it reaches this size. Space comes back a file at a time.
 pub const FILE_BYTES: u64 = 32 << 20;
+
+/// Written bytes leave the page cache in aligned steps of this size, which no cached page straddles. So a
+/// slow log, such as the catalog's, keeps its recent entries in memory.
+const UNCACHE_STEP: u64 = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FileId {
@@ -120,9 +124,20 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
 }
 
 /// Writes consecutive pieces to a series of new files.
+///
+/// Little of what is written is ever read: WAL only after a crash, and segments from the nodes' own
+/// caches. So synced bytes leave the page cache, and the next writes reuse the same few pages.
 pub struct Appender {
     dir: PathBuf,
-    open: Option<(FileId, File)>,
+    open: Option<Open>,
+}
+
+struct Open {
+    id: FileId,
+    file: File,
+    len: u64,
+    /// Where the bytes that may be in the page cache begin.
+    cached_from: u64,
 }
 
 impl Appender {
@@ -131,24 +146,46 @@ impl Appender {
     }
 
     pub fn append(&mut self, id: FileId, pieces: &[Bytes]) -> io::Result<()> {
-        if self.open.as_ref().is_none_or(|(open, _)| *open != id) {
-            self.sync()?;
-            self.open = Some((id, patiently(|| File::create_new(id.path(&self.dir)))?));
+        if self.open.as_ref().is_none_or(|open| open.id != id) {
+            if let Some(full) = self.open.take() {
+                full.file.sync_data()?;
+                uncache(&full.file, full.cached_from, None);
+            }
+            let file = patiently(|| File::create_new(id.path(&self.dir)))?;
+            self.open = Some(Open { id, file, len: 0, cached_from: 0 });
             sync_dir(&self.dir)?;
         }
-        let (_, file) = self.open.as_mut().expect("opened above");
+        let open = self.open.as_mut().expect("opened above");
         let mut slices: Vec<IoSlice<'_>> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
-            match file.write_vectored(rest)? {
+            match open.file.write_vectored(rest)? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
-                written => IoSlice::advance_slices(&mut rest, written),
+                written => {
+                    IoSlice::advance_slices(&mut rest, written);
+                    open.len += written as u64;
+                }
             }
         }
         Ok(())
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        self.open.as_ref().map_or(Ok(()), |(_, file)| file.sync_data())
+    pub fn sync(&mut self) -> io::Result<()> {
+        let Some(open) = &mut self.open else { return Ok(()) };
+        open.file.sync_data()?;
+        let end = open.len - open.len % UNCACHE_STEP;
+        if let Some(len) = NonZeroU64::new(end - open.cached_from) {
+            uncache(&open.file, open.cached_from, Some(len));
+            open.cached_from = end;
+        }
+        Ok(())
     }
+}
+
+/// Drops synced bytes from the page cache: `len` of them, or all to the end. It is only advice.
+fn uncache(file: &File, from: u64, len: Option<NonZeroU64>) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, from, len, rustix::fs::Advice::DontNeed);
+    #[cfg(not(target_os = "linux"))]
+    let _ = (file, from, len);
 }

@@ -30,6 +30,10 @@ const RECLAIM_EVERY: Duration = Duration::from_secs(2);
 /// the bytes copied for each byte freed, so a file that is 90% full waits nine times as long.
 const SETTLE: Duration = Duration::from_secs(40);
 const SHORTEST_SETTLE: Duration = Duration::from_secs(4);
+/// The longest wait in a group that has been quiet, whose disk has nothing better to do.
+const QUIET_SETTLE: Duration = Duration::from_secs(20);
+/// A group is quiet if its log grew by less than this in the last `ROLL_EVERY`.
+const QUIET_BYTES: u64 = 256 << 10;
 /// Files with less than one part in this many to free are left alone.
 const WORTH_FREEING: u64 = 20;
 
@@ -62,6 +66,9 @@ pub struct Space<'a> {
     repaired: bool,
     /// When the open files were last looked at, and which log file was open then.
     rolled: (Instant, FileId),
+    /// How far the log had been applied then, and whether that was little further than the time before.
+    progress: Position,
+    quiet: bool,
     repair_from: ChunkId,
     scrub_from: ChunkId,
     scrub_at: Instant,
@@ -88,6 +95,8 @@ impl<'a> Space<'a> {
             checkpointed: group.storage.applied.lock().replay_from,
             repaired: false,
             rolled: (Instant::now(), FileId::Log(0)),
+            progress: Position::start_of(FileId::Log(0)),
+            quiet: false,
             repair_from: ChunkId::default(),
             scrub_from: ChunkId::default(),
             scrub_at: Instant::now(),
@@ -226,16 +235,18 @@ impl<'a> Space<'a> {
             size.saturating_sub(live.get(file).copied().unwrap_or(0)) >= ROLL_FOR_BYTES
         };
         let open_log = storage.log.lock().writer.file();
-        let replayed = storage.applied.lock().replay_from.file;
+        let replayed = storage.applied.lock().replay_from;
+        self.quiet = replayed < self.progress.plus(QUIET_BYTES);
         for (file, _) in files.iter().filter(wasteful) {
             if *file == self.pack_tail.file {
                 self.pack_tail = Position::start_of(file.next());
                 *self.packs.lock() = Appender::new(&storage.dir);
-            } else if *file == replayed && open_log == self.rolled.1 {
+            } else if *file == replayed.file && open_log == self.rolled.1 {
                 storage.roll();
             }
         }
         self.rolled = (Instant::now(), open_log);
+        self.progress = storage.applied.lock().replay_from;
     }
 
     /// The files that are worth emptying by copying, up to a few batches' worth.
@@ -255,6 +266,7 @@ impl<'a> Space<'a> {
                 earlier.get(&file).filter(|(before, _)| *before == live).map_or(now, |(_, since)| *since);
             self.shrinking.insert(file, (live, since));
             let wait = SETTLE.mul_f64(live as f64 / (size - live) as f64).max(SHORTEST_SETTLE);
+            let wait = if self.quiet { wait.min(QUIET_SETTLE) } else { wait };
             if now - since >= wait && live <= budget {
                 budget -= live;
                 sparse.push(file);
