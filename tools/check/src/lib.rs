@@ -15,6 +15,7 @@ pub mod observe;
 pub mod recover;
 pub mod rig;
 mod run;
+pub mod upgrade;
 pub mod workload;
 
 pub use run::{CheckArgs, Verdict, check, short_check};

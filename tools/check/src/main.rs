@@ -9,6 +9,7 @@ use windlass_check::judge::Judge;
 use windlass_check::network::{Network, enter_namespace};
 use windlass_check::observe::{ObserveArgs, observe};
 use windlass_check::recover::{self, RecoverArgs};
+use windlass_check::upgrade::{self, UpgradeArgs};
 use windlass_check::{CheckArgs, check, history};
 
 /// Checks Windlass's promises on real processes that fail under load. The exit status is 1 on a violation.
@@ -25,6 +26,8 @@ struct Cli {
 enum Command {
     /// Measure how long clients wait when a process fails
     Recover(Box<RecoverArgs>),
+    /// Upgrade from an earlier release's binary and roll back, amid faults
+    Upgrade(Box<UpgradeArgs>),
     /// Record and judge a running cluster, while somebody else inflicts the faults
     Observe(ObserveArgs),
     /// Judge a saved history again
@@ -50,6 +53,15 @@ fn main() -> Result<ExitCode> {
             let network = network();
             let recovery = runtime()?.block_on(recover::measure(&args, network))?;
             (recovery.passed(), recovery.to_string())
+        }
+        Some(Command::Upgrade(args)) => {
+            let (network, mut passed, mut text) = (network(), true, String::new());
+            for story in runtime()?.block_on(args.stories())? {
+                let verdict = runtime()?.block_on(upgrade::run(&args, story, network))?;
+                passed &= verdict.passed();
+                text += &format!("{story:?}:\n{verdict}\n");
+            }
+            (passed, text)
         }
         Some(Command::Observe(args)) => {
             let findings = runtime()?.block_on(observe(&args))?;

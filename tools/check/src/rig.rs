@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -72,6 +72,18 @@ impl Rig {
 
     pub fn binary(&self, name: &str) -> Result<PathBuf> {
         Ok(self.cluster.process(name)?.argv[self.binary_position()].as_str().into())
+    }
+
+    /// Runs a client command against a node, with that node's own binary. The error is what it printed.
+    pub async fn command(&self, node: &str, arguments: &[&str]) -> Result<()> {
+        let mut command = tokio::process::Command::new(self.binary(node)?);
+        command
+            .args(arguments)
+            .env("WINDLASS_URL", self.cluster.process(node)?.url)
+            .env("WINDLASS_TOKEN", self.cluster.token());
+        let output = command.kill_on_drop(true).output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        Ok(())
     }
 
     fn binary_position(&self) -> usize {

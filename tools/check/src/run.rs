@@ -23,7 +23,7 @@ use crate::rig::Rig;
 use crate::workload::Workload;
 
 /// Makes flushes, compactions, splits and moves frequent under a small load.
-const RESTLESS_FLAGS: &str = "--flush-interval 3s --split-above 40 --balance-interval 2s";
+pub(crate) const RESTLESS_FLAGS: &str = "--flush-interval 3s --split-above 40 --balance-interval 2s";
 /// Among random faults, those that take a minute or more are drawn this much less often.
 const LONG_FAULT_WEIGHT: f64 = 0.4;
 const LONGEST_CALM: Duration = Duration::from_secs(2);

@@ -11,72 +11,99 @@ use reqwest::Method;
 use serde_json::{Value as Json, json};
 use tokio::time::sleep;
 use windlass_load::answer::time_text;
-use windlass_load::client::Row;
+use windlass_load::client::{Body, Failure, Nodes, QUERY_TIMEOUT, Row, send};
+use windlass_load::data::SECOND;
 
 use super::Workload;
-use super::wire::exchange;
-use crate::event::{Answer, Event};
-use crate::keys::time_of;
+use crate::event::Event;
 
-const SERIES: u32 = 4;
-const SLOTS: u32 = 4;
-const ROUNDS_KEPT: usize = 30;
+const SERIES: usize = 4;
+/// Unix seconds. A retention of an hour expires the first two and keeps the last two.
+const TIMES: [i64; 4] = [1_600_000_000, 1_600_000_001, 4_000_000_000, 4_000_000_001];
+const ROUNDS_KEPT: usize = 60;
 /// Around the flush interval of a check, so that an erasure meets both flushed and unflushed rows.
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Erasure {
+pub enum Erasure {
     DropTable,
     DropDatabase,
+    DropField,
+    RenameField,
+    DeleteRows,
+    Retention,
+    RevokeToken,
 }
 
-const ERASURES: [Erasure; 2] = [Erasure::DropTable, Erasure::DropDatabase];
+impl Erasure {
+    /// Those that came with release 0.2.0.
+    pub const GATED: [Self; 5] =
+        [Self::DropField, Self::RenameField, Self::DeleteRows, Self::Retention, Self::RevokeToken];
+
+    /// What a refusal must say, in any case, to name the feature.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::DropTable | Self::DropDatabase | Self::DropField => "drop",
+            Self::RenameField => "renam",
+            Self::DeleteRows => "delet",
+            Self::Retention => "retention",
+            Self::RevokeToken => "token",
+        }
+    }
+}
 
 #[derive(Clone)]
 pub(super) struct Round {
     erasure: Erasure,
+    /// The node that is asked to erase.
+    operator: usize,
     database: String,
     table: String,
-    /// The fields of each (series, slot).
-    model: BTreeMap<(u32, u32), Row>,
+    /// The fields at each series and time.
+    model: BTreeMap<(usize, i64), Row>,
 }
 
 pub(super) type Rounds = VecDeque<Round>;
 
 impl Workload {
     pub(super) async fn erase_in_rounds(&self) {
+        let all = [&[Erasure::DropTable, Erasure::DropDatabase][..], &Erasure::GATED].concat();
         loop {
-            let (erasure, number) = (*self.rng.lock().pick(&ERASURES), self.new_id());
-            let database =
-                if erasure == Erasure::DropDatabase { format!("erase_{number}") } else { "erase".into() };
-            let mut round =
-                Round { erasure, database, table: format!("round_{number}"), model: BTreeMap::new() };
-            let finished = self.play(&mut round).await.is_some();
-            let retired = match finished {
-                true => {
-                    let mut rounds = self.rounds.lock();
-                    rounds.push_back(round);
-                    (rounds.len() > ROUNDS_KEPT).then(|| rounds.pop_front()).flatten()
-                }
-                false => Some(round),
-            };
-            if let Some(round) = retired {
-                self.remove(&round).await;
-            }
+            let erasure = *self.rng.lock().pick(&all);
+            // Faults and the level make many rounds fail, and that is no violation.
+            _ = self.erase_through(self.nodes.pick(), erasure).await;
             self.pause().await;
         }
+    }
+
+    /// Plays one round. The error is the status and text of the request that ended it early.
+    pub async fn erase_through(&self, operator: usize, erasure: Erasure) -> Result<(), String> {
+        let number = self.new_id();
+        let database =
+            if erasure == Erasure::DropDatabase { format!("erase_{number}") } else { "erase".into() };
+        let mut round =
+            Round { erasure, operator, database, table: format!("round_{number}"), model: BTreeMap::new() };
+        let outcome = self.play(&mut round).await;
+        let retired = if outcome.is_ok() {
+            let mut rounds = self.rounds.lock();
+            rounds.push_back(round);
+            (rounds.len() > ROUNDS_KEPT).then(|| rounds.pop_front()).flatten()
+        } else {
+            Some(round)
+        };
+        if let Some(round) = retired {
+            _ = self.remove(&Round { operator: self.nodes.pick(), ..round }).await;
+        }
+        outcome.map_err(|failure| failure.to_string())
     }
 
     /// Compares finished rounds again, for as long as it is polled.
     pub(super) async fn revisit_rounds(&self) {
         loop {
             sleep(Duration::from_millis(250)).await;
-            let round = Some(self.rounds.lock()).filter(|rounds| !rounds.is_empty()).map(|rounds| {
-                // The oldest may be removed while the query runs.
-                rounds[rounds.len() - 1 - self.rng.lock().below(rounds.len().min(ROUNDS_KEPT / 2))].clone()
-            });
-            if let Some(round) = round {
-                self.compare(self.nodes.pick(), &round).await;
+            let round = Some(self.rounds.lock()).filter(|rounds| !rounds.is_empty());
+            if let Some(round) = round.map(|rounds| rounds[self.rng.lock().below(rounds.len())].clone()) {
+                self.compare(self.nodes.pick(), &round, true).await;
             }
         }
     }
@@ -85,65 +112,138 @@ impl Workload {
     pub(super) async fn compare_all_rounds(&self, node: usize) -> bool {
         let (rounds, mut answered) = (self.rounds.lock().clone(), true);
         for round in &rounds {
-            answered &= self.compare(node, round).await;
+            answered &= self.compare(node, round, true).await;
         }
         answered
     }
 
-    async fn play(&self, round: &mut Round) -> Option<()> {
+    async fn play(&self, round: &mut Round) -> Result<(), Failure> {
         self.fill(round, SERIES, json!({ "x": 1, "y": 1 })).await?;
         self.pause().await;
-        self.erase(round).await?;
-        self.compare(self.nodes.pick(), round).await;
-        self.fill(round, SERIES / 2, json!({ "x": "another type" })).await?;
-        self.compare(self.nodes.pick(), round).await;
-        Some(())
+        let erased = self.erase(round).await;
+        // A clear refusal must have changed nothing.
+        if erased.as_ref().err().is_none_or(|failure| matches!(failure.status, Some(400..=503))) {
+            self.compare(self.nodes.pick(), round, false).await;
+        }
+        erased?;
+        let keeps_x =
+            matches!(round.erasure, Erasure::DeleteRows | Erasure::Retention | Erasure::RevokeToken);
+        self.fill(
+            round,
+            SERIES / 2,
+            if keeps_x { json!({ "x": 2 }) } else { json!({ "x": "another type" }) },
+        )
+        .await?;
+        if round.erasure == Erasure::Retention {
+            round.model.retain(|&(_, time), _| time >= TIMES[2]);
+        }
+        self.compare(self.nodes.pick(), round, false).await;
+        Ok(())
     }
 
-    async fn erase(&self, round: &mut Round) -> Option<()> {
+    async fn erase(&self, round: &mut Round) -> Result<(), Failure> {
+        let (db, table) = (&round.database, &round.table);
+        let order = async |method, path: &str, body: Json| {
+            send(self.nodes.request(round.operator, method, path).json(&body).timeout(QUERY_TIMEOUT), 200)
+                .await
+        };
         match round.erasure {
             Erasure::DropTable | Erasure::DropDatabase => {
-                self.remove(round).await?;
-                round.model.clear();
+                self.remove(round).await.map(|()| round.model.clear())?
             }
+            Erasure::DropField => {
+                order(
+                    Method::DELETE,
+                    &format!("/api/v3/configure/field?db={db}&table={table}&field=x"),
+                    json!({}),
+                )
+                .await?;
+                round.model.values_mut().for_each(|fields| drop(fields.remove("x")));
+            }
+            Erasure::RenameField => {
+                let body = json!({ "db": db, "table": table, "field": "x", "new_name": "z" });
+                order(Method::PUT, "/api/v3/configure/field", body).await?;
+                for fields in round.model.values_mut() {
+                    let value = fields.remove("x");
+                    fields.extend(value.map(|value| ("z".into(), value)));
+                }
+            }
+            Erasure::DeleteRows => {
+                let [start, stop] = [TIMES[1], TIMES[3]].map(|time| time_text(time * SECOND) + "Z");
+                let body = json!({ "db": db, "table": table, "start": start, "stop": stop, "tags": { "series": "s1" } });
+                order(Method::POST, "/api/v3/delete", body).await?;
+                round.model.retain(|&(series, time), _| series != 1 || !(TIMES[1]..TIMES[3]).contains(&time));
+            }
+            Erasure::Retention => {
+                let body = json!({ "db": db, "table": table, "retention_period": "1h" });
+                order(Method::PUT, "/api/v3/configure/table", body).await?;
+                round.model.retain(|&(_, time), _| time >= TIMES[2]);
+            }
+            Erasure::RevokeToken => self.issue_and_revoke(round).await?,
         }
-        Some(())
+        Ok(())
     }
 
-    async fn remove(&self, round: &Round) -> Option<()> {
+    /// A token works on any node once it is issued, only for what it allows, and nowhere once it is revoked.
+    async fn issue_and_revoke(&self, round: &Round) -> Result<(), Failure> {
+        let (path, name) = ("/api/v3/configure/token", &round.table);
+        let permissions = json!([{ "resource_names": [round.database], "actions": ["read"] }]);
+        let request = self
+            .nodes
+            .post(round.operator, path)
+            .json(&json!({ "token_name": name, "permissions": permissions }));
+        let issued: Json =
+            serde_json::from_slice(&send(request.timeout(QUERY_TIMEOUT), 201).await?).unwrap_or_default();
+        let holder = Nodes::new(self.nodes.urls.clone(), issued["token"].as_str().unwrap_or_default());
+        let expect = |status: u16, outcome: Result<(), Failure>| match outcome {
+            Err(failure) if !failure.is_final() => {}
+            outcome => self.record_comparison(
+                round,
+                status.into(),
+                outcome.map_or_else(|f| f.status, |()| Some(200)).into(),
+            ),
+        };
+        let (sql, line) = (format!("SELECT * FROM {name}"), Body::plain(format!("{name},series=s9 y=9i")));
+        let read = async || holder.query(self.nodes.pick(), &round.database, &sql).await.map(drop);
+        expect(200, read().await);
+        expect(403, holder.write(self.nodes.pick(), &round.database, &line, QUERY_TIMEOUT).await);
+        let revoke = self.nodes.request(round.operator, Method::DELETE, &format!("{path}?token_name={name}"));
+        send(revoke.timeout(QUERY_TIMEOUT), 200).await?;
+        expect(401, read().await);
+        Ok(())
+    }
+
+    async fn remove(&self, round: &Round) -> Result<(), Failure> {
         let path = match round.erasure {
             Erasure::DropDatabase => format!("/api/v3/configure/database?db={}", round.database),
             _ => format!("/api/v3/configure/table?db={}&table={}", round.database, round.table),
         };
-        self.configure(Method::DELETE, &path).await
+        send(self.nodes.request(round.operator, Method::DELETE, &path).timeout(QUERY_TIMEOUT), 200)
+            .await
+            .map(drop)
     }
 
-    async fn configure(&self, method: Method, path: &str) -> Option<()> {
-        let (answer, _) = exchange(self.nodes.request(self.nodes.pick(), method, path)).await.ok()?;
-        matches!(answer, Answer::Status { code: 200..300, .. }).then_some(())
-    }
-
-    /// Writes `fields` at every slot of the first few series.
-    async fn fill(&self, round: &mut Round, series: u32, fields: Json) -> Option<()> {
+    /// Writes `fields` at every time of the first few series.
+    async fn fill(&self, round: &mut Round, series: usize, fields: Json) -> Result<(), Failure> {
         let fields = fields.as_object().expect("fields have names");
         let spell = |(name, value): (&String, &Json)| {
             format!("{name}={value}{}", if value.is_i64() { "i" } else { "" })
         };
         let (text, mut body) = (fields.iter().map(spell).collect::<Vec<_>>().join(","), String::new());
-        for (series, slot) in (0..series).flat_map(|series| (0..SLOTS).map(move |slot| (series, slot))) {
-            body += &format!("{},series=s{series} {text} {}\n", round.table, time_of(slot));
-            round.model.entry((series, slot)).or_default().extend(fields.clone());
+        for (series, time) in (0..series).flat_map(|series| TIMES.map(|time| (series, time))) {
+            body += &format!("{},series=s{series} {text} {}\n", round.table, time * SECOND);
+            round.model.entry((series, time)).or_default().extend(fields.clone());
         }
-        let path = format!("/api/v3/write_lp?db={}&precision=ns", round.database);
-        let (answer, _) = exchange(self.nodes.post(self.nodes.pick(), &path).body(body)).await.ok()?;
-        if let Answer::Status { code: 400..500, text, .. } = &answer {
-            self.record_comparison(round, "a write that is accepted".into(), text.as_str().into());
+        let written =
+            self.nodes.write(self.nodes.pick(), &round.database, &Body::plain(body), QUERY_TIMEOUT).await;
+        if let Some(refusal) = written.as_ref().err().filter(|failure| failure.is_final()) {
+            self.record_comparison(round, "a write that is accepted".into(), refusal.to_string().into());
         }
-        super::is_saved(&answer).then_some(())
+        written
     }
 
-    /// Returns whether the query was answered.
-    async fn compare(&self, node: usize, round: &Round) -> bool {
+    /// Returns whether the query was answered. A `finished` round may be retired while the query runs.
+    async fn compare(&self, node: usize, round: &Round, finished: bool) -> bool {
         let sql = format!("SELECT * FROM {} ORDER BY series, time", round.table);
         let actual = match self.nodes.query(node, &round.database, &sql).await {
             Ok(body) => serde_json::from_slice(&body).unwrap_or_default(),
@@ -151,8 +251,8 @@ impl Workload {
             Err(failure) if failure.is_final() => failure.detail.into(),
             Err(_) => return false,
         };
-        let row = |(&(series, slot), fields): (&(u32, u32), &Row)| {
-            let keys = [("series", format!("s{series}")), ("time", time_text(time_of(slot)))];
+        let row = |(&(series, time), fields): (&(usize, i64), &Row)| {
+            let keys = [("series", format!("s{series}")), ("time", time_text(time * SECOND))];
             Json::Object(
                 keys.into_iter()
                     .map(|(name, cell)| (name.into(), cell.into()))
@@ -160,7 +260,9 @@ impl Workload {
                     .collect(),
             )
         };
-        self.record_comparison(round, round.model.iter().map(row).collect(), actual);
+        if !finished || self.rounds.lock().iter().any(|kept| kept.table == round.table) {
+            self.record_comparison(round, round.model.iter().map(row).collect(), actual);
+        }
         true
     }
 

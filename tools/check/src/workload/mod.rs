@@ -18,6 +18,7 @@ use windlass_load::answer::time_text;
 use windlass_load::client::{Nodes, rows, send};
 use windlass_load::data::Rng;
 
+pub use self::erase::Erasure;
 use self::wire::{exchange, line_text, parse_rows};
 use crate::event::{Answer, Call, Event, Line, LineId, Outcome, View};
 use crate::history::History;

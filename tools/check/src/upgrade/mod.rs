@@ -1,0 +1,306 @@
+//! Upgrades between two true binaries, under the same load and the same judge as every other fault.
+//!
+//! The level rises only once in a cluster's life, so each way of raising it is a story of its own.
+
+mod features;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::time::{sleep, timeout};
+use windlass_harness::{Cluster, Options};
+use windlass_load::client::{Nodes, send};
+
+use self::features::LEVEL_WITHOUT_FEATURES;
+use crate::event::{Promise, View};
+use crate::faults::{Driver, Fault};
+use crate::network::Network;
+use crate::rig::{Harm, Rig};
+use crate::run::{CheckArgs, RESTLESS_FLAGS, Verdict, check_with};
+
+const SOAK: Duration = Duration::from_secs(3);
+/// Long enough for a raise that is wrongly automatic to have happened.
+const WATCH: Duration = Duration::from_secs(10);
+const EXIT_WITHIN: Duration = Duration::from_secs(30);
+const MOST_RACES: u32 = 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Story {
+    /// A lone canary; then forward, back and forward again amid faults; then the level rises by itself
+    Roll,
+    /// The level is raised while an old node is paused for 90 s
+    Stale,
+    /// An old node starts at the moment of the raise
+    Race,
+    /// Forward and back amid faults, for two binaries of the same level
+    SameLevel,
+}
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct UpgradeArgs {
+    /// The binary of the earlier release; --binary is the later one
+    #[arg(long)]
+    pub from: PathBuf,
+    /// [default: all that suit the two binaries' levels]
+    #[arg(long, value_delimiter = ',')]
+    pub stories: Vec<Story>,
+    /// Random faults at each stage of the roll
+    #[arg(long, default_value_t = 3)]
+    pub faults_per_stage: usize,
+    #[command(flatten)]
+    pub check: CheckArgs,
+}
+
+impl UpgradeArgs {
+    pub async fn stories(&self) -> Result<Vec<Story>> {
+        if !self.stories.is_empty() {
+            return Ok(self.stories.clone());
+        }
+        let same = level_of(&self.from).await? == level_of(&self.check.cluster.binary()?).await?;
+        Ok(if same { vec![Story::SameLevel] } else { vec![Story::Roll, Story::Stale, Story::Race] })
+    }
+}
+
+/// The level at which a binary founds a cluster.
+async fn level_of(binary: &Path) -> Result<u64> {
+    let cluster =
+        Cluster::start(Options { nodes: 1, store_nodes: 1, ..Options::new(binary.canonicalize()?) }).await?;
+    let view = send(Nodes::new(cluster.urls(), cluster.token()).get(0, "/api/cluster"), 200).await?;
+    Ok(serde_json::from_slice::<View>(&view)?.committed_level)
+}
+
+pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> Result<Verdict> {
+    let (old, new) = (args.from.canonicalize().context("no binary at --from")?, args.check.cluster.binary()?);
+    let mut check = args.check.clone();
+    check.cluster.binary = Some(old.clone());
+    check.cluster.dir = check.cluster.dir.map(|dir| dir.join(format!("{story:?}").to_lowercase()));
+    let flags = Some(&*check.cluster.serve_flags).filter(|flags| !flags.is_empty()).unwrap_or(RESTLESS_FLAGS);
+    check.cluster.serve_flags = format!("{flags} --soak {}s", SOAK.as_secs());
+    check_with(&check, network, async |driver| {
+        let old_level = driver.view().await?.committed_level;
+        let mut upgrade = Upgrade { driver, args, old, new, old_level };
+        match story {
+            Story::Roll => upgrade.roll_story().await?,
+            Story::Stale => upgrade.stale_story().await?,
+            Story::Race => upgrade.race_story().await?,
+            Story::SameLevel => return upgrade.same_level_story().await,
+        }
+        upgrade.old_binary_is_refused().await
+    })
+    .await
+}
+
+struct Upgrade<'a> {
+    driver: &'a mut Driver,
+    args: &'a UpgradeArgs,
+    old: PathBuf,
+    new: PathBuf,
+    old_level: u64,
+}
+
+impl Upgrade<'_> {
+    async fn roll_story(&mut self) -> Result<()> {
+        let (old, new) = (self.old.clone(), self.new.clone());
+        let canary = self.lone_canary().await?;
+        order(self.driver, "hold").await?;
+        self.while_mixed(&canary).await?;
+
+        self.roll(&new).await?;
+        self.level_must_stay().await?;
+        self.roll(&old).await?;
+        // Old nodes alone now write checkpoints, and start cold from those of either release.
+        self.driver.strike(Fault::KillAll).await?;
+        self.roll(&new).await?;
+        features::expect_description(self.driver).await?;
+
+        order(self.driver, "resume").await?;
+        let risen = async || self.driver.view().await.is_ok_and(|view| view.committed_level > self.old_level);
+        Rig::until(EXIT_WITHIN, risen).await.context("the level did not rise after the soak time")?;
+        features::use_all(self.driver, &self.driver.rig.nodes).await?;
+        self.faults().await
+    }
+
+    async fn same_level_story(&mut self) -> Result<()> {
+        self.roll(&self.new.clone()).await?;
+        self.roll(&self.old.clone()).await
+    }
+
+    /// One new node outlives all the old ones. It must not lock them out. Returns its name.
+    async fn lone_canary(&mut self) -> Result<String> {
+        let (canary, others) = self.one_and_the_rest();
+        self.switch(&canary, &self.new).await?;
+        self.driver
+            .inflict("LoneCanary", &others.iter().cloned().map(Harm::Kill).collect::<Vec<_>>())
+            .await?;
+        self.driver.expect_survivors(&others).await;
+        self.level_must_stay().await?;
+        self.driver.recover().await?;
+        Ok(canary)
+    }
+
+    async fn while_mixed(&mut self, canary: &str) -> Result<()> {
+        // The canary has been coordinator since it was alone. This hands the role to an old node.
+        self.driver.restart(canary).await?;
+        let view = self.driver.view().await?;
+        let laggard = view.nodes.iter().find(|node| node.name != canary).context("no old node")?;
+        match order(self.driver, "finalize").await {
+            Err(refusal) if format!("{refusal:#}").contains(&laggard.name) => {}
+            outcome => self.broken(format!(
+                "finalizing a mixed cluster should fail and name the old nodes: {outcome:?}"
+            )),
+        }
+        let canary = self.driver.rig.node_number(canary).context("no such node")?;
+        if self.old_level == LEVEL_WITHOUT_FEATURES {
+            features::expect_refusals(self.driver, canary, &laggard.name).await;
+        }
+        features::describe(self.driver, canary).await
+    }
+
+    async fn stale_story(&mut self) -> Result<()> {
+        order(self.driver, "hold").await?;
+
+        let (laggard, others) = self.one_and_the_rest();
+        for node in &others {
+            self.switch(node, &self.new).await?;
+        }
+        let raise = async |driver: &mut Driver| {
+            let raised = Rig::until(EXIT_WITHIN, async || order(driver, "finalize").await.is_ok()).await;
+            raised.context("cannot finalize without the paused node")?;
+            features::use_all(driver, &others).await
+        };
+        self.driver.stale(&laggard, raise).await?;
+        self.driver.rig.release()?;
+        self.expect_exit(&laggard).await
+    }
+
+    /// Either the old node joins and the raise is refused, or the level rises and the node exits.
+    async fn race_story(&mut self) -> Result<()> {
+        order(self.driver, "hold").await?;
+        let (laggard, others) = self.one_and_the_rest();
+        for node in &others {
+            self.switch(node, &self.new).await?;
+        }
+        // The order starts ever earlier, so that the last two races straddle the join.
+        let mut delay = Duration::from_millis(400);
+        for _ in 0..MOST_RACES {
+            let cluster = &self.driver.rig.cluster;
+            cluster.drain(&laggard).await?;
+            cluster.spawn(&laggard)?;
+            sleep(delay).await;
+            let raised = order(self.driver, "finalize").await;
+            self.driver
+                .workload
+                .history
+                .note(format!("finalize {delay:.0?} after {laggard} starts: {}", raised.is_ok()));
+            if self.driver.view().await?.committed_level > self.old_level {
+                return self.expect_exit(&laggard).await;
+            }
+            cluster.wait_ready(&laggard).await?;
+            delay = delay.mul_f64(0.6);
+        }
+        self.driver.rig.cluster.drain(&laggard).await?;
+        order(self.driver, "finalize").await?;
+        self.driver.rig.cluster.spawn(&laggard)?;
+        self.expect_exit(&laggard).await
+    }
+
+    async fn old_binary_is_refused(&mut self) -> Result<()> {
+        let (node, _) = self.one_and_the_rest();
+        self.driver.workload.history.note(format!("start {node} on the old binary after the raise"));
+        self.driver.rig.cluster.drain(&node).await?;
+        self.driver.rig.set_binary(&node, &self.old)?;
+        self.driver.rig.cluster.spawn(&node)?;
+        self.expect_exit(&node).await
+    }
+
+    /// The old node must exit with a failure and name both levels. It is then started on the new binary.
+    async fn expect_exit(&self, node: &str) -> Result<()> {
+        let cluster = &self.driver.rig.cluster;
+        timeout(EXIT_WITHIN, cluster.wait_exit(node))
+            .await
+            .with_context(|| format!("{node} runs on below the level"))??;
+        let (log, level) = (cluster.process(node)?.log_tail(), self.driver.view().await?.committed_level);
+        // From the word on, as the line starts with a time.
+        let names = |line: &str, level| {
+            line.split_once("level").is_some_and(|(_, rest)| numbers(rest).any(|n| n == level))
+        };
+        let explained = log.lines().any(|line| names(line, level) && names(line, self.old_level));
+        if !explained || cluster.exit_status(node).is_none_or(|status| status.success()) {
+            self.broken(format!(
+                "{node} should fail and name the levels {} and {level}. {log}",
+                self.old_level
+            ));
+        }
+        self.driver.rig.set_binary(node, &self.new)?;
+        self.driver.recover().await
+    }
+
+    /// Restarts nodes and store processes into `binary` in random order, with faults halfway and at the end.
+    async fn roll(&mut self, binary: &Path) -> Result<()> {
+        let rig = &self.driver.rig;
+        let mut names: Vec<String> =
+            rig.cluster.processes().into_iter().map(|process| process.name).collect();
+        names.retain(|name| rig.binary(name).is_ok_and(|current| current != binary));
+        self.driver.rng.shuffle(&mut names);
+        for half in names.chunks(names.len().div_ceil(2)) {
+            for name in half {
+                self.switch(name, binary).await?;
+            }
+            self.faults().await?;
+        }
+        Ok(())
+    }
+
+    async fn switch(&self, name: &str, binary: &Path) -> Result<()> {
+        self.driver.workload.history.note(format!("{name} is to run {}", binary.display()));
+        self.driver.rig.set_binary(name, binary)?;
+        self.driver.restart(name).await
+    }
+
+    async fn faults(&mut self) -> Result<()> {
+        let mut faults = self.args.check.possible_faults(self.driver);
+        faults
+            .retain(|fault| !fault.is_long() && !matches!(fault, Fault::WrongBucket | Fault::EmptiedBucket));
+        for _ in 0..self.args.faults_per_stage {
+            let fault = *self.driver.rng.pick(&faults);
+            self.driver.strike(fault).await?;
+        }
+        Ok(())
+    }
+
+    async fn level_must_stay(&self) -> Result<()> {
+        sleep(WATCH).await;
+        let view = self.driver.view().await?;
+        ensure!(
+            view.nodes.iter().any(|node| node.level > self.old_level),
+            "the two binaries have the same level"
+        );
+        ensure!(
+            view.committed_level == self.old_level,
+            "the level rose by itself to {}",
+            view.committed_level
+        );
+        Ok(())
+    }
+
+    fn one_and_the_rest(&mut self) -> (String, Vec<String>) {
+        let mut nodes = self.driver.rig.nodes.clone();
+        self.driver.rng.shuffle(&mut nodes);
+        (nodes.remove(0), nodes)
+    }
+
+    fn broken(&self, what: String) {
+        self.driver.workload.history.broken(Promise::P3, what);
+    }
+}
+
+fn numbers(text: &str) -> impl Iterator<Item = u64> {
+    text.split(|c: char| !c.is_ascii_digit()).filter_map(|digits| digits.parse().ok())
+}
+
+/// Runs `windlass upgrade ACTION` against a ready node, with that node's own binary.
+async fn order(driver: &Driver, action: &str) -> Result<()> {
+    let node = driver.workload.nodes.pick();
+    driver.rig.command(&driver.rig.nodes[node], &["upgrade", action]).await
+}
