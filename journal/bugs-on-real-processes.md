@@ -9,3 +9,4 @@
 | Mistake | How it showed | Fix |
 |---|---|---|
 | The recovery benchmark counted four errors at "healthy" nodes. | All four were at the victim. A request that began in one trial kept that trial's victim when the next began in the same millisecond. | A second of calm between trials. |
+| The upgrade stories reported that an old node "ended by itself". | The exit was the one that the story demands, and the general rule against exits then counted it. | The story checks the exit and its message, and starts the new binary before the general rule looks. |

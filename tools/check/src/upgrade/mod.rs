@@ -233,6 +233,7 @@ impl Upgrade<'_> {
             ));
         }
         self.driver.rig.set_binary(node, &self.new)?;
+        cluster.spawn(node)?;
         self.driver.recover().await
     }
 
