@@ -72,6 +72,11 @@ class Cluster:
         parameters = urlencode({"db": db, "q": query, "format": format})
         return self.call("GET", f"/api/v3/query_sql?{parameters}")
 
+    def configure(self, method: str, target: str, **document: object) -> Reply:
+        reply = self.call(method, target, json.dumps(document).encode())
+        assert reply.status < 300, reply.body
+        return reply
+
     def on_every_node(self, target: str) -> None:
         for url in self.urls:
             reply = self.call("POST", target, url=url)

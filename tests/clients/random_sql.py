@@ -99,6 +99,25 @@ class Generator:
         )
         return f"t{''.join(r.sample(tags, len(tags)))} {fields} {key[3]}"
 
+    def delete(self, tag: str, value: str) -> dict[str, object]:
+        """Deletes rows with this tag in some range of time, and returns the request."""
+        first = self.random.randrange(STEPS // 2)
+        steps = (first, first + self.random.randrange(1, STEPS))
+        start, stop = (START_NS + step * STEP_S * SECOND for step in steps)
+        for key in list(self.rows):
+            if key[TAGS.index(tag)] == value and start <= key[3] < stop:
+                del self.rows[key]
+        ends = [
+            datetime.fromtimestamp(end // SECOND, UTC).isoformat()
+            for end in (start, stop)
+        ]
+        return {"table": "t", "start": ends[0], "stop": ends[1], "tags": {tag: value}}
+
+    def drop(self, field: str) -> None:
+        for values in self.rows.values():
+            values.pop(field, None)
+        self.rows = {key: values for key, values in self.rows.items() if values}
+
     def device(self) -> str:
         return f"'d{int((DEVICES + 1) * self.random.random() ** 2):02}'"
 

@@ -1,7 +1,8 @@
 """Random queries get DuckDB's answers, wherever the data lies.
 
-The table is overwritten at random while it is flushed, compacted, split among nodes and
-given a new tag. WINDLASS_SEEDS and WINDLASS_QUERIES make the run longer.
+The table is overwritten at random while it is flushed, compacted, split among nodes,
+given a new tag, and loses rows and a field.
+WINDLASS_SEEDS and WINDLASS_QUERIES make the run longer.
 """
 
 import io
@@ -19,7 +20,7 @@ from local_cluster import TIMEOUT_S, Cluster
 from random_sql import FIELDS, TAGS, Generator
 
 SEEDS = int(os.environ.get("WINDLASS_SEEDS", "1"))
-QUERIES = int(os.environ.get("WINDLASS_QUERIES", "120"))
+QUERIES = int(os.environ.get("WINDLASS_QUERIES", "100"))
 # Shards whose range begins inside a table, and so share it with another.
 SPLITS = "SELECT count(*) AS n FROM system.shards WHERE range_start NOT LIKE '%:0000000000000000'"
 
@@ -88,3 +89,19 @@ def test_answers_match_duckdb(cluster: Cluster, db: str, seed: int) -> None:
 
     cluster.write(db, generator.lines(500, phases=True))
     compare(cluster, db, generator, "overwritten after compaction")
+
+    for tag, value in [("id", "d00"), ("site", "north"), ("phase", "L1")]:
+        cluster.configure(
+            "POST", "/api/v3/delete", db=db, **generator.delete(tag, value)
+        )
+        cluster.write(db, generator.lines(200, phases=True))
+    compare(cluster, db, generator, "rows deleted and written again")
+
+    cluster.configure("DELETE", f"/api/v3/configure/field?db={db}&table=t&field=kw")
+    generator.drop("kw")
+    cluster.write(db, generator.lines(500, phases=True))
+    compare(cluster, db, generator, "a field dropped and written again")
+
+    cluster.on_every_node("/api/node/flush")
+    cluster.on_every_node("/api/node/compact")
+    compare(cluster, db, generator, "compacted after deletes")

@@ -1,6 +1,7 @@
 """InfluxDB's client libraries, with their default settings."""
 # mypy: allow-untyped-calls, disable-error-code="attr-defined"
 
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -54,6 +55,26 @@ def test_influxdb3_python_errors(cluster: Cluster, farm: str) -> None:
             pytest.raises(Exception, match=cause),
         ):
             client.query(sql)
+
+
+def test_a_scoped_token_reads_only_its_database(cluster: Cluster, farm: str) -> None:
+    other = f"{farm}_other"
+    cluster.write(other, "secret v=1")
+    grant = {"resource_type": "db", "resource_names": [farm], "actions": ["read"]}
+    made = cluster.configure(
+        "POST", "/api/v3/configure/token", token_name=farm, permissions=[grant]
+    )
+    token = json.loads(made.body)["token"]
+    with client3(cluster, farm, token) as client:
+        assert client.query("SELECT * FROM turbine").num_rows == 8
+        for query, options in [
+            ("SELECT * FROM secret", {"database": other}),
+            ("SELECT * FROM information_schema.tables", {"database": other}),
+            (f"SELECT * FROM {other}..secret", {"language": "influxql"}),
+            (f"SHOW MEASUREMENTS ON {other}", {"language": "influxql"}),
+        ]:
+            with pytest.raises(Exception, match="(?i)unauthorized|denied"):
+                client.query(query, **options)
 
 
 def test_javascript_client(cluster: Cluster, db: str) -> None:

@@ -43,6 +43,43 @@ def test_system_tables(cluster: Cluster, farm: str) -> None:
     ]
 
 
+def test_information_schema_follows_changes(cluster: Cluster, farm: str) -> None:
+    table = {"db": farm, "table": "turbine"}
+    cluster.configure(
+        "PUT", "/api/v3/configure/description", **table, description="SCADA"
+    )
+    cluster.configure(
+        "PUT", "/api/v3/configure/description", **table, column="kw", unit="kW"
+    )
+    cluster.configure(
+        "PUT", "/api/v3/configure/table", **table, retention_period="36500d"
+    )
+    cluster.configure(
+        "PUT", "/api/v3/configure/field", **table, field="kw", new_name="power"
+    )
+    cluster.configure(
+        "DELETE", f"/api/v3/configure/field?db={farm}&table=turbine&field=state"
+    )
+    tables = "SELECT description, retention_seconds FROM information_schema.tables WHERE table_schema = 'iox'"
+    assert cluster.sql(farm, tables).json() == [
+        {"description": "SCADA", "retention_seconds": 36500 * 86400}
+    ]
+    units = {
+        row["column_name"]: row.get("unit")
+        for row in cluster.sql(farm, "DESCRIBE turbine").json()
+    }
+    assert units == {
+        "Starts": None,
+        "brake": None,
+        "id": None,
+        "power": "kW",
+        "time": None,
+    }
+    assert cluster.sql(farm, "SELECT max(power) AS peak FROM turbine").json() == [
+        {"peak": 203}
+    ]
+
+
 def wait_until_running(cluster: Cluster, db: str, url: str, count: int) -> None:
     """Waits until a node runs `count` queries besides the one that asks."""
     parameters = urlencode({"db": db, "q": "SELECT id FROM system.queries"})
