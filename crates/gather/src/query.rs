@@ -14,7 +14,7 @@ use windlass_base::{DatabaseId, Env, HashMap, Sequence, TableId};
 use windlass_catalog::{Catalog, Directory, Member, Shard, TableSchema};
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
-use windlass_scan::{Frame, Scan};
+use windlass_scan::{Frame, Scan, TimeRange};
 
 use crate::Error;
 use crate::cursor::{Cursor, REPLY_PATIENCE, Setback};
@@ -101,6 +101,17 @@ impl Reader {
         }
         result.set(MaybeDone::Gone);
         Ok(attempt(self.query(tail)).await)
+    }
+
+    /// Returns once every owner of a table's shards knows the catalog's tail, and no earlier owner's WAL can
+    /// grow. Call it before acknowledging the drop or renaming of a field: an owner that had not heard could
+    /// still log a line sent afterwards under the old IDs, and a replay would show that line in part.
+    pub async fn announce(&self, database: DatabaseId, table: TableId) -> Result<(), Error> {
+        let nothing = Scan { time: TimeRange::EMPTY, ..Scan::rows(table, Vec::new()) };
+        match self.begin().await?.scan(database, nothing).await {
+            Ok(_) | Err(Error::Dropped) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     fn query(&self, catalog: Arc<Catalog>) -> Query {

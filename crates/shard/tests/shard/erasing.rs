@@ -146,3 +146,19 @@ async fn lifting_a_retention_brings_nothing_back_but_lets_old_times_be_written()
     pass(120).await;
     assert_eq!(stored_points(&a), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn once_a_drop_is_announced_no_owner_logs_the_old_ids() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let stale = cluster.batch(table, &cluster.shard(table), &[(1, 1, 1)]);
+    cluster.deafen(&a).await;
+    cluster
+        .commit(Change::DropField { database: table.database, table: table.id, column: ColumnId(1) })
+        .await;
+    assert!(cluster.reader().announce(table.database, table.id).await.is_err());
+    cluster.undeafen(&a);
+    cluster.reader().announce(table.database, table.id).await.unwrap();
+    assert_eq!(cluster.send(&a, &stale).await.unwrap(), Verdict::Refused(Cause::Stale));
+}
