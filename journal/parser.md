@@ -21,7 +21,8 @@ is that they disagree, so every test line goes through both and through `skip_li
 
 `cargo run --release -p windlass-line --example parse_speed`, million points a second on one core. The machine was
 heavily shared, and whole runs varied by a factor of two. So these figures are the sum of each request's fastest time
-in 21 runs, which repeats to about 3%.
+in 21 runs. That repeats to about 5%, except with 80,000 tables, where the neighbours' use of memory moved the final
+version between 33 and 45. Versions were compared side by side.
 
 | Version | Mix | Peers' data, 10 tables | Peers' data, 80,000 tables |
 |---|---|---|---|
@@ -43,6 +44,9 @@ of misses before the layout's arrays are known (bucket, name, layout); the machi
 
 The mix is slower than the peers' data because its types change from field to field, which mispredicts a branch, and
 because a tenth of its values are 17-digit floats.
+
+Other shapes of the peers' data, in the final version: escaped names 87, one line a request 74, shuffled fields 41,
+a third of fields omitted 37, all strings 38. A wrong guess costs a mispredicted branch and a hash lookup.
 
 ## Decisions
 

@@ -63,7 +63,7 @@ impl Sim {
     pub async fn read(&self, node: NodeId, table: Table) -> Result<Contents, Error> {
         let start = self.tick();
         tracing::info!(target: "sim", "query {start} to node {node}: {table}");
-        let (grouped, overlapped) = (self.world.chance(0.3), self.world.chance(0.7));
+        let (grouped, overlapped) = (self.world.chance(0.5), self.world.chance(0.7));
         let ask = async move |session: Arc<Session>| match overlapped {
             true => session.reader.read(|query| select(query, table, grouped)).await?,
             false => select(session.reader.begin().await?, table, grouped).await,
@@ -128,6 +128,7 @@ async fn remove(session: Arc<Session>, table: Table, what: Target, nonce: u64) -
         return Ok(());
     };
     let schema = log.table(database, table.name).await?;
+    let of_field = matches!(what, Target::Field(_) | Target::FieldName(_));
     let change = || {
         let table = || Some(schema.as_ref()?.id);
         let column = |name: &str| Some(schema.as_ref()?.column(name)?.id);
@@ -149,10 +150,14 @@ async fn remove(session: Arc<Session>, table: Table, what: Target, nonce: u64) -
             }
         })
     };
-    match change() {
-        Some(change) => log.commit(change).await.map(drop),
-        None => Ok(()),
+    if let Some(change) = change() {
+        log.commit(change).await?;
     }
+    if let Some(schema) = schema.filter(|_| of_field) {
+        let announced = session.reader.announce(database, schema.id).await;
+        announced.map_err(|error| LogError::Unavailable(error.to_string()))?;
+    }
+    Ok(())
 }
 
 /// `SELECT *`, planned as the SQL engine plans it. If `grouped`, the same rows come by way of partial

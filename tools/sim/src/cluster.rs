@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use tokio::time::sleep;
-use windlass_base::Level;
+use windlass_base::{Env, Level};
 use windlass_blob::Bucket;
 use windlass_catalog::{Catalog, SUPPORTED_LEVEL};
 use windlass_node::{Node, NodeConfig, Session};
@@ -28,6 +28,8 @@ pub struct Sim {
     /// What nodes started from now on are given, apart from their names and levels.
     pub config: Arc<Mutex<NodeConfig>>,
     catalogs: Arc<Catalogs>,
+    /// Of every process that ever ran.
+    envs: Arc<Mutex<Vec<Env>>>,
     instances: Arc<Mutex<BTreeMap<NodeId, Instance>>>,
 }
 
@@ -49,6 +51,7 @@ impl Sim {
             history: Arc::default(),
             config: Arc::new(Mutex::new(config)),
             catalogs: Arc::default(),
+            envs: Arc::default(),
             instances: Arc::default(),
         }
     }
@@ -65,6 +68,7 @@ impl Sim {
         let mut config = self.config.lock().clone();
         (config.name, config.version, config.log.level) = (Self::name(id), format!("level-{level}"), level);
         let process = Process::new(&self.world, id);
+        self.envs.lock().push(process.env.clone());
         let bucket = Bucket::new(&process.env, self.world.backend(id));
         let node = Node::start(&process.env, bucket, self.world.network(id), config);
         let instance = Instance { process, node, level, requests: Arc::default() };
@@ -150,6 +154,20 @@ impl Sim {
         let work = work(instance.node.session()?);
         let task = instance.process.env.spawn(async move { (work.await, request).0 });
         task.await.ok()
+    }
+
+    /// The sum of one counter over every process so far.
+    pub fn count(&self, counter: &'static str) -> u64 {
+        self.envs.lock().iter().map(|env| env.metrics().counter(counter, "").get()).sum()
+    }
+
+    /// P3 for formats: nothing was stored that a binary of the committed level could not read.
+    pub(crate) fn check_formats(&self) {
+        if let Some((catalog, (needed, key))) = self.catalogs.newest().zip(self.world.store.newest_format())
+            && needed > catalog.level()
+        {
+            self.world.violate(format_args!("P3: {key} needs level {needed}, above the committed level"));
+        }
     }
 
     pub(crate) fn dismantle(&self) {

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use windlass_base::TableId;
 use windlass_catalog::{BASE_LEVEL, Change, Position, SUPPORTED_LEVEL, Shard};
 use windlass_peer::Service;
 
 use crate::Sim;
+use crate::workload::{FLEETING, LASTING};
 use crate::world::{Moment, NodeId, Outage, Step, Trap};
 
 /// Past every time-out and every delay before a deletion.
@@ -50,6 +52,8 @@ pub(crate) enum Fault {
     Overtake,
     /// A node gets no new log entries.
     Deafen,
+    /// A node is slow to read shards' files, so it shares its scans with others.
+    SlowFiles,
     Partition,
     StoreOutage,
     ClockJump,
@@ -63,7 +67,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 17] = {
+    pub const ALL: [Self; 18] = {
         use Fault::*;
         [
             Crash,
@@ -74,6 +78,7 @@ impl Fault {
             Linger,
             Overtake,
             Deafen,
+            SlowFiles,
             Partition,
             StoreOutage,
             ClockJump,
@@ -121,6 +126,12 @@ impl Fault {
             Self::Deafen => {
                 let _deaf = sim.deafen(node);
                 sleep(lasts).await;
+            }
+            Self::SlowFiles => {
+                let _trap = world.trap(node, Moment::Before, Step::Get, "shard/");
+                let queries =
+                    LASTING.into_iter().chain(FLEETING).map(|table| sim.read(world.pick(&nodes), table));
+                let _ = timeout(world.millis(500..=4_000), join_all(queries)).await;
             }
             Self::Partition => partition(&sim, &some(), lasts).await,
             Self::StoreOutage => {

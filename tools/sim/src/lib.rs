@@ -28,6 +28,16 @@ use tokio::runtime::{Builder, RngSeed};
 /// A script that has not ended by then is waiting for something that will never happen.
 const LONGEST_RUN: Duration = Duration::from_secs(1_200);
 
+/// Metrics that show whether the rare paths were taken at all.
+pub const COUNTERS: [&str; 6] = [
+    "evictions",
+    "write_retries",
+    "shard_fenced_batches",
+    "wal_replayed_bytes",
+    "compacted_bytes",
+    "shared_scans",
+];
+
 /// How a run went.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
@@ -37,6 +47,8 @@ pub struct Report {
     pub simulated: Duration,
     pub writes: usize,
     pub reads: usize,
+    /// The totals of [`COUNTERS`].
+    pub counts: [u64; COUNTERS.len()],
 }
 
 /// Plays the random scenario of `seed`.
@@ -57,10 +69,18 @@ pub fn run(seed: u64, script: impl AsyncFnOnce(Sim)) -> Report {
         if tokio::time::timeout(LONGEST_RUN, script(sim.clone())).await.is_err() {
             sim.world.violate("the script is stuck");
         }
+        sim.check_formats();
         let (history, mut violations) = (sim.history.lock(), sim.world.violations());
         violations.extend(check::check(&history));
         let (digest, simulated) = (sim.world.digest(), sim.world.elapsed());
         sim.dismantle();
-        Report { violations, digest, simulated, writes: history.writes.len(), reads: history.reads.len() }
+        Report {
+            violations,
+            digest,
+            simulated,
+            writes: history.writes.len(),
+            reads: history.reads.len(),
+            counts: COUNTERS.map(|counter| sim.count(counter)),
+        }
     })
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use windlass_sim::run_seed;
+use windlass_sim::{COUNTERS, run_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -41,6 +41,7 @@ struct Totals {
     simulated: Duration,
     writes: usize,
     reads: usize,
+    counts: [u64; COUNTERS.len()],
 }
 
 fn main() -> ExitCode {
@@ -52,12 +53,14 @@ fn main() -> ExitCode {
             scope.spawn(|| work(&args, &next, &totals));
         }
     });
-    let Totals { seeds, failures, simulated, writes, reads } = totals.into_inner();
+    let Totals { seeds, failures, simulated, writes, reads, counts } = totals.into_inner();
     println!(
         "{seeds} seeds, {failures} failed; {writes} writes and {reads} answered queries in {:.1} simulated hours; {:.0?}",
         simulated.as_secs_f64() / 3_600.0,
         started.elapsed(),
     );
+    let counts: Vec<_> = COUNTERS.iter().zip(counts).map(|(name, count)| format!("{name} {count}")).collect();
+    println!("{}", counts.join(", "));
     ExitCode::from(u8::from(failures > 0))
 }
 
@@ -80,5 +83,6 @@ fn work(args: &Args, next: &AtomicU64, totals: &Mutex<Totals>) {
         totals.simulated += report.simulated;
         totals.writes += report.writes;
         totals.reads += report.reads;
+        totals.counts.iter_mut().zip(report.counts).for_each(|(total, count)| *total += count);
     }
 }

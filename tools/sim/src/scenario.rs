@@ -69,8 +69,9 @@ async fn storm(sim: &Sim) {
     if world.chance(0.1) {
         sim.config.lock().shards.unflushed_bytes = 4 << 10;
     }
+    // Past a dozen nodes, log entries reach some of them through others.
     sim.start_cluster(
-        world.pick(&[1, 2, 3, 3, 3, 4, 5]),
+        if world.chance(0.01) { 15 } else { world.pick(&[1, 2, 3, 3, 3, 4, 5]) },
         world.pick(&[BASE_LEVEL, SUPPORTED_LEVEL, SUPPORTED_LEVEL]),
     )
     .await;

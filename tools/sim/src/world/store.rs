@@ -10,7 +10,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use windlass_base::Level;
 use windlass_blob::{Backend, BackendError, Condition, Listed, MemoryBackend, Object, Version};
 
 use super::trap::Reply;
@@ -39,6 +41,7 @@ pub struct Store {
     /// Whether every conditional put is refused as if it had overlapped a rival.
     pub colliding: AtomicBool,
     outages: watch::Sender<BTreeMap<NodeId, Outage>>,
+    newest_format: Mutex<Option<(Level, String)>>,
 }
 
 impl Store {
@@ -56,6 +59,20 @@ impl Store {
     pub async fn keys(&self, directory: &str) -> Vec<String> {
         let listed = self.objects.list(directory, None).await.expect("memory does not fail");
         listed.into_iter().map(|listed| listed.key).collect()
+    }
+
+    /// The highest level in the header of any object put outside the log, and that object's key.
+    pub fn newest_format(&self) -> Option<(Level, String)> {
+        self.newest_format.lock().clone()
+    }
+
+    fn note_format(&self, key: &str, object: &[u8]) {
+        if let [b'W', _, _, _, low, high, ..] = *object {
+            let (level, mut newest) = (Level(u16::from_le_bytes([low, high])), self.newest_format.lock());
+            if newest.as_ref().is_none_or(|newest| newest.0 < level) {
+                *newest = Some((level, key.to_owned()));
+            }
+        }
     }
 
     fn outage(&self, node: NodeId) -> Option<Outage> {
@@ -161,7 +178,9 @@ impl Backend for Connection {
 
     async fn put(&self, key: &str, body: Bytes, mut condition: Condition) -> Answer<Version> {
         self.world.record(&body[..]);
-        if key.starts_with(LOG_DIRECTORY) && condition != Condition::Absent {
+        if !key.starts_with(LOG_DIRECTORY) {
+            self.world.store.note_format(key, &body);
+        } else if condition != Condition::Absent {
             self.world.violate(format_args!("P2: node {} may overwrite {key}", self.node));
         }
         let put = |world: Arc<World>, key: String| async move {

@@ -304,3 +304,24 @@ fn a_lower_epoch_never_claims_over_a_higher() {
         it.look().await;
     });
 }
+
+/// A has not heard that a field is gone. Were the drop acknowledged now, a later line could be logged under
+/// the old ID, and a replay would show it without that field.
+#[test]
+fn a_fields_drop_is_acknowledged_only_once_the_owners_know() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let line = || vec![it.line(TABLE, Place { series: 0, time: 1 }, &["kw", "rpm"])];
+        assert_eq!(it.write(A, line(), true).await, SAVED);
+        let deaf = it.deafen(A);
+        let write_and_die = async {
+            settle().await;
+            assert_ne!(it.write(A, line(), true).await, SAVED);
+            it.kill(A);
+            drop(deaf);
+            it.move_to(B).await;
+        };
+        assert!(tokio::join!(it.remove(ADMIN, TABLE, Target::Field("rpm")), write_and_die).0);
+        it.look().await;
+    });
+}
