@@ -160,7 +160,6 @@ async fn a_node_that_missed_a_creation_or_a_revocation_still_honours_it() {
 
         cluster.pause(name).unwrap();
         cluster.typed("token revoke agent").await.ok();
-        let (answer, _) = tokio::join!(request(), wake());
-        assert!(matches!(answer.status, 401 | 403), "{answer:?}");
+        tokio::join!(request(), wake()).0.expect(401);
     }
 }

@@ -33,7 +33,10 @@ pub(super) async fn sql(
     request: Request,
 ) -> Response {
     let (started, reading) = (Instant::now(), Reading { server, caller });
-    let response = answer(&reading, request).await.into_response();
+    let response = match answer(&reading, request).await {
+        Ok(response) => response,
+        Err(refusal) => reading.explain(refusal).await.into_response(),
+    };
     reading.server.traffic.answered(Kind::Query, response.status(), started.elapsed());
     response
 }

@@ -1,13 +1,21 @@
 //! Dropping and renaming fields, and describing tables and columns.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use serde::Deserialize;
+use tokio::time::timeout;
+use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_catalog::{Change, Note, Scope};
 
 use super::{column_named, find_table};
+use crate::Server;
 use crate::error::{ApiError, ApiResult};
 use crate::routes::input::{Document, Parameters};
 use crate::routes::{Shared, commit};
+
+/// Long enough for an owner to fail over.
+const ANNOUNCE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,17 +46,35 @@ pub(super) struct Notes {
 }
 
 pub(super) async fn remove(State(server): Shared, Parameters(named): Parameters<FieldName>) -> ApiResult<()> {
-    let (session, table) = find_table(&server, &named.db, &named.table).await?;
-    let column = column_named(&table, &named.field)?.id;
-    commit(&session, Change::DropField { database: table.database, table: table.id, column }).await.map(drop)
+    change_field(&server, named, |database, table, column| Change::DropField { database, table, column })
+        .await
 }
 
 pub(super) async fn rename(State(server): Shared, Document(order): Document<Renaming>) -> ApiResult<()> {
-    let (session, table) = find_table(&server, &order.db, &order.table).await?;
-    let (column, name) = (column_named(&table, &order.field)?.id, order.new_name);
-    commit(&session, Change::RenameField { database: table.database, table: table.id, column, name })
-        .await
-        .map(drop)
+    let Renaming { db, table, field, new_name: name } = order;
+    let change = |database, table, column| Change::RenameField { database, table, column, name };
+    change_field(&server, FieldName { db, table, field }, change).await
+}
+
+/// Answers only once the table's owners know of the change. One that had not heard could log a later line
+/// under the field's old ID and die, and the replay would show that line torn, or under the wrong name.
+async fn change_field(
+    server: &Server,
+    named: FieldName,
+    change: impl FnOnce(DatabaseId, TableId, ColumnId) -> Change,
+) -> ApiResult<()> {
+    let (session, table) = find_table(server, &named.db, &named.table).await?;
+    let column = column_named(&table, &named.field);
+    if let Ok(column) = &column {
+        commit(&session, change(table.database, table.id, column.id)).await?;
+    }
+    // Also when the field is gone, which is what the resend of a request that got 504 here finds.
+    match timeout(ANNOUNCE_PATIENCE, session.reader.announce(table.database, table.id)).await {
+        Ok(Ok(())) => column.map(drop),
+        _ => Err(ApiError::unknown_outcome(
+            "the owners of the table's data cannot all be reached; send this again",
+        )),
+    }
 }
 
 pub(super) async fn describe(State(server): Shared, Document(notes): Document<Notes>) -> ApiResult<()> {
