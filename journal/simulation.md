@@ -39,3 +39,7 @@ counts as acknowledged. And a line must be shown whole even if its write got no 
 
 The random scenarios missed one that reading found: a run of drops starved every write to the database
 ([receiver.md](receiver.md)). They demand success only where there are no drops.
+
+One failure was the checker's. It read a stored object's level from its first bytes, but a segment's header is at its
+end, and one segment in thousands began with a byte that looked like a magic. So the check had been blind to segments
+all along. It now finds headers anywhere, by the cluster's ID, and a test plants one.

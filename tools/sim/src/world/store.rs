@@ -20,6 +20,7 @@ use super::{Moment, NodeId, Step, World, delay};
 
 const LATEST_LANDING_MILLIS: u64 = 40_000;
 const LOG_DIRECTORY: &str = "catalog/log/";
+const FIRST_ENTRY: &str = "catalog/log/00000000000000000001";
 
 type Answer<T> = Result<T, BackendError>;
 
@@ -61,14 +62,21 @@ impl Store {
         listed.into_iter().map(|listed| listed.key).collect()
     }
 
-    /// The highest level in the header of any object put outside the log, and that object's key.
+    /// The highest level in any header of any object put outside the log, and that object's key.
     pub fn newest_format(&self) -> Option<(Level, String)> {
         self.newest_format.lock().clone()
     }
 
-    fn note_format(&self, key: &str, object: &[u8]) {
-        if let [b'W', _, _, _, low, high, ..] = *object {
-            let (level, mut newest) = (Level(u16::from_le_bytes([low, high])), self.newest_format.lock());
+    /// Headers lie anywhere in an object, so they are found by their form: a magic, a level, and the
+    /// cluster's ID as the log's first entry gives it.
+    async fn note_formats(&self, key: &str, object: &[u8]) {
+        let Ok(first) = self.objects.get(FIRST_ENTRY, None).await else { return };
+        let cluster = &first.body[6..22];
+        let is_header =
+            |bytes: &&[u8]| bytes[..4].iter().all(u8::is_ascii_uppercase) && bytes[6..] == *cluster;
+        for header in object.windows(22).filter(is_header) {
+            let (level, mut newest) =
+                (Level(u16::from_le_bytes([header[4], header[5]])), self.newest_format.lock());
             if newest.as_ref().is_none_or(|newest| newest.0 < level) {
                 *newest = Some((level, key.to_owned()));
             }
@@ -179,7 +187,7 @@ impl Backend for Connection {
     async fn put(&self, key: &str, body: Bytes, mut condition: Condition) -> Answer<Version> {
         self.world.record(&body[..]);
         if !key.starts_with(LOG_DIRECTORY) {
-            self.world.store.note_format(key, &body);
+            self.world.store.note_formats(key, &body).await;
         } else if condition != Condition::Absent {
             self.world.violate(format_args!("P2: node {} may overwrite {key}", self.node));
         }

@@ -1,5 +1,7 @@
 //! Fixed seeds of the random scenarios. `cargo run --release -p windlass-sim -- --seed N` replays one.
 
+use windlass_blob::{Backend, Condition};
+use windlass_catalog::SUPPORTED_LEVEL;
 use windlass_sim::run_seed;
 
 const SEEDS: u64 = 300;
@@ -26,4 +28,21 @@ fn a_seed_replays_exactly() {
         let elsewhere = std::thread::spawn(move || run_seed(seed));
         assert_eq!(run_seed(seed), elsewhere.join().unwrap(), "seed {seed}");
     }
+}
+
+/// The check of formats must find a segment's header, which is not at its start.
+#[test]
+fn the_check_of_formats_finds_a_header_inside_an_object() {
+    crate::play(async |sim| {
+        let it = crate::Stage::manual(sim).await;
+        assert!(it.world.store.newest_format().is_some());
+        it.flush(crate::A).await;
+        let keys = it.world.store.keys("shard/").await;
+        let segment = keys.iter().find(|key| !key.ends_with("manifest")).unwrap();
+        let mut bytes = it.world.store.objects.get(segment, None).await.unwrap().body.to_vec();
+        let header = bytes.windows(4).position(|magic| magic == b"WLSG").unwrap();
+        bytes[header + 4] = SUPPORTED_LEVEL.0 as u8;
+        it.world.backend(0).put("copy", bytes.into(), Condition::Always).await.unwrap();
+        assert_eq!(it.world.store.newest_format(), Some((SUPPORTED_LEVEL, "copy".into())));
+    });
 }
