@@ -29,6 +29,13 @@ interface takes the whole attempt as a closure, so that no caller can use an ear
 A time-out on the first page would have to be as long as the longest aggregate. An owner instead replies "working" after a
 second, so the asker can give up on 5 s of silence whatever the scan.
 
+## Bounding large scans
+
+A scan of many pages holds about 20 MB for as long as its reader takes. The first bound refused a scan once its first page
+turned out not to be its last. That needed no estimate, and failed: 300 exports at once each built their first frames, were
+refused, and built them again, and the node reached 3.7 GB. A scan's size is now read from its plan, before any page is
+fetched, and large scans wait in line.
+
 ## Sharing long scans
 
 Segments are sorted by series key, not by hash, so cutting by hash would have every helper read every page. Parts are cut by

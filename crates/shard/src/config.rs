@@ -13,7 +13,7 @@ pub struct Config {
     pub index_cache_bytes: usize,
     /// Bytes of segments kept in memory when there is no disk cache, or it cannot be written.
     pub memory_cache_bytes: usize,
-    /// Bytes that compactions may hold, and that scans whose pages are being pulled may.
+    /// Bytes that compactions may hold, and as many again for large scans.
     pub working_bytes: usize,
     /// A folder for copies of segments. Nothing is lost with it.
     pub cache_dir: Option<PathBuf>,

@@ -76,7 +76,7 @@ impl Owner {
             ledger: Mutex::default(),
             queue: Queue::default(),
             holds: Mutex::new(Holds::new()),
-            scans: Scans::default(),
+            scans: Scans::new(config.working_bytes),
             claims: Semaphore::new(CLAIMS_AT_ONCE),
             flushes: Semaphore::new(FLUSHES_AT_ONCE),
             compactions: compact::Turns::new(config.working_bytes),

@@ -49,6 +49,17 @@ const MAX_GROUPS: usize = 64 << 10;
 /// With fewer groups than this, a frame costs more to send than to merge.
 const MANY_GROUPS: usize = 512;
 
+/// What a scan will ask of its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Size {
+    /// One slice at most.
+    Small,
+    /// Many slices, whose results are merged before they are handed out.
+    Merged,
+    /// Many slices, each handed out as a frame.
+    Paged,
+}
+
 /// A scan in progress. It works only while [`Execution::next`] is polled, and stops when dropped.
 pub struct Execution {
     planner: Planner,
@@ -95,6 +106,16 @@ impl Execution {
         }
     }
 
+    /// How large the scan's first round is. This reads indexes but no pages, and [`Self::next`] goes on from it.
+    pub async fn size(&mut self) -> Result<Size, SegmentError> {
+        self.plan().await.inspect_err(|failure| self.failure = Some(failure.clone()))?;
+        Ok(match self.slices.len() {
+            0 | 1 => Size::Small,
+            _ if self.passes_through => Size::Paged,
+            _ => Size::Merged,
+        })
+    }
+
     /// The next partial result: a frame with rows, of a few megabytes.
     pub async fn next(&mut self) -> Result<Option<Frame>, SegmentError> {
         if let Some(failure) = &self.failure {
@@ -134,11 +155,16 @@ impl Execution {
         Ok(self.merger.take().map(Merger::finish))
     }
 
-    async fn next_slice(&mut self) -> Result<Option<Frame>, SegmentError> {
+    async fn plan(&mut self) -> Result<(), SegmentError> {
         while self.slices.is_empty() && self.running.is_empty() && self.planner.has_more() {
             let (sources, slices) = self.planner.next_round().await?;
             (self.sources, self.slices) = (sources, slices.into());
         }
+        Ok(())
+    }
+
+    async fn next_slice(&mut self) -> Result<Option<Frame>, SegmentError> {
+        self.plan().await?;
         let (Planner { engine, query, .. }, lone) =
             (&self.planner, self.slices.len() == 1 && self.running.is_empty());
         while self.running.len() < MAX_SLICES_IN_FLIGHT

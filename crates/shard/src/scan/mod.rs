@@ -1,9 +1,10 @@
 //! The owner's half of a scan. The protocol is described in [`windlass_gather::message`].
 
+mod admission;
 mod run;
 mod share;
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,31 +14,28 @@ use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{Env, Epoch, HashMap, Incarnation, ShardId, TableId};
 use windlass_gather::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request};
 
+use self::admission::Seats;
 use crate::owner::Owner;
 use crate::tenure::Pin;
 
 const MAX_CURSORS: usize = 512;
-/// About what a scan of many pages holds: frames being made, one waiting, and one kept for a resend.
-const PAGING_BYTES: usize = 20 << 20;
-const MIN_SEATS: usize = 4;
 /// A cursor that has not been asked for a page for this long is closed. A join may leave one side unread
 /// for as long as the other takes.
 const CURSOR_LIFETIME: Duration = Duration::from_secs(300);
 /// How long a snapshot waits for its query to plan again.
 const PIN_LIFETIME: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub(crate) struct Scans {
     cursors: Mutex<HashMap<CursorId, Arc<Cursor>>>,
     pins: Mutex<HashMap<PinKey, (Pin, Instant)>>,
-    /// The queries with a scan of several pages here, each for as long as one of those holds its seat.
-    seats: Mutex<HashMap<QueryId, Weak<Seat>>>,
+    /// For large scans that go at their reader's pace, and for those that merge first and go at their own.
+    /// They are apart so that stalled exports cannot keep dashboards out.
+    paging: Seats,
+    merging: Seats,
     /// Held while this node shares a scan, and while it helps with another's.
     sharing: tokio::sync::Mutex<()>,
     helping: tokio::sync::Mutex<()>,
 }
-
-struct Seat;
 
 type PinKey = (QueryId, ShardId, Epoch, TableId);
 
@@ -67,20 +65,19 @@ impl Drop for Cursor {
 }
 
 impl Scans {
-    pub fn open_count(&self) -> usize {
-        self.cursors.lock().len()
+    pub fn new(working_bytes: usize) -> Self {
+        Self {
+            cursors: Mutex::default(),
+            pins: Mutex::default(),
+            paging: Seats::new(working_bytes / 2),
+            merging: Seats::new(working_bytes / 2),
+            sharing: Default::default(),
+            helping: Default::default(),
+        }
     }
 
-    /// Admits a scan that will hold memory for as long as its asker takes to read it. All the scans of one
-    /// query share a seat, or a table with more shards here than there are seats could never be read.
-    fn seat(&self, query: QueryId, working_bytes: usize) -> Option<Arc<Seat>> {
-        let mut seats = self.seats.lock();
-        seats.retain(|_, seat| seat.strong_count() > 0);
-        seats.get(&query).and_then(Weak::upgrade).or_else(|| {
-            let seat = Arc::new(Seat);
-            let free = seats.len() < MIN_SEATS.max(working_bytes / PAGING_BYTES);
-            free.then(|| seats.insert(query, Arc::downgrade(&seat))).map(|_| seat)
-        })
+    pub fn open_count(&self) -> usize {
+        self.cursors.lock().len()
     }
 
     fn close(&self, id: CursorId) {

@@ -11,8 +11,9 @@ use windlass_base::{DatabaseId, Epoch, Sequence, ShardId};
 use windlass_catalog::Catalog;
 use windlass_gather::message::{Help, Open, Page, QueryId, Reply};
 use windlass_scan::{Frame, Scan, TimeRange};
-use windlass_segment::{Execution, SegmentError, Snapshot};
+use windlass_segment::{Execution, SegmentError, Size, Snapshot};
 
+use super::admission::Seat;
 use super::share;
 use crate::cache::StoredSegment;
 use crate::erase::erasures;
@@ -67,7 +68,10 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<
     };
     let _turn = tokio::select! {
         biased;
-        first = running.next() => return pager.finish(owner, open.query, first?, running).await,
+        first = running.first(owner, open.query) => {
+            let (first, _seat) = first?;
+            return pager.finish(first, running).await;
+        }
         turn = turn_to_share, if !helpers.is_empty() => turn,
     };
     drop(running);
@@ -99,7 +103,10 @@ pub(super) async fn help(owner: &Owner, help: Help, replies: &mpsc::Sender<Reply
         segments: listings.into_iter().map(stored).collect(),
         memtables: vec![],
     };
-    Pager { replies, run: owner.env.random(), stamp: Sequence(0) }.drain(run.start(owner)).await
+    let mut running = run.start(owner);
+    Pager { replies, run: owner.env.random(), stamp: Sequence(0) }
+        .finish(running.next().await?, running)
+        .await
 }
 
 async fn catch_up(owner: &Owner, sequence: Sequence) -> Result<Arc<Catalog>, Reply> {
@@ -174,12 +181,33 @@ impl Run {
 }
 
 impl Running {
+    /// The first frame, and the seat that a large scan waits for before it and keeps to its end.
+    async fn first(
+        &mut self,
+        owner: &Owner,
+        query: QueryId,
+    ) -> Result<(Option<Frame>, Option<Arc<Seat>>), Reply> {
+        let seat = match Self::explain(&self.segments, self.execution.size().await).await? {
+            Size::Small => None,
+            Size::Merged => Some(owner.scans.merging.take(query).await?),
+            Size::Paged => Some(owner.scans.paging.take(query).await?),
+        };
+        Ok((self.next().await?, seat))
+    }
+
     pub async fn next(&mut self) -> Result<Option<Frame>, Reply> {
-        let error = match self.execution.next().await {
-            Ok(frame) => return Ok(frame),
+        Self::explain(&self.segments, self.execution.next().await).await
+    }
+
+    async fn explain<T>(
+        segments: &[Arc<StoredSegment>],
+        result: Result<T, SegmentError>,
+    ) -> Result<T, Reply> {
+        let error = match result {
+            Ok(value) => return Ok(value),
             Err(error) => error,
         };
-        StoredSegment::distrust(&self.segments, &error).await;
+        StoredSegment::distrust(segments, &error).await;
         if matches!(error, SegmentError::Gone | SegmentError::Unavailable(_)) {
             return Err(Reply::Retry(error.to_string()));
         }
@@ -189,32 +217,14 @@ impl Running {
 }
 
 impl Pager<'_> {
-    /// Sends a scan's first page and the rest. Until then the asker can still be told to come back later.
-    async fn finish(
-        &self,
-        owner: &Owner,
-        query: QueryId,
-        first: Option<Frame>,
-        running: Running,
-    ) -> Result<(), Reply> {
-        if first.is_none() || running.execution.is_finished() {
-            self.page(first, true).await;
-            return Ok(());
+    /// Sends a scan's first page and the rest.
+    async fn finish(&self, mut frame: Option<Frame>, mut running: Running) -> Result<(), Reply> {
+        while frame.is_some() && !running.execution.is_finished() {
+            self.page(frame, false).await;
+            frame = running.next().await?;
         }
-        let _seat = owner.scans.seat(query, owner.config.working_bytes).ok_or(Reply::Busy)?;
-        self.page(first, false).await;
-        self.drain(running).await
-    }
-
-    async fn drain(&self, mut running: Running) -> Result<(), Reply> {
-        loop {
-            let frame = running.next().await?;
-            let last = frame.is_none() || running.execution.is_finished();
-            self.page(frame, last).await;
-            if last {
-                return Ok(());
-            }
-        }
+        self.page(frame, true).await;
+        Ok(())
     }
 
     /// Waits while the asker is a page behind. If the cursor is closed, this task is about to be dropped.
