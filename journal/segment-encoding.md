@@ -77,3 +77,6 @@ The last three were settled by arithmetic, not by building both sides.
 At saturation a flush has only about seven rows a series, and the profile was different: a fifth of it was Euclid's
 algorithm, looking for a common factor that a random walk never has. Short runs now try only two and five, and one pass
 finds all extremes. `peer 20000 7` went from 35 to 22 ns a point.
+
+Sorting the nine samples in registers, leaving runs under 32 values to scalar code, and AVX-512 where it exists (it has a
+minimum for 64-bit lanes, which AVX2 lacks) took a further 11 to 16% off `peer 10000 16`, and nothing measurable off the mix.

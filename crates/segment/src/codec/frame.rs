@@ -8,7 +8,7 @@ const SAMPLES: usize = 9;
 /// Numbers within this many times the samples' inner spread of their median are not outliers.
 const REACH: i64 = 3;
 /// Patches could save little of this many bytes.
-const MIN_PATCHED_BYTES: usize = 12;
+const MIN_PATCHED_BYTES: usize = 20;
 
 /// The numbers from `base` that fit in `width` bits; the others are patches.
 #[derive(Clone, Copy)]
@@ -74,13 +74,16 @@ impl Frame {
 fn sorted_samples(numbers: &[u64]) -> [i64; SAMPLES] {
     let mut samples: [i64; SAMPLES] =
         std::array::from_fn(|index| numbers[index * (numbers.len() - 1) / (SAMPLES - 1)] as i64);
-    for round in 0..SAMPLES {
-        for pair in 0..SAMPLES / 2 {
-            let left = 2 * pair + round % 2;
-            let (a, b) = (samples[left], samples[left + 1]);
-            (samples[left], samples[left + 1]) = (a.min(b), a.max(b));
-        }
+    // Written out, so that the samples stay in registers.
+    macro_rules! order {
+        ($($a:literal $b:literal),*) => {
+            $((samples[$a], samples[$b]) = (samples[$a].min(samples[$b]), samples[$a].max(samples[$b]));)*
+        };
     }
+    // As a square of three by three: rows, then columns, then the cells that are still in doubt.
+    order!(0 1, 3 4, 6 7, 1 2, 4 5, 7 8, 0 1, 3 4, 6 7);
+    order!(0 3, 3 6, 0 3, 1 4, 4 7, 1 4, 2 5, 5 8, 2 5);
+    order!(1 3, 5 7, 2 6, 4 6, 2 4, 2 3, 5 6);
     samples
 }
 
@@ -96,4 +99,17 @@ fn describe_near(numbers: &[u64], median: i64, reach: i64) -> ((i64, i64), i64) 
         }
         ((low, high), median.saturating_add(excess / numbers.len() as i64))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A network that sorts every list of zeros and ones sorts every list.
+    #[test]
+    fn the_network_sorts() {
+        for bits in 0..1u64 << SAMPLES {
+            assert!(sorted_samples(&std::array::from_fn::<_, SAMPLES, _>(|bit| bits >> bit & 1)).is_sorted());
+        }
+    }
 }
