@@ -15,6 +15,13 @@ form of parameter for HTTP and Flight alike. Times become strings, which SQL com
 The real JavaScript client found what the written contract lacked: `queryPoints` tells tags from fields by column metadata,
 and without it returned every tag as a field.
 
+## The slowest interface
+
+On a million rows of 12 columns Flight sent 70 to 110 million values a second, JSON 14, CSV 8 and the aligned table 2. Arrow's
+table printer builds a string and a cell for each value, and the table is what `windlass query` prints by default. Appending to
+one buffer brought it to 7. The same change took CSV only to 9, so the guess that its writer was the cost was mostly wrong.
+Each text format is encoded on one thread.
+
 ## InfluxQL is translated to SQL
 
 An evaluator of its own would have repeated gap filling, time zones, push-down and the limits. As SQL text, `fill` is gap

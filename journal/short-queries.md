@@ -54,6 +54,15 @@ runtime and back, and JSON. That is the price of never planning on a thread that
 - `Env::compute` was the first idea for keeping heavy queries away from writes. DataFusion's operators wait on the network
   and spawn tasks, so they got a runtime of their own. A direct query moves there once its scan passes 256 KiB.
 
+## What is left of the 0.45 ms
+
+One field of one device takes 0.8 ms on a quiet machine, of which this layer is 0.035. `SELECT 1`, which scans nothing, takes
+0.65, and a query refused before any I/O 0.09. The gap is the read of the catalog tail through the store, which the scan
+already overlaps.
+
+Rereading the direct route found a hole in its promise to be cheap: it folded any constant, so `WHERE id = f(repeat(…))` could
+hold a thread that serves writes. It now takes only the few time functions.
+
 ## Not done
 
 `HAVING`, `DISTINCT` and arithmetic on aggregates take the general route, at about 1 ms, with the same scans. Each would
