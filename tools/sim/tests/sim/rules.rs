@@ -165,13 +165,13 @@ fn nothing_is_flushed_until_replay_is_done() {
     });
 }
 
-/// B is slow to list A's WAL. A successor flushes, the WAL is deleted, and B's replay finds nothing.
+/// B is slow to read A's WAL. A successor flushes, the WAL is deleted, and B's replay finds nothing.
 #[test]
 fn a_new_owner_answers_only_if_its_claim_is_still_the_newest() {
     play(async |sim| {
         sim.config.lock().shards.flush_interval = Duration::from_secs(1);
         let it = Stage::manual(sim).await;
-        let listing = it.world.trap(B, Before, Step::List, "wal/");
+        let replay = it.world.trap(B, Before, Step::Get, "wal/");
         it.move_to(B).await;
         let (wal, query) = (it.world.store.keys("wal/").await, it.ask(RECEIVER));
         assert!(!wal.is_empty());
@@ -179,7 +179,7 @@ fn a_new_owner_answers_only_if_its_claim_is_still_the_newest() {
         let deaf = [it.deafen(B), it.deafen(RECEIVER)];
         it.move_to(ADMIN).await;
         it.until_deleted(&wal).await;
-        drop(listing);
+        drop(replay);
         settle().await;
         drop(deaf);
         assert_eq!(query.await.unwrap(), Some(1));
