@@ -10,8 +10,9 @@ use std::time::Duration;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use windlass_base::Level;
-use windlass_catalog::{Change, SUPPORTED_LEVEL};
+use windlass_catalog::{Change, Refusal, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
+use windlass_log::CommitError;
 use windlass_sim::Sim;
 use windlass_sim::history::{Place, Table};
 use windlass_sim::world::NodeId;
@@ -73,13 +74,21 @@ impl Stage {
     }
 
     async fn move_to(&self, node: NodeId) {
-        let catalog = self.instance(ADMIN).node.session().unwrap().log.current();
-        let (shard, member) =
-            (catalog.shards().next().unwrap(), catalog.member_named(&Sim::name(node)).unwrap());
-        let (owner, home) = (member.incarnation, Some(member.name.clone()));
-        self.commit(ADMIN, Change::Assign { shard: shard.id, expected: shard.epoch, owner, home })
-            .await
-            .unwrap();
+        let log = self.instance(ADMIN).node.session().unwrap().log.clone();
+        loop {
+            let catalog = log.current();
+            let (shard, member) =
+                (catalog.shards().next().unwrap(), catalog.member_named(&Sim::name(node)).unwrap());
+            let (owner, home) = (member.incarnation, Some(member.name.clone()));
+            match self
+                .commit(ADMIN, Change::Assign { shard: shard.id, expected: shard.epoch, owner, home })
+                .await
+            {
+                // The steward may have noticed a dead owner first.
+                Err(CommitError::Refused(Refusal::Moved(_))) => {}
+                granted => break granted.unwrap(),
+            }
+        }
         settle().await;
     }
 
