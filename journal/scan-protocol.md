@@ -36,6 +36,10 @@ turned out not to be its last. That needed no estimate, and failed: 300 exports 
 refused, and built them again, and the node reached 3.7 GB. A scan's size is now read from its plan, before any page is
 fetched, and large scans wait in line.
 
+Both versions could deadlock, which showed as a third of 24 concurrent exports failing on a split table. A query held its seat
+on one owner while it waited for a first page from another, and others did the reverse. A large scan now sends an empty first
+page, and joins the line only when it is being read.
+
 ## Sharing long scans
 
 Segments are sorted by series key, not by hash, so cutting by hash would have every helper read every page. Parts are cut by

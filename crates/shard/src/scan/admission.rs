@@ -1,4 +1,9 @@
 //! Bounds the memory of large scans, by making them take turns. Small scans never wait here.
+//!
+//! A query reads nothing until all its owners have sent a first page. If a first page could wait for a
+//! seat that only reading frees, two queries on two owners would deadlock. So a scan waits for a *paging*
+//! seat only after an empty first page, once it is being read, and a *merging* seat is given back as soon
+//! as the first frame is made.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -12,8 +17,8 @@ use windlass_gather::message::{QueryId, Reply};
 /// About what a large scan holds: frames being made, one waiting, and one kept for a resend.
 const SCAN_BYTES: usize = 20 << 20;
 const MIN_SEATS: usize = 4;
-/// How long a scan waits in line before its asker is told to try again.
-const PATIENCE: Duration = Duration::from_secs(4);
+/// How long a scan waits in line before it is refused.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// A number of seats, given out in order of arrival. All the scans of one query share a seat, or a table
 /// with more shards here than there are seats could never be read.
@@ -33,6 +38,12 @@ impl Seats {
         let seat = self.seat_of(query);
         let taken = timeout(PATIENCE, seat.get_or_try_init(|| self.free.clone().acquire_owned())).await;
         if matches!(taken, Ok(Ok(_))) { Ok(seat) } else { Err(Reply::Busy) }
+    }
+
+    pub fn try_take(&self, query: QueryId) -> Option<Arc<Seat>> {
+        let seat = self.seat_of(query);
+        let taken = seat.initialized() || seat.set(self.free.clone().try_acquire_owned().ok()?).is_ok();
+        taken.then_some(seat)
     }
 
     fn seat_of(&self, query: QueryId) -> Arc<Seat> {

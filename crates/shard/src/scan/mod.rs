@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{Env, Epoch, HashMap, Incarnation, ShardId, TableId};
 use windlass_gather::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request};
@@ -49,13 +49,24 @@ struct Cursor {
     /// The scope of the task that makes its replies.
     env: Env,
     asked_at: Mutex<Instant>,
+    pulled: Arc<Notify>,
     pages: tokio::sync::Mutex<Pages>,
+}
+
+/// The end of a cursor that its task holds.
+#[derive(Clone)]
+struct Outlet {
+    replies: mpsc::Sender<Reply>,
+    /// The asker has come for the page after one that it was given.
+    pulled: Arc<Notify>,
 }
 
 struct Pages {
     replies: mpsc::Receiver<Reply>,
     /// The number and bytes of the last reply, in case it was lost.
     last: Option<(u64, Bytes)>,
+    /// Whether any reply so far was a page.
+    given: bool,
 }
 
 impl Drop for Cursor {
@@ -100,11 +111,11 @@ pub(crate) async fn expire(owner: Arc<Owner>) {
 
 pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
     let started = match Request::decode(&message) {
-        Ok(Request::Open(open)) => start(owner, open.cursor, open.asker, |owner, replies| async move {
-            run::open(&owner, open, &replies).await
+        Ok(Request::Open(open)) => start(owner, open.cursor, open.asker, |owner, outlet| async move {
+            run::open(&owner, open, &outlet).await
         }),
-        Ok(Request::Help(help)) => start(owner, help.cursor, help.asker, |owner, replies| async move {
-            run::help(&owner, help, &replies).await
+        Ok(Request::Help(help)) => start(owner, help.cursor, help.asker, |owner, outlet| async move {
+            run::help(&owner, help, &outlet).await
         }),
         Ok(Request::Next { cursor, page }) => return turn_to(owner, cursor, page).await,
         Ok(Request::Close { cursor }) => {
@@ -134,8 +145,12 @@ async fn turn_to(owner: &Owner, id: CursorId, number: u64) -> Bytes {
         last if last.as_ref().map_or(0, |(last, _)| last + 1) == number => {}
         _ => return Reply::Gone.encode(),
     }
+    if pages.given {
+        cursor.pulled.notify_one();
+    }
     let reply = timeout(HEARTBEAT, pages.replies.recv()).await.unwrap_or(Some(Reply::Working));
     let reply = reply.unwrap_or(Reply::Gone);
+    pages.given |= matches!(reply, Reply::Page(_));
     let bytes = reply.encode();
     pages.last = Some((number, bytes.clone()));
     // Keeping a finished cursor for a resend would cost every small scan a second message. One that
@@ -151,7 +166,7 @@ fn start<F>(
     owner: &Arc<Owner>,
     id: CursorId,
     asker: Incarnation,
-    produce: impl FnOnce(Arc<Owner>, mpsc::Sender<Reply>) -> F,
+    produce: impl FnOnce(Arc<Owner>, Outlet) -> F,
 ) -> Result<CursorId, Reply>
 where
     F: Future<Output = Result<(), Reply>> + Send + 'static,
@@ -164,13 +179,15 @@ where
         return Err(Reply::Busy);
     }
     let (sender, replies) = mpsc::channel(1);
-    let (env, producing) = (owner.env.child(), produce(owner.clone(), sender.clone()));
+    let pulled = Arc::new(Notify::new());
+    let outlet = Outlet { replies: sender.clone(), pulled: pulled.clone() };
+    let (env, producing) = (owner.env.child(), produce(owner.clone(), outlet));
     env.spawn(async move {
         if let Err(reply) = producing.await {
             let _ = sender.send(reply).await;
         }
     });
-    let pages = tokio::sync::Mutex::new(Pages { replies, last: None });
-    cursors.insert(id, Arc::new(Cursor { asker, env, asked_at: Mutex::new(Instant::now()), pages }));
+    let pages = tokio::sync::Mutex::new(Pages { replies, last: None, given: false });
+    cursors.insert(id, Arc::new(Cursor { asker, env, asked_at: Mutex::new(Instant::now()), pulled, pages }));
     Ok(id)
 }

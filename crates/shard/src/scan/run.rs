@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DatabaseId, Epoch, Sequence, ShardId};
 use windlass_catalog::Catalog;
@@ -14,7 +13,7 @@ use windlass_scan::{Frame, Scan, TimeRange};
 use windlass_segment::{Execution, SegmentError, Size, Snapshot};
 
 use super::admission::Seat;
-use super::share;
+use super::{Outlet, share};
 use crate::cache::StoredSegment;
 use crate::erase::erasures;
 use crate::flush;
@@ -42,15 +41,25 @@ pub(super) struct Running {
     segments: Vec<Arc<StoredSegment>>,
 }
 
+/// How a scan goes on from its plan.
+enum Start {
+    /// With this first frame, and a seat if it is large and has more.
+    Going(Option<Frame>, Option<Arc<Seat>>),
+    /// It needs a paging seat first.
+    InLine,
+    /// It turned out to need one, and must let go of its memory while it waits.
+    Again,
+}
+
 /// Sends the pages of one run.
 struct Pager<'a> {
-    replies: &'a mpsc::Sender<Reply>,
+    outlet: &'a Outlet,
     run: u64,
     stamp: Sequence,
 }
 
 /// Scans a shard. An error is the reply that ends the scan.
-pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<Reply>) -> Result<(), Reply> {
+pub(super) async fn open(owner: &Arc<Owner>, open: Open, outlet: &Outlet) -> Result<(), Reply> {
     catch_up(owner, open.sequence).await?;
     let kept = owner.scans.pins.lock().get(&super::pin_key(&open)).map(|(pin, _)| pin.clone());
     let pin = match kept {
@@ -58,7 +67,7 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<
         None => keep(owner, &open, serving(owner, (open.shard, open.epoch)).await?.pin()),
     };
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
-    let mut pager = Pager { replies, run: owner.env.random(), stamp };
+    let mut pager = Pager { outlet, run: owner.env.random(), stamp };
     let helpers = share::helpers(owner, &run);
     let mut running = run.clone().start(owner);
     let turn_to_share = async {
@@ -68,10 +77,14 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<
     };
     let _turn = tokio::select! {
         biased;
-        first = running.first(owner, open.query) => {
-            let (first, _seat) = first?;
-            return pager.finish(first, running).await;
-        }
+        start = running.begin(owner, open.query) => return match start? {
+            Start::Going(first, _seat) => pager.finish(first, running).await,
+            Start::InLine => pager.in_line(owner, open.query, running).await,
+            Start::Again => {
+                drop(running);
+                pager.in_line(owner, open.query, run.start(owner)).await
+            }
+        },
         turn = turn_to_share, if !helpers.is_empty() => turn,
     };
     drop(running);
@@ -88,7 +101,7 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, replies: &mpsc::Sender<
 }
 
 /// Scans segments for their shard's owner, which keeps them from being deleted meanwhile.
-pub(super) async fn help(owner: &Owner, help: Help, replies: &mpsc::Sender<Reply>) -> Result<(), Reply> {
+pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(), Reply> {
     let _turn = owner.scans.helping.try_lock().map_err(|_| Reply::Busy)?;
     let catalog = catch_up(owner, help.sequence).await?;
     let Help { database, hashes, scan, .. } = help;
@@ -104,9 +117,7 @@ pub(super) async fn help(owner: &Owner, help: Help, replies: &mpsc::Sender<Reply
         memtables: vec![],
     };
     let mut running = run.start(owner);
-    Pager { replies, run: owner.env.random(), stamp: Sequence(0) }
-        .finish(running.next().await?, running)
-        .await
+    Pager { outlet, run: owner.env.random(), stamp: Sequence(0) }.finish(running.next().await?, running).await
 }
 
 async fn catch_up(owner: &Owner, sequence: Sequence) -> Result<Arc<Catalog>, Reply> {
@@ -181,18 +192,18 @@ impl Run {
 }
 
 impl Running {
-    /// The first frame, and the seat that a large scan waits for before it and keeps to its end.
-    async fn first(
-        &mut self,
-        owner: &Owner,
-        query: QueryId,
-    ) -> Result<(Option<Frame>, Option<Arc<Seat>>), Reply> {
-        let seat = match Self::explain(&self.segments, self.execution.size().await).await? {
-            Size::Small => None,
-            Size::Merged => Some(owner.scans.merging.take(query).await?),
-            Size::Paged => Some(owner.scans.paging.take(query).await?),
-        };
-        Ok((self.next().await?, seat))
+    async fn begin(&mut self, owner: &Owner, query: QueryId) -> Result<Start, Reply> {
+        match Self::explain(&self.segments, self.execution.size().await).await? {
+            Size::Small => return Ok(Start::Going(self.next().await?, None)),
+            Size::Paged => return Ok(Start::InLine),
+            Size::Merged => {}
+        }
+        let _merging = owner.scans.merging.take(query).await?;
+        let first = self.next().await?;
+        if first.is_none() || self.execution.is_finished() {
+            return Ok(Start::Going(first, None));
+        }
+        Ok(owner.scans.paging.try_take(query).map_or(Start::Again, |seat| Start::Going(first, Some(seat))))
     }
 
     pub async fn next(&mut self) -> Result<Option<Frame>, Reply> {
@@ -217,6 +228,13 @@ impl Running {
 }
 
 impl Pager<'_> {
+    async fn in_line(&self, owner: &Owner, query: QueryId, mut running: Running) -> Result<(), Reply> {
+        self.page(None, false).await;
+        self.outlet.pulled.notified().await;
+        let _seat = owner.scans.paging.take(query).await?;
+        self.finish(running.next().await?, running).await
+    }
+
     /// Sends a scan's first page and the rest.
     async fn finish(&self, mut frame: Option<Frame>, mut running: Running) -> Result<(), Reply> {
         while frame.is_some() && !running.execution.is_finished() {
@@ -229,6 +247,10 @@ impl Pager<'_> {
 
     /// Waits while the asker is a page behind. If the cursor is closed, this task is about to be dropped.
     async fn page(&self, frame: Option<Frame>, last: bool) {
-        let _ = self.replies.send(Reply::Page(Page { run: self.run, stamp: self.stamp, frame, last })).await;
+        let _ = self
+            .outlet
+            .replies
+            .send(Reply::Page(Page { run: self.run, stamp: self.stamp, frame, last }))
+            .await;
     }
 }

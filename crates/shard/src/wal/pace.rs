@@ -61,9 +61,12 @@ impl Pace {
         let all_back = self.regulars.is_some_and(|regulars| requests >= regulars);
         // A debt dies with the budget, should the store turn out to be nearby after all.
         let debt = self.paid_until.saturating_duration_since(now).min(price * (BURST_PUTS + 1));
-        let wait = debt.saturating_sub(price * BURST_PUTS);
-        let affordable = (began + price).clamp(now + wait.saturating_sub(price / 2), now + wait);
-        if all_back { affordable } else { affordable.max(self.linger_until) }
+        let after = |wait: Duration, interval: Duration| {
+            (began + interval).clamp(now + wait.saturating_sub(interval / 2), now + wait)
+        };
+        let affordable = after(debt.saturating_sub(price * BURST_PUTS), price);
+        let lingered = after(self.linger_until.saturating_duration_since(now), self.linger);
+        if all_back { affordable } else { affordable.max(lingered) }
     }
 
     pub fn began(&mut self, now: Instant) {
@@ -107,6 +110,7 @@ mod tests {
         pace.settled(2 * MS, 3, false);
         let now = start + 3 * MS;
         assert_eq!(pace.due(now, 3, 100, now), start + 40 * MS);
+        assert_eq!(pace.due(now, 3, 100, now - 13 * MS), start + 30 * MS);
         assert_eq!(pace.due(now, 3, FULL_BYTES, now), now);
         pace.settled(2 * MS, 3, true);
         assert_eq!(pace.due(now, 2, 100, now), start + 40 * MS);

@@ -2,8 +2,8 @@
 
 use futures::{FutureExt, StreamExt};
 use windlass_base::{ColumnId, ColumnKind};
-use windlass_catalog::Change;
-use windlass_gather::{Error, Query, Reader};
+use windlass_catalog::{Change, Position};
+use windlass_gather::{Error, Frames, Query, Reader};
 use windlass_scan::{Aggregate, Column, Datum, Function, Merger, Output, Scan};
 use windlass_shard::Config;
 
@@ -191,7 +191,9 @@ async fn unread_scans_are_bounded_and_keep_out_only_their_like() {
     for _ in 0..4 {
         let query = cluster.reader().begin().await.unwrap();
         for _ in 0..2 {
-            unread.push(query.scan(large.database, scan(large)).await.unwrap());
+            let mut frames = query.scan(large.database, scan(large)).await.unwrap();
+            frames.next().await.unwrap().unwrap();
+            unread.push(frames);
         }
     }
     assert!(matches!(cluster.try_read(large).await.unwrap(), Err(Error::Unavailable(_))));
@@ -200,4 +202,20 @@ async fn unread_scans_are_bounded_and_keep_out_only_their_like() {
     pass(1).await;
     unread.truncate(6);
     assert_eq!(waiting.await.unwrap().unwrap().len(), longer.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_that_are_open_but_not_yet_read_hold_up_nobody() {
+    let cluster = Cluster::with_config(Config { working_bytes: 0, ..Config::default() }).await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.split(&cluster.shard(table), Position::new(table.id, 1 << 63), [&a, &b]).await;
+    let longer: Vec<_> = (0..100).flat_map(|device| (0..10_000).map(move |time| (device, time, 0))).collect();
+    cluster.write(table, &longer).await;
+    let mut opened = Vec::new();
+    for _ in 0..12 {
+        opened.push(cluster.reader().begin().await.unwrap().scan(table.database, scan(table)).await.unwrap());
+    }
+    let rows = |frames: Frames| frames.fold(0, async |rows, frame| rows + frame.unwrap().len());
+    assert_eq!(futures::future::join_all(opened.into_iter().map(rows)).await, [longer.len(); 12]);
 }
