@@ -12,7 +12,9 @@ overlap have their times merged. Flush, compaction and scan share that code.
 cold starts. Indexes already know when rows are. A scan for the newest N rows guesses the time of the Nth from them, runs
 as an ordinary scan from there, and guesses again, eight times as far, if filters left too few. A wrong guess costs only
 time. It takes about 10 µs from a memtable and about 100 µs from a segment for 50 fields. "The last value of each device"
-uses the same rounds, dropping each device as it is found.
+uses the same rounds, dropping each device as it is found. On a short history that was a loss: 60,000 devices of 120 samples
+took 150 ms in rounds against 42 ms read in full, since every round looks at every series in every segment. Rounds are now
+used only where series are long.
 
 **Rows stay rows in a memtable.** Appending costs 2 to 4 ns a point, because no field is touched. The price is a cache
 miss for each row that a scan reads: 60 ns, against 8 ns from a segment, both with aggregation (`peer 12000 120`).

@@ -20,6 +20,9 @@ const INLINE_SERIES: usize = 8192;
 const MAX_INDEX_READS: usize = 30;
 /// The first round for the last values of many groups looks at this many rows.
 const GROUPED_HORIZON_ROWS: usize = 4096;
+/// A further round costs as much as 256 values for each series in each source. Series that are so
+/// short that this many fit in a slice are simply read in full.
+const SERIES_PER_SLICE_WITHOUT_ROUNDS: usize = 1024;
 /// Each round looks at this many times the rows of the one before.
 const HORIZON_GROWTH: usize = 8;
 /// Beyond this many rows no guess is made, and the rest of the time range is read.
@@ -106,7 +109,11 @@ impl Planner {
     /// The sources of the next round, in write order, and its slices.
     pub async fn next_round(&mut self) -> Result<(Arc<[Source]>, Vec<Slice>), SegmentError> {
         let (mut sources, time, rest) = if self.horizon_rows <= MAX_HORIZON_ROWS {
-            let (sources, horizon) = self.select_near().await?;
+            let horizon = Horizon::new(self.unplanned, self.descending, self.horizon_rows);
+            let (sources, horizon) = match &self.goal {
+                Goal::Groups(settled) if settled.is_grouped() => self.select_all_and_observe(horizon).await?,
+                _ => self.select_near(horizon).await?,
+            };
             (sources, horizon.near(), horizon.far())
         } else {
             (self.select_all().await?, self.unplanned, TimeRange::EMPTY)
@@ -141,9 +148,36 @@ impl Planner {
         Ok(stored?.into_iter().chain(in_memory).collect())
     }
 
+    /// Any segment may hold a group that no newer one has, so all are opened, and at once.
+    async fn select_all_and_observe(
+        &self,
+        mut horizon: Horizon,
+    ) -> Result<(Vec<Source>, Horizon), SegmentError> {
+        let (mut sources, descending) = (self.select_all().await?, self.descending);
+        let heavy = sources.iter().map(Source::len).sum::<usize>().max(self.horizon_rows) > INLINE_SERIES;
+        let (costs, time) = (Costs::new(&self.query.columns), self.unplanned);
+        let worth_rounds = self.engine.sizes.slice_cost / SERIES_PER_SLICE_WITHOUT_ROUNDS;
+        let observe = move || {
+            let each = sources
+                .iter()
+                .flat_map(|source| (0..source.len()).map(|series| costs.total(source, series, time)));
+            let (series, cost) = each.fold((0, 0), |(series, total), cost| (series + 1, total + cost));
+            if cost <= series * worth_rounds {
+                return (sources, horizon);
+            }
+            // The most promising first, so that the rest are dismissed by one comparison each.
+            match descending {
+                true => sources.iter().rev().for_each(|source| horizon.observe(source)),
+                false => sources.iter().for_each(|source| horizon.observe(source)),
+            }
+            sources.iter_mut().for_each(|source| source.narrow(horizon.near()));
+            (sources, horizon)
+        };
+        Ok(self.engine.run(heavy, observe).await)
+    }
+
     /// Opens the most promising segments first, and none that lies beyond the horizon by then.
-    async fn select_near(&self) -> Result<(Vec<Source>, Horizon), SegmentError> {
-        let mut horizon = Horizon::new(self.unplanned, self.descending, self.horizon_rows);
+    async fn select_near(&self, mut horizon: Horizon) -> Result<(Vec<Source>, Horizon), SegmentError> {
         let mut segments: Vec<_> = self.segments.iter().enumerate().collect();
         segments.sort_by_key(|(_, segment)| horizon.promise(segment.summary.time));
         let mut sources = Vec::new();

@@ -69,6 +69,16 @@ pub fn chunks_in(
 }
 
 impl Source {
+    /// Leaves out the series that have nothing in `time`.
+    pub fn narrow(&mut self, time: TimeRange) {
+        match self {
+            Self::Stored { index, series, .. } => {
+                series.retain(|&series| chunks_in(index, series as usize, time).next().is_some())
+            }
+            Self::Memory { series, .. } => series.retain(|series| series.time.overlaps(time)),
+        }
+    }
+
     /// Leaves out the series whose keys are `unwanted`.
     pub fn remove(&mut self, mut unwanted: impl FnMut(&[u8]) -> bool) {
         match self {
