@@ -17,8 +17,11 @@ pub struct LogConfig {
     pub cache_bytes: usize,
     /// The coordinator writes a checkpoint after this many entries, or sooner if they are large.
     pub checkpoint_entries: usize,
-    /// In a cluster of more members than this, relays read the tail for the rest.
+    /// In a cluster of more members than this, relays read the tail for the rest, and keepers the checkpoint.
     pub direct_readers: usize,
+    /// Up to this many members do without relays all the same if the store is nearby, since a relay then
+    /// takes longer than the store, and saves no money.
+    pub nearby_readers: usize,
 }
 
 impl Default for LogConfig {
@@ -31,6 +34,7 @@ impl Default for LogConfig {
             cache_bytes: 256 << 20,
             checkpoint_entries: 128,
             direct_readers: 8,
+            nearby_readers: 256,
         }
     }
 }

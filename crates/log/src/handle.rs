@@ -202,31 +202,31 @@ impl Log {
     }
 
     fn serve_peers(&self) {
-        // Weak, since the network would otherwise keep a log alive that keeps the network alive.
-        let (replica, for_log, for_tail) = (&self.0, Arc::downgrade(&self.0), Arc::downgrade(&self.0));
-        let log = move |request: Bytes| {
-            let replica = for_log.upgrade();
-            async move {
-                match (replica, Request::decode(&request)) {
-                    (Some(replica), Ok(Request::Commit(batch))) => {
-                        replica.take_batch(batch).await.encode().into()
-                    }
-                    (Some(replica), Ok(Request::Push { entry, through })) => {
-                        replica.pushed(entry, through).await;
-                        Bytes::new()
-                    }
-                    _ => Reply::Gone.encode().into(),
+        self.serve(Service::Tail, |replica, request| async move { replica.relay(request).await });
+        self.serve(Service::Block, |replica, request| async move { replica.keep_block(request).await });
+        self.serve(Service::Log, |replica, request| async move {
+            match Request::decode(&request) {
+                Ok(Request::Commit(batch)) => replica.take_batch(batch).await.encode().into(),
+                Ok(Request::Push { entry, through }) => {
+                    replica.pushed(entry, through).await;
+                    Bytes::new()
                 }
+                Err(_) => Reply::Gone.encode().into(),
             }
+        });
+    }
+
+    /// A log that has been dropped answers with no bytes, which every caller takes for "gone".
+    fn serve<F>(&self, service: Service, answer: fn(Arc<Replica>, Bytes) -> F)
+    where
+        F: Future<Output = Bytes> + Send + 'static,
+    {
+        // Weak, since the network would otherwise keep a log alive that keeps the network alive.
+        let replica = Arc::downgrade(&self.0);
+        let handler = move |request| {
+            let answer = replica.upgrade().map(|replica| answer(replica, request));
+            async move { futures::future::OptionFuture::from(answer).await.unwrap_or_default() }
         };
-        let tail = move |request: Bytes| {
-            let replica = for_tail.upgrade();
-            async move {
-                let Some(replica) = replica else { return Bytes::new() };
-                replica.relay(request).await
-            }
-        };
-        replica.network.serve(&replica.env, Service::Log, Arc::new(log));
-        replica.network.serve(&replica.env, Service::Tail, Arc::new(tail));
+        self.0.network.serve(&self.0.env, service, Arc::new(handler));
     }
 }

@@ -17,6 +17,7 @@
 //! its callers to decide.
 
 mod audit;
+mod blocks;
 mod checkpoint;
 mod config;
 mod coordinator;

@@ -16,11 +16,12 @@ use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{Catalog, Departure, Entry};
 use windlass_peer::Network;
 
+use crate::blocks::Blocks;
 use crate::coordinator::Inbox;
 use crate::message::News;
 use crate::outbox::Outbox;
 use crate::route::Doubts;
-use crate::schemas::{Blocks, Schemas};
+use crate::schemas::{BLOCK_SHARE, Schemas};
 use crate::stored::{entry_key, unreadable};
 use crate::tail::Tail;
 use crate::{Halt, LogConfig, LogError};
@@ -44,6 +45,7 @@ pub(crate) struct Replica {
     pub me: OnceLock<Incarnation>,
     pub schemas: Mutex<Schemas>,
     pub blocks: Blocks,
+    pub schema_loads: windlass_base::metrics::Counter,
     pub tail: Tail,
     pub outbox: Outbox,
     pub inbox: Inbox,
@@ -84,7 +86,10 @@ impl Replica {
             name: OnceLock::new(),
             me: OnceLock::new(),
             schemas: Mutex::new(Schemas::new(root, config.cache_bytes)),
-            blocks: Blocks::new(env, config.cache_bytes),
+            blocks: Blocks::new(config.cache_bytes / BLOCK_SHARE),
+            schema_loads: env
+                .metrics()
+                .counter("catalog_schema_loads", "Tables and directories that were not cached"),
             tail: Tail::new(env),
             outbox: Outbox::default(),
             inbox: Inbox::default(),

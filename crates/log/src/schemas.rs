@@ -10,22 +10,18 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
-use tokio::sync::OnceCell;
-use windlass_base::metrics::Counter;
-use windlass_base::{DatabaseId, DecodeError, Env, Hasher, Sequence, TableId};
-use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
+use windlass_base::{DatabaseId, DecodeError, Hasher, Sequence, TableId};
+use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{Catalog, Change, Entry, Intent, Part, PartState, TableSchema};
 
 use crate::replica::Replica;
-use crate::stored::read_blocks;
 use crate::{Halt, LogError};
 
 /// Blocks get this fraction of the cache. A block holds some sixty tables in half the memory that they take
 /// decoded, so a node that meets every table makes one request for each sixty.
-const BLOCK_SHARE: usize = 2;
+pub(crate) const BLOCK_SHARE: usize = 2;
 /// How many of a batch's tables are loaded at once.
 const PREFETCH_WINDOW: usize = 64;
 
@@ -65,7 +61,7 @@ struct Cached {
 }
 
 #[derive(Clone)]
-struct BySize;
+pub(crate) struct BySize;
 
 impl Weighter<Part, Cached> for BySize {
     fn weight(&self, _: &Part, cached: &Cached) -> u64 {
@@ -153,44 +149,7 @@ impl Schemas {
     }
 }
 
-/// A block's run, pack, offset and size.
-type BlockKey = (RunId, u32, u32, u32);
-/// Shared by those who wait for one read. It holds `None` if the block's pack is gone.
-type BlockSlot = Arc<OnceCell<Option<Arc<Block>>>>;
-
-/// The checkpoint blocks read lately.
-pub(crate) struct Blocks {
-    cache: Mutex<Cache<BlockKey, BlockSlot, BySize, Hasher>>,
-    loads: Counter,
-}
-
-impl Weighter<BlockKey, BlockSlot> for BySize {
-    fn weight(&self, &(.., raw_bytes): &BlockKey, _: &BlockSlot) -> u64 {
-        u64::from(raw_bytes).max(1)
-    }
-}
-
-impl Blocks {
-    pub fn new(env: &Env, cache_bytes: usize) -> Self {
-        Self {
-            cache: Mutex::new(sized_cache(cache_bytes / BLOCK_SHARE)),
-            loads: env
-                .metrics()
-                .counter("catalog_schema_loads", "Tables and directories that were not cached"),
-        }
-    }
-
-    fn slot(&self, key: BlockKey) -> BlockSlot {
-        let mut cache = self.cache.lock();
-        cache.get(&key).cloned().unwrap_or_else(|| {
-            let slot = BlockSlot::default();
-            cache.insert(key, slot.clone());
-            slot
-        })
-    }
-}
-
-fn sized_cache<K: Eq + std::hash::Hash, V>(bytes: usize) -> Cache<K, V, BySize, Hasher>
+pub(crate) fn sized_cache<K: Eq + std::hash::Hash, V>(bytes: usize) -> Cache<K, V, BySize, Hasher>
 where
     BySize: Weighter<K, V>,
 {
@@ -208,7 +167,7 @@ impl Replica {
                     None => schemas.root.clone(),
                 }
             };
-            self.blocks.loads.inc();
+            self.schema_loads.inc();
             let Some(state) = self.read_part(&root, part).await.map_err(|error| self.escalate(error))? else {
                 if self.refresh_root().await?.0.generation <= root.generation {
                     return Err(self.stop(Halt::Damaged("a pack of the newest checkpoint is gone".into())));
@@ -270,28 +229,11 @@ impl Replica {
     async fn read_part(&self, root: &Root, part: Part) -> Result<Option<PartState>, LogError> {
         let runs = if part.may_exist_in(&root.catalog) { &root.runs[..] } else { &[] };
         let places = runs.iter().filter_map(|run| Some((run.id, run.blocks_between(part, part).first()?)));
-        let reads: Vec<_> = places.map(|(run, place)| self.read_block(root, run, place)).collect();
+        let reads: Vec<_> = places.map(|(run, place)| self.read_block(run, place)).collect();
         let blocks: Option<Vec<_>> = try_join_all(reads).await?.into_iter().collect();
         let Some(blocks) = blocks else { return Ok(None) };
         let mut state = PartState::empty(part);
         state.apply(blocks.iter().map(|block| block.records_of(part)), root.sequence())?;
         Ok(Some(state))
-    }
-
-    async fn read_block(
-        &self,
-        root: &Root,
-        run: RunId,
-        place: &BlockRef,
-    ) -> Result<Option<Arc<Block>>, LogError> {
-        let read = || async {
-            let blocks = read_blocks(&self.bucket, root.catalog.cluster(), run, &[*place]).await?;
-            Ok(blocks.and_then(|mut blocks| blocks.pop()).map(Arc::new))
-        };
-        self.blocks
-            .slot((run, place.pack, place.offset, place.raw_bytes))
-            .get_or_try_init(read)
-            .await
-            .cloned()
     }
 }

@@ -5,7 +5,7 @@
 //! is one more caller of the relay's own shared read; only the top of that tree asks the store.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,6 +42,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// A relay that takes longer is bypassed, and then left alone for a while.
 const RELAY_PATIENCE: Duration = Duration::from_millis(200);
 const RELAY_REST: Duration = Duration::from_secs(2);
+/// A store that has ever answered this fast is not S3.
+const NEARBY: Duration = Duration::from_millis(6);
 /// How long a push is given to bring an entry that is known to exist.
 const PUSH_GRACE: Duration = Duration::from_millis(10);
 /// An idle node reads the tail this often, in case it missed a push.
@@ -59,6 +61,7 @@ pub(crate) struct Tail {
     /// The highest-numbered read that has succeeded.
     done: watch::Sender<u64>,
     wake: Notify,
+    store_is_nearby: AtomicBool,
     failure: Mutex<Option<String>>,
     from_store: Counter,
     from_relay: Counter,
@@ -72,6 +75,7 @@ impl Tail {
             wanted: AtomicU64::new(0),
             done: watch::Sender::new(0),
             wake: Notify::new(),
+            store_is_nearby: AtomicBool::new(false),
             failure: Mutex::new(None),
             from_store: metrics.counter("catalog_tail_reads", "Reads of the catalog tail from the store"),
             from_relay: metrics.counter("catalog_relayed_reads", "Reads of the catalog tail through a relay"),
@@ -151,8 +155,9 @@ impl Replica {
     async fn read_store(&self) -> Result<(), LogError> {
         self.tail.from_store.inc();
         let anchor = self.anchor();
-        let first = read_entry(&self.bucket, anchor.0.next());
+        let (first, began) = (read_entry(&self.bucket, anchor.0.next()), Instant::now());
         let (mut next, ()) = futures::try_join!(first, self.check_anchor(anchor))?;
+        self.tail.store_is_nearby.fetch_or(began.elapsed() < NEARBY, SeqCst);
         for _ in 0..FAR_BEHIND {
             let Some(entry) = next else { return Ok(()) };
             self.accept(entry)?;
@@ -193,7 +198,8 @@ struct Pace {
     /// Whether that read went to a relay.
     relayed: bool,
     failed_at: Option<Instant>,
-    relay: (Sequence, Option<Address>),
+    /// The relay, and the topology and nearness of the store for which it was chosen.
+    relay: ((Sequence, bool), Option<Address>),
     relay_rests_until: Instant,
 }
 
@@ -222,9 +228,11 @@ impl Pace {
 
     fn relay(&mut self, replica: &Replica) -> Option<Address> {
         let catalog = replica.current();
-        if self.relay.0 != catalog.topology_sequence() {
-            let relay = replica.me().and_then(|me| tail_relay(&catalog, me, replica.config.direct_readers));
-            self.relay = (catalog.topology_sequence(), relay);
+        let (config, nearby) = (&replica.config, replica.tail.store_is_nearby.load(SeqCst));
+        if self.relay.0 != (catalog.topology_sequence(), nearby) {
+            let direct = if nearby { config.nearby_readers } else { config.direct_readers };
+            let relay = replica.me().and_then(|me| tail_relay(&catalog, me, direct));
+            self.relay = ((catalog.topology_sequence(), nearby), relay);
         }
         self.relay.1.clone().filter(|_| Instant::now() >= self.relay_rests_until)
     }
@@ -247,7 +255,7 @@ impl Pace {
 /// Makes the reads that callers want.
 pub(crate) async fn serve_readers(replica: Arc<Replica>) {
     let (replica, tail, now) = (&*replica, &replica.tail, Instant::now());
-    let relay = (Sequence(0), None);
+    let relay = ((Sequence(0), false), None);
     let mut pace = Pace {
         typical: Duration::ZERO,
         last_begun: now,
@@ -290,7 +298,9 @@ pub(crate) async fn poll(replica: Arc<Replica>) {
         }
         if looked.elapsed() >= OWN_LOOK {
             if tail.from_store.get() == looks {
-                let _ = timeout(READ_TIMEOUT, replica.check_anchor(replica.anchor())).await;
+                let _ = timeout(READ_TIMEOUT, replica.read_store())
+                    .await
+                    .map(|read| read.map_err(|error| replica.escalate(error)));
             }
             (looked, looks) = (Instant::now(), tail.from_store.get());
         }

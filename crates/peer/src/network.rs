@@ -28,10 +28,13 @@ pub enum Service {
     Write = 4,
     /// Scans of a shard.
     Scan = 5,
+    /// Blocks of the catalog's checkpoint.
+    Block = 6,
 }
 
 impl Service {
-    pub const ALL: [Self; 6] = [Self::Probe, Self::Placement, Self::Log, Self::Tail, Self::Write, Self::Scan];
+    pub const ALL: [Self; 7] =
+        [Self::Probe, Self::Placement, Self::Log, Self::Tail, Self::Write, Self::Scan, Self::Block];
 }
 
 /// A request without a reply.

@@ -95,6 +95,7 @@ registry! {
     28 RENAME_FIELD    Event(RenameField<'_>)  "renaming a field";
     29 DELETE_ROWS     Event(DeleteRows)       "deleting rows";
     30 TOKEN           Setting                 "a scoped token";
+    31 BLOCK_KEEPERS   Format                  "fetching checkpoint blocks from peers";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

@@ -100,7 +100,7 @@ fn release_0_1_0() -> History {
 }
 
 fn release_0_2_0() -> History {
-    let (old, new, database, table) = (Level(22), Level(30), DatabaseId(1), TableId(1));
+    let (old, new, database, table) = (Level(22), Level(31), DatabaseId(1), TableId(1));
     let mut model = Model::new(old, &[("a", new)]);
     let (tag, float) = (ColumnKind::Tag, ColumnKind::Float);
     let [site, device, mistyped, misnamed] = [0, 1, 2, 3].map(ColumnId);

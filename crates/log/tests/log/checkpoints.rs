@@ -297,3 +297,25 @@ async fn a_batch_that_waits_for_a_cold_table_is_not_overtaken_by_its_senders_nex
     let (cold, later) = tokio::join!(nodes[1].commit(column("cold", "new")), later);
     assert!(cold.unwrap().sequence() <= later.unwrap().sequence());
 }
+
+#[tokio::test(start_paused = true)]
+async fn keepers_spare_the_store_and_a_node_cut_off_from_them_asks_it() {
+    let cluster = Cluster::new(eager());
+    let writer = cluster.join("writer").await;
+    for batch in 0..6 {
+        writer.commit_all(wide_tables(&cluster.env, &format!("t{batch}_"), 100, 200)).await.unwrap();
+    }
+    sleep(Duration::from_secs(10)).await;
+    let (expected, nodes) = (contents(&writer).await, cluster.start(20).await);
+    let gets_to_read = async |nodes: &[Node]| {
+        let before = cluster.store.gets.load(Relaxed);
+        for found in futures::future::join_all(nodes.iter().map(|node| contents(node))).await {
+            assert!(found == expected);
+        }
+        cluster.store.gets.load(Relaxed) - before
+    };
+    let (first, next_ten) = (gets_to_read(&nodes[..1]).await, gets_to_read(&nodes[1..11]).await);
+    assert!(next_ten < 2 * first, "{first} gets for one node, {next_ten} for ten more");
+    cluster.isolate(&nodes[19], &nodes);
+    gets_to_read(&nodes[19..]).await;
+}

@@ -51,7 +51,7 @@ async fn relays_bound_the_reads_of_a_large_cluster() {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_reads_for_itself_when_its_relay_is_silent_or_stale() {
-    let cluster = Cluster::new(LogConfig { direct_readers: 0, ..LogConfig::default() });
+    let cluster = Cluster::new(LogConfig { direct_readers: 0, nearby_readers: 0, ..LogConfig::default() });
     let nodes = cluster.start(4).await;
     cluster.isolate(&nodes[3], &nodes);
     let committed = nodes[1].commit(column("t", "c")).await.unwrap().sequence();

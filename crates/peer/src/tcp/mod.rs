@@ -60,7 +60,7 @@ impl From<Service> for Lane {
         match service {
             Service::Probe | Service::Placement | Service::Log | Service::Tail => Self::Control,
             Service::Write => Self::Write,
-            Service::Scan => Self::Scan,
+            Service::Scan | Service::Block => Self::Scan,
         }
     }
 }
