@@ -7,10 +7,12 @@
 //! | `checkpoint` | The state, where each of its chunks lies, and the log position to replay from |
 //!
 //! A body is served from the very place in the log where it was first written, so a put costs each
-//! replica one write and one sync. Files are only appended to, and never again after a restart.
+//! replica one write and one sync. Files are only appended to, and never again after a restart. Once
+//! a checkpoint has passed a file, its dead parts may become holes.
 
 pub mod chunks;
 pub mod extent;
+pub mod holes;
 pub mod record;
 pub mod replay;
 pub mod sealed;
@@ -27,7 +29,7 @@ use rustix::io::Errno;
 
 use crate::codec::codec;
 
-/// A file is closed once it reaches this size. Space comes back a file at a time.
+/// A file is closed once it reaches this size.
 pub const FILE_BYTES: u64 = 32 << 20;
 
 /// Written bytes leave the page cache in aligned steps of this size, which no cached page straddles. So a
@@ -100,13 +102,13 @@ pub fn patiently<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
     }
 }
 
-/// The log and pack files in `dir` with their sizes, in order.
-pub fn list(dir: &Path) -> io::Result<Vec<(FileId, u64)>> {
+/// The log and pack files in `dir` in order, each with its `size`.
+pub fn list(dir: &Path, size: fn(&fs::Metadata) -> u64) -> io::Result<Vec<(FileId, u64)>> {
     let mut files = Vec::new();
     for entry in patiently(|| fs::read_dir(dir))? {
         let entry = entry?;
         if let Some(id) = entry.file_name().to_str().and_then(FileId::parse) {
-            files.push((id, entry.metadata()?.len()));
+            files.push((id, size(&entry.metadata()?)));
         }
     }
     files.sort_unstable();

@@ -64,7 +64,7 @@ pub fn replay(dir: &Path) -> anyhow::Result<Replayed> {
         Loaded::Absent => (Checkpoint::default(), None),
         Loaded::Damaged => (Checkpoint::default(), Some("the checkpoint is damaged".to_owned())),
     };
-    let files: Vec<(FileId, u64)> = super::list(dir)?;
+    let files: Vec<(FileId, u64)> = super::list(dir, std::fs::Metadata::len)?;
     // Numbers that the checkpoint mentions are not used again, even if their files have been lost.
     let used = files.iter().map(|(id, _)| *id).chain(base.extents.values().map(|extent| extent.at.file));
     let (mut last_log, mut last_pack) = (base.replay_from.file, FileId::Pack(0));

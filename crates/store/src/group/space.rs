@@ -1,8 +1,8 @@
 //! A replica's background work on its files: repair, scrubbing, checkpoints and giving space back.
 //!
-//! Most of what is written is WAL that dies within minutes, so most files empty by themselves and are
-//! simply deleted. From a file that stays partly empty, the rest is copied to a pack, where it lies with
-//! other long-lived chunks and is unlikely to move again.
+//! Most of what is written is WAL that dies within a minute, between segments that last longer. Its place
+//! becomes a hole, and a file that empties is deleted. From a file whose dead parts are too small for holes,
+//! the rest is copied to a pack, where it lies with other long-lived chunks and is unlikely to move again.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,7 +19,7 @@ use crate::body::Body;
 use crate::codec::Encoder;
 use crate::command::{Chunk, ChunkId};
 use crate::disk::extent::{self, Extent};
-use crate::disk::{self, Appender, FileId, Position};
+use crate::disk::{self, Appender, FileId, Position, holes};
 use crate::metrics::METRICS;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -34,6 +34,9 @@ const SHORTEST_SETTLE: Duration = Duration::from_secs(4);
 const QUIET_SETTLE: Duration = Duration::from_secs(20);
 /// A group is quiet if its log grew by less than this in the last `ROLL_EVERY`.
 const QUIET_BYTES: u64 = 256 << 10;
+/// A log file with less than this left in it is emptied after a long wait, which bounds the number of files.
+const REMNANT_BYTES: u64 = disk::FILE_BYTES / 8;
+const REMNANT_SETTLE: Duration = Duration::from_secs(600);
 /// Files with less than one part in this many to free are left alone.
 const WORTH_FREEING: u64 = 20;
 
@@ -61,6 +64,8 @@ pub struct Space<'a> {
     pack_tail: Position,
     /// For each file, its live bytes and when that figure last changed.
     shrinking: BTreeMap<FileId, (u64, Instant)>,
+    /// For each file that has had holes made in it, its live bytes then.
+    punched: BTreeMap<FileId, u64>,
     checkpointed: Position,
     /// Whether chunks have been repaired since the last checkpoint.
     repaired: bool,
@@ -72,6 +77,12 @@ pub struct Space<'a> {
     repair_from: ChunkId,
     scrub_from: ChunkId,
     scrub_at: Instant,
+}
+
+struct Wasted {
+    id: FileId,
+    live: u64,
+    dead: u64,
 }
 
 /// Takes chunks until their cost reaches `bytes`.
@@ -92,6 +103,7 @@ impl<'a> Space<'a> {
             packs: Arc::new(Mutex::new(Appender::new(&group.storage.dir))),
             pack_tail: Position::start_of(group.storage.first_pack),
             shrinking: BTreeMap::new(),
+            punched: BTreeMap::new(),
             checkpointed: group.storage.applied.lock().replay_from,
             repaired: false,
             rolled: (Instant::now(), FileId::Log(0)),
@@ -198,30 +210,44 @@ impl<'a> Space<'a> {
             storage.applied.lock().chunks.forget_freed(Instant::now());
         }
         let dir = storage.dir.clone();
-        let mut files = blocking(move || disk::list(&dir)).await?;
+        let mut files = blocking(move || disk::list(&dir, holes::space_taken)).await?;
         self.roll(&files);
         files.retain(|(file, _)| *file != self.pack_tail.file);
         let sparse = self.sparse(&files);
         self.evacuate(&sparse).await?;
 
-        let (garbage, due) = {
+        let wasted = self.wasted(&files);
+        let due = {
             let applied = storage.applied.lock();
-            let garbage: Vec<_> = files.iter().filter(|(file, _)| applied.is_garbage(*file)).collect();
             let to_replay = self.checkpointed.file..applied.replay_from.file;
             let log_bytes: u64 =
                 files.iter().filter(|(file, _)| to_replay.contains(file)).map(|(_, size)| size).sum();
             let bytes = log_bytes.saturating_sub(self.checkpointed.offset)
-                + garbage.iter().map(|(_, size)| size).sum::<u64>();
+                + wasted.iter().map(|file| file.dead).sum::<u64>();
             let price = if self.group.peers.should_not_lead() { 0 } else { CHECKPOINT_BYTES_PER_KEY };
             let due = bytes > price * applied.state.object_count() as u64
                 || (self.repaired && applied.chunks.wanted_count() == 0);
-            (garbage.iter().map(|(file, _)| *file).collect(), due.then_some(applied.replay_from))
+            due.then_some(applied.replay_from)
         };
         if let Some(position) = due {
-            storage.checkpoint(garbage).await?;
+            storage.checkpoint(wasted.iter().map(|file| file.id).collect()).await?;
             (self.checkpointed, self.repaired) = (position, false);
+            self.punched.extend(wasted.iter().map(|file| (file.id, file.live)));
+            self.punched.retain(|_, live| *live > 0);
         }
         Ok(())
+    }
+
+    /// The files of which a checkpoint could free something: all of it, or enough for a new hole.
+    fn wasted(&self, files: &[(FileId, u64)]) -> Vec<Wasted> {
+        let applied = self.group.storage.applied.lock();
+        let waste = |&(id, size): &(FileId, u64)| {
+            let live = applied.chunks.live_bytes().get(&id).copied().unwrap_or(0);
+            let dead = size.saturating_sub(live);
+            let new_holes = dead >= holes::SMALLEST && self.punched.get(&id) != Some(&live);
+            (live == 0 || new_holes).then_some(Wasted { id, live, dead })
+        };
+        files.iter().filter(|(file, _)| applied.is_behind(*file)).filter_map(waste).collect()
     }
 
     /// On a quiet group the files being written would otherwise hold their dead bytes for good.
@@ -257,22 +283,26 @@ impl<'a> Space<'a> {
         let mut budget = 4 * BATCH_BYTES as u64;
         let mut sparse = Vec::new();
         for &(file, size) in files.iter().filter(|(file, _)| applied.is_behind(*file)) {
-            let Some(&live) =
-                applied.chunks.live_bytes().get(&file).filter(|live| **live < size - size / WORTH_FREEING)
-            else {
-                continue;
-            };
+            let Some(&live) = applied.chunks.live_bytes().get(&file) else { continue };
+            let Some(wait) = self.settle_time(file, live, size) else { continue };
             let since =
                 earlier.get(&file).filter(|(before, _)| *before == live).map_or(now, |(_, since)| *since);
             self.shrinking.insert(file, (live, since));
-            let wait = SETTLE.mul_f64(live as f64 / (size - live) as f64).max(SHORTEST_SETTLE);
-            let wait = if self.quiet { wait.min(QUIET_SETTLE) } else { wait };
             if now - since >= wait && live <= budget {
                 budget -= live;
                 sparse.push(file);
             }
         }
         sparse
+    }
+
+    /// How long a file must have stopped shrinking before it is copied, if it is worth copying at all.
+    fn settle_time(&self, file: FileId, live: u64, size: u64) -> Option<Duration> {
+        if live >= size - size / WORTH_FREEING {
+            return (matches!(file, FileId::Log(_)) && live < REMNANT_BYTES).then_some(REMNANT_SETTLE);
+        }
+        let wait = SETTLE.mul_f64(live as f64 / (size - live) as f64).max(SHORTEST_SETTLE);
+        Some(if self.quiet { wait.min(QUIET_SETTLE) } else { wait })
     }
 
     async fn evacuate(&mut self, files: &[FileId]) -> io::Result<()> {

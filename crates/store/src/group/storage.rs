@@ -4,10 +4,10 @@
 //! A follower that needs older ones gets a snapshot, which holds keys alone, and then fetches the chunks
 //! it lacks. So catching up costs what is still live, not what was written meanwhile.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
@@ -22,7 +22,7 @@ use crate::disk::extent::Extent;
 use crate::disk::record::Head;
 use crate::disk::replay::{Checkpoint, replay};
 use crate::disk::writer::LogWriter;
-use crate::disk::{self, FileId, Position, sealed};
+use crate::disk::{self, FileId, Position, holes, sealed};
 use crate::layout::Slot;
 use crate::metrics::METRICS;
 use crate::raft::{self, Entry, LogId, Vote};
@@ -184,12 +184,12 @@ impl Storage {
         }
     }
 
-    /// Writes a checkpoint, then deletes those of `candidates` that it does not need.
+    /// Writes a checkpoint, then frees what it does not need of `candidates`: whole files, or holes in them.
     pub async fn checkpoint(&self, mut candidates: Vec<FileId>) -> io::Result<()> {
         let _one_at_a_time = self.checkpointing.lock().await;
         let checkpoint = {
             let applied = self.applied.lock();
-            candidates.retain(|file| applied.is_garbage(*file));
+            candidates.retain(|file| applied.is_behind(*file));
             Checkpoint {
                 // Read after the position, so it covers every vote that lies before that.
                 vote: self.vote(),
@@ -201,20 +201,33 @@ impl Storage {
         let dir = self.dir.clone();
         blocking(move || {
             sealed::store(&Checkpoint::path(&dir), &checkpoint)?;
-            candidates.iter().try_for_each(|file| std::fs::remove_file(file.path(&dir)))
+            free(&dir, &checkpoint, &candidates)
         })
         .await
     }
+}
+
+/// Frees everything in `files` that `checkpoint`, which is durable and has passed them, does not refer to.
+fn free(dir: &Path, checkpoint: &Checkpoint, files: &[FileId]) -> io::Result<()> {
+    let mut live: BTreeMap<FileId, Vec<Extent>> = files.iter().map(|file| (*file, Vec::new())).collect();
+    for extent in checkpoint.extents.values() {
+        live.entry(extent.at.file).and_modify(|live| live.push(*extent));
+    }
+    for (file, live) in live {
+        if live.is_empty() {
+            std::fs::remove_file(file.path(dir))?;
+        } else if let Err(error) = holes::punch(dir, file, &live) {
+            // Not every file system has holes. The file still looks part empty, and is copied in time.
+            tracing::debug!("cannot make holes in {}: {error}", file.path(dir).display());
+        }
+    }
+    Ok(())
 }
 
 impl Applied {
     /// Whether only the chunks in a file, and not its log entries, are still of use.
     pub fn is_behind(&self, file: FileId) -> bool {
         matches!(file, FileId::Pack(_)) || file < self.replay_from.file
-    }
-
-    pub fn is_garbage(&self, file: FileId) -> bool {
-        self.is_behind(file) && !self.chunks.live_bytes().contains_key(&file)
     }
 }
 

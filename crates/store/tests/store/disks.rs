@@ -1,6 +1,7 @@
 //! Disks that come back empty, old, torn, damaged or full.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -20,8 +21,9 @@ fn flip_middle_bit(path: &Path) {
     fs::write(path, bytes).unwrap();
 }
 
+/// Disk space, as `du` counts it.
 fn size(dir: &Path) -> u64 {
-    files(dir).iter().filter_map(|path| path.metadata().ok()).map(|it| it.len()).sum()
+    files(dir).iter().filter_map(|path| path.metadata().ok()).map(|it| it.blocks() * 512).sum()
 }
 
 /// Commits objects on processes 0 and 1 alone, stops everything and spoils the disk of 0. On restart that
@@ -172,6 +174,31 @@ async fn deleted_space_comes_back_and_a_replica_that_missed_it_all_catches_up() 
         assert!(bucket.get(&format!("wal/0/{n}")).await.unwrap().unwrap().body == body);
     }
     assert_eq!(bucket.list("wal/", None).await.unwrap().len(), kept.len());
+    assert_eq!(cluster.metric(0, "repaired_chunks").await, 0.0, "the survivors were intact");
+}
+
+#[tokio::test]
+async fn space_between_close_survivors_comes_back_by_copying_them() {
+    let mut cluster = Cluster::running(3).await;
+    let bucket = cluster.bucket();
+    let body = noise(0, 16 << 10);
+    for n in 0..512 {
+        bucket.put(&format!("wal/0/{n}"), body.clone()).await.unwrap();
+    }
+    assert!(size(&cluster.processes[0].dir) > 8 << 20);
+    for n in (0..512).filter(|n| n % 12 != 0) {
+        bucket.delete(&format!("wal/0/{n}")).await.unwrap();
+    }
+    for process in &cluster.processes {
+        eventually("space comes back", async || size(&process.dir) < 2 << 20).await;
+    }
+    for at in 0..3 {
+        cluster.kill(at).await;
+    }
+    cluster.start_all().await;
+    for n in (0..512).step_by(12) {
+        assert!(bucket.get(&format!("wal/0/{n}")).await.unwrap().unwrap().body == body);
+    }
     assert_eq!(cluster.metric(0, "repaired_chunks").await, 0.0, "the moved copies were durable");
 }
 

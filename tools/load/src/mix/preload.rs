@@ -14,7 +14,8 @@ use crate::client::Body;
 const TABLES_PER_REQUEST: usize = 100;
 /// With at most 100 devices a sender, this makes at most 1,000 lines a request.
 const SAMPLES_PER_REQUEST: usize = 10;
-const CONNECTIONS: usize = 24;
+/// Enough to keep a cluster busy when each acknowledgement takes as long as on S3.
+const CONNECTIONS: usize = 96;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 enum Piece {
