@@ -34,7 +34,7 @@ second, so the asker can give up on 5 s of silence whatever the scan.
 A scan of many pages holds about 20 MB for as long as its reader takes. The first bound refused a scan once its first page
 turned out not to be its last. That needed no estimate, and failed: 300 exports at once each built their first frames, were
 refused, and built them again, and the node reached 3.7 GB. A scan's size is now read from its plan, before any page is
-fetched, and large scans wait in line.
+fetched, and large scans wait in line. The same 300 exports then peaked at 0.5 GB.
 
 Both versions could deadlock, which showed as a third of 24 concurrent exports failing on a split table. A query held its seat
 on one owner while it waited for a first page from another, and others did the reverse. A large scan now sends an empty first

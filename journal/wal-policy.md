@@ -72,7 +72,7 @@ Two things the model had not shown, with S3-like latency:
   that much in flight. A put for each megabyte costs half a cent a gigabyte, so the threshold is now the same on any store.
 - **Writes that add schema missed the gate,** at a p99 of 807 ms against 655 ms for the rest: they paid for a catalog commit
   and then for a whole interval. Raising the budget would have broken the bill. The write message now says how long the write
-  has already waited, and that counts. Few writes add schema, so few puts come early.
+  has already waited, and that counts. Few writes add schema, so few puts come early. The next run gave 713 ms.
 
 A wrong guess: page faults were a tenth of a saturated node's time, so the allocator was told to keep freed memory for a minute.
 Under the mix, clearing pages took 1.0 to 1.3% of node time with or without that.

@@ -13,6 +13,8 @@ const RATE_MEMORY: Duration = Duration::from_secs(20);
 const SAMPLE_STRIDE: u64 = 32 << 10;
 const MAX_SAMPLES: usize = 512;
 const MIN_SAMPLES: usize = 16;
+/// The rate is still high for a while after a bulk load, when a split would only slow queries.
+const PAUSE: Duration = Duration::from_secs(2);
 /// A split falls between two tables if that leaves each side at least this share of the load.
 const FAIR_SHARE: f64 = 0.35;
 
@@ -56,9 +58,9 @@ impl Meter {
         self.rate * (-now.saturating_duration_since(self.as_of).div_duration_f64(RATE_MEMORY)).exp()
     }
 
-    /// A position with about half of the recent load below it.
+    /// A position with about half of the recent load below it, unless the writes have stopped.
     pub fn median(&self) -> Option<Position> {
-        if self.samples.len() < MIN_SAMPLES {
+        if self.samples.len() < MIN_SAMPLES || self.as_of.elapsed() > PAUSE {
             return None;
         }
         let mut samples = self.samples.clone();

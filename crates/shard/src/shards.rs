@@ -29,7 +29,7 @@ pub struct ShardLoad {
     /// Averaged over the last 20 seconds or so, and starting from zero with each tenure.
     pub points_per_second: f64,
     pub unflushed_bytes: u64,
-    /// Where a split would halve the recent writes. `None` if there were few, or all to one series.
+    /// Where a split would halve the recent writes. `None` if they were few, all to one series, or have stopped.
     pub split_at: Option<Position>,
 }
 
