@@ -46,6 +46,19 @@ impl Rows {
         self.with_offsets().map(|(_, row)| row)
     }
 
+    /// Splits off the first rows, up to the one that reaches `bytes`, without copying.
+    pub fn take_front(&mut self, bytes: usize) -> Self {
+        if self.bytes.len() <= bytes {
+            return std::mem::take(self);
+        }
+        let rest =
+            self.with_offsets().enumerate().find(|(count, (offset, _))| *count > 0 && *offset >= bytes);
+        let (count, end) =
+            rest.map_or((self.count, self.bytes.len()), |(count, (offset, _))| (count, offset));
+        self.count -= count;
+        Self { bytes: self.bytes.split_to(end), count }
+    }
+
     /// Each row with its position in [`Rows::as_bytes`], for [`Row::at`].
     pub fn with_offsets(&self) -> impl Iterator<Item = (usize, Row<'_>)> {
         walk(&self.bytes, self.count)

@@ -31,6 +31,10 @@ const TAIL_READ_INTERVAL: Duration = Duration::from_millis(250);
 /// A first copy sent this close to the deadline would mostly turn a clean failure into an unknown one.
 const LAST_CALL: Duration = Duration::from_millis(150);
 
+/// The most rows in flight for one request. They are copied into a message and again into a WAL object,
+/// and an owner can push back only between batches.
+const SLICE_BYTES: usize = 8 << 20;
+
 /// Rows whose IDs were live at `stamp`.
 pub(crate) struct Parcel {
     pub database: DatabaseId,
@@ -69,7 +73,18 @@ struct Delivery<'a> {
 }
 
 /// Sends until every row is saved or the IDs turn out stale. Never gives up.
-pub(crate) async fn deliver(shared: &Shared, parcel: Parcel, progress: &Progress) -> Delivered {
+pub(crate) async fn deliver(shared: &Shared, mut parcel: Parcel, progress: &Progress) -> Delivered {
+    // One after another, so that a later line still wins.
+    while !parcel.rows.is_empty() {
+        let slice = Parcel { rows: parcel.rows.take_front(SLICE_BYTES), ..parcel };
+        if let Delivered::Stale = deliver_slice(shared, slice, progress).await {
+            return Delivered::Stale;
+        }
+    }
+    Delivered::Saved
+}
+
+async fn deliver_slice(shared: &Shared, parcel: Parcel, progress: &Progress) -> Delivered {
     let Parcel { database, stamp, rows } = parcel;
     let mut delivery =
         Delivery { shared, progress, database, stamp, unaddressed: vec![rows], addressed: Vec::new() };

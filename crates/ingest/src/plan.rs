@@ -67,14 +67,17 @@ pub(crate) struct Asks<'a> {
     /// Whether all lines stand or fall together, in one intent.
     whole: bool,
     pub intents: Vec<(usize, Intent)>,
+    pub lines: usize,
+    pub columns: usize,
 }
 
 impl<'a> Asks<'a> {
     pub fn new(database: &'a str, whole: bool) -> Self {
-        Self { database, whole, intents: Vec::new() }
+        Self { database, whole, intents: Vec::new(), lines: 0, columns: 0 }
     }
 
     pub fn add(&mut self, start: usize, line: &Line<'_>) {
+        (self.lines, self.columns) = (self.lines + 1, self.columns + line.columns.len());
         let change = Change::EnsureTable {
             database: self.database.to_owned(),
             table: line.table.to_string(),

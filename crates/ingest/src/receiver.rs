@@ -49,7 +49,7 @@ pub(crate) struct Shared {
     pub layouts: LayoutCache,
     pub tickets: Tickets,
     pub counters: Counters,
-    memory: Budget,
+    pub memory: Budget,
     patience: Duration,
 }
 
@@ -64,6 +64,8 @@ pub(crate) struct Counters {
 pub(crate) struct Request<'a> {
     pub database: &'a str,
     pub body: &'a [u8],
+    /// At most this many, since strings and blank lines hold newlines too.
+    pub lines: usize,
     pub clock: Clock,
     pub accept_partial: bool,
 }
@@ -102,13 +104,15 @@ impl Receiver {
             return Outcome::Invalid("the body holds no points".into());
         }
         let progress = Progress::new(shared.patience);
+        // No line is shorter than `m f=1` and its newline.
+        let lines = (memchr::memchr_iter(b'\n', &body).count() + 1).min(body.len().div_ceil(6));
         // Capped, so that the largest request can still run when it is alone.
-        let cost = body.len() + LINE_OVERHEAD_BYTES * memchr::memchr_iter(b'\n', &body).count();
+        let cost = body.len() + LINE_OVERHEAD_BYTES * lines;
         let Some(_memory) = shared.memory.try_reserve(cost.min(shared.memory.limit())) else {
             return progress.fail(Obstacle::ReceiverOverloaded);
         };
         let clock = Clock { precision: options.precision, now: shared.env.wall_nanos() };
-        let request = Request { database, body: &body, clock, accept_partial: options.accept_partial };
+        let request = Request { database, body: &body, lines, clock, accept_partial: options.accept_partial };
         match shared.env.run(timeout_at(progress.deadline(), shared.write(&request, &progress))).await {
             Some(Ok(outcome)) => outcome,
             Some(Err(_)) => progress.give_up(),

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::future::try_join_all;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 use windlass_base::Sequence;
@@ -29,8 +29,14 @@ use crate::refusals::Refusals;
 const BYTES_PER_TURN: usize = 256 << 10;
 const DEFERRED_LINES_PER_TURN: usize = 64;
 const MAX_CONCURRENT_LOADS: usize = 64;
-/// Bounds the memory of one round's intents. Lines past it wait for the next round.
+const SMALLEST_ROW_BYTES: usize = 32;
+/// These two bound the memory of one round. Lines past them wait for the next, unless the request must
+/// stand or fall whole: then they limit the lines that ask for new columns.
+const MAX_LINES_PER_ROUND: usize = 10_000;
 const MAX_COLUMNS_PER_ROUND: usize = 200_000;
+/// What an intent and its copies cost until it is answered.
+const ASKED_LINE_BYTES: usize = 1_000;
+const ASKED_COLUMN_BYTES: usize = 150;
 
 pub(crate) struct Resolved {
     /// The rows to save, if there are any.
@@ -101,7 +107,7 @@ impl<'a> Resolution<'a> {
             read_tail: false,
             ask_for_each: false,
             encoder: Encoder::default(),
-            rows: RowsBuilder::with_capacity(request.body.len() / 3 + 64),
+            rows: RowsBuilder::with_capacity(request.body.len() / 3 + request.lines * SMALLEST_ROW_BYTES),
             late_rows: RowsBuilder::default(),
             deferred: Vec::new(),
             refusals: Refusals::default(),
@@ -188,14 +194,17 @@ impl<'a> Resolution<'a> {
         let mut layouts = Pinned::default();
         let Some(database) = &self.database else { return Ok(layouts) };
         let body = self.request.body;
-        let names: BTreeSet<_> = self.waiting().filter_map(|line| Line::table(body, line.start)).collect();
-        let loads: Vec<_> = names.iter().map(|name| self.shared.log.table(database.id, name)).collect();
-        let mut loads = stream::iter(loads).buffered(MAX_CONCURRENT_LOADS);
-        while let Some(loaded) = loads.next().await {
-            if let Some(schema) = loaded? {
+        let lines = self.waiting().take(self.lines_per_round());
+        let names: BTreeSet<_> = lines.filter_map(|line| Line::table(body, line.start)).collect();
+        let mut names = names.iter().peekable();
+        while names.peek().is_some() {
+            let some = names.by_ref().take(MAX_CONCURRENT_LOADS);
+            let loads: Vec<_> = some.map(|name| self.shared.log.table(database.id, name)).collect();
+            for schema in try_join_all(loads).await?.into_iter().flatten() {
                 layouts
                     .insert(self.shared.layouts.arrange(Scope { catalog: &self.catalog, database }, &schema));
             }
+            yield_now().await;
         }
         Ok(layouts)
     }
@@ -203,11 +212,11 @@ impl<'a> Resolution<'a> {
     /// Encodes or refuses the waiting lines that it can. Returns what the others need, and whether
     /// a line would be refused on the word of a catalog that may be out of date.
     async fn judge(&mut self, layouts: &mut Pinned) -> (Asks<'a>, bool) {
-        let Request { database, body, clock, accept_partial } = *self.request;
+        let Request { database, body, clock, accept_partial, .. } = *self.request;
         let (mut plan, mut asks) = (Plan::default(), Asks::new(database, !accept_partial));
-        let mut columns_asked = 0;
+        let lines = self.lines_per_round();
         let waiting = self.deferred.iter_mut().filter(|line| line.state == State::Waiting);
-        for (index, deferred) in waiting.enumerate() {
+        for (index, deferred) in waiting.take(lines).enumerate() {
             if index % DEFERRED_LINES_PER_TURN == DEFERRED_LINES_PER_TURN - 1 {
                 yield_now().await;
             }
@@ -216,7 +225,7 @@ impl<'a> Resolution<'a> {
                 deferred.state = State::Encoded(offset);
                 continue;
             }
-            if accept_partial && columns_asked > MAX_COLUMNS_PER_ROUND {
+            if accept_partial && asks.columns >= MAX_COLUMNS_PER_ROUND {
                 continue;
             }
             let line = Line::parse(body, deferred.start, clock).expect("the first pass parsed it");
@@ -225,19 +234,31 @@ impl<'a> Resolution<'a> {
                 Need::Conflict(refusal) => refusal,
                 Need::Rival(refusal) if !accept_partial => refusal,
                 Need::Rival(_) | Need::Covered if !self.ask_for_each => continue,
+                Need::Columns
+                    if asks.lines == MAX_LINES_PER_ROUND || asks.columns >= MAX_COLUMNS_PER_ROUND =>
+                {
+                    Refusal::Limit(format!(
+                        "with accept_partial=false, at most {MAX_LINES_PER_ROUND} lines, of \
+                         {MAX_COLUMNS_PER_ROUND} tags and fields in all, may add columns"
+                    ))
+                }
                 Need::Rival(_) | Need::Covered | Need::Columns => {
-                    columns_asked += line.columns.len();
                     asks.add(deferred.start, &line);
                     continue;
                 }
             };
             self.refusals.add(deferred.start, refusal);
             deferred.state = State::Refused;
+            if !accept_partial {
+                break;
+            }
         }
         (asks, false)
     }
 
     async fn commit(&mut self, asks: Asks<'_>) -> Result<(), LogError> {
+        let bytes = asks.lines * ASKED_LINE_BYTES + asks.columns * ASKED_COLUMN_BYTES;
+        let _memory = self.shared.memory.reserve_anyway(bytes);
         let (starts, intents): (Vec<_>, Vec<_>) = asks.intents.into_iter().unzip();
         let answers = self.shared.log.commit_all(intents).await?;
         let mut behind = false;
@@ -264,6 +285,10 @@ impl<'a> Resolution<'a> {
         self.shared.log.fresh().await?;
         self.read_tail = true;
         Ok(())
+    }
+
+    fn lines_per_round(&self) -> usize {
+        if self.request.accept_partial { MAX_LINES_PER_ROUND } else { usize::MAX }
     }
 
     fn waiting(&self) -> impl Iterator<Item = &Deferred> {

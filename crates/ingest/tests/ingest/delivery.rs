@@ -90,3 +90,13 @@ async fn a_line_that_went_out_is_never_reported_as_refused() {
     };
     assert!(matches!(write_during(&it, "m a=1", retype).await, Outcome::Unknown(_)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_request_goes_in_slices_that_keep_its_order() {
+    let it = Fixture::new().await;
+    let body: String = (0..20).map(|time| format!("m s=\"{}\" {time}\n", "x".repeat(1 << 20))).collect();
+    it.script([Act::Answer(Verdict::Saved), BUSY]);
+    assert_eq!(it.write(&body).await, Outcome::Saved);
+    assert_eq!(it.owners.lock().received.len(), 4);
+    assert!(it.times().into_iter().eq((0..16).chain(8..20)));
+}

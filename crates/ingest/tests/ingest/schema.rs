@@ -114,3 +114,13 @@ async fn cached_layouts_follow_the_drop_and_the_renaming_of_a_field() {
     let rows = it.batches().pop().unwrap().rows;
     assert!(rows.iter().flat_map(|row| row.fields()).map(|(column, _)| column.0).eq([1, 2, 3]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn very_many_new_tables_take_several_rounds_or_are_refused_whole() {
+    let it = Fixture::new().await;
+    let body: String = (0..12_000).map(|index| format!("m{index} a=1 {index}\n")).collect();
+    assert_eq!(refused_numbers(it.write_with(&body, false).await), [10_001]);
+    assert!(it.columns("m0").await.is_empty());
+    assert_eq!(it.write(&body).await, Outcome::Saved);
+    assert!(it.times().into_iter().eq(0..12_000));
+}
