@@ -8,6 +8,7 @@
 //! devices and the queries about them.
 
 mod audit;
+mod background;
 mod monitor;
 mod preload;
 mod queries;
@@ -42,7 +43,7 @@ const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// A request is abandoned this long after it was due, or after the last outage in which it failed.
 const RETRY_LIMIT: Duration = Duration::from_secs(120);
 /// Bodies are made this long before they are due, so that making them is not counted as latency.
-const LEAD: Duration = Duration::from_millis(300);
+const LEAD: Duration = Duration::from_millis(600);
 
 #[derive(clap::Args, Clone, Debug, serde::Serialize)]
 #[command(next_help_heading = "Load")]

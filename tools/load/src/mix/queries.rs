@@ -140,9 +140,7 @@ impl Run {
         let run = self.clone();
         let check = move || run.check(table, &query, &rows(&result?)?);
         let verdict = match class {
-            Class::Site | Class::TableWide => {
-                tokio::task::spawn_blocking(check).await.expect("it does not panic")
-            }
+            Class::Site | Class::TableWide => super::background::run(check).await,
             _ => check(),
         };
         if let Err(error) = verdict {

@@ -50,12 +50,10 @@ impl Run {
         due: Instant,
         turn: OwnedSemaphorePermit,
     ) {
-        // Compressing takes milliseconds, which would delay the timers of the task's neighbours.
-        let (body, written) = if self.fleet.senders[sender].kind == SenderKind::Agent {
+        // A large body takes milliseconds, which would delay the timers of the task's neighbours.
+        let (body, written) = if self.fleet.senders[sender].devices.len() > 1 {
             let run = self.clone();
-            tokio::task::spawn_blocking(move || run.batch_body(sender, batch))
-                .await
-                .expect("it does not panic")
+            super::background::run(move || run.batch_body(sender, batch)).await
         } else {
             self.batch_body(sender, batch)
         };
