@@ -24,6 +24,9 @@ use crate::{compact, flush, reclaim, sweep};
 
 /// How long a claimed shard waits for others' claims, so as to share their replay.
 const GATHER_CLAIMS: Duration = Duration::from_millis(300);
+/// The same after a planned move, which leaves so few slots that reading them again costs little.
+const GATHER_CLAIMS_BRIEFLY: Duration = Duration::from_millis(30);
+const FEW_SLOTS: u64 = 32;
 
 /// Takes over shards that were assigned together, and so mostly come from one earlier owner.
 pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
@@ -33,7 +36,11 @@ pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
     let claims: FuturesUnordered<_> = tenures.into_iter().map(spawn_claim).collect();
     let mut claims = claims.filter_map(|claimed| std::future::ready(claimed.ok().and_then(Result::ok)));
     while let Some(first) = claims.next().await {
-        let (mut group, deadline) = (vec![first], Instant::now() + GATHER_CLAIMS);
+        let slots =
+            |earlier: &Unflushed| earlier.until.map_or(0, |until| until.0.saturating_sub(earlier.from.0));
+        let planned = first.1.iter().map(slots).sum::<u64>() <= FEW_SLOTS;
+        let patience = if planned { GATHER_CLAIMS_BRIEFLY } else { GATHER_CLAIMS };
+        let (mut group, deadline) = (vec![first], Instant::now() + patience);
         while let Ok(Some(next)) = timeout_at(deadline, claims.next()).await {
             group.push(next);
         }
