@@ -50,6 +50,7 @@ fn choose_settings(sim: &Sim) {
     config.log.checkpoint_entries = world.pick(&[3, 10, 128]);
     config.log.cache_bytes = world.pick(&[1, 1 << 20]);
     config.log.direct_readers = world.pick(&[1, 8]);
+    config.log.nearby_readers = config.log.direct_readers;
     config.receiver.layout_cache_bytes = world.pick(&[1, 1 << 20]);
     config.shards.flush_interval = Duration::from_millis(world.pick(&[300, 2_000, 10_000, 60_000]));
     config.shards.deletion_delay = Duration::from_millis(world.pick(&[0, 1_000, 30_000]));
