@@ -54,6 +54,10 @@ runtime and back, and JSON. That is the price of never planning on a thread that
 - `Env::compute` was the first idea for keeping heavy queries away from writes. DataFusion's operators wait on the network
   and spawn tasks, so they got a runtime of their own. A direct query moves there once its scan passes 256 KiB.
 
+Beside 24 million-row queries at once on 8 cores, a write's p99 rose from 12 ms to between 41 and 52. The first run of that
+measurement looked better, at 16 ms, but only 17 queries had finished where 500 now do. Each held a place among one owner's
+scans while it waited for a place at another, so they were deadlocked until they timed out, and the cores were idle.
+
 ## What is left of the 0.45 ms
 
 One field of one device takes 0.8 ms on a quiet machine, of which this layer is 0.035. `SELECT 1`, which scans nothing, takes
