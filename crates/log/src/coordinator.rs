@@ -106,11 +106,11 @@ impl Replica {
         }
         // Loading here, side by side, keeps one cold table from holding up everybody's entry. The batch takes
         // its place first, or its sender's next one would overtake it and have it sent back.
-        let (cold, loading) = (self.cold_tables(&batch.intents), Arc::new(()));
+        let ((_warm, cold), loading) = (self.pin_tables(&batch.intents), Arc::new(()));
         let (answer, answered) = oneshot::channel();
         let waiting = Waiting { batch, arrived: Instant::now(), loading: Arc::downgrade(&loading), answer };
         self.inbox.queue.lock().admit(waiting);
-        self.prefetch(cold).await;
+        let _loaded = self.prefetch(cold).await;
         drop(loading);
         self.inbox.wake.notify_one();
         tokio::select! {

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::future::try_join_all;
-use quick_cache::Weighter;
-use quick_cache::unsync::{Cache, DefaultLifecycle};
+use quick_cache::unsync::Cache;
+use quick_cache::{Lifecycle, Weighter};
 use windlass_base::{DatabaseId, DecodeError, Hasher, Sequence, TableId};
 use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{Catalog, Change, Entry, Intent, Part, PartState, TableSchema};
@@ -50,7 +50,7 @@ pub(crate) struct Schemas {
     pub tail: VecDeque<Arc<TailEntry>>,
     pub tail_bytes: usize,
     pub catalog: Arc<Catalog>,
-    cache: Cache<Part, Cached, BySize, Hasher>,
+    cache: Cache<Part, Cached, BySize, Hasher, KeepPinned>,
 }
 
 struct Cached {
@@ -58,6 +58,22 @@ struct Cached {
     /// The records that `state` lacks, and the entry that the last of them is from.
     pending: Vec<u8>,
     changed: Sequence,
+    pin: Pin,
+}
+
+/// Keeps a part in the cache, over its budget if need be, for as long as a clone is held.
+#[derive(Clone, Default)]
+pub(crate) struct Pin(Arc<()>);
+
+#[derive(Clone, Default)]
+struct KeepPinned;
+
+impl Lifecycle<Part, Cached> for KeepPinned {
+    type RequestState = ();
+
+    fn is_pinned(&self, _: &Part, cached: &Cached) -> bool {
+        Arc::strong_count(&cached.pin.0) > 1
+    }
 }
 
 #[derive(Clone)]
@@ -113,7 +129,7 @@ impl Schemas {
             return Some(look(&PartState::empty(part)));
         }
         let mut slot = self.cache.get_mut(&part)?;
-        let Cached { state, pending, changed } = &mut *slot;
+        let Cached { state, pending, changed, .. } = &mut *slot;
         if !pending.is_empty() && state.apply([&std::mem::take(pending)[..]], *changed).is_err() {
             // Loading it again will meet the same record, and report it.
             drop(slot);
@@ -140,20 +156,32 @@ impl Schemas {
         }
     }
 
+    /// Pins what is needed to judge a change to a table. `None` if some of it is not in memory.
+    fn pin(&mut self, database: DatabaseId, name: &str, pins: &mut Vec<Pin>) -> Option<()> {
+        let directory = Part::directory(database);
+        pins.push(self.cache.peek(&directory)?.pin.clone());
+        if let Some(table) = self.with(directory, |directory| directory.table_named(name))? {
+            pins.push(self.cache.peek(&Part::table(database, table))?.pin.clone());
+        }
+        Some(())
+    }
+
     /// Brings a part from the root up to date, and caches it.
     fn install(&mut self, part: Part, mut state: PartState) -> Result<PartState, DecodeError> {
         let changed = self.catalog.sequence();
         state.apply(self.tail.iter().flat_map(|entry| entry.records_of(part)), changed)?;
-        self.cache.insert(part, Cached { state: state.clone(), pending: Vec::new(), changed });
+        self.cache
+            .insert(part, Cached { state: state.clone(), pending: Vec::new(), changed, pin: Pin::default() });
         Ok(state)
     }
 }
 
-pub(crate) fn sized_cache<K: Eq + std::hash::Hash, V>(bytes: usize) -> Cache<K, V, BySize, Hasher>
+pub(crate) fn sized_cache<K: Eq + std::hash::Hash, V, L>(bytes: usize) -> Cache<K, V, BySize, Hasher, L>
 where
+    L: Lifecycle<K, V> + Default,
     BySize: Weighter<K, V>,
 {
-    Cache::with(bytes as u64, BySize, Hasher::default(), DefaultLifecycle::default())
+    Cache::with(bytes as u64, BySize, Hasher::default(), L::default())
 }
 
 impl Replica {
@@ -207,22 +235,32 @@ impl Replica {
         }
     }
 
-    /// The tables that intents will be judged against, and that are not in memory.
-    pub fn cold_tables(&self, intents: &[Intent]) -> Vec<(DatabaseId, String)> {
-        let catalog = self.current();
-        let cold = |change: &Change| {
-            let Change::EnsureTable { database, table, .. } = change else { return None };
-            let database = catalog.database_named(database)?.id;
-            self.schemas.lock().table(database, table).is_none().then(|| (database, table.clone()))
-        };
-        intents.iter().flat_map(|intent| &intent.changes).filter_map(cold).collect()
+    /// Pins the tables that intents will be judged against, and lists those that are not in memory.
+    pub fn pin_tables(&self, intents: &[Intent]) -> (Vec<Pin>, Vec<(DatabaseId, String)>) {
+        let (catalog, mut pins, mut cold) = (self.current(), Vec::new(), Vec::new());
+        for change in intents.iter().flat_map(|intent| &intent.changes) {
+            if let Change::EnsureTable { database, table, .. } = change
+                && let Some(database) = catalog.database_named(database)
+                && self.schemas.lock().pin(database.id, table, &mut pins).is_none()
+            {
+                cold.push((database.id, table.clone()));
+            }
+        }
+        (pins, cold)
     }
 
-    /// Loads tables into the cache. A failure shows up again when one is used.
-    pub async fn prefetch(&self, tables: Vec<(DatabaseId, String)>) {
-        let load =
-            |(database, table): (_, String)| async move { drop(self.load_table(database, &table).await) };
-        futures::stream::iter(tables).for_each_concurrent(PREFETCH_WINDOW, load).await;
+    /// Loads tables and pins them. A failure shows up again when one is used.
+    pub async fn prefetch(&self, tables: Vec<(DatabaseId, String)>) -> Vec<Pin> {
+        let load = |(database, table): (_, String)| async move {
+            let mut pins = Vec::new();
+            // The directory first, or it might make way for the tables that it lists.
+            let _ = self.load(Part::directory(database)).await;
+            self.schemas.lock().pin(database, &table, &mut pins);
+            let _ = self.load_table(database, &table).await;
+            self.schemas.lock().pin(database, &table, &mut pins);
+            pins
+        };
+        futures::stream::iter(tables).map(load).buffer_unordered(PREFETCH_WINDOW).concat().await
     }
 
     /// A part as of a root. `None` if one of its packs is gone.

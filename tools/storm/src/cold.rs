@@ -3,15 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::TryStreamExt;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
-use windlass_base::Sequence;
-use windlass_catalog::{Records, SUPPORTED_LEVEL, WholeCatalog};
 use windlass_load::client::{Body, Nodes, WRITE_TIMEOUT, rows};
 use windlass_load::data::Rng;
-use windlass_log::stored::read_entries;
 
+use crate::replay;
 use crate::rig::Rig;
 use crate::traffic::{Mix, Traffic, spread};
 
@@ -19,7 +16,6 @@ const POLL: Duration = Duration::from_millis(3);
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Not a multiple of the time between checkpoints, so that starts meet tails of all lengths.
 const BETWEEN_STARTS: Duration = Duration::from_millis(1700);
-const REPLAY_WINDOW: usize = 128;
 
 #[derive(clap::Args)]
 #[group(id = "cold")]
@@ -49,7 +45,7 @@ pub async fn run(rig: &Rig, args: &Args) -> Result<()> {
     println!("storm meanwhile  {}", spread(&tally.adding));
     ensure!(tally.wrong.is_empty(), "{} wrong outcomes, such as: {}", tally.wrong.len(), tally.wrong[0]);
     try_join_all(rig.running_nodes().iter().map(|name| rig.cluster.kill(name))).await?;
-    replay(rig).await
+    replay::measure(&rig.bucket).await
 }
 
 async fn measure_starts(rig: &Rig, args: &Args) -> Result<()> {
@@ -95,23 +91,4 @@ fn print(what: &str, mut starts: Vec<Start>) {
         "{what:<16} {} nodes: median {median:.0?} ({least:.0?} to {most:.0?}), at most {memory} MB",
         starts.len()
     );
-}
-
-/// Reads every entry from the store and builds every table, with no help from a checkpoint.
-async fn replay(rig: &Rig) -> Result<()> {
-    let (began, mut whole, mut records) = (Instant::now(), None, 0);
-    let mut entries = std::pin::pin!(read_entries(&rig.bucket, Sequence(1), REPLAY_WINDOW));
-    while let Some(entry) = entries.try_next().await? {
-        whole
-            .get_or_insert_with(|| WholeCatalog::empty(entry.cluster))
-            .apply_in_bulk(&entry, SUPPORTED_LEVEL)?;
-        records += Records::new(&entry.records).count();
-    }
-    whole.as_mut().map(WholeCatalog::settle).transpose()?;
-    let (took, entries) = (began.elapsed(), whole.as_ref().map_or(0, |whole| whole.catalog.sequence().0));
-    let rate = records as f64 / took.as_secs_f64() / 1e6;
-    println!(
-        "full replay      {records} records in {entries} entries: {took:.2?}, {rate:.2} million records a second"
-    );
-    Ok(())
 }

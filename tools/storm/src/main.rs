@@ -2,6 +2,7 @@
 
 mod cold;
 mod estate;
+mod replay;
 mod rig;
 mod seed;
 mod sparse;
@@ -17,7 +18,7 @@ use crate::rig::{Rig, RigArgs};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Benchmarks of the catalog. Each starts a cluster on this machine, and fails on any wrong answer.
+/// Benchmarks of the catalog. They start a cluster on this machine if they need one, and fail on any wrong answer.
 #[derive(Parser)]
 #[command(version)]
 enum Command {
@@ -37,6 +38,8 @@ enum Command {
     },
     /// Compare a table of 10,000 sparse columns with a narrow one
     Sparse(ClusterArgs),
+    /// Replay a whole log from a bucket in memory
+    Replay(estate::Size),
 }
 
 #[tokio::main]
@@ -46,5 +49,6 @@ async fn main() -> Result<()> {
         Command::Storm { rig, storm } => storm::run(&Rig::start(&rig).await?, &storm).await,
         Command::Cold { rig, cold } => cold::run(&Rig::start(&rig).await?, &cold).await,
         Command::Sparse(cluster) => sparse::run(&cluster).await,
+        Command::Replay(size) => replay::run(size).await,
     }
 }

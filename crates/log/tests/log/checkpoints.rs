@@ -319,3 +319,29 @@ async fn keepers_spare_the_store_and_a_node_cut_off_from_them_asks_it() {
     cluster.isolate(&nodes[19], &nodes);
     gets_to_read(&nodes[19..]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_with_a_small_cache_never_holds_an_entry_up_to_load() {
+    let cluster = Cluster::new(LogConfig { cache_bytes: 256 << 10, ..eager() });
+    let nodes = cluster.start(4).await;
+    for round in 0..6 {
+        nodes[0].commit_all(wide_tables(&cluster.env, &format!("r{round}_"), 100, 100)).await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+    let drafting = || {
+        let metrics = cluster.env.metrics().render();
+        let sum = metrics.lines().find_map(|line| line.strip_prefix("windlass_catalog_draft_seconds_sum "));
+        sum.unwrap().parse::<f64>().unwrap()
+    };
+    let before = drafting();
+    let writes = (0..600).map(async |index| {
+        sleep(Duration::from_millis(index)).await;
+        nodes[index as usize % 4]
+            .commit(column(&format!("r{}_{}", index % 6, index / 6), "new"))
+            .await
+            .unwrap();
+    });
+    futures::future::join_all(writes).await;
+    // The clock is paused, so only waiting takes time.
+    assert_eq!(drafting(), before);
+}
