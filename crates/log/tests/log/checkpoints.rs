@@ -345,3 +345,28 @@ async fn a_coordinator_with_a_small_cache_never_holds_an_entry_up_to_load() {
     // The clock is paused, so only waiting takes time.
     assert_eq!(drafting(), before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn ten_times_the_history_leaves_the_checkpoint_as_small() {
+    let mut sizes = Vec::new();
+    for lives in [0, 10] {
+        let cluster = Cluster::new(eager());
+        let node = cluster.join("n").await;
+        node.commit_all(wide_tables(&cluster.env, "kept", 500, 60)).await.unwrap();
+        let database = node.current().database_named("db").unwrap().id;
+        for _ in 0..lives * 10 {
+            node.commit_all(wide_tables(&cluster.env, "scratch", 50, 60)).await.unwrap();
+            let tables = node.tables(database).await.unwrap();
+            let scratch = tables.iter().filter(|(name, _)| name.starts_with("scratch"));
+            node.commit(scratch.map(|(_, table)| Change::DropTable { database, table }).collect::<Vec<_>>())
+                .await
+                .unwrap();
+        }
+        for index in 0..9 {
+            node.commit(column("kept0", &format!("c{index}"))).await.unwrap();
+        }
+        let (root, _) = read_root(&cluster.bucket(), SUPPORTED_LEVEL).await.unwrap().unwrap();
+        sizes.push([root.encode().len() as u64, root.runs.iter().map(|run| run.raw_bytes()).sum()]);
+    }
+    assert!((0..2).all(|index| sizes[1][index] * 2 <= sizes[0][index] * 3), "{sizes:?}");
+}
