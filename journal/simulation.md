@@ -43,3 +43,39 @@ The random scenarios missed one that reading found: a run of drops starved every
 One failure was the checker's. It read a stored object's level from its first bytes, but a segment's header is at its
 end, and one segment in thousands began with a byte that looked like a magic. So the check had been blind to segments
 all along. It now finds headers anywhere, by the cluster's ID, and a test plants one.
+
+## What catches the removal of each rule
+
+`tools/sim/remove_rules.py` patches one rule out of the source, runs the staged races and 2,000 seeds, and puts it back.
+The first eleven rows are the rules that the starting design's model found necessary. No removal went unnoticed, but
+five were caught by their scripts alone.
+
+| Rule removed | Staged races that fail | Seeds of 2,000 that fail |
+|---|---|---|
+| A batch names its epoch | `a_batch_names_its_epoch` | 3 (P6: 3) |
+| Put, then check | `a_write_that_lands_in_an_ended_tenure_is_not_replayed_under_a_later_one`, `the_owner_puts_and_then_checks` | 111 (node panicked: 60, P1: 35, P6: 16) |
+| The check demands the same epoch | `the_check_demands_the_same_epoch` | 0 |
+| The owner remembers a batch's ID | `the_owner_remembers_a_batch_id` | 5 (P6: 5) |
+| IDs below the low-water mark are ignored | `the_owner_ignores_ids_below_the_low_water_mark` | 15 (P6: 15) |
+| A batch resolved again gets a new ID | `a_batch_resolved_again_gets_a_new_id`, `the_check_demands_the_same_epoch` | 3 (P7: 3) |
+| Only the highest epoch may answer | `only_the_highest_epoch_may_answer` | 0 |
+| After a WAL may have been reached, only 504 | `a_request_that_may_have_reached_a_wal_fails_only_with_504` | 12 (503: 12) |
+| Flush nothing until replay is done | `nothing_is_flushed_until_replay_is_done` | 647 (P1: 571, P6: 76) |
+| Answer only if the claim is still the newest | `a_new_owner_answers_only_if_its_claim_is_still_the_newest` | 0 |
+| A scan names its epoch | `a_scan_names_its_epoch` | 1 (P1: 1) |
+| A claim marks where earlier WALs end | `a_write_that_lands_in_an_ended_tenure_is_not_replayed_under_a_later_one` | 0 |
+| A query begins with a read of the tail | `a_node_paused_through_eviction_and_clean_up_does_no_harm` | 8 (P1: 5, a dropped line is visible: 2, P6: 1) |
+| A query catches up with its data's stamp | `a_query_catches_up_with_the_stamp_of_its_data` | 85 (P4: 85) |
+| The tail is read before a line is refused | `the_tail_is_read_before_a_line_is_refused` | 0 |
+| The check notices a drop | `a_batch_resolved_again_gets_a_new_id` | 3 (P1: 3) |
+| A lower epoch never claims over a higher | `a_lower_epoch_never_claims_over_a_higher` | 8 (P1: 5, P6: 1, no progress: 1, WAL objects are never deleted: 1) |
+| A split seals the parent | `a_split_seals_the_parent` | 1 (no progress: 1) |
+| The watermark covers only settled slots | `a_flush_covers_only_a_settled_prefix_of_the_wal` | 683 (P1: 561, P6: 122) |
+| A WAL stays until every heir is past it | None | 436 (P1: 396, P6: 40) |
+| An inherited segment stays until every heir lets go | None | 15 (no progress: 15) |
+| A join must support the level | `an_old_node_cannot_join_behind_a_raise` | 1 (node panicked: 1) |
+
+Running it more than once mattered. Two scripts silently stopped depending on their rules when the product changed. The
+listing of a WAL moved ahead of the claim, so a script that held the listing no longer held a replay. And scans began to
+carry the query's sequence, which tells an owner all that the epoch does; that row now removes both. A third removal,
+not sealing a split's parent, was caught by nothing at first, and has had a script since.
