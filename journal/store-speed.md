@@ -57,7 +57,8 @@ The first rule emptied a file by copying once it was under half full and had not
 3.3 bytes a point on disk against a target of 1.25, with deleted space not yet back: files above half stayed for good, and so
 did the file being written in each group. Now the wait follows the cost (40 s times live over dead bytes, up to 95% full), and
 an open file with a dead megabyte is ended early. Survivors go to separate pack files; copying them to the head of the log
-would mix them with new WAL and move them again and again.
+would mix them with new WAL and move them again and again. Most space now comes back as holes, with no copying
+([saturation.md](saturation.md#giving-space-back-without-copying)).
 
 ## Failing over
 
