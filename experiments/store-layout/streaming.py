@@ -31,7 +31,9 @@ def dropped_after_sync(path: str) -> None:
         os.write(fd, BODY)
         os.fdatasync(fd)
         if end % UNCACHE_STEP == 0:
-            os.posix_fadvise(fd, end - UNCACHE_STEP, UNCACHE_STEP, os.POSIX_FADV_DONTNEED)
+            os.posix_fadvise(
+                fd, end - UNCACHE_STEP, UNCACHE_STEP, os.POSIX_FADV_DONTNEED
+            )
     os.close(fd)
 
 
@@ -52,7 +54,9 @@ def main() -> None:
             for number in range(FILES):
                 fill(f"{folder}/{number}")
             gigabytes = SIZE * WRITES_PER_FILE * FILES / 1e9
-            print(f"{fill.__name__}: {(time.process_time() - began) / gigabytes:.2f} CPU-seconds a gigabyte")
+            print(
+                f"{fill.__name__}: {(time.process_time() - began) / gigabytes:.2f} CPU-seconds a gigabyte"
+            )
         time.sleep(3)
 
 

@@ -27,9 +27,24 @@ def build(commit: str) -> Path:
     # and the files must be newer than the last release built here.
     target = RELEASES / "target"
     with tempfile.TemporaryDirectory() as source:
-        archive = subprocess.run(["git", "archive", commit], cwd=ROOT, stdout=subprocess.PIPE, check=True)
-        subprocess.run(["tar", "--extract", "--touch"], cwd=source, input=archive.stdout, check=True)
-        command = ["cargo", "build", "--locked", "--bin", "windlass", "--target-dir", str(target)]
+        archive = subprocess.run(
+            ["git", "archive", commit], cwd=ROOT, stdout=subprocess.PIPE, check=True
+        )
+        subprocess.run(
+            ["tar", "--extract", "--touch"],
+            cwd=source,
+            input=archive.stdout,
+            check=True,
+        )
+        command = [
+            "cargo",
+            "build",
+            "--locked",
+            "--bin",
+            "windlass",
+            "--target-dir",
+            str(target),
+        ]
         subprocess.run(command, cwd=source, check=True)
     binary.parent.mkdir(parents=True, exist_ok=True)
     return Path(shutil.move(target / "debug" / "windlass", binary))
@@ -41,7 +56,13 @@ def main(folder: Path, flags: list[str]) -> int:
     for release in releases:
         print(f"== from {release['version']}", flush=True)
         old = build(release["commit"])
-        command = [str(folder / "windlass-check"), "upgrade", "--from", str(old), *flags]
+        command = [
+            str(folder / "windlass-check"),
+            "upgrade",
+            "--from",
+            str(old),
+            *flags,
+        ]
         failed |= subprocess.run(command, check=False).returncode != 0
     return int(failed)
 

@@ -100,7 +100,12 @@ impl Steward {
             if survey_due <= Instant::now() {
                 survey_due = Instant::now() + interval;
                 self.survey(&mut moved_at).await;
-                self.even_out(members_since.elapsed() > interval * ABSENCE_INTERVALS).await;
+                if self.split().await {
+                    // The halves may be too hot as well.
+                    survey_due = Instant::now() + interval / 3;
+                } else {
+                    self.even_out(members_since.elapsed() > interval * ABSENCE_INTERVALS).await;
+                }
             }
             let _ = tokio::time::timeout_at(survey_due, topology_change(&mut catalogs, &catalog)).await;
         }
@@ -127,18 +132,22 @@ impl Steward {
         }
     }
 
+    /// Returns whether any shard was too hot. This does not wait for absent nodes: the shard may be the reason
+    /// why they were evicted, and would fell its next owner too.
+    async fn split(&self) -> bool {
+        let catalog = self.log.current();
+        let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.node.config.split_above);
+        let any = !splits.is_empty();
+        self.flush_and_commit(&catalog, splits, "splitting hot shards").await;
+        any
+    }
+
     async fn even_out(&self, absences_are_lasting: bool) {
         let catalog = self.log.current();
         let is_home = |name| catalog.member_named(name).is_some_and(|home| home.state == MemberState::Active);
-        if !absences_are_lasting && !catalog.shards().all(|shard| is_home(&shard.home)) {
-            return;
-        }
-        let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.node.config.split_above);
-        if splits.is_empty() {
+        if absences_are_lasting || catalog.shards().all(|shard| is_home(&shard.home)) {
             let moves = Planner::new(&catalog, &self.loads.lock()).balance();
             self.flush_and_commit(&catalog, moves, "moving shards to even out load").await;
-        } else {
-            self.flush_and_commit(&catalog, splits, "splitting hot shards").await;
         }
     }
 

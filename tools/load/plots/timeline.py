@@ -24,9 +24,17 @@ def mark(panels: list[Axes], event: str, row: int) -> None:
     when, label = event.split("=", 1)
     times = [float(time) for time in when.split("-")]
     for panel in panels:
-        panel.axvspan(times[0], times[-1], color="black", alpha=0.07 if len(times) > 1 else 0.5)
+        panel.axvspan(
+            times[0], times[-1], color="black", alpha=0.07 if len(times) > 1 else 0.5
+        )
     top = panels[0]
-    top.text(times[0], 1.04 + 0.16 * (row % 3), label, transform=top.get_xaxis_transform(), size=8)
+    top.text(
+        times[0],
+        1.04 + 0.16 * (row % 3),
+        label,
+        transform=top.get_xaxis_transform(),
+        size=8,
+    )
 
 
 def plot(seconds: list[Second], events: list[str]) -> Figure:
@@ -36,15 +44,21 @@ def plot(seconds: list[Second], events: list[str]) -> Figure:
     time = [second["second"] for second in seconds]
     points.plot(time, [second["points"] / 1e6 for second in seconds], linewidth=0.8)
     points.set(ylabel="million points/s", ylim=(0, None))
-    writes.plot(time, latency(seconds, "write", "max_ms"), linewidth=0.6, label="slowest")
+    writes.plot(
+        time, latency(seconds, "write", "max_ms"), linewidth=0.6, label="slowest"
+    )
     writes.plot(time, latency(seconds, "write", "p99_ms"), linewidth=0.8, label="p99")
     writes.plot(time, latency(seconds, "write", "p50_ms"), linewidth=0.8, label="p50")
     writes.set(ylabel="acknowledgement, ms", yscale="log")
-    queries.plot(time, latency(seconds, "latest", "max_ms"), linewidth=0.6, label="slowest")
+    queries.plot(
+        time, latency(seconds, "latest", "max_ms"), linewidth=0.6, label="slowest"
+    )
     queries.plot(time, latency(seconds, "latest", "p99_ms"), linewidth=0.8, label="p99")
     queries.plot(time, latency(seconds, "latest", "p50_ms"), linewidth=0.8, label="p50")
     queries.set(ylabel="latest reading, ms", yscale="log")
-    failures.bar(time, [second["failures"] for second in seconds], width=1, color="firebrick")
+    failures.bar(
+        time, [second["failures"] for second in seconds], width=1, color="firebrick"
+    )
     failures.set(ylabel="failed requests", xlabel="second")
     writes.legend(loc="upper left", ncols=3, fontsize=8)
     for row, event in enumerate(events):

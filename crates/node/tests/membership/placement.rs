@@ -43,3 +43,20 @@ async fn one_hot_table_spreads_over_every_node_and_then_stays_put() {
     assert!((0..3).all(|node| settled.contains(&node)), "{settled:?}");
     assert_eq!(fleet.owners(), settled);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_hot_shard_splits_while_its_home_is_away() {
+    let mut fleet = Fleet::default();
+    for node in 0..4 {
+        fleet.start(node, |config| config.cluster.split_above = 1_000).joined().await.unwrap();
+    }
+    assert_eq!(fleet.write(0, 0, "t v=1 1".into()).await, Outcome::Saved);
+    let home = fleet.owners()[0];
+    fleet.stop(home).await;
+    for second in 0..15 {
+        let lines = (0..10_000).map(|device| format!("t,id={device} v=1 {second}\n")).collect();
+        assert_eq!(fleet.write((home + 1) % 4, 0, lines).await, Outcome::Saved);
+        seconds(1.0).await;
+    }
+    assert!(fleet.owners().len() > 1);
+}
