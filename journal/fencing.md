@@ -25,6 +25,11 @@ is deleted without anyone claiming, and a stale owner would have answered with p
 **A tenure records the slot at which it began,** and a planned move advances the watermark even of a shard that had no
 writes. Otherwise taking over one quiet shard means reading every WAL object that its busy node still has.
 
+**Shards wait for each other's claims only after a crash.** Sharing one replay matters when a dead node left a minute of WAL. The
+same 300 ms wait, together with a limit of 16 requests to a store process, made a restarted node take 0.7 s to serve its 68
+shards at S3's latency. With a 30 ms wait after planned moves and more manifest requests at once, it took 0.22 s. The two
+changes were measured together.
+
 **A WAL hold starts before the put and outlives the tenure.** Releasing the slots of unacknowledged batches looked safe.
 But the successor may have replayed one and shown it to a query; if it then crashed, the row would vanish again.
 
