@@ -44,6 +44,12 @@ sooner, but the request is as slow as its slowest batch either way, and rounds m
   stamp voided it. Somebody deleting a thousand tables, one for each round trip, would void every batch for as long as
   that took, and every cached layout with them. Found by reading; the simulation's drops were too rare to show it.
   Staleness is now judged by the tables that a batch names, and a staged race checks it.
+- **The wrong line was blamed.** With `accept_partial=false`, two lines that clash are refused whatever the catalog
+  says, so the tail was not read. But which of them is the bad one does depend on it, and a node that had just woken
+  listed the good one. The history checker found it. The simulation accepts either line of a clash, and missed it.
+- **One request of 870,000 new tables took a node of 320 MiB to 1.2 GB.** Every waiting line's table was loaded, planned
+  and asked for in one round, and none of that was counted. Rounds now take 10,000 lines. Likewise 1.7 million tiny
+  lines make rows five times the size of their text, which were then copied whole twice; rows now go out in slices.
 
 ## Speed
 

@@ -79,3 +79,9 @@ Running it more than once mattered. Two scripts silently stopped depending on th
 listing of a WAL moved ahead of the claim, so a script that held the listing no longer held a replay. And scans began to
 carry the query's sequence, which tells an owner all that the epoch does; that row now removes both. A third removal,
 not sealing a split's parent, was caught by nothing at first, and has had a script since.
+
+## The long run
+
+At commit f628f8e, seeds 0 to 99,999 all passed: 12.8 million writes and 6.0 million answered queries in 615 simulated
+hours, which took 21 minutes on six cores. They held 74,000 evictions, 133,000 batches overtaken in the WAL by a move or
+drop, and 5,000 shared scans.

@@ -231,6 +231,7 @@ impl<'a> Resolution<'a> {
             let line = Line::parse(body, deferred.start, clock).expect("the first pass parsed it");
             let refusal = match plan.consider(&line, layouts.get(line.table.as_bytes())) {
                 Need::Conflict(_) if !self.read_tail => return (asks, true),
+                Need::Rival(_) if !accept_partial && !self.read_tail => return (asks, true),
                 Need::Conflict(refusal) => refusal,
                 Need::Rival(refusal) if !accept_partial => refusal,
                 Need::Rival(_) | Need::Covered if !self.ask_for_each => continue,

@@ -1,7 +1,7 @@
 //! Schema on write, and refusals.
 
 use bytes::Bytes;
-use windlass_base::{ColumnId, DatabaseId, TableId};
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, TableId};
 use windlass_catalog::Change;
 use windlass_ingest::{
     MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, Precision, ReceiverConfig, RefusedLine, WriteOptions,
@@ -123,4 +123,13 @@ async fn very_many_new_tables_take_several_rounds_or_are_refused_whole() {
     assert!(it.columns("m0").await.is_empty());
     assert_eq!(it.write(&body).await, Outcome::Saved);
     assert!(it.times().into_iter().eq(0..12_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_clashing_lines_the_one_that_the_newest_catalog_rules_out_is_blamed() {
+    let it = Fixture::new().await;
+    it.hub.cut("admin", "receiver");
+    let columns = vec![("a".into(), ColumnKind::Integer)];
+    it.admin.commit(Change::EnsureTable { database: "db".into(), table: "m".into(), columns }).await.unwrap();
+    assert_eq!(refused_numbers(it.write_with("m a=\"text\"\nm a=1i", false).await), [1]);
 }
