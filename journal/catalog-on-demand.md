@@ -20,7 +20,7 @@ and descriptions fit it unchanged.
 15 bytes a block, tens of kilobytes for five million columns, so it went into the root. That removed a round trip and a
 cache.
 
-**The root is the hint.** The starting design had immutable roots and a hint object. One key, changed by
+**The root is the hint.** Our first plan had immutable roots and a hint object. One key, changed by
 compare-and-set, saves a read and gives the rule for deleting: a writer that loses a swap abandons its runs, so after
 generation G is stored, an unlisted run begun before G is dead for good. No rule depends on age.
 

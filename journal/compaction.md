@@ -1,6 +1,6 @@
 # Compaction by size, with late data set apart
 
-**Problem.** Two points in a hundred arrive up to 30 days late, so every flush spans a month. The starting design merged
+**Problem.** Two points in a hundred arrive up to 30 days late, so every flush spans a month. Our first plan merged
 by time window. With windows of a day, each merge of each of 400 shards would write 30 tiny extra objects, and each of
 those would need merging again.
 

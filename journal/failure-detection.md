@@ -14,7 +14,7 @@ These were weighed by arithmetic; only the last was built.
 | Option | Cost at 150 nodes | Why not |
 |---|---|---|
 | Every node writes a heartbeat to the store each second | 150 puts/s: $1,944 a month on S3 Standard | 39% of the request budget |
-| The same every 30 s (the starting design's "slow heartbeat") | $65 a month | A mass failure takes over 30 s to tell from a partition |
+| The same every 30 s | $65 a month | A mass failure takes over 30 s to tell from a partition |
 | Only a majority may evict | none | Half the nodes lost at once stops the cluster for good |
 | **A minority waits for a majority to evict it; one heartbeat for the whole cluster** | 1.1 puts/s: $14 a month | |
 

@@ -17,7 +17,7 @@ send the rows again under a new ID. With a pause between two timers, a copy's ti
 still waiting to be admitted, and the original would then be ordered after the resend and after a later overwrite. The
 receiver has its own deadline, so the owner needs none.
 
-**After a replay the new owner reads the log's tail, not the manifest.** The starting design reread the manifest to see
+**After a replay the new owner reads the log's tail, not the manifest.** Our first plan reread the manifest to see
 whether its claim was still the newest. Whoever claims does so after a log entry, so the tail says the same or more. It is one
 get for a hundred shards in place of a hundred. It also covers a case that the manifest does not: a dropped database's WAL
 is deleted without anyone claiming, and a stale owner would have answered with part of the rows.
@@ -72,6 +72,6 @@ resent the overwrite and repaired the damage. It now reads in between.
 | One fast put on a metered store lifted the budget but not its debt, stalling writes for 17 s | Simulation | The debt is capped by the current price |
 | A hedged put that landed after its slot was trimmed stayed for the life of the node | Simulation, which demands an empty WAL after healing | Each node lists its own WAL every 4 minutes |
 | At 30 million points a second, copies of slow puts added to the overload that made them slow | The run on many machines | A put is copied only at four times the usual latency, and one in ten at most |
-| A write that an old owner put *after* its successor had acknowledged another got 504, and a second takeover replayed it below that one: half of its line showed, for good. The starting design has this flaw | Simulation, once in about 30,000 seeds | A claim records where the old WAL ends. It costs one listing before the first write |
+| A write that an old owner put *after* its successor had acknowledged another got 504, and a second takeover replayed it below that one: half of its line showed, for good. The flaw was in the protocol, not in its code | Simulation, once in about 30,000 seeds | A claim records where the old WAL ends. It costs one listing before the first write |
 | A late copy of a scan's first request could restart a closed cursor, and the asker would mix pages of two snapshots | Reading | Pages carry a random run number |
 | New series were not counted against the memory bound; a batch of them takes six times its size | Reading the memtable | The memtable's own figure tops up the reservation |

@@ -14,7 +14,7 @@ one and then lost the shard.
 
 ## When a batch gets a new ID
 
-The starting design says that a batch resolved again gets a new ID. The rule became simpler once the owner remembered
+At first the rule was that a batch resolved again gets a new ID. The rule became simpler once the owner remembered
 refusals too: any verdict ends an ID, and silence keeps it. Remembering refusals is needed anyway, or a duplicate could
 be taken after its original was refused and the client told 503.
 

@@ -3,7 +3,7 @@
 ## Seeing a new enough catalog in one round trip
 
 **Problem.** An owner may hold rows written under a newer catalog than the planner saw. If that catalog added a tag, two
-series look like one. The starting design pinned a snapshot first and planned afterwards, which costs every query a second
+series look like one. Our first plan pinned a snapshot first and planned afterwards, which costs every query a second
 round trip and a pin to release, for a case that needs a whole write to be acknowledged during the query's first millisecond.
 
 | Option | Why not, or why |

@@ -1,7 +1,7 @@
 # Our own segment format, against Parquet and pco
 
-**Problem.** The starting design was Parquet with scaled integers. But the mix has 80,000 tables, most with one
-device or none, flushed each minute. The design's own figure for one default Parquet file of 55 columns, 17 kB and
+**Problem.** Our first plan was Parquet with scaled integers. But the mix has 80,000 tables, most with one
+device or none, flushed each minute. An earlier estimate for one default Parquet file of 55 columns, 17 kB and
 0.8 ms, is four times the data that such a table gathers in a minute. And four fifths of all queries are about one
 device, where the cost of opening a reader matters more than the speed of decoding.
 

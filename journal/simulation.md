@@ -30,7 +30,7 @@ counts as acknowledged. And a line must be shown whole even if its write got no 
 
 | Found | Bug | Fix |
 |---|---|---|
-| 1 in 30,000 seeds | **A line torn by a write into an ended tenure.** A loses a shard and has not heard. B acknowledges `b=1`. A later write `a=2,b=2` goes through A, lands in its WAL and gets no answer. B has not flushed, so the next takeover reads A's WAL again, finds the write and ranks it below B's. The row shows `a=2,b=1` for good. The starting design had this flaw: its model allowed anything of an unanswered write | A claim records where each earlier tenure's WAL ends, and replay stops there. This changed the manifest's format, minutes before it was frozen |
+| 1 in 30,000 seeds | **A line torn by a write into an ended tenure.** A loses a shard and has not heard. B acknowledges `b=1`. A later write `a=2,b=2` goes through A, lands in its WAL and gets no answer. B has not flushed, so the next takeover reads A's WAL again, finds the write and ranks it below B's. The row shows `a=2,b=1` for good. Our first plan had this flaw: its model allowed anything of an unanswered write | A claim records where each earlier tenure's WAL ends, and replay stops there. This changed the manifest's format, minutes before it was frozen |
 | 1 in tens of thousands | **A line torn by a field's drop.** After the drop was acknowledged, a line went through an owner that had not heard, and was logged under the old column ID before a crash. Replay showed it without that field | Replay cannot tell such a batch from one acknowledged before the drop. So the drop, or a rename, is acknowledged only after every owner of the table has caught up with it |
 | 1 in 1,500 upgrades | **All writes stalled for up to 17 s.** A node that had spent its budget of puts on a slow store saw one fast put and concluded that puts were free. Its debt was then no longer offset by the allowed burst, and it waited out all of it | No price, no debt |
 | 1 in 2,000 | **A dead process evicted its own successor, which exited.** Its join was still on its way when the restarted node joined under the same name | A join names the incarnation that it replaces |
@@ -47,7 +47,7 @@ all along. It now finds headers anywhere, by the cluster's ID, and a test plants
 ## What catches the removal of each rule
 
 `tools/sim/remove_rules.py` patches one rule out of the source, runs the staged races and 2,000 seeds, and puts it back.
-The first eleven rows are the rules that the starting design's model found necessary. No removal went unnoticed, but
+The first eleven rows are the core rules of the protocols. No removal went unnoticed, but
 five were caught by their scripts alone.
 
 | Rule removed | Staged races that fail | Seeds of 2,000 that fail |

@@ -6,7 +6,7 @@ that. Figures here are from virtual machines whose speed drifts by 20% within mi
 
 ## Bodies stay in the log
 
-The starting design kept large bodies out of the Raft log, so that they are written once. That takes two files, and so two
+Our first plan kept large bodies out of the Raft log, so that they are written once. That takes two files, and so two
 syncs, and a rule for a body whose entry never commits. Serving the body from the log record that carried it also writes it
 once. `experiments/store-layout` times one durable 68 KiB write, paced, three rounds:
 

@@ -17,7 +17,7 @@ noise from the machine. Cells are puts a second, then p50 and p99 in ms, for a p
 | At once if idle, else 40 ms apart | 25, 39.6, 41.8 | 25, 38.8, 41.3 | 25, 23.0, 42.9 |
 | **The same, unless the last put's writers are all back** | 282, 3.0, 4.4 | 198, 3.8, 5.6 | 28, 20.0, 43.0 |
 
-The starting design's "an idle node flushes at once, a busy one batches" is the fourth row, and it fails the lone
+The obvious rule, "an idle node flushes at once, a busy one batches", is the fourth row, and it fails the lone
 client: a client that waits for each answer keeps the node busy. Group commit barely batches on a fast store. What tells
 the two kinds of traffic apart is silence. If nobody wrote while a put ran, its writers may be everybody, and when as many
 have come back there is nobody to wait for. Random traffic fools that rule now and then, which costs 12% more puts.
