@@ -44,5 +44,4 @@ mod write;
 
 pub use config::{Config, PutBudget};
 pub(crate) use error::Error;
-pub use shards::{CompactionFailed, ShardInfo, ShardLoad, Shards};
-pub use tenure::Phase;
+pub use shards::{CompactionFailed, ShardLoad, Shards};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use windlass_base::{DatabaseId, Env, Epoch, HashSet, ShardId};
+use windlass_base::{Env, Epoch, HashSet, ShardId};
 use windlass_blob::Bucket;
 use windlass_catalog::Position;
 use windlass_gather::SegmentInfo;
@@ -14,8 +14,8 @@ use windlass_peer::{Network, Service};
 use windlass_segment::Effort;
 
 use crate::owner::Owner;
-use crate::tenure::Tenure;
-use crate::{Config, Phase, compact, flush, janitor, reclaim, scan, wal, write};
+use crate::tenure::{Phase, Tenure};
+use crate::{Config, compact, flush, janitor, reclaim, scan, wal, write};
 
 /// The shards of one incarnation. Clones share them.
 #[derive(Clone)]
@@ -31,17 +31,6 @@ pub struct ShardLoad {
     pub unflushed_bytes: u64,
     /// Where a split would halve the recent writes. `None` if they were few, all to one series, or have stopped.
     pub split_at: Option<Position>,
-}
-
-/// A row of the system table of shards.
-#[derive(Clone, Debug, PartialEq)]
-pub struct ShardInfo {
-    pub database: DatabaseId,
-    pub phase: Phase,
-    pub load: ShardLoad,
-    pub segments: usize,
-    /// An inherited segment counts in full for each shard that lists it.
-    pub segment_bytes: u64,
 }
 
 /// Why [`Shards::compact_all`] stopped short.
@@ -137,21 +126,6 @@ impl Shards {
         while self.0.scans.open_count() > 0 {
             sleep(POLL).await;
         }
-    }
-
-    /// This node's shards, in ID order.
-    pub fn shard_infos(&self) -> Vec<ShardInfo> {
-        let info = |tenure: &Arc<Tenure>| {
-            let segments = tenure.segments();
-            ShardInfo {
-                database: tenure.shard.database,
-                phase: tenure.phase(),
-                load: load(tenure),
-                segments: segments.len(),
-                segment_bytes: segments.iter().map(|segment| segment.listing.summary.bytes).sum(),
-            }
-        };
-        self.tenures().iter().map(info).collect()
     }
 
     /// The segments of this node's shards, each shard's oldest first.

@@ -21,7 +21,7 @@ use crate::owner::Owner;
 
 /// How far a takeover has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Phase {
+pub(crate) enum Phase {
     /// Writes and queries wait.
     Claiming,
     /// Writes are taken, and queries wait.
@@ -29,18 +29,6 @@ pub enum Phase {
     Serving,
     /// The shard has moved on.
     Ended,
-}
-
-impl Phase {
-    /// The word that operators see.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Claiming => "claiming",
-            Self::Replaying => "replaying",
-            Self::Serving => "serving",
-            Self::Ended => "ended",
-        }
-    }
 }
 
 /// What a batch counts against the bound on unflushed bytes: its rows, and the memtable's index of them.
