@@ -21,7 +21,8 @@ pub enum Command {
         #[arg(long, value_name = "PERIOD")]
         retention: Option<String>,
     },
-    /// Set how long a database keeps its data. What is older is deleted
+    /// Set how long a database keeps its data. What is older is deleted at once and for good, from every table
+    /// without a period of its own, so set those first
     Retain {
         name: String,
         /// Such as 12h, 30d, 2y or forever

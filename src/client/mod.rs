@@ -43,7 +43,13 @@ impl Connection {
     pub fn open(&self) -> Result<Client> {
         let local = Cluster::read(Path::new(DEFAULT_DIR)).ok();
         let nodes = || local.iter().flat_map(|cluster| cluster.with_role(Role::Node));
-        let running = || nodes().find(|node| node.running_pid().is_some()).map(|node| node.url.as_str());
+        // During a roll, a node's process outlives its port.
+        let listens = |url: &&str| {
+            url.rsplit('/').next().is_some_and(|address| std::net::TcpStream::connect(address).is_ok())
+        };
+        let running = || {
+            nodes().filter(|node| node.running_pid().is_some()).map(|node| node.url.as_str()).find(listens)
+        };
         let url = self.url.as_deref().or_else(running).unwrap_or(DEFAULT_URL).trim_end_matches('/');
         if !url.starts_with("http://") && !url.starts_with("https://") {
             bail!("--url must start with http:// or https://, as in {DEFAULT_URL}");

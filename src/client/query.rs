@@ -17,9 +17,9 @@ pub struct Args {
     #[arg(long, short, env = "WINDLASS_DB")]
     db: Option<String>,
 
-    /// How the result is written
-    #[arg(long, short, default_value = "pretty", value_parser = FORMATS)]
-    format: String,
+    /// How the result is written [default: as the extension of --output says, or pretty]
+    #[arg(long, short, value_parser = FORMATS)]
+    format: Option<String>,
 
     /// Write the result to this file
     #[arg(long, short)]
@@ -50,8 +50,14 @@ pub struct Session {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let extension = args
+        .output
+        .as_ref()
+        .and_then(|path| path.extension()?.to_str())
+        .filter(|name| FORMATS.contains(name));
+    let format = args.format.as_deref().or(extension).unwrap_or("pretty").to_owned();
     let params = args.params.into_iter().collect();
-    let session = Session { client: args.connection.open()?, database: args.db, format: args.format, params };
+    let session = Session { client: args.connection.open()?, database: args.db, format, params };
     let sql = match args.sql {
         Some(sql) => sql,
         None if std::io::stdin().is_terminal() && args.output.is_none() => return shell::run(session).await,

@@ -98,7 +98,8 @@ impl Reading {
     /// A token that was let in on an old catalog and then denied may have been revoked, which is a 401.
     pub async fn explain(&self, refusal: ApiError) -> ApiError {
         if let (Caller::Scoped(token), StatusCode::FORBIDDEN) = (&self.caller, refusal.status)
-            && self.server.fresh().await.is_ok_and(|(_, catalog)| catalog.token(&token.hash).is_none())
+            && (refusal.message.ends_with(NOT_VALID)
+                || self.server.fresh().await.is_ok_and(|(_, catalog)| catalog.token(&token.hash).is_none()))
         {
             return ApiError::new(StatusCode::UNAUTHORIZED, NOT_VALID);
         }

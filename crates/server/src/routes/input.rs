@@ -33,7 +33,13 @@ impl<T: DeserializeOwned> FromRequest<Arc<Server>> for Document<T> {
 
     async fn from_request(request: Request, server: &Arc<Server>) -> ApiResult<Self> {
         let parsed = serde_json::from_slice(&small_body(server, request).await?);
-        parsed.map(Self).map_err(|error| ApiError::invalid(format!("bad JSON body: {error}")))
+        parsed.map(Self).map_err(|error| {
+            let (message, place) =
+                (error.to_string(), format!(" at line {} column {}", error.line(), error.column()));
+            // A wrong value is named by itself, and its sender may have typed a command and no JSON.
+            let about_value = message.strip_suffix(&place).filter(|_| error.is_data());
+            ApiError::invalid(about_value.map_or_else(|| format!("bad JSON body: {message}"), String::from))
+        })
     }
 }
 

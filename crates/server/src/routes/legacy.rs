@@ -18,6 +18,7 @@ enum Statement {
     Create(String),
     Drop(String),
     Show,
+    CreateWithOptions,
 }
 
 pub(super) async fn query(
@@ -56,6 +57,11 @@ pub(super) async fn query(
                 commit(&session, Change::DropDatabase { database: database.id }).await?;
             }
         }
+        Statement::CreateWithOptions => {
+            return Err(ApiError::invalid(
+                "CREATE DATABASE takes no WITH: use `windlass database create --retention`",
+            ));
+        }
         Statement::Show => {
             let mut names: Vec<_> = catalog.databases().map(|database| [&database.name]).collect();
             names.retain(|[name]| caller.may_read(name));
@@ -81,6 +87,9 @@ fn parse(text: &str) -> Option<Statement> {
         [verb, noun, name] if is(verb, "drop") && is(noun, "database") => {
             Some(Statement::Drop(unquoted(name)))
         }
+        [verb, noun, _, with, ..] if is(verb, "create") && is(noun, "database") && is(with, "with") => {
+            Some(Statement::CreateWithOptions)
+        }
         _ => None,
     }
 }
@@ -95,6 +104,6 @@ mod tests {
         assert_eq!(parse(" drop database x ; "), Some(Statement::Drop("x".into())));
         assert_eq!(parse("SHOW DATABASES"), Some(Statement::Show));
         // Ignoring the duration would keep data that its owner believes gone.
-        assert_eq!(parse("CREATE DATABASE x WITH DURATION 1d"), None);
+        assert_eq!(parse("CREATE DATABASE x WITH DURATION 1d"), Some(Statement::CreateWithOptions));
     }
 }
