@@ -85,3 +85,4 @@ not sealing a split's parent, was caught by nothing at first, and has had a scri
 At commit f628f8e, seeds 0 to 99,999 all passed: 12.8 million writes and 6.0 million answered queries in 615 simulated
 hours, which took 21 minutes on six cores. They held 74,000 evictions, 133,000 batches overtaken in the WAL by a move or
 drop, and 5,000 shared scans.
+Another 25,000 seeds passed at commit 1e6eff0, after the receiver began to work in rounds and slices.
