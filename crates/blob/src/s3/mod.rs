@@ -48,7 +48,13 @@ const SOLE_LANE_WIDTH: usize = 128;
 /// behind the schema loads of a cold node, or behind segments. Keys with none of these prefixes share a lane.
 const LANES: [&str; 3] = ["catalog/checkpoint/", "catalog/", "wal/"];
 
+/// Manifests are tiny, and a takeover claims a hundred at once while writes and queries wait.
+const MANIFEST_LANE: usize = LANES.len() + 1;
+
 fn lane(key: &str) -> usize {
+    if key.ends_with("/manifest") {
+        return MANIFEST_LANE;
+    }
     LANES.iter().position(|prefix| key.starts_with(prefix)).unwrap_or(LANES.len())
 }
 
@@ -66,7 +72,7 @@ struct Endpoint {
     url: String,
     address: String,
     store: AmazonS3,
-    lanes: [Semaphore; LANES.len() + 1],
+    lanes: [Semaphore; MANIFEST_LANE + 1],
 }
 
 pub struct S3 {
@@ -115,7 +121,14 @@ impl S3 {
                 url.zip(address).ok_or(format!("--store takes http(s)://HOST:PORT, not {text:?}"))?;
             let url = url.origin().ascii_serialization();
             let store = builder.clone().with_endpoint(&url).build().map_err(|error| describe(&error))?;
-            Ok(Endpoint { url, address, store, lanes: [width; LANES.len() + 1].map(Semaphore::new) })
+            Ok(Endpoint {
+                url,
+                address,
+                store,
+                lanes: std::array::from_fn(|lane| {
+                    Semaphore::new(if lane == MANIFEST_LANE { SOLE_LANE_WIDTH } else { width })
+                }),
+            })
         };
         let endpoints = args.endpoints.iter().map(endpoint).collect::<Result<Vec<_>, String>>()?;
         if endpoints.is_empty() {
