@@ -36,6 +36,7 @@ pub(crate) async fn await_admission(
     name: &str,
     arrival: Arrival,
 ) -> Vec<Incarnation> {
+    spare_living_namesake(node, log, name).await;
     let all_dead = async {
         while node.heartbeat.watch(node.timing.dead_cluster_wait(), |_| true).await != Pulse::Still {
             sleep(node.timing.probe_interval()).await;
@@ -47,6 +48,21 @@ pub(crate) async fn await_admission(
         biased;
         gone = reach_members(env, node, log, name, arrival) => gone,
         all = all_dead => all,
+    }
+}
+
+/// A join replaces the member of the same name. If that one is alive, our bucket may be a restored copy of a
+/// running cluster's, and only a heartbeat in it shows that it is not.
+async fn spare_living_namesake(node: &Membership, log: &Log, name: &str) {
+    let Some(namesake) = log.current().member_named(name).cloned() else { return };
+    while node.prober.finds_member_at(&namesake.peer_address.as_str().into()).await
+        && node.heartbeat.watch(node.timing.dead_cluster_wait(), |_| true).await != Pulse::Beating
+    {
+        tracing::warn!(
+            "not joining: a member of this name is running, but does not use this bucket. To run a restored \
+             copy beside the original, give it another peer secret"
+        );
+        sleep(node.timing.suspect_after()).await;
     }
 }
 

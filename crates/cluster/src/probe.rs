@@ -112,6 +112,12 @@ impl Prober {
         }
     }
 
+    /// Whether any incarnation at all is running at an address.
+    pub async fn finds_member_at(&self, address: &Address) -> bool {
+        let pong = self.ping(address, &[], self.timing.second_opinion()).await;
+        pong.is_some_and(|pong| matches!(pong.standing, Standing::Member(_)))
+    }
+
     /// Probes all of `members` at once.
     pub async fn roll_call(
         &self,

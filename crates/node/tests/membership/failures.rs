@@ -123,3 +123,15 @@ async fn several_nodes_that_the_store_fails_are_given_longer() {
     seconds(20.0).await;
     fleet.assert_settled(&[0, 2, 4]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_namesake_replaces_a_running_node_unless_its_bucket_is_a_copy() {
+    let fleet = Fleet::of(5, 10).await;
+    let stray = fleet.start_namesake(2, true).await;
+    fleet.assert_settled(&ALL).await;
+    assert!(fleet.processes[&2].node.is_ready() && !stray.is_ready());
+
+    let fleet = Fleet::of(5, 10).await;
+    fleet.start_namesake(2, false).await.joined().await.unwrap();
+    assert!(fleet.processes[&2].node.fatal().await.to_string().contains("name"));
+}

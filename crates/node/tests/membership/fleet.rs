@@ -87,6 +87,17 @@ impl Fleet {
         node
     }
 
+    /// Starts a second node of this name at another address, on the store or on a copy of it.
+    pub async fn start_namesake(&self, number: u64, on_a_copy: bool) -> Node {
+        let store = if on_a_copy { Arc::default() } else { self.store.clone() };
+        for Listed { key, .. } in self.store.list("", None).await.unwrap() {
+            store.put(&key, self.store.get(&key, None).await.unwrap().body, Condition::Always).await.unwrap();
+        }
+        let (env, link) = (Env::seeded(1000), Arc::new(Link(store, watch::Sender::new(true))));
+        let config = NodeConfig::new(number.to_string(), String::new(), "test".into(), 256 << 20);
+        Node::start(&env, Bucket::new(&env, link), self.hub.network("elsewhere"), config)
+    }
+
     pub fn kill(&mut self, number: u64) {
         self.processes.remove(&number).unwrap().env.cancel();
     }
