@@ -61,6 +61,9 @@ impl Log {
                 Err(error) => return Err(error),
             }
         }
+        // The join was put in the coordinator's bucket, and ours may be a restored copy of that. Behind a
+        // relay we would not notice for seconds, and would acknowledge writes that only the copy holds.
+        replica.patiently(replica.check_anchor(replica.anchor())).await?;
         // Granted but not a member: a namesake joined in the same entry.
         Ok(replica.me().ok_or_else(|| replica.stop(Halt::Departed(Departure::Replaced)))?)
     }

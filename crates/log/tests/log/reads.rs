@@ -81,6 +81,20 @@ async fn an_emptied_bucket_is_not_read_as_nothing_new() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_on_a_copy_of_a_running_clusters_bucket_cannot_finish_joining() {
+    let cluster = Cluster::new(LogConfig::default());
+    let _nodes = cluster.start(12).await;
+    let copy = Cluster { hub: cluster.hub.clone(), ..Cluster::seeded(2, LogConfig::default()) };
+    for key in cluster.store.keys("").await {
+        let body = cluster.store.objects.get(&key, None).await.unwrap().body;
+        copy.bucket().create(&key, body).await.unwrap();
+    }
+    let stray = copy.open("stray", LogConfig::default()).await.unwrap();
+    let Err(CommitError::Log(error)) = stray.join("stray", "", "").await else { panic!("joined") };
+    assert!(is_wrong_bucket::<()>(Err(error)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_with_an_entry_missing_is_neither_founded_anew_nor_continued() {
     for missing in [1, 3] {
         let cluster = Cluster::new(LogConfig::default());
