@@ -1,0 +1,20 @@
+# A restored copy beside its original
+
+**Problem.** A backup keeps the cluster's ID and its members' addresses. Rehearsing a restore with the original's settings
+showed that a node on the copy passes admission, since the live members answer it, and that the live coordinator commits its join.
+
+| Cluster | What the node on the copy did |
+|---|---|
+| 3 nodes, which read the tail themselves | Exited within 10 ms of joining: its bucket lacked the entry |
+| 10 nodes on a store as slow as S3, so behind a relay | Took its namesake's shards and served for 5 s, until its periodic look at its own bucket. Of 1,321 acknowledged points, 83 were only in the copy |
+
+The `wrong-bucket` fault had missed this. It uses another cluster's bucket, which the peer handshake refuses.
+
+**Choice.** `Log::join` ends with one read of the newest entry from the node's own bucket. A copy cannot hold an entry that
+the original committed after the backup, so the check is exact, and it costs one get for each start. A test on 12 simulated
+nodes fails without it. The run on real processes was not repeated.
+
+**What remains.** The join has been committed by then, so a live node of the same name exits. Two cures were considered and
+not built. A restore could leave the heartbeat out, and admission wait for one while members answer. Or a restore could
+give the copy a new cluster ID, which means sealing every object again. With a peer secret of its own, the copy starts after
+6 s and leaves the original alone.
