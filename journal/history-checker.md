@@ -47,3 +47,21 @@ on the bundled store too, in about half a minute.
 A second blind spot: the recorded tables carried 7% of the load, so only the mix's shards ever split, and some
 victims owned no recorded shard at all. It showed as "the others serve after 0.2 s" for a pause that should cost 2 s.
 Unrecorded ballast now heats one recorded table at a time, and a new database opens every 45 s.
+
+## What the long runs showed
+
+All on one shared 32-core machine with up to five times as many runnable threads as cores.
+
+| Run | Size | Result |
+|---|---|---|
+| One hour of random faults, 5 nodes, shortly before 0.1.0 | 403 faults, 155 splits, 398,000 writes, 19 million rows, 55 million points audited | No point lost or wrong. One 400 blamed the wrong line and one answer was 0.22 s late; see [the bugs](bugs-on-real-processes.md). |
+| Each short fault but the two bucket ones, under a storm of 5,000 columns a second | 31 faults | No violation |
+| Every fault that MinIO allows | 28 faults | No violation |
+| 0.1.0 to 0.2.0, all three stories | twice | No violation |
+
+The data path held from the first run. Every bug was at its edge: which cluster a new process belongs to, and which
+status or line a refusal names. The bug in the 400 needed a 90 s pause, a database created during it, and a request with
+a bad line first; it showed once in an hour, and again within 15 minutes of a second run.
+
+Still weak: a victim sometimes owns none of the shards in use, most often just after it has rejoined, and that fault then
+tests only its role as a receiver. A drop or delete never races with a write to the same table; the simulation does that.
