@@ -14,7 +14,9 @@ The `wrong-bucket` fault had missed this. It uses another cluster's bucket, whic
 the original committed after the backup, so the check is exact, and it costs one get for each start. A test on 12 simulated
 nodes fails without it. The run on real processes was not repeated.
 
-**What remains.** The join has been committed by then, so a live node of the same name exits. Two cures were considered and
-not built. A restore could leave the heartbeat out, and admission wait for one while members answer. Or a restore could
-give the copy a new cluster ID, which means sealing every object again. With a peer secret of its own, the copy starts after
-6 s and leaves the original alone.
+That check comes after the join is committed, so a live node of the same name would still exit. Admission therefore holds
+back a node whose namesake is running until it sees a heartbeat in its own bucket. Giving the copy a new cluster ID would
+cure both, but means sealing every object again.
+
+**What remains.** Under a new name, the node is a member of the original for a moment, and is then evicted and listed as
+absent. With a peer secret of its own, the copy starts after 6 s and leaves the original alone.

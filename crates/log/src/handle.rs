@@ -133,11 +133,6 @@ impl Log {
         self.0.schemas.lock().table(database, name).flatten()
     }
 
-    /// What [`Self::table_by_id`] would give, if the table exists and is in memory.
-    pub fn cached_table_by_id(&self, database: DatabaseId, table: TableId) -> Option<Arc<TableSchema>> {
-        self.0.schemas.lock().table_by_id(database, table)
-    }
-
     /// A database's tables, as of [`Self::current`] at some moment during the call.
     pub async fn tables(&self, database: DatabaseId) -> Result<Directory, LogError> {
         Ok(self.0.load(Part::directory(database)).await?.into_directory())
