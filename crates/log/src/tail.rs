@@ -42,8 +42,10 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// A relay that takes longer is bypassed, and then left alone for a while.
 const RELAY_PATIENCE: Duration = Duration::from_millis(200);
 const RELAY_REST: Duration = Duration::from_secs(2);
-/// A store that has ever answered this fast is not S3.
+/// A store that answers this fast is not S3, and is read directly.
 const NEARBY: Duration = Duration::from_millis(6);
+/// Until it takes this long. Then it is busy, perhaps with those very reads, and relays spare it.
+const BUSY: Duration = Duration::from_millis(50);
 /// How long a push is given to bring an entry that is known to exist.
 const PUSH_GRACE: Duration = Duration::from_millis(10);
 /// An idle node reads the tail this often, in case it missed a push.
@@ -157,7 +159,9 @@ impl Replica {
         let anchor = self.anchor();
         let (first, began) = (read_entry(&self.bucket, anchor.0.next()), Instant::now());
         let (mut next, ()) = futures::try_join!(first, self.check_anchor(anchor))?;
-        self.tail.store_is_nearby.fetch_or(began.elapsed() < NEARBY, SeqCst);
+        if !(NEARBY..BUSY).contains(&began.elapsed()) {
+            self.tail.store_is_nearby.store(began.elapsed() < NEARBY, SeqCst);
+        }
         for _ in 0..FAR_BEHIND {
             let Some(entry) = next else { return Ok(()) };
             self.accept(entry)?;

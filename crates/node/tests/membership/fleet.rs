@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,7 +12,7 @@ use windlass_blob::*;
 use windlass_catalog::Catalog;
 use windlass_ingest::{Outcome, Precision, WriteOptions};
 use windlass_node::{Node, NodeConfig};
-use windlass_peer::MemoryHub;
+use windlass_peer::{Address, CallError, Handler, MemoryHub, Network, Service};
 
 /// One node's way to the store. Requests hang while it is closed.
 struct Link(Arc<MemoryBackend>, watch::Sender<bool>);
@@ -43,8 +44,34 @@ impl Backend for Link {
     }
 }
 
+/// One node's way to its peers, which counts its calls by service.
+pub struct Counted(Arc<dyn Network>, [AtomicU64; Service::ALL.len()]);
+
+impl Counted {
+    pub fn take(&self, service: Service) -> u64 {
+        self.1[service as usize].swap(0, Relaxed)
+    }
+}
+
+#[async_trait]
+impl Network for Counted {
+    fn address(&self) -> &Address {
+        self.0.address()
+    }
+
+    fn serve(&self, env: &Env, service: Service, handler: Arc<dyn Handler>) {
+        self.0.serve(env, service, handler);
+    }
+
+    async fn call(&self, to: &Address, service: Service, request: Bytes) -> Result<Bytes, CallError> {
+        self.1[service as usize].fetch_add(1, Relaxed);
+        self.0.call(to, service, request).await
+    }
+}
+
 pub struct Process {
     pub node: Node,
+    pub calls: Arc<Counted>,
     env: Env,
     link: Arc<Link>,
 }
@@ -82,8 +109,9 @@ impl Fleet {
         let link = Arc::new(Link(self.store.clone(), watch::Sender::new(true)));
         let mut config = NodeConfig::new(name.clone(), String::new(), "test".into(), 256 << 20);
         adjust(&mut config);
-        let node = Node::start(&env, Bucket::new(&env, link.clone()), self.hub.network(&name), config);
-        self.processes.insert(number, Process { node: node.clone(), env, link });
+        let calls = Arc::new(Counted(self.hub.network(&name), Default::default()));
+        let node = Node::start(&env, Bucket::new(&env, link.clone()), calls.clone(), config);
+        self.processes.insert(number, Process { node: node.clone(), calls, env, link });
         node
     }
 

@@ -2,5 +2,6 @@
 
 mod failures;
 mod fleet;
+mod growth;
 mod placement;
 mod upgrades;
