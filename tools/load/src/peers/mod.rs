@@ -45,8 +45,8 @@ pub struct PeerArgs {
     /// Also time the queries before compaction. Their CPU time then counts against the settled figure
     #[arg(long)]
     pub fresh_queries: bool,
-    /// Take the stored bytes once they have not shrunk for this long. Replaced files are kept for a while
-    #[arg(long, default_value = "45s", value_parser = humantime::parse_duration)]
+    /// Take the stored bytes once they have not shrunk for this long. Replaced files may be kept for 90 s
+    #[arg(long, default_value = "100s", value_parser = humantime::parse_duration)]
     pub shrink_pause: Duration,
     /// Also start and measure this VictoriaMetrics binary
     #[arg(long)]
