@@ -93,7 +93,7 @@ async fn write_until_split(cluster: &Fixture) {
     }
 }
 
-/// Leaves splits, compacted and fresh segments, a checkpoint with a tail, drops, and writes that are only in
+/// Leaves splits, compacted and fresh segments, a checkpoint with a tail, drops, deletes, and writes that are only in
 /// the WAL of a killed node.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "run it once when cutting a release"]
@@ -120,9 +120,25 @@ async fn write_the_store_of_this_release() {
     cluster.post(0, "/api/node/flush", "").await.expect(200);
     cluster.write(0, "plant", readings(3, 2) + &readings(20, 0)).await.expect(204);
 
+    for command in [
+        "delete --db plant turbine --tag id=WT7",
+        "field drop --db plant turbine wh",
+        "field rename --db plant turbine noise hum",
+        "table describe --db plant turbine kw --unit kW",
+        "database retain grid 100years",
+        "token create reader --read plant",
+    ] {
+        cluster.command(&command.split(' ').collect::<Vec<_>>(), b"").await.ok();
+    }
+
     let mut recorded = Vec::new();
     for (database, sql, count) in [
-        ("plant", "SELECT * FROM turbine ORDER BY id, time", 22 * 150),
+        ("plant", "SELECT * FROM turbine ORDER BY id, time", 22 * 149),
+        (
+            "plant",
+            "SELECT column_name, unit FROM information_schema.columns WHERE table_schema = 'iox' AND unit IS NOT NULL",
+            1,
+        ),
         ("grid", "SELECT * FROM \"Trafo Öl\" ORDER BY time", 200),
         ("grid", "SELECT * FROM feeder", 1),
     ] {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades from every release in releases.toml to this checkout, under the history checker.
+"""Upgrades from every earlier release in releases.toml to this checkout, under the history checker.
 
 Usage: tools/check/upgrades.py BINARY_FOLDER [FLAGS FOR windlass-check upgrade]
 
@@ -52,8 +52,11 @@ def build(commit: str) -> Path:
 
 def main(folder: Path, flags: list[str]) -> int:
     releases = tomllib.loads((ROOT / "releases.toml").read_text())["release"]
+    workspace = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]
     failed = False
     for release in releases:
+        if release["version"] == workspace["package"]["version"]:
+            continue
         print(f"== from {release['version']}", flush=True)
         old = build(release["commit"])
         command = [

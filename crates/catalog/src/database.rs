@@ -79,12 +79,6 @@ impl Database {
         all.filter(move |expiry| !expiry.spares(table)).map(|expiry| (expiry.sequence, expiry.before))
     }
 
-    /// The entry that last lengthened the database's own retention, if any has. A table without
-    /// [`Self::rules`] has no [`Self::expiries`] unless one has.
-    pub fn last_expiry(&self) -> Option<Sequence> {
-        self.expiries.last().map(|expiry| expiry.sequence)
-    }
-
     /// Whether writes to a table that exists, resolved at `stamp`, must be resolved again.
     pub(crate) fn table_changed_since(&self, table: TableId, stamp: Sequence) -> bool {
         self.rules(table).invalidated > stamp || self.expiries(table).any(|(sequence, _)| sequence > stamp)
