@@ -65,3 +65,10 @@ a bad line first; it showed once in an hour, and again within 15 minutes of a se
 
 Still weak: a victim sometimes owns none of the shards in use, most often just after it has rejoined, and that fault then
 tests only its role as a receiver. A drop or delete never races with a write to the same table; the simulation does that.
+
+## A restored copy beside its original
+
+Tried once by hand on 0.2.0, with 10 nodes, S3-like latency and `windlass-check observe` sending to the copy's nodes too. A
+node on the copy under a member's name did not join and said why. One under a new name was briefly a member of the original,
+and never served. No violation in 4,500 writes and 2,300 queries. That node does not exit, though: it tries again about three
+times a second, logging "the catalog has no entry N", which does not name the cause. No fault of the checker covers this yet.
