@@ -69,7 +69,7 @@ A hole is made only after a durable checkpoint has passed the file, which is the
 to copying, as is everything on a file system without holes. An older release sees a long file with few live bytes, and copies it.
 
 In one run of the mix before and one after, on different machines, the store went from 1.17 to 1.05 cores and a replica's disk from
-2.66 to 2.29 bytes a point. It did not cure bulk loads: with four times the connections, four of seven loads of a billion points or
+2.66 to 2.29 bytes a point. It did not cure bulk loads: with four times the connections, four of thirteen loads of a billion points or
 more stalled on that 24 GB disk. Their logs were lost, so a full disk is the likely cause and not a proven one.
 
 ## The tool in its own way
