@@ -58,6 +58,10 @@ All on one shared 32-core machine with up to five times as many runnable threads
 | Each short fault but the two bucket ones, under a storm of 5,000 columns a second | 31 faults | No violation |
 | Every fault that MinIO allows | 28 faults | No violation |
 | 0.1.0 to 0.2.0, all three stories | twice | No violation |
+| After both fixes (55190b1): every fault once, again on MinIO, the three stories, and 10 minutes of random faults on each of two clusters, stopped before their final audit | about 250 faults | No violation |
+| The code of 0.2.0 (ba0de82): every fault once, and the three stories | 67 faults, 4.6 million rows | No violation |
+
+No full hour of random faults has run since the fixes.
 
 The data path held from the first run. Every bug was at its edge: which cluster a new process belongs to, and which
 status or line a refusal names. The bug in the 400 needed a 90 s pause, a database created during it, and a request with
