@@ -18,4 +18,4 @@ probably shares the request threads.
 |---|---|---|
 | The recovery benchmark counted four errors at "healthy" nodes. | All four were at the victim. A request that began in one trial kept that trial's victim when the next began in the same millisecond. | A second of calm between trials. |
 | The upgrade stories reported that an old node "ended by itself". | The exit was the one that the story demands, and the general rule against exits then counted it. | The story checks the exit and its message, and starts the new binary before the general rule looks. |
-| The first hour of random faults ended with one "wrong answer" of the mix. | Two one-minute store outages came 2 s apart. One request's back-off skipped the gap, and it gave up after 120 s, which counted as wrong. No data was involved. | Time in an outage does not count towards giving up. |
+| The first hour of random faults ended with one "wrong answer" of the mix. | Two one-minute store outages came 2 s apart. One request's back-off skipped the gap, and it gave up after 120 s, which counted as wrong. No data was involved. | None yet. Leaving outages out of the 120 s was tried and taken back, since it loosened the limit. The mistake can recur when two outages adjoin. |

@@ -40,7 +40,7 @@ use crate::data::{Fleet, Rng, Shape};
 /// About the pause after a first failure. It doubles with each further one, up to the longest.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(5);
-/// A request is abandoned this long after it was due, or after the last outage in which it failed.
+/// A request is abandoned this long after it was due.
 const RETRY_LIMIT: Duration = Duration::from_secs(120);
 /// Bodies are made this long before they are due, so that making them is not counted as latency.
 const LEAD: Duration = Duration::from_millis(600);
@@ -258,7 +258,6 @@ impl Run {
     {
         sleep_until(due).await;
         let (mut ticket, mut pause) = (self.recorder.begin(class, due), RETRY_PAUSE);
-        let mut patient_since = due;
         loop {
             let node = self.nodes.pick();
             let outcome = attempt(node).await;
@@ -266,9 +265,7 @@ impl Run {
             match outcome {
                 Err(failure) if !failure.is_final() => {
                     self.recorder.failed(&ticket, node, &format!("{}: {failure}", self.nodes.urls[node]));
-                    if self.recorder.in_outage() {
-                        patient_since = Instant::now();
-                    } else if patient_since.elapsed() > RETRY_LIMIT {
+                    if due.elapsed() > RETRY_LIMIT {
                         return Err(failure);
                     }
                     let jitter = 0.5 + Rng::new(unix_now().as_nanos() as u64, node as u64).unit();

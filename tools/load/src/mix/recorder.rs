@@ -178,10 +178,6 @@ impl Recorder {
         (state.phase, state.faulty) = (phase, faulty);
     }
 
-    pub fn in_outage(&self) -> bool {
-        self.0.lock().phase.kind == PhaseKind::Outage
-    }
-
     pub fn begin(&self, class: Class, due: Instant) -> Ticket {
         let state = self.0.lock();
         Ticket { class, due, phase: state.phase, faulty: state.faulty }
