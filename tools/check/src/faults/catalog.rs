@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use windlass_load::data::Rng;
 
-use super::Fault;
+use super::{Fault, LONG_OUTAGE};
 use crate::network::Loss;
 use crate::rig::Harm::{self, Cut, Destroy, Kill, Pause};
 use crate::rig::Rig;
@@ -43,7 +43,7 @@ pub(super) fn aim(fault: Fault, rig: &Rig, nodes: &[String], rng: &mut Rng) -> O
     let survivable =
         |victims: &[String], harms| Blow { harms, victims: victims.into(), survivable: true, lasts: None };
     let outage = |victims: &[String], harms| Blow { survivable: false, ..survivable(victims, harms) };
-    let minute = |blow| Blow { lasts: Some(Duration::from_secs(60)), ..blow };
+    let minute = |blow| Blow { lasts: Some(LONG_OUTAGE), ..blow };
     Some(match fault {
         Fault::Kill | Fault::KillCoordinator => {
             survivable(one, each(*rng.pick(&[Kill as fn(_) -> _, Destroy]), one))

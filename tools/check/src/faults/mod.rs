@@ -21,6 +21,11 @@ use crate::workload::Workload;
 /// Far above the targets for recovery, which a benchmark measures. Beyond this the cluster is stuck.
 const SERVES_WITHIN: Duration = Duration::from_secs(45);
 const STALE_PAUSE: Duration = Duration::from_secs(90);
+const LONG_OUTAGE: Duration = Duration::from_secs(60);
+/// That of the emptied bucket.
+const LONGEST_SHORT_OUTAGE: Duration = Duration::from_secs(20);
+/// What is left to a request of the mix once an outage has ended, at the least.
+const RECOVERY_ALLOWANCE: Duration = Duration::from_secs(30);
 /// After service is back, requests that were caught by the fault may still fail for this long.
 const AFTERMATH: Duration = Duration::from_secs(1);
 const FLUSHED_TAKEOVER_SHARE: f64 = 0.3;
@@ -129,6 +134,7 @@ pub struct Driver {
 impl Driver {
     /// Runs one fault from a calm cluster back to a calm one. An error means that the cluster is beyond help.
     pub async fn strike(&mut self, fault: Fault) -> Result<()> {
+        self.await_backlog(fault).await?;
         let before = self.view().await?;
         let mut nodes = self.rig.nodes.clone();
         self.rng.shuffle(&mut nodes);
@@ -153,6 +159,17 @@ impl Driver {
             self.workload.history.broken(Promise::Bystanders, format!("{} was evicted", member.name));
         }
         Ok(())
+    }
+
+    /// The mix calls a request wrong if it still fails two minutes after it was due. That must be the cluster's
+    /// doing, so a fault starts only when every open request can outlast it. In practice this holds back only
+    /// a second long fault in a row, and demands that the backlog of the first is worked off.
+    async fn await_backlog(&self, fault: Fault) -> Result<()> {
+        let needed = if fault.is_long() { LONG_OUTAGE } else { LONGEST_SHORT_OUTAGE } + RECOVERY_ALLOWANCE;
+        let caught_up = Rig::until(SERVES_WITHIN, async || self.mix.patience_left() >= needed).await;
+        caught_up
+            .map(drop)
+            .with_context(|| format!("the mix's backlog is not served within {SERVES_WITHIN:?}"))
     }
 
     /// A planned restart. It is no fault: no request to a ready node may fail.

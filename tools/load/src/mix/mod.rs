@@ -9,6 +9,7 @@
 
 mod audit;
 mod background;
+mod backlog;
 mod monitor;
 mod preload;
 mod queries;
@@ -30,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use windlass_harness::Cluster;
 
+use self::backlog::Backlog;
 pub(crate) use self::monitor::segment_bytes;
 use self::recorder::Recorder;
 pub use self::recorder::{Class, Latency, Phase, PhaseKind, Tally};
@@ -163,6 +165,7 @@ pub struct Run {
     pub fleet: Fleet,
     pub nodes: Nodes,
     recorder: Recorder,
+    backlog: Backlog,
     progress: Vec<Mutex<Progress>>,
     /// The (device, sample) of every correction, entered before it is sent.
     corrections: Mutex<HashSet<(usize, i64)>>,
@@ -181,6 +184,7 @@ impl Run {
             fleet,
             nodes,
             recorder,
+            backlog: Backlog::default(),
             progress,
             corrections,
             tasks,
@@ -224,6 +228,11 @@ impl Run {
         self.recorder.enter(phase, faulty);
     }
 
+    /// How much longer the oldest open request may go on failing before it is abandoned, which counts as wrong.
+    pub fn patience_left(&self) -> Duration {
+        RETRY_LIMIT.saturating_sub(self.backlog.age())
+    }
+
     /// Ends the load before its duration is up. Requests that have begun still finish.
     pub fn stop(&self) {
         self.stopped.cancel();
@@ -257,6 +266,7 @@ impl Run {
         F: Future<Output = Result<T, Failure>>,
     {
         sleep_until(due).await;
+        let _owed = self.backlog.owe(due);
         let (mut ticket, mut pause) = (self.recorder.begin(class, due), RETRY_PAUSE);
         loop {
             let node = self.nodes.pick();

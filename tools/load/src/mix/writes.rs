@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
+use super::backlog::Owed;
 use super::{Class, LEAD, Run};
 use crate::client::{Body, WRITE_TIMEOUT};
 use crate::data::{Rng, SenderKind, Written, hash};
@@ -27,8 +28,10 @@ impl Run {
             (0..).map(|batch| (batch, first + period * batch)).take_while(|(_, due)| *due < end)
         {
             sleep_until(due - LEAD).await;
+            // Owed before it is built, or a sender that is behind would look caught up between two requests.
+            let owed = self.backlog.owe(due);
             let turn = turns.clone().acquire_owned().await.expect("it is never closed");
-            self.tasks.spawn(self.clone().send_batch(sender, batch.into(), due, turn));
+            self.tasks.spawn(self.clone().send_batch(sender, batch.into(), due, (turn, owed)));
         }
     }
 
@@ -48,7 +51,7 @@ impl Run {
         sender: usize,
         batch: i64,
         due: Instant,
-        turn: OwnedSemaphorePermit,
+        turn: (OwnedSemaphorePermit, Owed),
     ) {
         // A large body takes milliseconds, which would delay the timers of the task's neighbours.
         let (body, written) = if self.fleet.senders[sender].devices.len() > 1 {
