@@ -1,0 +1,39 @@
+//! A segment behind its summary, scanned in several ways and merged with a sound one.
+#![no_main]
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use windlass_base::Reader;
+use windlass_fuzz::generate::Generator;
+use windlass_fuzz::shard::Shard;
+use windlass_fuzz::{block_on, encoded, scan_all, seed, small_batch};
+use windlass_segment::{Plan, Segment, Summary};
+
+async fn stored(seed: u64) -> Vec<u8> {
+    let (mut generator, mut shard) = (Generator::new(seed), Shard::new(seed));
+    (0..=seed % 4).for_each(|_| shard.write(small_batch(&mut generator)));
+    shard.flush().await;
+    let Some(Segment { summary, reader }) = shard.segments.pop() else { return Vec::new() };
+    let bytes = reader.read(std::slice::from_ref(&(0..summary.bytes))).await.unwrap();
+    [&[seed as u8], &encoded(&summary, Summary::encode)[..], &bytes[0]].concat()
+}
+
+async fn check(input: &[u8]) -> Option<()> {
+    let mut input = Reader::new(input);
+    let mut generator = Generator::new(input.u8().ok()?.into());
+    let summary = Summary::decode(&mut input).ok()?;
+    let mut shard = Shard::new(u64::MAX);
+    shard.segments.push(Segment { summary, reader: Arc::new(Bytes::copy_from_slice(input.rest())) });
+    scan_all(&shard).await;
+    shard.write(small_batch(&mut generator));
+    shard.flush().await;
+    for _ in 0..3 {
+        _ = shard.scan(&generator.scan()).await;
+    }
+    shard.merge(&Plan { inputs: (0..shard.segments.len()).collect(), anchor: 0 }).await.ok()
+}
+
+libfuzzer_sys::fuzz_target!(init: seed((0..64).map(|seed| block_on(stored(seed)))), |input: &[u8]| {
+    block_on(check(input));
+});
