@@ -50,3 +50,10 @@ The scenarios in `crates/node/tests/membership` run on a paused clock, so these 
   process was saturated. The nodes that depended on it looked blind to watchers that happened to use another, and
   18 were evicted in a minute, each adding a replay to the load. The watcher now needs a prompt answer of its own
   (200 ms), and waits ten times as long if any of 32 other members is blind too.
+- **A rack took 6 s where one node took 2.1 s.** Ten consecutive members were cut off on 150 machines, and took each
+  other's watchers with them. The roll call found all ten, but only those that had failed a full probe were evicted;
+  the rest waited for another round, with its 0.6 s of deference to their (dead) watchers. Now whoever misses the roll
+  call gets the remaining 0.8 s of a probe while the witnesses try it, and all go in one entry, within 2.9 s on the paused
+  clock wherever the ten stand. Evicting on the roll call alone would save 0.4 s, and would let 0.8 s of silence evict a
+  busy node. Other nodes now defer to the watchers for 2.4 s, without sleeping through their own probes: at 1.8 s they
+  would all have called the roll just before the verdict landed.

@@ -45,6 +45,11 @@ impl Timing {
         self.0 / 3
     }
 
+    /// How long a silent member is left to its own watchers.
+    pub fn watchers_turn(self) -> Duration {
+        self.0 * 2
+    }
+
     /// For a ping that asks its receiver to try others.
     pub fn witness_patience(self) -> Duration {
         self.0 * 3 / 4

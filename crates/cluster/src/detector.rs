@@ -14,8 +14,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{Env, HashMap, Incarnation};
 use windlass_catalog::{Catalog, Change, Member};
@@ -42,6 +41,8 @@ pub(crate) struct Detector {
     me: Incarnation,
     /// Members that the store does not answer although it answers us, and since when.
     blind: HashMap<Incarnation, Instant>,
+    /// Members other than our neighbours that have failed every probe since then.
+    silent: HashMap<Incarnation, Instant>,
     /// Since when we have been unable to reach members that others can.
     bad_links_since: Option<Instant>,
 }
@@ -63,7 +64,15 @@ impl Roll {
 
 impl Detector {
     pub fn new(env: Env, node: Arc<Membership>, log: Log, me: Incarnation) -> Self {
-        Self { env, node, log, me, blind: HashMap::default(), bad_links_since: None }
+        Self {
+            env,
+            node,
+            log,
+            me,
+            blind: HashMap::default(),
+            silent: HashMap::default(),
+            bad_links_since: None,
+        }
     }
 
     pub async fn run(mut self) {
@@ -74,7 +83,9 @@ impl Detector {
             let catalog = self.log.current();
             let neighbours = self.neighbours(&catalog);
             let tips = self.node.network.take_tips();
-            let tipped = self.others(&catalog).filter(|member| tips.contains(member.peer_address.as_str()));
+            let tipped = self.others(&catalog).filter(|member| {
+                tips.contains(member.peer_address.as_str()) || self.silent.contains_key(&member.incarnation)
+            });
             let tipped: Members = tipped.filter(|member| !neighbours.contains(member)).cloned().collect();
             let suspects = self.probe(&neighbours, &tipped).await;
             if suspects.is_empty() {
@@ -95,25 +106,24 @@ impl Detector {
         self.others(catalog).take(NEIGHBOURS).cloned().collect()
     }
 
-    /// One round of probes. Returns the members that failed it.
+    /// One round of probes. Returns the members to suspect.
     async fn probe(&mut self, neighbours: &Members, tipped: &Members) -> BTreeSet<Incarnation> {
-        let (node, timing) = (self.node.clone(), self.node.timing);
+        let (node, timing, began) = (self.node.clone(), self.node.timing, Instant::now());
         let probe = async |member: &Arc<Member>| {
-            let answer = node.prober.probe(member, &[], timing.suspect_after()).await;
-            if answer == Answer::Silent && !neighbours.contains(member) {
-                // Its own watchers go first, so that a death does not have the whole cluster calling the roll.
-                sleep(timing.blind_after()).await;
-            }
-            (member.clone(), answer, Instant::now())
+            (member.clone(), node.prober.probe(member, &[], timing.suspect_after()).await, Instant::now())
         };
-        let mut probes = FuturesUnordered::new();
-        for member in neighbours.iter().chain(tipped) {
-            probes.push(probe(member));
-        }
-        let (mut suspects, mut blind) = (BTreeSet::new(), Vec::new());
-        while let Some((member, answer, at)) = probes.next().await {
+        let probes: Vec<_> = neighbours.iter().chain(tipped).map(probe).collect();
+        let (mut suspects, mut blind, earlier) =
+            (BTreeSet::new(), Vec::new(), std::mem::take(&mut self.silent));
+        for (member, answer, at) in join_all(probes).await {
             match answer {
                 Answer::Present(pong) => blind.extend(pong.blind.then_some((member, at))),
+                Answer::Silent if !neighbours.contains(&member) => {
+                    // Its own watchers go first, so that a death does not have the whole cluster calling the roll.
+                    let since = earlier.get(&member.incarnation).copied().unwrap_or(began);
+                    self.silent.insert(member.incarnation, since);
+                    suspects.extend((at - since > timing.watchers_turn()).then_some(member.incarnation));
+                }
                 Answer::Gone | Answer::Silent => drop(suspects.insert(member.incarnation)),
             }
         }
@@ -163,12 +173,8 @@ impl Detector {
         self.node.prober.take_callers();
         let roll = self.call_roll(self.others(&catalog).cloned().collect(), timing.second_opinion()).await;
         self.evict(&roll.gone, "a later run answers at its address").await;
-        // Those who missed only the roll call get a full probe in the next round.
-        roll.silent.iter().for_each(|member| self.node.network.tip(member.peer_address.as_str().into()));
         if roll.is_majority() {
-            let suspected = |member: &&Arc<Member>| suspects.contains(&member.incarnation);
-            let accused = roll.silent.iter().filter(suspected).take(MAX_ASKED).cloned().collect();
-            self.judge_in_majority(accused, &roll.present).await;
+            self.judge_in_majority(roll, suspects).await;
         } else {
             self.judge_in_minority(roll).await;
         }
@@ -187,21 +193,25 @@ impl Detector {
         roll
     }
 
-    async fn judge_in_majority(&mut self, accused: Members, present: &[Arc<Member>]) {
-        if accused.is_empty() {
-            return;
-        }
+    /// Judges all who missed the roll call at once, since a rack that is cut off takes its watchers with it.
+    async fn judge_in_majority(&mut self, roll: Roll, suspects: &BTreeSet<Incarnation>) {
         let timing = self.node.timing;
-        let ask: Vec<Address> = accused.iter().map(|member| member.peer_address.as_str().into()).collect();
-        let witnesses = &present[..present.len().min(WITNESSES)];
-        let answers = self.node.prober.roll_call(witnesses, &ask, timing.witness_patience()).await;
-        let reports: Vec<_> = answers.into_iter().filter_map(Answer::into_pong).collect();
-        if reports.is_empty() {
-            return;
-        }
+        // Those who missed only the roll call get the rest of a full probe, while witnesses try them too.
+        let is_suspect = |member: &Arc<Member>| suspects.contains(&member.incarnation);
+        let unsuspected = roll.silent.iter().filter(|member| !is_suspect(member)).cloned().collect();
+        let again = self.call_roll(unsuspected, timing.suspect_after() - timing.second_opinion());
+        let testimony: Vec<_> =
+            roll.silent.chunks(MAX_ASKED).map(|some| self.testimony(some, &roll)).collect();
+        let (again, testimony) = futures::join!(again, join_all(testimony));
         let (mut alive, mut dead) = (Members::new(), Members::new());
-        for (index, member) in accused.into_iter().enumerate() {
-            if reports.iter().any(|pong| pong.reached[index]) { &mut alive } else { &mut dead }.push(member);
+        for (member, reached) in testimony.into_iter().flatten() {
+            match (is_suspect(&member), reached) {
+                (true, true) => alive.push(member),
+                (true, false) => dead.push(member),
+                (false, _) if !again.silent.contains(&member) => {}
+                (false, true) => self.node.network.tip(member.peer_address.as_str().into()),
+                (false, false) => dead.push(member),
+            }
         }
         self.evict(&dead, "neither we nor witnesses can reach it").await;
         if alive.is_empty() {
@@ -214,6 +224,16 @@ impl Detector {
             self.evict(&alive, "the link to it is broken").await;
             self.bad_links_since = None;
         }
+    }
+
+    /// Whether a witness reached each of `accused`. Empty if no witness answered.
+    async fn testimony(&self, accused: &[Arc<Member>], roll: &Roll) -> Vec<(Arc<Member>, bool)> {
+        let ask: Vec<Address> = accused.iter().map(|member| member.peer_address.as_str().into()).collect();
+        let witnesses = &roll.present[..roll.present.len().min(WITNESSES)];
+        let answers = self.node.prober.roll_call(witnesses, &ask, self.node.timing.witness_patience()).await;
+        let reports: Vec<_> = answers.into_iter().filter_map(Answer::into_pong).collect();
+        let reached = |index: usize| reports.iter().map(|pong| pong.reached[index]).max();
+        accused.iter().enumerate().filter_map(|(index, it)| Some((it.clone(), reached(index)?))).collect()
     }
 
     /// Either we are cut off, and a majority is about to evict us, or the others are dead.

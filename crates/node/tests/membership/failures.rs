@@ -135,3 +135,14 @@ async fn a_namesake_replaces_a_running_node_unless_its_bucket_is_a_copy() {
     fleet.start_namesake(2, false).await.joined().await.unwrap();
     assert!(fleet.processes[&2].node.fatal().await.to_string().contains("name"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn ten_neighbours_cut_off_together_are_replaced_within_three_seconds() {
+    for first in [0, 12, 30] {
+        let fleet = Fleet::of(40, 80).await;
+        let (lost, rest): (Vec<u64>, Vec<u64>) = (0..40).partition(|node| (first..first + 10).contains(node));
+        fleet.partition(&lost, &rest);
+        seconds(2.9).await;
+        fleet.assert_settled(&rest).await;
+    }
+}
