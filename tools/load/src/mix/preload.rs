@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{RETRY_LIMIT, RETRY_PAUSE, Run};
 use crate::client::Body;
+use crate::data::Rng;
 
 const TABLES_PER_REQUEST: usize = 100;
 /// With at most 100 devices a sender, this makes at most 1,000 lines a request.
@@ -45,9 +46,12 @@ impl Run {
         });
         self.load("catalog", catalog.collect::<Vec<_>>().into_iter()).await?;
 
+        // In their own order, the senders of the hottest databases and the one-line senders come in long runs.
+        let mut senders: Vec<_> = self.own_senders().collect();
+        Rng::new(shape.seed, 1).shuffle(&mut senders);
         let history = (-shape.history_samples..0).step_by(SAMPLES_PER_REQUEST).flat_map(|first| {
             let samples = first..(first + SAMPLES_PER_REQUEST as i64).min(0);
-            self.own_senders().map(move |sender| Piece::History { sender, samples: samples.clone() })
+            senders.iter().map(move |&sender| Piece::History { sender, samples: samples.clone() })
         });
         self.load("history", history).await
     }
