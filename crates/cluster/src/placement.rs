@@ -27,6 +27,18 @@ pub(crate) struct Load {
 
 pub(crate) type Loads = HashMap<ShardId, Load>;
 
+/// Gives the halves of each split shard half of its load, so that they can be split again before their own
+/// meters have settled, and forgets the shards that are gone.
+pub(crate) fn inherit(loads: &mut Loads, catalog: &Catalog) {
+    for shard in catalog.shards() {
+        if let Some(parent) = shard.ancestors.last().and_then(|parent| loads.get(parent)) {
+            let half = Load { points_per_second: parent.points_per_second / 2, split_at: None };
+            loads.entry(shard.id).or_insert(half);
+        }
+    }
+    loads.retain(|shard, _| catalog.shard(*shard).is_some());
+}
+
 /// The active members and what each carries, updated as moves are planned.
 pub(crate) struct Planner<'a> {
     catalog: &'a Catalog,
@@ -99,8 +111,12 @@ impl<'a> Planner<'a> {
     }
 
     /// Moves from the heaviest members to the lightest, while they differ by enough to be worth it.
-    pub fn balance(mut self) -> Vec<Change> {
+    ///
+    /// The heaviest member limits the whole cluster, so less is tolerated once members carry several times what
+    /// makes a shard `hot`.
+    pub fn balance(mut self, hot: u64) -> Vec<Change> {
         let mean = self.mean();
+        let tolerated = hot.saturating_mul(5).clamp(mean * 3 / 20, mean * 2 / 5);
         let mut movable: BTreeMap<Incarnation, Vec<&Arc<Shard>>> = BTreeMap::new();
         for shard in self.catalog.shards().filter(|shard| self.has_active_owner(shard)) {
             movable.entry(shard.owner.expect("it has an owner")).or_default().push(shard);
@@ -111,7 +127,7 @@ impl<'a> Planner<'a> {
             && let Some((&heavy, shards)) = movable.iter_mut().max_by_key(|(member, _)| self.carried[member])
         {
             let gap = self.carried[&heavy] - self.carried[&light];
-            if gap <= mean * 2 / 5 {
+            if gap <= tolerated {
                 break;
             }
             // A shard of half the gap closes it. One near the whole gap would only swap the two roles.

@@ -15,7 +15,7 @@ use windlass_base::{Env, HashMap, Incarnation, ShardId};
 use windlass_catalog::{Catalog, Change, MemberState};
 use windlass_log::Log;
 
-use crate::placement::{Loads, Planner};
+use crate::placement::{Loads, Planner, inherit};
 use crate::{Membership, Outlook, UpgradeStatus, survey};
 
 /// The pause before a move that could not be committed is planned again.
@@ -23,9 +23,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// For this many balance intervals after the members change, a node that is away is expected back, and its
 /// shards are not given new homes.
 const ABSENCE_INTERVALS: u32 = 12;
-/// A new owner's report is believed only after this many balance intervals: its meter starts at zero, and
-/// many senders write only every ten seconds.
-const SETTLING_INTERVALS: u32 = 3;
+/// A new owner's report of a lower load is believed only after this many balance intervals, since many senders
+/// write only every ten seconds.
+const SETTLING_INTERVALS: u32 = 2;
 
 pub(crate) struct Steward {
     env: Env,
@@ -118,7 +118,7 @@ impl Steward {
             join_all(catalog.members().map(|member| survey::loads(&*self.node.network, member))).await;
         let settling = self.node.config.balance_interval * SETTLING_INTERVALS;
         let mut loads = self.loads.lock();
-        loads.retain(|shard, _| catalog.shard(*shard).is_some());
+        inherit(&mut loads, &catalog);
         moved_at.retain(|shard, (owner, _)| catalog.shard(*shard).is_some_and(|shard| shard.owner == *owner));
         for (id, mut load) in reports.into_iter().flatten() {
             let Some(shard) = catalog.shard(id) else { continue };
@@ -146,7 +146,7 @@ impl Steward {
         let catalog = self.log.current();
         let is_home = |name| catalog.member_named(name).is_some_and(|home| home.state == MemberState::Active);
         if absences_are_lasting || catalog.shards().all(|shard| is_home(&shard.home)) {
-            let moves = Planner::new(&catalog, &self.loads.lock()).balance();
+            let moves = Planner::new(&catalog, &self.loads.lock()).balance(self.node.config.split_above);
             self.flush_and_commit(&catalog, moves, "moving shards to even out load").await;
         }
     }

@@ -9,6 +9,8 @@ use windlass_catalog::Position;
 
 /// The rate forgets a burst in about this long. Agents send every 10 s, which must look steady.
 const RATE_MEMORY: Duration = Duration::from_secs(20);
+/// A younger meter would mistake one of those batches for a high rate.
+const SHORTEST_WINDOW: Duration = Duration::from_secs(10);
 /// One row in about this many bytes is sampled, so the samples span the last 16 MiB or so.
 const SAMPLE_STRIDE: u64 = 32 << 10;
 const MAX_SAMPLES: usize = 512;
@@ -21,13 +23,15 @@ const FAIR_SHARE: f64 = 0.35;
 pub(crate) struct Meter {
     rate: f64,
     as_of: Instant,
+    since: Instant,
     samples: Vec<Position>,
     bytes_to_sample: usize,
 }
 
 impl Meter {
     pub fn new() -> Self {
-        Self { rate: 0.0, as_of: Instant::now(), samples: Vec::new(), bytes_to_sample: 0 }
+        let now = Instant::now();
+        Self { rate: 0.0, as_of: now, since: now, samples: Vec::new(), bytes_to_sample: 0 }
     }
 
     /// Returns the number of points.
@@ -40,7 +44,7 @@ impl Meter {
                 None => self.sample(env, Position::new(row.table(), row.hash())),
             }
         }
-        self.rate = self.points_per_second(now) + points as f64 / RATE_MEMORY.as_secs_f64();
+        self.rate = self.rate * kept_after(now - self.as_of) + points as f64 / RATE_MEMORY.as_secs_f64();
         self.as_of = now;
         points
     }
@@ -54,8 +58,10 @@ impl Meter {
         self.samples.push(position);
     }
 
+    /// The time before this meter existed does not count as idle, or a shard that has just moved would look
+    /// light for a minute and draw more load to its new owner.
     pub fn points_per_second(&self, now: Instant) -> f64 {
-        self.rate * (-now.saturating_duration_since(self.as_of).div_duration_f64(RATE_MEMORY)).exp()
+        self.rate * kept_after(now - self.as_of) / (1.0 - kept_after(SHORTEST_WINDOW.max(now - self.since)))
     }
 
     /// A position with about half of the recent load below it, unless the writes have stopped.
@@ -77,6 +83,11 @@ impl Meter {
             .filter(|&boundary| smaller_share(boundary) >= FAIR_SHARE)
             .or((smaller_share(middle) > 0.0).then_some(middle))
     }
+}
+
+/// The share of its weight that a write keeps at this age.
+fn kept_after(age: Duration) -> f64 {
+    (-age.div_duration_f64(RATE_MEMORY)).exp()
 }
 
 #[cfg(test)]

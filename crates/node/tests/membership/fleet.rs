@@ -184,6 +184,11 @@ impl Fleet {
         catalog.shards().map(|shard| name(shard.owner.expect("a shard has no owner"))).collect()
     }
 
+    /// The points that each node has saved as an owner.
+    pub fn points_saved(&self) -> Vec<u64> {
+        self.processes.values().map(|it| it.env.metrics().counter("shard_points", "").get()).collect()
+    }
+
     /// Checks that exactly `members` are in, that they own every shard, and that nobody comes or goes.
     pub async fn assert_settled(&self, members: &[u64]) {
         assert_eq!(self.members(), members);

@@ -60,3 +60,28 @@ async fn a_hot_shard_splits_while_its_home_is_away() {
     }
     assert!(fleet.owners().len() > 1);
 }
+
+/// Each second, database `n` of 60 gets 1,500/n lines.
+#[tokio::test(start_paused = true)]
+async fn uneven_traffic_is_spread_within_25_seconds() {
+    const NODES: u64 = 30;
+    let mut fleet = Fleet::default();
+    for node in 0..NODES {
+        fleet.start(node, |config| config.cluster.split_above = 200).joined().await.unwrap();
+    }
+    // Wide rows give the meters enough samples to find a median.
+    let fields: String = (0..50).map(|n| format!("f{n}=1,")).collect();
+    let padding = "x".repeat(2000);
+    let mut saved = Vec::new();
+    for second in 0..25 {
+        let lines =
+            |count| (0..count).map(|id| format!("t,id={id} {fields}v=\"{padding}\" {second}\n")).collect();
+        let writes = (1..=60).map(|n| fleet.write((second + n) % NODES, n, lines(1500 / n)));
+        let (outcomes, ()) = tokio::join!(futures::future::join_all(writes), seconds(1.0));
+        assert!(outcomes.iter().all(|outcome| *outcome == Outcome::Saved));
+        saved.push(fleet.points_saved());
+    }
+    let late: Vec<u64> = saved[24].iter().zip(&saved[23]).map(|(after, before)| after - before).collect();
+    let (most, all) = (late.iter().max().unwrap(), late.iter().sum::<u64>());
+    assert!(most * NODES * 10 < all * 13, "a node has over 1.3 times its share: {late:?}");
+}
