@@ -2,15 +2,18 @@
 //!
 //! Each call is one attempt at one endpoint, with the library's retries off: only [`crate::Bucket`] knows how
 //! to repeat a conditional put. What this adds is the choice of endpoint, and leaving a silent one early.
+//! Gets of the catalog's log take a shorter way, [`lookup`], where the store offers it.
 
 mod args;
 mod liveness;
+pub mod lookup;
 mod routes;
 mod transport;
 
 use std::fmt::Write;
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -26,6 +29,8 @@ use tokio::sync::Semaphore;
 
 pub use self::args::S3Args;
 use self::liveness::Liveness;
+use self::lookup::wire::Identity;
+use self::lookup::{Dialer, Lookups};
 use self::routes::Routes;
 use self::transport::{Seen, Transport, observe};
 use crate::{Backend, BackendError, Condition, Listed, Object, StoreError, Version};
@@ -37,6 +42,13 @@ pub const LEADER_HEADER: &str = "x-windlass-leader";
 /// header is, and `windlass store` checks it.
 pub const CHECKSUM_METADATA: &str = "xxh3";
 
+/// `windlass store` keeps the keys with this prefix in a group of their own.
+pub const CATALOG: &str = "catalog/";
+/// Small puts with these prefixes are taken by a store that is nearly full. Without them no node could start,
+/// and no table be dropped.
+pub const VITAL: [&str; 2] = [CATALOG, "cluster/"];
+const CHECKPOINTS: &str = "catalog/checkpoint/";
+
 /// Requests in flight to one endpoint, in each lane. Each is a connection, and when the store slows down every
 /// node fills its lanes, so this bounds the store's load and descriptors.
 const LANE_WIDTH: usize = 16;
@@ -46,7 +58,7 @@ const SOLE_LANE_WIDTH: usize = 128;
 
 /// Every acknowledgement waits for the WAL and the catalog's tail, so those do not queue behind each other,
 /// behind the schema loads of a cold node, or behind segments. Keys with none of these prefixes share a lane.
-const LANES: [&str; 3] = ["catalog/checkpoint/", "catalog/", "wal/"];
+const LANES: [&str; 3] = [CHECKPOINTS, CATALOG, "wal/"];
 
 /// Manifests are tiny, and a takeover claims a hundred at once while writes and queries wait.
 const MANIFEST_LANE: usize = LANES.len() + 1;
@@ -77,7 +89,9 @@ struct Endpoint {
 
 pub struct S3 {
     endpoints: Vec<Endpoint>,
-    routes: Mutex<Routes>,
+    routes: Arc<Mutex<Routes>>,
+    /// Only for a client that has keys of its own.
+    lookups: Option<Lookups>,
     liveness: Liveness,
     transport: Transport,
 }
@@ -136,8 +150,16 @@ impl S3 {
         }
         // Random, or every node that starts would send its first requests to the same process.
         let first = RandomState::new().hash_one(()) as usize % endpoints.len();
+        let routes = Arc::new(Mutex::new(Routes::new(endpoints.len(), first)));
+        let dialer = args.access_key.as_ref().zip(args.secret_key.as_ref()).map(|(access, secret)| Dialer {
+            client: transport.0.clone(),
+            urls: endpoints.iter().map(|it| it.url.clone()).collect(),
+            identity: Identity::new(access, secret, &args.bucket),
+            routes: routes.clone(),
+        });
         Ok(Self {
-            routes: Mutex::new(Routes::new(endpoints.len(), first)),
+            routes,
+            lookups: dialer.map(Lookups::new),
             liveness: Liveness::new(endpoints.len()),
             endpoints,
             transport,
@@ -167,6 +189,7 @@ impl S3 {
                 (Err(BackendError::Unavailable(format!("{} does not answer", endpoint.url))), Seen::default())
             }
         };
+        self.lookups.iter().filter(|_| seen.offers_lookups).for_each(Lookups::take_up_offer);
         let mut routes = self.routes.lock();
         match (&result, seen.status) {
             (Err(BackendError::Unavailable(_)), None) => routes.failed(chosen),
@@ -176,7 +199,10 @@ impl S3 {
         if seen.status.is_some() {
             self.liveness.heard(chosen);
         }
-        if let Some(leader) = self.endpoints.iter().position(|it| Some(&it.address) == seen.leader.as_ref()) {
+        // Every node wants the same checkpoint at once. Any process reads it out, so the leader is spared.
+        if let Some(leader) = self.endpoints.iter().position(|it| Some(&it.address) == seen.leader.as_ref())
+            && !key.starts_with(CHECKPOINTS)
+        {
             routes.advise(key, leader);
         }
         result
@@ -230,13 +256,21 @@ impl Backend for S3 {
             return Err(BackendError::Refused(format!("an empty range of {key} was asked for")));
         }
         let path = &path(key)?;
+        if let Some(lookups) = &self.lookups
+            && key.starts_with(CATALOG)
+            && !key.starts_with(CHECKPOINTS)
+            && let Some(settled) = lookups.get(path.as_ref(), range.clone()).await
+        {
+            return settled;
+        }
         let get = |store| async move {
             let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
             let found = AmazonS3::get_opts(store, path, options).await?;
             let etag = found.meta.e_tag.clone();
             Ok((found.bytes().await?, etag))
         };
-        let (body, etag) = self.attempt(key, get).await?;
+        // Boxed, or every lookup would have to allocate and move the kilobytes of this future.
+        let (body, etag) = Box::pin(self.attempt(key, get)).await?;
         Ok(Object { body, version: version(etag)? })
     }
 

@@ -8,6 +8,7 @@ use object_store::ClientOptions;
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
 use reqwest::{Certificate, Client, StatusCode};
 
+use super::lookup::wire::OFFER_HEADER;
 use super::{LEADER_HEADER, S3Args};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -20,6 +21,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct Seen {
     pub status: Option<StatusCode>,
     pub leader: Option<String>,
+    pub offers_lookups: bool,
 }
 
 tokio::task_local! {
@@ -72,6 +74,7 @@ impl HttpService for Transport {
         let seen = response.as_ref().map(|response| Seen {
             status: Some(response.status()),
             leader: response.headers().get(LEADER_HEADER).and_then(|it| Some(it.to_str().ok()?.to_owned())),
+            offers_lookups: response.headers().contains_key(OFFER_HEADER),
         });
         _ = SEEN.try_with(|slot| slot.replace(seen.unwrap_or_default()));
         response
