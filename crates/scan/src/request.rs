@@ -188,39 +188,52 @@ impl Column {
     }
 }
 
+impl Default for TimeRange {
+    fn default() -> Self {
+        Self::EMPTY
+    }
+}
+
 impl TimeRange {
     pub const ALL: Self = Self { min: i64::MIN, max: i64::MAX };
     /// The empty range that [`TimeRange::union`] starts from.
     pub const EMPTY: Self = Self { min: i64::MAX, max: i64::MIN };
 
     /// The range of one instant.
+    #[inline]
     pub fn at(time: i64) -> Self {
         Self { min: time, max: time }
     }
 
+    #[inline]
     pub fn is_empty(self) -> bool {
         self.min > self.max
     }
 
+    #[inline]
     pub fn contains(self, time: i64) -> bool {
         self.min <= time && time <= self.max
     }
 
+    #[inline]
     pub fn covers(self, other: Self) -> bool {
         self.min <= other.min && other.max <= self.max
     }
 
+    #[inline]
     pub fn overlaps(self, other: Self) -> bool {
         !self.intersect(other).is_empty()
     }
 
     #[must_use]
+    #[inline]
     pub fn intersect(self, other: Self) -> Self {
         Self { min: self.min.max(other.min), max: self.max.min(other.max) }
     }
 
     /// The least range that covers both.
     #[must_use]
+    #[inline]
     pub fn union(self, other: Self) -> Self {
         Self { min: self.min.min(other.min), max: self.max.max(other.max) }
     }
@@ -228,6 +241,7 @@ impl TimeRange {
 
 impl TimeBucket {
     /// The bucket that holds `time`, cut off at the ends of the range of timestamps.
+    #[inline]
     pub fn containing(self, time: i64) -> TimeRange {
         let into = match time.checked_sub(self.origin) {
             Some(since) => since.rem_euclid(self.width),

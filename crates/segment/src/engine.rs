@@ -1,6 +1,6 @@
 //! The entry point, and the cache of decoded indexes.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -15,6 +15,11 @@ use crate::{Built, Compaction, Erase, Execution, Segment, SegmentError, SegmentI
 
 /// An index larger than this is decoded on a compute thread.
 const INLINE_INDEX_BYTES: usize = 64 << 10;
+/// An index larger than this, which is some hundreds of series, is worth decoding before a scan asks.
+const PREPARED_INDEX_BYTES: u64 = 8 << 10;
+/// One segment may bring in unasked indexes whose stored size is the cache's over this. Decoded, they are about
+/// six times as large.
+const PREPARED_SHARE: u64 = 32;
 /// Few, since each takes an equal share of the budget and must have room for the largest index.
 const CACHE_SHARDS: usize = 2;
 const TYPICAL_INDEX_BYTES: usize = 8 << 10;
@@ -129,6 +134,31 @@ impl Engine {
     /// Merges `segments`, which are oldest first. See [`crate::plan_compaction`] for which may be.
     pub fn compact(&self, segments: Vec<Segment>, keep: Keep) -> Compaction {
         Compaction::new(self, segments, keep)
+    }
+
+    /// Decodes the indexes that would hold up the first scans of the `keep` tables in `segment`. Returns where
+    /// those tables lie in it.
+    pub async fn prepare(&self, segment: &Segment, keep: &Keep) -> Result<Range<u64>, SegmentError> {
+        let root = self.root(segment).await?;
+        let kept: Vec<_> = root.tables.iter().filter(|entry| keep(entry.table).is_some()).collect();
+        let mut room = self.cache.capacity() / PREPARED_SHARE;
+        for entry in kept.iter().filter(|entry| !entry.pages.is_empty()) {
+            let bytes = entry.index.end - entry.index.start;
+            if (PREPARED_INDEX_BYTES..room).contains(&bytes)
+                && let Some(index) = self.index(segment, entry.table, TimeRange::ALL).await?
+            {
+                room -= bytes;
+                self.env.compute(move || _ = index.postings()).await;
+            }
+        }
+        Ok(kept.first().zip(kept.last()).map_or(0..0, |(first, last)| first.pages.start..last.index.end))
+    }
+
+    /// Makes room in the cache, once the `keep` tables will no longer be read from these segments.
+    pub fn forget(&self, segments: &[SegmentId], keep: &Keep) {
+        self.cache.retain(|(id, table), _| {
+            !segments.contains(id) || table.is_some_and(|table| keep(table).is_none())
+        });
     }
 
     /// The index of `table` in `segment`, unless it has no rows in `time` there.

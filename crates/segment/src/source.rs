@@ -31,6 +31,11 @@ pub trait RangeReader: Send + Sync {
     /// One buffer for each of `ranges`, which lie within the object. A scan asks for a few kilobytes
     /// of each column that it needs; a compaction asks once for the whole object.
     async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError>;
+
+    /// The same, if all of it is at hand. Never waits, and needs no runtime.
+    fn read_resident(&self, _ranges: &[Range<u64>]) -> Option<Vec<Bytes>> {
+        None
+    }
 }
 
 /// A stored segment.
@@ -43,18 +48,31 @@ pub struct Segment {
 impl Segment {
     /// As [`RangeReader::read`], checked.
     pub(crate) async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError> {
-        if ranges.iter().any(|range| range.end > self.summary.bytes) {
+        if !self.holds(ranges) {
             return Err(DecodeError("an offset lies past the end").into());
         }
         let buffers = self.reader.read(ranges).await?;
-        let whole =
-            buffers.iter().map(|buffer| buffer.len() as u64).eq(ranges.iter().map(|r| r.end - r.start));
-        whole.then_some(buffers).ok_or(DecodeError("a read came back short").into())
+        are_whole(&buffers, ranges).then_some(buffers).ok_or(DecodeError("a read came back short").into())
+    }
+
+    /// As [`RangeReader::read_resident`]. Any fault is left for [`Self::read`] to report.
+    pub(crate) fn read_resident(&self, ranges: &[Range<u64>]) -> Option<Vec<Bytes>> {
+        self.holds(ranges)
+            .then(|| self.reader.read_resident(ranges))?
+            .filter(|found| are_whole(found, ranges))
+    }
+
+    fn holds(&self, ranges: &[Range<u64>]) -> bool {
+        ranges.iter().all(|range| range.end <= self.summary.bytes)
     }
 
     pub(crate) async fn read_one(&self, range: Range<u64>) -> Result<Bytes, SegmentError> {
         Ok(self.read(std::slice::from_ref(&range)).await?.swap_remove(0))
     }
+}
+
+fn are_whole(buffers: &[Bytes], ranges: &[Range<u64>]) -> bool {
+    buffers.iter().map(|buffer| buffer.len() as u64).eq(ranges.iter().map(|range| range.end - range.start))
 }
 
 impl From<Built> for Segment {
@@ -67,7 +85,11 @@ impl From<Built> for Segment {
 #[async_trait]
 impl RangeReader for Bytes {
     async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError> {
+        Ok(self.read_resident(ranges).unwrap_or_default())
+    }
+
+    fn read_resident(&self, ranges: &[Range<u64>]) -> Option<Vec<Bytes>> {
         let clamp = |offset: u64| self.len().min(offset as usize);
-        Ok(ranges.iter().map(|range| self.slice(clamp(range.start)..clamp(range.end))).collect())
+        Some(ranges.iter().map(|range| self.slice(clamp(range.start)..clamp(range.end))).collect())
     }
 }

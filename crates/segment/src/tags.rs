@@ -87,6 +87,10 @@ impl TagFilter {
             && self.predicates.iter().all(|predicate| predicate.accepts(&|column| tag(key, column.id)))
     }
 
+    pub fn accepts_all(&self) -> bool {
+        self.predicates.is_empty() && self.lists.is_empty()
+    }
+
     /// Whether an index lookup does nearly all of the filter's work.
     pub fn is_one_lookup(&self) -> bool {
         let tests = (&self.predicates[..], self.lists.len());

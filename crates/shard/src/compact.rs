@@ -7,7 +7,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use windlass_segment::{Effort, Plan, plan_compaction};
 
-use crate::cache::StoredSegment;
+use crate::cache::{StoredSegment, warm};
 use crate::manifest::{Listing, Manifest};
 use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
@@ -168,6 +168,7 @@ pub(crate) async fn replace(
         assert!(outputs.is_empty(), "a plan's anchor lies within the manifest");
     };
     if tenure.commit(owner, change, |_| {}).await.is_ok() {
+        warm::replaced(owner, tenure, &inputs);
         owner.env.spawn(sweep::after_compaction(owner.clone(), tenure.shard.clone(), inputs));
     }
 }

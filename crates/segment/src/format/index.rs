@@ -36,6 +36,8 @@ pub struct Chunk {
 /// One table in one segment. Series, chunks and groups are named by position.
 #[derive(Default)]
 pub struct TableIndex {
+    /// The times of all rows.
+    pub time: TimeRange,
     keys: Vec<u8>,
     series: Vec<SeriesEntry>,
     pub chunks: Vec<Chunk>,
@@ -76,7 +78,7 @@ struct Page {
 impl TableIndex {
     /// `bytes` are those at `entry.index`.
     pub fn decode(bytes: &[u8], entry: &TableEntry) -> Result<Self, DecodeError> {
-        let mut index = Self { offset: entry.pages.start, ..Self::default() };
+        let mut index = Self { offset: entry.pages.start, time: entry.time, ..Self::default() };
         let (mut reader, mut page_bytes) =
             (Reader::new(verified(bytes)?), entry.pages.end - entry.pages.start);
         if page_bytes == 0 {
@@ -241,19 +243,24 @@ impl TableIndex {
         Ok(PageRuns::new(if self.inline.is_some() { page } else { verified(page)? }, self.chunks_in(group)))
     }
 
-    /// The rising positions of the series that `probes` leave possible; `None` means all.
-    pub fn candidates(&self, probes: &Probes) -> Option<Vec<u32>> {
-        if probes.is_empty() || self.series.len() <= UNINDEXED_SERIES {
-            return None;
-        }
-        let (pairs, series) = self.postings.get_or_init(|| {
+    /// Builds what [`Self::candidates`] looks in, unless that has been done.
+    pub fn postings(&self) -> &(Vec<u32>, Vec<u32>) {
+        self.postings.get_or_init(|| {
             let entries = |series: usize| {
                 pair_hashes(self.key(series)).map(move |pair| u64::from(pair) << 32 | series as u64)
             };
             let mut entries: Vec<_> = (0..self.series.len()).flat_map(entries).collect();
             entries.sort_unstable();
             entries.iter().map(|&entry| ((entry >> 32) as u32, entry as u32)).unzip()
-        });
+        })
+    }
+
+    /// The rising positions of the series that `probes` leave possible; `None` means all.
+    pub fn candidates(&self, probes: &Probes) -> Option<Vec<u32>> {
+        if probes.is_empty() || self.series.len() <= UNINDEXED_SERIES {
+            return None;
+        }
+        let (pairs, series) = self.postings();
         probes.candidates(|pair| {
             let start = pairs.partition_point(|&held| held < pair);
             &series[start..][..pairs[start..].iter().take_while(|&&held| held == pair).count()]

@@ -3,7 +3,7 @@
 //! 1. Summaries and roots rule out segments; the indexes of the rest are fetched ([`plan`]).
 //! 2. Each index and memtable gives the series that pass the tag filter ([`source`]).
 //! 3. Those are cut into slices of bounded cost ([`slice`]).
-//! 4. For each slice the pages are fetched ([`pages`]), and then one job with no I/O merges each
+//! 4. For each slice a [`job`] fetches the [`pages`], and then with no I/O merges each
 //!    series' pieces ([`walk`], [`view`]), filters the rows and feeds them to a sink.
 //!
 //! A few slices are in flight at once. A small scan is one slice and never leaves its task.
@@ -12,6 +12,7 @@ mod aggregate;
 mod cost;
 mod filter;
 mod horizon;
+mod job;
 mod pages;
 mod plan;
 mod query;
@@ -26,12 +27,12 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use windlass_scan::{Frame, Merger, Output, Scan};
 
-use self::pages::{Pages, Witnesses};
+use self::job::Job;
 use self::plan::Planner;
 use self::query::Query;
 use self::slice::Slice;
@@ -171,38 +172,9 @@ impl Execution {
             && let Some(slice) = self.slices.pop_front()
         {
             let heavy = !lone || slice.cost > engine.sizes.slice_cost / INLINE_SHARE;
-            self.running.push_back(
-                run_slice(engine.clone(), query.clone(), self.sources.clone(), slice, heavy).boxed(),
-            );
+            let job = Job { query: query.clone(), sources: self.sources.clone(), slice };
+            self.running.push_back(job.run(engine.clone(), heavy).boxed());
         }
         self.running.next().await.transpose()
     }
-}
-
-async fn run_slice(
-    engine: Engine,
-    query: Arc<Query>,
-    sources: Arc<[Source]>,
-    slice: Slice,
-    heavy: bool,
-) -> Result<Frame, SegmentError> {
-    let slice = Arc::new(slice);
-    for witnesses in [Witnesses::Few, Witnesses::All] {
-        let mut parts = Vec::new();
-        for (source, positions) in &slice.parts {
-            if let Source::Stored { segment, index, series } = &sources[*source] {
-                parts.push((
-                    segment,
-                    Pages::locate(index, &series[positions.clone()], slice.time, &query, witnesses),
-                ));
-            }
-        }
-        try_join_all(parts.iter_mut().map(|(segment, pages)| pages.fetch(segment))).await?;
-        let pages = parts.into_iter().map(|part| part.1).collect();
-        let (query, sources, slice) = (query.clone(), sources.clone(), slice.clone());
-        if let Some(frame) = engine.run(heavy, move || walk::run(&query, &sources, &slice, pages)).await? {
-            return Ok(frame);
-        }
-    }
-    unreachable!("all witnesses are always enough")
 }

@@ -35,7 +35,7 @@ pub struct Pages {
     groups: Vec<u32>,
     /// For each column, for each of `groups`.
     pages: Vec<Page>,
-    /// Ranges of the segment, until they have been fetched.
+    /// Ranges of the segment, and their bytes once they have been fetched.
     wanted: Vec<Range<u64>>,
     buffers: Vec<Bytes>,
     /// For each chunk of each page that has been opened, where its run starts in the buffer.
@@ -158,8 +158,19 @@ impl Pages {
         Ok(true)
     }
 
+    pub fn is_fetched(&self) -> bool {
+        self.buffers.len() == self.wanted.len()
+    }
+
+    /// Fetches the pages if that takes no waiting.
+    pub fn fetch_resident(&mut self, segment: &Segment) {
+        if !self.is_fetched() {
+            self.buffers = segment.read_resident(&self.wanted).unwrap_or_default();
+        }
+    }
+
     pub async fn fetch(&mut self, segment: &Segment) -> Result<(), SegmentError> {
-        if !self.wanted.is_empty() {
+        if !self.is_fetched() {
             self.buffers = segment.read(&self.wanted).await?;
         }
         Ok(())

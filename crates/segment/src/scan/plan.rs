@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::future::{join, join_all, try_join_all};
 use windlass_scan::{Frame, Output, SortKey, TimeRange};
 
+use super::MAX_SLICES_IN_FLIGHT;
 use super::cost::Costs;
 use super::horizon::Horizon;
 use super::query::Query;
@@ -121,8 +122,9 @@ impl Planner {
         sources.retain(|source| source.len() > 0);
         let heavy = sources.iter().map(Source::len).sum::<usize>() > INLINE_SERIES;
         let (costs, limit) = (Costs::new(&self.query.columns), self.engine.sizes.slice_cost);
+        let threads = self.engine.env.parallelism().min(MAX_SLICES_IN_FLIGHT);
         let cut = move || {
-            let slices = slice::cut(&sources, time, costs, limit);
+            let slices = slice::cut(&sources, time, costs, limit, threads);
             (sources.into(), slices)
         };
         let round = self.engine.run(heavy, cut).await;

@@ -11,7 +11,9 @@ use super::cost::Costs;
 use super::source::Source;
 
 /// Each source reports its cost this many times for each slice's worth of it.
-const MARKS_PER_SLICE: usize = 8;
+const MARKS_PER_SLICE: usize = 16;
+/// No slice is made smaller than the limit over this for the sake of an idle thread.
+const SMALLEST_SHARE: usize = 4;
 
 /// One job.
 #[derive(Clone)]
@@ -22,22 +24,31 @@ pub struct Slice {
     pub cost: usize,
 }
 
-/// Slices of about `limit` that cover `sources` in `time`.
-pub fn cut(sources: &[Source], time: TimeRange, costs: Costs, limit: usize) -> Vec<Slice> {
+/// Slices of up to about `limit` that cover `sources` in `time`. They are made smaller if that gives each of
+/// `threads` one.
+pub fn cut(sources: &[Source], time: TimeRange, costs: Costs, limit: usize, threads: usize) -> Vec<Slice> {
     let mut marks = marks(sources, time, costs, limit);
     let total: usize = marks.iter().map(|mark| mark.1).sum();
     // Even slices finish together.
-    let share = total.div_ceil(total.div_ceil(limit).max(1));
-    if total > limit {
+    let count = if total > limit {
+        total.div_ceil(limit).max(threads.min(total * SMALLEST_SHARE / limit))
+    } else {
+        1
+    };
+    let share = total.div_ceil(count);
+    if count > 1 {
         marks.sort_by_key(|mark| mark.0);
     }
     let (mut slices, mut starts, mut cost) = (Vec::new(), vec![0; sources.len()], 0);
+    // Counted from the first slice, so that each one's excess does not add up to a missing last one.
+    let mut covered = 0;
     for (index, &(key, mark_cost)) in marks.iter().enumerate() {
         cost += mark_cost;
         let next = marks.get(index + 1);
-        if next.is_some_and(|next| total <= limit || cost < share || next.0 == key) {
+        if next.is_some_and(|next| count == 1 || covered % share + cost < share || next.0 == key) {
             continue;
         }
+        covered += cost;
         let parts = sources.iter().zip(&mut starts).enumerate().map(|(position, (source, start))| {
             let end = if next.is_some() { end_of(source, *start, key) } else { source.len() };
             (position, std::mem::replace(start, end)..end)

@@ -38,12 +38,15 @@ impl Origin {
                 let candidates = index.candidates(&query.tags.probes);
                 let filtered = candidates.is_some() && query.tags.is_one_lookup();
                 let mut series = candidates.unwrap_or_else(|| (0..index.series_count() as u32).collect());
-                series.retain(|&series| {
-                    let series = series as usize;
-                    query.hashes.contains(&index.hash(series))
-                        && chunks_in(&index, series, time).next().is_some()
-                        && (filtered || query.tags.accepts(index.key(series)))
-                });
+                if query.hashes != (0..=u64::MAX) {
+                    series.retain(|&series| query.hashes.contains(&index.hash(series as usize)));
+                }
+                if !time.covers(index.time) {
+                    series.retain(|&series| chunks_in(&index, series as usize, time).next().is_some());
+                }
+                if !filtered && !query.tags.accepts_all() {
+                    series.retain(|&series| query.tags.accepts(index.key(series as usize)));
+                }
                 Source::Stored { segment, index, series }
             }
             Self::Memory(snapshot) => {

@@ -11,9 +11,11 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use windlass_base::HashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,6 +24,8 @@ const CHECKSUM_BYTES: usize = 8;
 /// How many bytes of a segment one page holds.
 pub(super) const PAGE_CONTENT: usize = PAGE_BYTES - CHECKSUM_BYTES;
 const PAGES_PER_WRITE: usize = 64;
+/// Opening and closing a file costs more than reading a page of it, so this many stay open.
+const MAX_OPEN_FILES: usize = 512;
 const EXTENSION: &str = "pages";
 
 /// A hash of the cluster and a segment's key.
@@ -32,6 +36,7 @@ pub(super) struct Disk {
     folder: PathBuf,
     limit: u64,
     usage: Mutex<Usage>,
+    open: Cache<Name, Arc<File>>,
 }
 
 /// The files, their sizes, and the order in which they were last used.
@@ -76,7 +81,7 @@ impl Disk {
         };
         let mut found: Vec<_> = fs::read_dir(&folder)?.flatten().filter_map(adopt).collect();
         found.sort_unstable();
-        let disk = Self { folder, limit, usage: Mutex::default() };
+        let disk = Self { folder, limit, usage: Mutex::default(), open: Cache::new(MAX_OPEN_FILES) };
         found.into_iter().for_each(|(_, name, bytes)| disk.account(name, bytes));
         Ok(disk)
     }
@@ -85,14 +90,29 @@ impl Disk {
         self.usage.lock().bytes
     }
 
-    pub fn open_file(&self, name: Name) -> Option<File> {
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    pub fn has_any_of(&self, name: Name) -> bool {
+        self.usage.lock().files.contains_key(&name)
+    }
+
+    /// Whether a segment's file is large enough to have no hole. Its pages may still be damaged.
+    pub fn has_all_of(&self, name: Name, size: usize) -> bool {
+        let whole = size.div_ceil(PAGE_CONTENT) * PAGE_BYTES;
+        self.usage.lock().files.get(&name).is_some_and(|&(_, bytes)| bytes >= whole as u64)
+    }
+
+    pub fn open_file(&self, name: Name) -> Option<Arc<File>> {
         self.usage.lock().touch(name)?;
-        File::open(self.path(name)).ok()
+        self.open.get_or_insert_with(&name, || File::open(self.path(name)).map(Arc::new)).ok()
     }
 
     /// Keeps `bytes`, which begin at a page and end at one or at the end of the segment.
     pub fn write(&self, name: Name, offset: usize, bytes: &[u8]) -> io::Result<()> {
-        let file = File::options().write(true).create(true).truncate(false).open(self.path(name))?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(self.path(name))?;
         let mut buffer = Vec::with_capacity(PAGES_PER_WRITE * PAGE_BYTES);
         let firsts = (offset / PAGE_CONTENT..).step_by(PAGES_PER_WRITE);
         let written =
@@ -104,13 +124,17 @@ impl Disk {
                 }
                 file.write_all_at(&buffer, (first * PAGE_BYTES) as u64)
             });
-        self.account(name, disk_bytes(&file.metadata()?));
+        let size = disk_bytes(&file.metadata()?);
+        // A reader that raced with a removal may have left a handle on an earlier file of this name.
+        self.open.insert(name, Arc::new(file));
+        self.account(name, size);
         written
     }
 
     pub fn remove(&self, name: Name) {
         if self.usage.lock().remove(name).is_some() {
             let _ = fs::remove_file(self.path(name));
+            self.open.remove(&name);
         }
     }
 
@@ -189,7 +213,7 @@ mod tests {
 
     impl Disk {
         fn read(&self, name: Name, size: usize, range: Range<usize>) -> Option<Bytes> {
-            read(&self.open_file(name)?, name, size, range, Wait::Yes)
+            read(&*self.open_file(name)?, name, size, range, Wait::Yes)
         }
     }
 

@@ -4,6 +4,8 @@
 //! it writes, and fetches what it lacks in aligned blocks.
 
 mod disk;
+#[allow(dead_code, reason = "its callers come next")]
+pub(crate) mod warm;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -36,6 +38,8 @@ pub(crate) struct Cache {
     cluster: ClusterId,
     memory: quick_cache::sync::Cache<(Name, usize), Bytes, ByLength, Hasher>,
     disk: Option<Arc<Disk>>,
+    /// Held while a shard's segments are fetched unasked.
+    warming: tokio::sync::Mutex<()>,
     read_bytes: Counter,
     fetched_bytes: Counter,
 }
@@ -70,6 +74,7 @@ impl Cache {
             cluster,
             memory: quick_cache::sync::Cache::with_options(options, ByLength, Hasher::default(), lifecycle),
             disk: disk.map(Arc::new),
+            warming: Default::default(),
             read_bytes: env.metrics().counter("segment_read_bytes", "Bytes of segments read"),
             fetched_bytes: env
                 .metrics()
@@ -157,25 +162,41 @@ impl StoredSegment {
         self.listing.summary.bytes as usize
     }
 
-    async fn read_disk(&self, reads: &mut Reads) {
-        let (name, size) = (self.name, self.size());
-        let fill = move |disk: &Disk, reads: &mut Reads, wait| {
-            let file = disk.open_file(name)?;
-            for (range, bytes) in reads.iter_mut().filter(|(_, bytes)| bytes.is_none()) {
-                *bytes = disk::read(&file, name, size, range.clone(), wait);
-            }
-            Some(())
+    /// Looks in memory, and in the kernel's page cache unless that would take more than `most` bytes.
+    fn look_up(&self, ranges: &[Range<u64>], most: usize) -> Reads {
+        let in_memory = |range: &Range<u64>| {
+            let range = range.start as usize..range.end as usize;
+            let bytes =
+                if range.is_empty() { Some(Bytes::new()) } else { self.cache.read_memory(self.name, &range) };
+            (range, bytes)
         };
-        let Some(disk) = &self.cache.disk else { return };
-        let small = (1..=MAX_INLINE_BYTES).contains(&missing(reads).map(Range::len).sum());
-        if small && fill(disk, reads, Wait::No).is_none() || missing(reads).next().is_none() {
-            return;
+        let mut reads: Reads = ranges.iter().map(in_memory).collect();
+        if let Some(disk) = &self.cache.disk
+            && (1..=most).contains(&missing(&reads).map(Range::len).sum())
+        {
+            fill(disk, self.name, self.size(), &mut reads, Wait::No);
         }
-        let mut copy = reads.clone();
-        let filled = self.cache.on_disk(move |disk| fill(disk, &mut copy, Wait::Yes).map(|()| copy)).await;
-        if let Some(filled) = filled.flatten() {
-            *reads = filled;
+        reads
+    }
+
+    async fn read_device(&self, reads: &mut Reads) {
+        let (name, size) = (self.name, self.size());
+        if self.cache.disk.as_ref().is_some_and(|disk| disk.has_any_of(name)) {
+            let mut copy = reads.clone();
+            let read = move |disk: &Disk| {
+                fill(disk, name, size, &mut copy, Wait::Yes);
+                copy
+            };
+            if let Some(filled) = self.cache.on_disk(read).await {
+                *reads = filled;
+            }
         }
+    }
+
+    fn finish(&self, reads: Reads) -> Option<Vec<Bytes>> {
+        let buffers: Vec<_> = reads.into_iter().map(|(_, bytes)| bytes).collect::<Option<_>>()?;
+        self.cache.read_bytes.inc_by(buffers.iter().map(|bytes| bytes.len() as u64).sum());
+        Some(buffers)
     }
 
     /// Fetches the blocks of all missing ranges, with one get for each run of adjacent blocks.
@@ -220,21 +241,27 @@ fn missing(reads: &Reads) -> impl Iterator<Item = &Range<usize>> {
     reads.iter().filter(|(_, bytes)| bytes.is_none()).map(|(range, _)| range)
 }
 
+fn fill(disk: &Disk, name: Name, size: usize, reads: &mut Reads, wait: Wait) {
+    let Some(file) = disk.open_file(name) else { return };
+    for (range, bytes) in reads.iter_mut().filter(|(_, bytes)| bytes.is_none()) {
+        *bytes = disk::read(&file, name, size, range.clone(), wait);
+    }
+}
+
 #[async_trait]
 impl RangeReader for StoredSegment {
     async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError> {
-        let look_up = |range: &Range<u64>| {
-            let range = range.start as usize..range.end as usize;
-            let bytes =
-                if range.is_empty() { Some(Bytes::new()) } else { self.cache.read_memory(self.name, &range) };
-            (range, bytes)
-        };
-        let mut reads: Reads = ranges.iter().map(look_up).collect();
-        self.cache.read_bytes.inc_by(reads.iter().map(|(range, _)| range.len() as u64).sum());
-        self.read_disk(&mut reads).await;
+        let mut reads = self.look_up(ranges, MAX_INLINE_BYTES);
+        if missing(&reads).next().is_some() {
+            self.read_device(&mut reads).await;
+        }
         if missing(&reads).next().is_some() {
             self.read_store(&mut reads).await?;
         }
-        Ok(reads.into_iter().map(|(_, bytes)| bytes.expect("the store fills every gap")).collect())
+        Ok(self.finish(reads).expect("the store fills every gap"))
+    }
+
+    fn read_resident(&self, ranges: &[Range<u64>]) -> Option<Vec<Bytes>> {
+        self.finish(self.look_up(ranges, usize::MAX))
     }
 }
