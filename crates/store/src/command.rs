@@ -26,7 +26,7 @@ pub struct Meta {
     /// XXH3-128 of the contents.
     pub etag: u128,
     pub size: u64,
-    /// Milliseconds since 1970, by the clock of the process that took the put. Only ever displayed.
+    /// Milliseconds since 1970, by the clock of the process that took the put. The store never acts on it.
     pub modified: u64,
 }
 codec!(struct Meta { etag, size, modified });
@@ -183,7 +183,7 @@ pub enum Refusal {
     NotLeader(Option<Slot>),
     #[error("a majority of this key's replicas cannot be reached")]
     NoMajority,
-    #[error("the store's disk is full")]
+    #[error("the store's disk is full: delete data, or give the store more room")]
     Full,
     #[error("the leader was lost while it worked on the request, which may yet take effect")]
     Unknown,

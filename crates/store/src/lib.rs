@@ -20,6 +20,7 @@ mod front;
 mod group;
 mod layout;
 mod metrics;
+mod monitor;
 mod peer;
 mod process;
 mod raft;

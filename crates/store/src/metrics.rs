@@ -32,11 +32,15 @@ pub struct Metrics {
     pub get_bytes: Counter,
     pub syncs: Counter,
     pub read_rounds: Counter,
+    pub lookups: Counter,
     pub moved_bytes: Counter,
     pub damaged_chunks: Counter,
     pub repaired_chunks: Counter,
     pub snapshots_received: Counter,
+    pub full_refusals: Counter,
     pub free_bytes: Gauge,
+    pub waiting_for_room: Gauge,
+    pub disk_trouble: Gauge,
 }
 
 impl Metrics {
@@ -61,6 +65,8 @@ impl Metrics {
             ("get_bytes", "Bytes read through this process", &self.get_bytes),
             ("syncs", "Syncs of a log file", &self.syncs),
             ("read_rounds", "Rounds that confirmed the lead for reads", &self.read_rounds),
+            ("lookups", "Gets that were answered on a lookup channel", &self.lookups),
+            ("full_refusals", "Puts refused for lack of room", &self.full_refusals),
             ("moved_bytes", "Bytes copied to free the files they lay in", &self.moved_bytes),
             (
                 "snapshots_received",
@@ -72,7 +78,17 @@ impl Metrics {
         ] {
             registry.register(name, help, counter.clone());
         }
-        registry.register("free_bytes", "Free space on the disk", self.free_bytes.clone());
+        for (name, help, gauge) in [
+            ("free_bytes", "Free space on the disk", &self.free_bytes),
+            (
+                "waiting_for_room",
+                "Writes that wait on a disk that is full to the last byte",
+                &self.waiting_for_room,
+            ),
+            ("disk_trouble", "1 while the disk counts as slow, 2 while it is hung", &self.disk_trouble),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
 
         let (peers, roster) = (&router.peers, router.peers.roster());
         let mut gauges = |name, help, label, values: Vec<(u16, u64)>| {

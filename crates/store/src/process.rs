@@ -16,22 +16,19 @@ use tokio::time::{sleep, timeout};
 
 use crate::front::{Front, RESERVED_NAMES};
 use crate::group::Group;
-use crate::metrics::METRICS;
 use crate::peer::Peers;
 use crate::router::Router;
 use crate::tls::Tls;
-use crate::{Args, disk};
+use crate::{Args, disk, monitor};
 
 /// How long a draining process goes on forwarding, while clients and peers learn of the new leaders.
 const DRAIN_GRACE: Duration = Duration::from_millis(300);
 
-/// The longest wait for the requests in flight after that.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest wait in a drain for each of: new leaders, the requests in flight, and the last checkpoints.
+const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A whole fleet may connect at once, and a dropped attempt is repeated only a second later.
 const BACKLOG: u32 = 4096;
-
-const WATCH_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn serve(args: Args) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -48,7 +45,7 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     let listening = tokio::spawn(front.clone().listen(listener));
     tokio::spawn(peers.clone().gossip());
     let mut work = JoinSet::new();
-    work.spawn(watch(args, router.clone()));
+    work.spawn(monitor::run(args, router.clone()));
     work.spawn(run_groups(router.clone()));
     tokio::select! {
         Some(ended) = work.join_next() => return ended?,
@@ -57,12 +54,13 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     }
 
     tracing::info!("draining");
-    peers.report(|health| health.draining = true);
-    join_all(router.groups.values().map(|group| group.step_down())).await;
+    peers.report_stopping();
+    _ = timeout(STEP_TIMEOUT, join_all(router.groups.values().map(|group| group.step_down()))).await;
     sleep(DRAIN_GRACE).await;
     listening.abort();
-    _ = timeout(CLOSE_TIMEOUT, front.close()).await;
-    try_join_all(router.groups.values().map(|group| group.close())).await?;
+    _ = timeout(STEP_TIMEOUT, front.close()).await;
+    let checkpoints = try_join_all(router.groups.values().map(|group| group.close()));
+    timeout(STEP_TIMEOUT, checkpoints).await.unwrap_or(Ok(Vec::new()))?;
     Ok(())
 }
 
@@ -84,6 +82,7 @@ fn prepare(args: &Args) -> anyhow::Result<File> {
     disk::create_dir(&args.dir).with_context(|| format!("cannot create {dir}"))?;
     let lock = File::create(args.dir.join("lock")).with_context(|| format!("cannot write in {dir}"))?;
     lock.try_lock().with_context(|| format!("another store process is using {dir}"))?;
+    disk::room::keep_reserve_in(&args.dir);
     Ok(lock)
 }
 
@@ -98,19 +97,4 @@ async fn run_groups(router: Arc<Router>) -> anyhow::Result<()> {
     router.peers.join().await;
     let mut groups: JoinSet<_> = router.groups.values().map(|group| group.clone().run()).collect();
     groups.join_next().await.expect("every process holds a group")?
-}
-
-/// Keeps the health that this process reports up to date.
-async fn watch(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
-    loop {
-        let disk = rustix::fs::statvfs(&args.dir)
-            .with_context(|| format!("cannot examine {}", args.dir.display()))?;
-        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
-        METRICS.free_bytes.set(free as i64);
-        router.peers.report_space(free, args.min_free.as_u64());
-        let caught_up = router.groups.values().all(|group| group.is_caught_up());
-        let snapshot_open = router.snapshots.any_in_use();
-        router.peers.report(|health| (health.caught_up, health.snapshot_open) = (caught_up, snapshot_open));
-        sleep(if caught_up { WATCH_EVERY } else { WATCH_EVERY / 10 }).await;
-    }
 }

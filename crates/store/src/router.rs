@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use windlass_blob::s3::directory;
+use windlass_blob::s3::{CATALOG, directory};
 
 use crate::command::{ChunkId, Command, Meta, Operation, Outcome, Query, Refusal};
 use crate::group::Group;
 use crate::layout::{GroupId, Slot};
 use crate::peer::message::{Reply, Request, ToGroup};
-use crate::peer::{CallError, Peers};
+use crate::peer::{CallError, Disk, Peers};
 use crate::snapshot::Snapshots;
 
 /// How long a request waits for a leader: enough to ride out an election.
@@ -24,8 +24,6 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(16);
 
 /// The cache of the directory map starts afresh at this size.
 const MAX_CACHED_DIRECTORIES: usize = 100_000;
-
-const CATALOG_PREFIX: &str = "catalog/";
 
 pub struct Router {
     pub peers: Arc<Peers>,
@@ -103,7 +101,7 @@ impl Router {
 
     /// The group of a key, if that is known without asking.
     pub fn cached_group(&self, key: &str) -> Option<GroupId> {
-        if key.starts_with(CATALOG_PREFIX) {
+        if key.starts_with(CATALOG) {
             return Some(GroupId::CATALOG);
         }
         self.directories.lock().get(directory(key)).copied()
@@ -158,7 +156,7 @@ impl Router {
         after: &str,
         limit: usize,
     ) -> Result<Vec<(String, Meta)>, Refusal> {
-        let within_one_directory = prefix.starts_with(CATALOG_PREFIX) || prefix.matches('/').count() >= 2;
+        let within_one_directory = prefix.starts_with(CATALOG) || prefix.matches('/').count() >= 2;
         let groups: Vec<GroupId> = if within_one_directory {
             self.find_group(prefix).await?.into_iter().collect()
         } else {
@@ -167,7 +165,7 @@ impl Router {
             else {
                 return Err(Refusal::Unknown);
             };
-            groups.into_iter().chain(CATALOG_PREFIX.starts_with(prefix).then_some(GroupId::CATALOG)).collect()
+            groups.into_iter().chain(CATALOG.starts_with(prefix).then_some(GroupId::CATALOG)).collect()
         };
         let query = Query::List { prefix: prefix.to_owned(), after: after.to_owned(), limit: limit as u32 };
         let mut keys = Vec::new();
@@ -201,6 +199,8 @@ impl Router {
     /// Whether this process should get traffic.
     pub fn is_ready(&self) -> bool {
         let in_touch = |group: &Arc<Group>| self.peers.reach_majority(&group.storage.replicas);
-        self.peers.is_ready(self.peers.me) && self.groups.values().all(in_touch)
+        let is_well = !self.peers.is_stopping() && self.peers.disk() != Disk::Hung;
+        let caught_up = self.peers.health(self.peers.me).is_some_and(|health| health.caught_up);
+        is_well && caught_up && self.groups.values().all(in_touch)
     }
 }

@@ -1,6 +1,7 @@
-//! Measures the store: `cargo bench -p windlass-store -- [puts] [mix] [failover] [scale]`.
+//! Measures the store: `cargo bench -p windlass-store -- [puts] [reads] [mix] [failover] [scale]`.
 //!
-//! With `WINDLASS_MINIO` set, `puts` alternates between the store and MinIO.
+//! With `WINDLASS_MINIO` set, `puts` alternates between the store and MinIO. With `WINDLASS_STORE_BINARY`
+//! set to a `windlass` binary, that is the store.
 
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../../tests/store/cluster.rs"]
@@ -8,6 +9,7 @@ mod cluster;
 #[path = "../../tests/store/minio.rs"]
 mod minio;
 mod mix;
+mod reads;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -50,7 +52,7 @@ fn summary(latencies: impl IntoIterator<Item = Duration>) -> String {
     let mut micros = Histogram::<u64>::new(3).unwrap();
     latencies.into_iter().for_each(|latency| micros.record(latency.as_micros() as u64).unwrap());
     let at = |quantile| micros.value_at_quantile(quantile) as f64 / 1e3;
-    format!("p50 {:.2} ms, p99 {:.2} ms, max {:.1} ms", at(0.5), at(0.99), at(1.0))
+    format!("p50 {:.3} ms, p99 {:.2} ms, max {:.1} ms", at(0.5), at(0.99), at(1.0))
 }
 
 /// Creates objects from `clients` closed loops, each in a directory of its own.
@@ -142,6 +144,9 @@ async fn main() {
     let wanted = |name: &str| chosen.is_empty() || chosen.iter().any(|it| it == name);
     if wanted("puts") {
         puts().await;
+    }
+    if wanted("reads") {
+        reads::run().await;
     }
     if wanted("mix") {
         mix::run().await;

@@ -15,6 +15,7 @@ pub mod extent;
 pub mod holes;
 pub mod record;
 pub mod replay;
+pub mod room;
 pub mod sealed;
 pub mod writer;
 
@@ -132,6 +133,7 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
 pub struct Appender {
     dir: PathBuf,
     open: Option<Open>,
+    waits_for_room: bool,
 }
 
 struct Open {
@@ -143,8 +145,14 @@ struct Open {
 }
 
 impl Appender {
+    /// After any error the appender is of no more use.
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.to_owned(), open: None }
+        Self { dir: dir.to_owned(), open: None, waits_for_room: false }
+    }
+
+    /// One to which a full disk is a delay, and not an error.
+    pub fn waiting_for_room(dir: &Path) -> Self {
+        Self { waits_for_room: true, ..Self::new(dir) }
     }
 
     pub fn append(&mut self, id: FileId, pieces: &[Bytes]) -> io::Result<()> {
@@ -153,7 +161,8 @@ impl Appender {
                 full.file.sync_data()?;
                 uncache(&full.file, full.cached_from, None);
             }
-            let file = patiently(|| File::create_new(id.path(&self.dir)))?;
+            let create = || patiently(|| File::create_new(id.path(&self.dir)));
+            let file = if self.waits_for_room { room::insist(create) } else { create() }?;
             self.open = Some(Open { id, file, len: 0, cached_from: 0 });
             sync_dir(&self.dir)?;
         }
@@ -161,7 +170,8 @@ impl Appender {
         let mut slices: Vec<IoSlice<'_>> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
-            match open.file.write_vectored(rest)? {
+            let mut write = || open.file.write_vectored(rest);
+            match if self.waits_for_room { room::insist(write) } else { write() }? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 written => {
                     IoSlice::advance_slices(&mut rest, written);

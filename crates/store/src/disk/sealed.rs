@@ -28,13 +28,18 @@ pub fn seal(value: &impl Codec) -> Vec<u8> {
     bytes
 }
 
-/// Replaces the file at `path` atomically and durably.
+/// Replaces the file at `path` atomically and durably, waiting for room if need be.
 pub fn store(path: &Path, value: &impl Codec) -> io::Result<()> {
     let draft = path.with_extension("new");
-    let mut file = super::patiently(|| File::create(&draft))?;
-    file.write_all(&seal(value))?;
-    file.sync_all()?;
-    fs::rename(&draft, path)?;
+    let bytes = seal(value);
+    let write = || {
+        let mut file = super::patiently(|| File::create(&draft))?;
+        file.write_all(&bytes)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    // Half a draft would only take room from the log.
+    super::room::insist(|| write().inspect_err(|_| drop(fs::remove_file(&draft))))?;
     super::sync_dir(path.parent().expect("a file is in a folder"))
 }
 

@@ -36,7 +36,7 @@ impl LogWriter {
         let (progress, synced) = watch::channel(tail);
         let dir = dir.to_owned();
         std::thread::Builder::new().name("store-log".into()).spawn(move || {
-            if let Err(error) = work(Appender::new(&dir), &queue, &progress) {
+            if let Err(error) = work(Appender::waiting_for_room(&dir), &queue, &progress) {
                 // After a failed write or sync nothing is known about the file's contents.
                 crate::halt(format_args!("cannot write the log in {}: {error}", dir.display()));
             }
@@ -54,6 +54,10 @@ impl LogWriter {
             _ => self.pending.push((at.file, pieces)),
         }
         extent
+    }
+
+    pub fn tail(&self) -> Position {
+        self.tail
     }
 
     pub fn file(&self) -> FileId {

@@ -49,7 +49,7 @@ pub async fn find(
 }
 
 /// The part of each chunk that `range` covers.
-fn pieces(object: &Object, range: &Range<u64>) -> Vec<(ChunkId, Range<usize>)> {
+pub fn pieces(object: &Object, range: &Range<u64>) -> Vec<(ChunkId, Range<usize>)> {
     let mut end = 0;
     let overlaps = object.chunks.iter().filter_map(|chunk| {
         let start = end;

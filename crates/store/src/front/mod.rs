@@ -1,7 +1,8 @@
-//! The listening port: S3 requests, the operator's pages, and links from other store processes.
+//! The listening port: S3 requests, lookup channels, the operator's pages, and links from other store processes.
 
 mod download;
 mod listing;
+mod lookup;
 mod s3;
 mod status;
 mod upload;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use s3s::Body;
 use s3s::auth::SimpleAuth;
@@ -25,7 +27,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use windlass_blob::s3::LEADER_HEADER;
+use windlass_blob::s3::lookup::wire;
 
+use self::lookup::{Lookups, Opening};
 use crate::args::{Args, Latency};
 use crate::metrics::METRICS;
 use crate::peer::link::{PREAMBLE, Stream};
@@ -49,6 +53,8 @@ fn quarters_of_descriptors(quarters: usize) -> Semaphore {
 pub struct Front {
     router: Arc<Router>,
     s3: S3Service,
+    /// `None` while the store stands in for S3, which has no such thing.
+    lookups: Option<Lookups>,
     tls: Tls,
     bucket_path: String,
     latency: Latency,
@@ -62,6 +68,10 @@ impl Front {
         let mut s3 = S3ServiceBuilder::new(s3::Api::new(router.clone(), args.bucket.clone()));
         s3.set_auth(SimpleAuth::from_single(args.access_key.clone(), args.secret_key.clone()));
         Arc::new(Self {
+            lookups: args
+                .latency
+                .is_none_or(|it| it == Latency::default())
+                .then(|| Lookups::new(args, &router)),
             router,
             s3: s3.build(),
             tls,
@@ -104,7 +114,7 @@ impl Front {
         let mut stream = timeout(OPENING_TIMEOUT, Box::pin(self.tls.accept(tcp))).await??;
         if timeout(OPENING_TIMEOUT, stream.fill_buf()).await??.first() != PREAMBLE.first() {
             let _room = self.clients.try_acquire().map_err(|_| io::Error::other("too many clients"))?;
-            return self.serve_http(stream).await.map_err(io::Error::other);
+            return self.serve_client(stream).await;
         }
         let Router { peers, groups, .. } = &*self.router;
         let link = timeout(OPENING_TIMEOUT, peers.accept(stream)).await??;
@@ -117,11 +127,27 @@ impl Front {
         peers.serve(link, answer).await
     }
 
-    async fn serve_http(&self, stream: Stream) -> hyper::Result<()> {
-        let service =
-            hyper::service::service_fn(|request| async { Ok::<_, Infallible>(self.respond(request).await) });
-        let connection =
-            hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+    async fn serve_client(&self, stream: Stream) -> io::Result<()> {
+        let opening = Mutex::new(None);
+        self.serve_http(stream, &opening).await.map_err(io::Error::other)?;
+        match self.lookups.as_ref().zip(opening.into_inner()) {
+            Some((lookups, opening)) => lookups.serve(opening).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Returns when the connection ends, or when it has become the lookup channel left in `opening`.
+    async fn serve_http(&self, stream: Stream, opening: &Mutex<Option<Opening>>) -> hyper::Result<()> {
+        let service = hyper::service::service_fn(|request: Request<Incoming>| async move {
+            let Some(lookups) = self.lookups.as_ref().filter(|_| request.uri().path() == wire::PATH) else {
+                return Ok::<_, Infallible>(self.respond(request).await);
+            };
+            let response;
+            (response, *opening.lock()) = lookups.open(request);
+            Ok(response)
+        });
+        let http = hyper::server::conn::http1::Builder::new();
+        let connection = http.serve_connection(TokioIo::new(stream), service).with_upgrades();
         let mut connection = std::pin::pin!(connection);
         let mut closing = self.closing.subscribe();
         tokio::select! {
@@ -149,6 +175,9 @@ impl Front {
         if let Some(leader) = self.better_address(uri.path()) {
             response.headers_mut().insert(LEADER_HEADER, leader);
         }
+        if self.lookups.is_some() {
+            response.headers_mut().insert(wire::OFFER_HEADER, HeaderValue::from_static("1"));
+        }
         METRICS.observe(&method, response.status(), started.elapsed());
         response
     }
@@ -156,8 +185,10 @@ impl Front {
     /// Where requests like this one would not need forwarding, if not here.
     fn better_address(&self, path: &str) -> Option<HeaderValue> {
         let group = self.router.cached_group(path.strip_prefix(&self.bucket_path)?)?;
-        let leader = self.router.leader(group).filter(|leader| *leader != self.router.peers.me)?;
-        self.router.peers.address(leader)?.try_into().ok()
+        let peers = &self.router.peers;
+        let leader =
+            self.router.leader(group).filter(|leader| *leader != peers.me && peers.is_up(*leader))?;
+        peers.address(leader)?.try_into().ok()
     }
 }
 

@@ -5,6 +5,7 @@ use http::{HeaderValue, Response, StatusCode};
 use s3s::Body;
 
 use crate::metrics::METRICS;
+use crate::peer::Disk;
 use crate::router::Router;
 
 /// A bucket with one of these names could not be listed.
@@ -29,8 +30,11 @@ pub fn page(router: &Router, path: &str) -> Option<Response<Body>> {
 
 fn why_not_ready(router: &Router) -> String {
     let peers = &router.peers;
-    if peers.health(peers.me).is_some_and(|health| health.draining) {
+    if peers.is_stopping() {
         return "draining\n".into();
+    }
+    if peers.disk() == Disk::Hung {
+        return if peers.is_out_of_space() { "the disk is full\n" } else { "the disk is hung\n" }.into();
     }
     let replicas = router.groups.values().flat_map(|group| &group.storage.replicas);
     let down: std::collections::BTreeSet<_> = replicas.filter(|slot| !peers.is_up(**slot)).collect();

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMachine};
@@ -156,7 +157,9 @@ impl RaftStateMachine<Types> for Adapter {
             };
             // The other two replicas can commit an entry before it is on this disk, and reads and
             // checkpoints will rely on it being there.
+            *self.storage.apply_waits_since.lock() = Some(Instant::now());
             self.storage.synced(extent.end()).await;
+            *self.storage.apply_waits_since.lock() = None;
             let applied = &mut *self.storage.applied.lock();
             if extent.len > 0 {
                 applied.chunks.insert(ChunkId(entry.log_id.index), extent);

@@ -1,4 +1,4 @@
-//! What a replica does as the leader: writes, linearizable reads, and handing the role over.
+//! What a replica does as the leader: writes and linearizable reads.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
+use windlass_blob::s3::lookup::wire::{Role, Standing};
 
 use super::{Group, Raft};
 use crate::command::{Operation, Outcome, Proposal, Query, Refusal};
@@ -21,9 +22,6 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A round asks one follower, and the other as well if the first has not agreed by then.
 const ASK_SECOND_AFTER: Duration = Duration::from_millis(10);
-
-/// The longest that writes are held up for a hand-over, at each of its two steps.
-const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// The longest that writes are held up for a snapshot, at each of its two steps.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -77,12 +75,16 @@ impl Group {
     /// The ballot that this replica leads under, once it has applied an entry of that ballot. From then on
     /// its state holds every write that was ever acknowledged, since only leaders acknowledge, after applying.
     pub(super) fn leading(&self) -> Result<(&Raft, Ballot), Refusal> {
-        let Vote { leader_id: ballot, committed } = self.storage.vote();
-        let current = || self.storage.applied.lock().state.applied.leader_id == ballot;
-        match self.raft.get() {
-            Some(raft) if committed && ballot.node_id == self.peers.me && current() => Ok((raft, ballot)),
-            _ => Err(Refusal::NotLeader(self.leader())),
-        }
+        let current =
+            |(_, ballot): &(_, Ballot)| self.storage.applied.lock().state.applied.leader_id == *ballot;
+        self.as_leader().filter(current).ok_or_else(|| Refusal::NotLeader(self.leader()))
+    }
+
+    /// The ballot that this replica has won, even if its state is not yet fit to answer from.
+    pub(super) fn as_leader(&self) -> Option<(&Raft, Ballot)> {
+        // In this order, since the vote means nothing until recovery is over.
+        let (raft, Vote { leader_id: ballot, committed }) = (self.raft.get()?, self.storage.vote());
+        (committed && ballot.node_id == self.peers.me).then_some((raft, ballot))
     }
 
     async fn write(&self, proposal: Proposal) -> Result<Outcome, Refusal> {
@@ -91,7 +93,8 @@ impl Group {
         if !self.peers.reach_majority(&self.storage.replicas) {
             return Err(Refusal::NoMajority);
         }
-        if !proposal.body.data().is_empty() && !self.peers.have_room(&self.storage.replicas) {
+        if !self.has_room_for(&proposal) {
+            METRICS.full_refusals.inc();
             return Err(Refusal::Full);
         }
         // openraft gives the same error for an entry it never took and one it took and later dropped,
@@ -100,6 +103,7 @@ impl Group {
             biased;
             written = raft.client_write(proposal) => written.map(|it| it.data).map_err(|_| Refusal::Unknown),
             () = self.peers.lose_majority(&self.storage.replicas) => Err(Refusal::Unknown),
+            () = self.abandon_writes.notified() => Err(Refusal::Unknown),
             () = sleep(WRITE_TIMEOUT) => Err(Refusal::Unknown),
         }
     }
@@ -122,6 +126,19 @@ impl Group {
         }
         drop(round);
         Ok(self.storage.applied.lock().state.query(query))
+    }
+
+    /// What a client needs to make that same argument itself, from this replica's word and another's.
+    pub fn public_standing(&self) -> Standing {
+        let replicas = &self.storage.replicas;
+        // Looked at before the vote, which recovery may still be about to raise.
+        let recovered = self.raft.get().is_some();
+        let (role, ballot) = match self.leading() {
+            Ok((_, ballot)) => (if replicas.len() == 1 { Role::Sole } else { Role::Leader }, ballot),
+            Err(_) => (if recovered { Role::Voter } else { Role::Recovering }, self.storage.vote().leader_id),
+        };
+        let (members, slot) = (self.peers.members_digest(replicas), self.peers.me.0);
+        Standing { members, slot, ballot: (ballot.term, ballot.node_id.0), role }
     }
 
     async fn find_witness(&self, ballot: Ballot, usual: Option<Slot>) -> Option<Slot> {
@@ -149,32 +166,6 @@ impl Group {
         let metrics = self.raft.get()?.metrics();
         let matched = metrics.borrow_watched().replication.as_ref()?.get(&follower).copied()?;
         matched.map(|id| id.index)
-    }
-
-    /// Makes `successor` the leader. Writes wait meanwhile and then go there, so none fails.
-    pub(super) async fn hand_over(&self, successor: Slot) {
-        let Ok(_no_writes) = timeout(HAND_OVER_TIMEOUT, self.writing.write()).await else { return };
-        let Ok((raft, ballot)) = self.leading() else { return };
-        let handed = timeout(HAND_OVER_TIMEOUT, async {
-            while self.matched(successor) < Some(self.storage.log.lock().last().index) {
-                sleep(Duration::from_millis(1)).await;
-            }
-            if raft.trigger().transfer_leader(successor).await.is_ok() {
-                while self.storage.vote().leader_id == ballot {
-                    sleep(Duration::from_millis(1)).await;
-                }
-            }
-        });
-        let done = handed.await.is_ok();
-        tracing::info!(group = %self.id, %successor, done, "handed the lead over");
-    }
-
-    /// Stops leading, if any other replica can take over.
-    pub async fn step_down(&self) {
-        let fit = self.others().filter(|slot| self.peers.can_lead(*slot));
-        if let Some(successor) = fit.max_by_key(|slot| self.matched(*slot)) {
-            self.hand_over(successor).await;
-        }
     }
 
     /// Leaves a checkpoint, so that the next start has little to replay.

@@ -5,8 +5,10 @@ mod leader;
 mod network;
 mod pacing;
 mod recovery;
+mod room;
 mod space;
 pub mod storage;
+mod succession;
 mod upkeep;
 
 use std::ops::Range;
@@ -22,7 +24,7 @@ use self::adapter::Adapter;
 use self::storage::Storage;
 use crate::command::ChunkId;
 use crate::layout::{GroupId, Slot};
-use crate::peer::Peers;
+use crate::peer::{Disk, Peers};
 use crate::raft::{LogId, ORIGIN, Types};
 
 type Raft = openraft::Raft<Types, Adapter>;
@@ -36,15 +38,15 @@ pub struct Group {
     floor: Mutex<LogId>,
     /// Held shared by each write and exclusively by a hand-over or a pause, so no write is caught in one.
     writing: Arc<tokio::sync::RwLock<()>>,
+    /// Ends the writes that wait for a bad disk under a replica that no longer leads.
+    abandon_writes: tokio::sync::Notify,
     paused: Mutex<Option<leader::Paused>>,
-
     rounds_begun: AtomicU64,
     last_round: tokio::sync::Mutex<leader::Round>,
     caught_up: AtomicBool,
 }
 
-/// openraft adds `election_timeout_max` to a follower's wait, so a silent leader is replaced after 0.7
-/// to 0.9 s.
+/// A follower supports no candidate until it has not heard from its leader for `election_timeout_max`.
 fn config() -> Config {
     Config {
         heartbeat_interval: 100,
@@ -72,8 +74,8 @@ impl Group {
             raft: OnceLock::new(),
             floor: Mutex::new(ORIGIN),
             writing: Arc::default(),
+            abandon_writes: tokio::sync::Notify::new(),
             paused: Mutex::default(),
-
             rounds_begun: AtomicU64::new(0),
             last_round: tokio::sync::Mutex::default(),
             caught_up: AtomicBool::new(false),
@@ -107,6 +109,11 @@ impl Group {
 
     /// Reads part of a chunk from this replica, or failing that from another.
     pub async fn read(&self, id: ChunkId, range: Range<usize>) -> Option<Bytes> {
+        if self.peers.disk() != Disk::Well
+            && let Ok(bytes) = self.peers.fetch(self.id, id, range.clone()).await
+        {
+            return Some(bytes);
+        }
         match self.storage.read(id, range.clone()).await {
             Some(bytes) => Some(bytes),
             None => self.peers.fetch(self.id, id, range).await.ok(),

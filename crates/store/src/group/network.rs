@@ -21,8 +21,9 @@ use super::pacing::Pace;
 use super::{Group, Raft};
 use crate::body::Body;
 use crate::layout::Slot;
+use crate::peer::Disk;
 use crate::peer::message::{Reply, Request, ToGroup};
-use crate::raft::{self, Types, Vote};
+use crate::raft::{Types, Vote};
 use crate::state::State;
 
 pub struct Network(pub Arc<Group>);
@@ -186,22 +187,16 @@ impl Group {
 
     async fn answer_as_voter(&self, raft: &Raft, message: ToGroup) -> Option<Reply> {
         Some(match message {
-            // A leader that cannot reach its followers must not talk them out of an election.
+            // A leader that cannot reach its followers, or its disk, must not talk them out of an election.
             ToGroup::Confirm
                 if self.leader() == Some(self.peers.me)
-                    && !self.peers.reach_majority(&self.storage.replicas) =>
+                    && (!self.peers.reach_majority(&self.storage.replicas)
+                        || self.peers.disk() == Disk::Hung) =>
             {
                 Reply::Declined
             }
             ToGroup::Confirm => self.standing(self.storage.vote()),
-            // A replica that is out of space falls behind, and is then sent snapshots. Those take no room,
-            // and tell it what it may delete.
-            ToGroup::Append(request)
-                if self.peers.is_out_of_space()
-                    && request.entries.iter().any(|entry| raft::body_len(entry) > 0) =>
-            {
-                Reply::Declined
-            }
+            ToGroup::Append(request) if !self.should_take(&request) => Reply::Declined,
             ToGroup::Append(request) => match raft.append_entries(request).await.ok()? {
                 Ok(id) => Reply::Matched(id),
                 Err(AppendError::Conflict { log_id, hint }) => {

@@ -19,7 +19,7 @@ use crate::body::Body;
 use crate::codec::Encoder;
 use crate::command::{Chunk, ChunkId};
 use crate::disk::extent::{self, Extent};
-use crate::disk::{self, Appender, FileId, Position, holes};
+use crate::disk::{self, Appender, FileId, Position, holes, room};
 use crate::metrics::METRICS;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -179,7 +179,7 @@ impl<'a> Space<'a> {
         let bodies: Vec<Option<(ChunkId, Bytes)>> =
             stream::iter(chunks).map(read).buffered(CONCURRENT_READS).collect().await;
         let (mut at, packs) = (self.pack_tail.rolled(), self.packs.clone());
-        let placed: Vec<(ChunkId, Extent)> = blocking(move || {
+        let placed = blocking(move || {
             let mut out = Encoder::default();
             let mut placed = Vec::new();
             for (id, data) in bodies.into_iter().flatten() {
@@ -194,14 +194,31 @@ impl<'a> Space<'a> {
                 packs.sync()?;
             }
             io::Result::Ok(placed)
-        })
-        .await?;
+        });
+        let placed: Vec<(ChunkId, Extent)> = match placed.await {
+            // Waiting for room here would hold up the very work that makes some.
+            Err(error) if room::is_lack_of_room(&error) => {
+                self.pack_tail = self.pack_tail.rolled();
+                self.end_pack();
+                return Ok(0);
+            }
+            placed => placed?,
+        };
         let mut applied = group.storage.applied.lock();
         for (id, extent) in &placed {
             applied.chunks.relocate(*id, *extent);
             self.pack_tail = extent.end();
         }
         Ok(placed.len())
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.group.peers.is_low_on_space(self.group.peers.me)
+    }
+
+    fn end_pack(&mut self) {
+        self.pack_tail = Position::start_of(self.pack_tail.file.next());
+        *self.packs.lock() = Appender::new(&self.group.storage.dir);
     }
 
     async fn reclaim(&mut self) -> io::Result<()> {
@@ -224,7 +241,7 @@ impl<'a> Space<'a> {
                 files.iter().filter(|(file, _)| to_replay.contains(file)).map(|(_, size)| size).sum();
             let bytes = log_bytes.saturating_sub(self.checkpointed.offset)
                 + wasted.iter().map(|file| file.dead).sum::<u64>();
-            let price = if self.group.peers.should_not_lead() { 0 } else { CHECKPOINT_BYTES_PER_KEY };
+            let price = if self.is_short_of_room() { 0 } else { CHECKPOINT_BYTES_PER_KEY };
             let due = bytes > price * applied.state.object_count() as u64
                 || (self.repaired && applied.chunks.wanted_count() == 0);
             due.then_some(applied.replay_from)
@@ -265,8 +282,7 @@ impl<'a> Space<'a> {
         self.quiet = replayed < self.progress.plus(QUIET_BYTES);
         for (file, _) in files.iter().filter(wasteful) {
             if *file == self.pack_tail.file {
-                self.pack_tail = Position::start_of(file.next());
-                *self.packs.lock() = Appender::new(&storage.dir);
+                self.end_pack();
             } else if *file == replayed.file && open_log == self.rolled.1 {
                 storage.roll();
             }
@@ -280,7 +296,7 @@ impl<'a> Space<'a> {
         let applied = self.group.storage.applied.lock();
         let now = Instant::now();
         let earlier = std::mem::take(&mut self.shrinking);
-        let mut budget = 4 * BATCH_BYTES as u64;
+        let mut budget = (4 * BATCH_BYTES as u64).min(self.group.peers.free_bytes() / 2);
         let mut sparse = Vec::new();
         for &(file, size) in files.iter().filter(|(file, _)| applied.is_behind(*file)) {
             let Some(&live) = applied.chunks.live_bytes().get(&file) else { continue };
@@ -302,6 +318,9 @@ impl<'a> Space<'a> {
             return (matches!(file, FileId::Log(_)) && live < REMNANT_BYTES).then_some(REMNANT_SETTLE);
         }
         let wait = SETTLE.mul_f64(live as f64 / (size - live) as f64).max(SHORTEST_SETTLE);
+        if self.is_short_of_room() {
+            return Some(SHORTEST_SETTLE);
+        }
         Some(if self.quiet { wait.min(QUIET_SETTLE) } else { wait })
     }
 

@@ -9,6 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
@@ -27,6 +28,10 @@ use crate::layout::Slot;
 use crate::metrics::METRICS;
 use crate::raft::{self, Entry, LogId, Vote};
 use crate::state::State;
+
+/// Reads up to this long are served from memory if they can be, and this many of them are remembered.
+const SHORT_READ_BYTES: usize = 64 << 10;
+const RECENT_READS: usize = 8;
 
 pub struct Log {
     pub writer: LogWriter,
@@ -72,7 +77,10 @@ pub struct Storage {
     pub snapshot: Mutex<State>,
     /// Signalled whenever enough has been applied to make trimming the log worthwhile.
     pub grown: Notify,
+    /// Since when an entry that is committed has been waiting for this disk.
+    pub apply_waits_since: Mutex<Option<Instant>>,
     pub first_pack: FileId,
+    recent_reads: Mutex<VecDeque<(ChunkId, Range<usize>, Bytes)>>,
     synced: watch::Receiver<Position>,
     checkpointing: tokio::sync::Mutex<()>,
 }
@@ -97,7 +105,9 @@ impl Storage {
             snapshot: Mutex::new(state.clone()),
             applied: Mutex::new(Applied { chunks: Chunks::new(&state, &extents), state, replay_from }),
             grown: Notify::new(),
+            apply_waits_since: Mutex::default(),
             first_pack: replayed.next_pack,
+            recent_reads: Mutex::default(),
             synced,
             checkpointing: tokio::sync::Mutex::new(()),
         }))
@@ -132,6 +142,12 @@ impl Storage {
         }
     }
 
+    /// How far the log is durable, unless all of it is.
+    pub fn syncing_from(&self) -> Option<Position> {
+        let tail = self.log.lock().writer.tail();
+        Some(*self.synced.borrow()).filter(|synced| *synced < tail)
+    }
+
     pub async fn synced(&self, position: Position) {
         if *self.synced.borrow() < position {
             self.synced.clone().wait_for(|synced| *synced >= position).await.expect("the writer is running");
@@ -153,10 +169,37 @@ impl Storage {
         }
     }
 
-    /// Reads part of a chunk from this replica's disk. Damage is noted for repair.
+    /// Reads part of a chunk from this replica. Damage is noted for repair.
     pub async fn read(self: &Arc<Self>, id: ChunkId, range: Range<usize>) -> Option<Bytes> {
-        let storage = self.clone();
-        blocking(move || storage.read_blocking(id, range)).await
+        let is_short = range.len() <= SHORT_READ_BYTES;
+        if is_short && let Some(bytes) = self.recall(id, &range) {
+            return Some(bytes);
+        }
+        let (storage, part) = (self.clone(), range.clone());
+        let bytes = blocking(move || storage.read_blocking(id, part)).await?;
+        if is_short {
+            let mut recent = self.recent_reads.lock();
+            recent.truncate(RECENT_READS - 1);
+            recent.push_front((id, range, bytes.clone()));
+        }
+        Some(bytes)
+    }
+
+    /// Part of a chunk that was lately written or read, which spares two wake-ups of threads.
+    fn recall(&self, id: ChunkId, range: &Range<usize>) -> Option<Bytes> {
+        let logged = || {
+            let applied = self.applied.lock();
+            let log = self.log.lock();
+            let (entry, _) = log.entries.get(log.count_before(id.0))?;
+            // An entry that has not gone into the state may be a rival of the one that the chunk is named for.
+            let is_it = entry.log_id.index == id.0 && applied.state.includes(entry.log_id);
+            let body = raft::proposal(entry).filter(|_| is_it)?.body.data();
+            body.get(range.clone()).map(|part| body.slice_ref(part))
+        };
+        logged().or_else(|| {
+            let recent = self.recent_reads.lock();
+            recent.iter().find(|(chunk, part, _)| (*chunk, part) == (id, range)).map(|(.., it)| it.clone())
+        })
     }
 
     pub fn read_blocking(&self, id: ChunkId, range: Range<usize>) -> Option<Bytes> {

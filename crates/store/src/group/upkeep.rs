@@ -1,16 +1,17 @@
-//! A replica's background work on Raft's side: catching up, trimming the log and placing the lead.
+//! A replica's background work on Raft's side: catching up, trimming the log, dropping stale uploads.
 
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::adapter::ENTRY_OVERHEAD;
 use super::space::Space;
 use super::{Group, Raft};
 use crate::command::{ChunkId, Command, Operation, Outcome, Query};
+use crate::layout::Slot;
 use crate::peer::Unfetched;
 use crate::peer::message::{Reply, Request, ToGroup};
 use crate::raft::LogId;
@@ -26,11 +27,8 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 /// The parts of an upload are dropped if its put has not come within one to two of these.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// A usual leader gets its group back once it is within this many entries.
-const CLOSE_ENOUGH: u64 = 64;
-
-/// Spaces out hand-overs, so that a successor which keeps failing does not stall writes often.
-const HAND_BACK_EVERY: Duration = Duration::from_secs(3);
+/// This often, a follower whose disk is too full for the log is sent a snapshot instead.
+const PASS_OVER_EVERY: Duration = Duration::from_secs(2);
 
 impl Group {
     pub(super) async fn keep_up(&self, raft: &Raft) -> anyhow::Result<()> {
@@ -42,6 +40,8 @@ impl Group {
             result = catch_up => result,
             result = self.trim(raft) => result,
             result = self.tend(raft) => result,
+            result = self.succeed_the_dead(raft) => result,
+            never = self.place_lead() => never,
             result = Space::new(self).run() => result,
         }
     }
@@ -65,7 +65,7 @@ impl Group {
         while self.storage.applied.lock().state.applied.index < target {
             sleep(CATCH_UP_POLL).await;
         }
-        while self.lacks_obtainable_chunks().await {
+        while !self.peers.is_out_of_space() && self.lacks_obtainable_chunks().await {
             sleep(CATCH_UP_POLL).await;
         }
         self.caught_up.store(true, Ordering::Relaxed);
@@ -95,13 +95,26 @@ impl Group {
     }
 
     async fn trim(&self, raft: &Raft) -> anyhow::Result<()> {
+        let mut applied = 0;
         loop {
-            self.storage.grown.notified().await;
-            let followers = self.others().filter(|slot| self.peers.is_up(*slot));
-            let slowest = followers.filter_map(|slot| self.matched(slot)).min().unwrap_or(u64::MAX);
-            let upto =
-                self.last_beyond(KEEP_BYTES).min(slowest).max(self.last_beyond(KEEP_FOR_FOLLOWER_BYTES));
-            let upto = upto.min(self.storage.applied.lock().state.applied.index);
+            let grown = timeout(PASS_OVER_EVERY, self.storage.grown.notified()).await.is_ok();
+            let applied_before =
+                std::mem::replace(&mut applied, self.storage.applied.lock().state.applied.index);
+            // Such a follower hears of the deletes that would give it room only if the bodies before them go.
+            let is_stuck = |slot: &Slot| {
+                self.as_leader().is_some()
+                    && self.peers.is_low_on_space(*slot)
+                    && self.matched(*slot) < Some(applied_before)
+            };
+            let (stuck, following): (Vec<Slot>, Vec<Slot>) =
+                self.others().filter(|slot| self.peers.is_up(*slot)).partition(is_stuck);
+            if !grown && stuck.is_empty() {
+                continue;
+            }
+            let slowest =
+                following.into_iter().filter_map(|slot| self.matched(slot)).min().unwrap_or(u64::MAX);
+            let unwanted = if stuck.is_empty() { self.last_beyond(KEEP_BYTES) } else { applied };
+            let upto = unwanted.min(slowest).max(self.last_beyond(KEEP_FOR_FOLLOWER_BYTES)).min(applied);
             // openraft purges only what a snapshot covers. Ours is a clone of a few pointers.
             raft.trigger().snapshot().await?;
             let covered = |metrics: &openraft::RaftMetrics<_>| {
@@ -131,9 +144,6 @@ impl Group {
             if let Err(fatal) = raft.metrics().borrow_watched().running_state.clone() {
                 bail!("group {} stopped: {fatal}", self.id);
             }
-            if self.place_lead().await {
-                sleep(HAND_BACK_EVERY).await;
-            }
             if uploads_from.0.elapsed() > UPLOAD_TIMEOUT {
                 let (before, oldest, now) = {
                     let state = &self.storage.applied.lock().state;
@@ -146,27 +156,5 @@ impl Group {
                 uploads_from = (Instant::now(), now);
             }
         }
-    }
-
-    /// Moves the lead off this process if it is unfit, or back to the group's usual leader, which keeps
-    /// the work spread evenly. Returns whether it tried the latter.
-    async fn place_lead(&self) -> bool {
-        if self.leading().is_err() {
-            return false;
-        }
-        if self.is_caught_up() && self.peers.should_not_lead() {
-            self.step_down().await;
-            return false;
-        }
-        let usual = self.storage.replicas[0];
-        let last = self.storage.log.lock().last().index;
-        let due = usual != self.peers.me
-            && self.peers.can_lead(usual)
-            && self.peers.is_ready(usual)
-            && self.matched(usual).is_some_and(|matched| matched + CLOSE_ENOUGH >= last);
-        if due {
-            self.hand_over(usual).await;
-        }
-        due
     }
 }

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::Peers;
 use super::message::{Health, Reply, Request};
+use super::{Disk, Own, Peers};
 use crate::disk::sealed::{self, Loaded};
 use crate::layout::{Layout, Slot};
 use crate::roster::{Generation, Roster};
@@ -63,29 +63,18 @@ impl Peers {
             roster_path: path,
             roster: Mutex::new(roster),
             health: Mutex::new(Health { level: LEVEL, ..Health::default() }),
+            own: Mutex::new(Own {
+                dir: args.dir.clone(),
+                min_free: args.min_free.as_u64(),
+                free: u64::MAX,
+                disk: Disk::Well,
+                stopping: false,
+            }),
             up: watch::Sender::default(),
             news: watch::Sender::default(),
             pools: Mutex::default(),
-            out_of_space: false.into(),
             last_generation: 0.into(),
         }))
-    }
-
-    /// Changes this process's health, and tells the others at once.
-    pub fn report(&self, change: impl FnOnce(&mut Health)) {
-        let mut health = self.health.lock();
-        let before = *health;
-        change(&mut health);
-        if *health != before {
-            self.news.send_replace(());
-        }
-    }
-
-    /// Puts are refused below `min_free`, and following stops at half of it. The gap lets puts that a
-    /// leader has already taken go through, so that they do not hold up the deletes behind them.
-    pub fn report_space(&self, free: u64, min_free: u64) {
-        self.out_of_space.store(free < min_free / 2, Ordering::Relaxed);
-        self.report(|health| health.low_on_space = free < min_free);
     }
 
     /// Greets every process, including those of rings that are added later.

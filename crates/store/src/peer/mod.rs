@@ -1,6 +1,7 @@
 //! The other store processes: calling them, and knowing who they are and how they are doing.
 
 mod gossip;
+mod health;
 pub mod link;
 pub mod message;
 
@@ -9,7 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,6 +18,8 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
+pub use self::health::Disk;
+use self::health::Own;
 use self::link::{Link, Stream};
 use self::message::{Health, Reply, Request, ToGroup};
 use crate::command::{ChunkId, Operation};
@@ -73,12 +76,12 @@ pub struct Peers {
     roster_path: PathBuf,
     roster: Mutex<Roster>,
     health: Mutex<Health>,
+    own: Mutex<Own>,
     /// The health of each process that answered its latest greeting.
     up: watch::Sender<HashMap<Slot, Health>>,
     /// Wakes the greeters when there is news.
     news: watch::Sender<()>,
     pools: Mutex<HashMap<Slot, Pool>>,
-    out_of_space: AtomicBool,
     /// While this process has no generation, the highest that others remember for its slot.
     last_generation: AtomicU32,
 }
@@ -106,42 +109,25 @@ impl Peers {
         roster.generation(slot) == generation && generation.min(roster.generation(self.me)) > Generation(0)
     }
 
-    pub fn health(&self, slot: Slot) -> Option<Health> {
-        if slot == self.me { Some(*self.health.lock()) } else { self.up.borrow().get(&slot).copied() }
+    /// Equal on two processes only if they are of one store, and agree on which disks fill these slots.
+    pub fn members_digest(&self, slots: &[Slot]) -> u128 {
+        let roster = self.roster.lock();
+        let generations =
+            slots.iter().fold(0, |all, slot| all << 32 | u128::from(roster.generation(*slot).0));
+        roster.store.unwrap_or_default() ^ generations
     }
 
-    pub fn is_up(&self, slot: Slot) -> bool {
-        self.health(slot).is_some()
+    /// Returns at the next change in this process's health or roster, or at a greeting that brings news.
+    pub async fn news(&self) {
+        _ = self.news.subscribe().changed().await;
     }
 
-    pub fn is_ready(&self, slot: Slot) -> bool {
-        self.health(slot).is_some_and(|health| health.caught_up && !health.draining)
-    }
-
-    pub fn can_lead(&self, slot: Slot) -> bool {
-        self.health(slot).is_some_and(|health| !health.draining && !health.low_on_space)
-    }
-
-    pub fn should_not_lead(&self) -> bool {
-        !self.can_lead(self.me)
-    }
-
-    /// Whether this process and enough others to make a majority have room for a put.
-    pub fn have_room(&self, replicas: &[Slot]) -> bool {
-        let roomy = |slot: &Slot| self.health(*slot).is_some_and(|health| !health.low_on_space);
-        roomy(&self.me) && 2 * replicas.iter().filter(|slot| roomy(slot)).count() > replicas.len()
-    }
-
-    /// Whether this process has too little room left even to follow.
-    pub fn is_out_of_space(&self) -> bool {
-        self.out_of_space.load(Ordering::Relaxed)
-    }
-
-    /// Whether deleted chunks are to be kept for a snapshot. A backup fails rather than fill the disk.
-    pub fn keep_deleted(&self) -> bool {
-        let own = *self.health.lock();
-        !own.low_on_space
-            && (own.snapshot_open || self.up.borrow().values().any(|health| health.snapshot_open))
+    /// Returns once `holds` does. It is asked whenever a process comes, goes or changes.
+    pub async fn until(&self, holds: impl Fn() -> bool) {
+        let mut up = self.up.subscribe();
+        while !holds() {
+            _ = up.changed().await;
+        }
     }
 
     pub fn reach_majority(&self, replicas: &[Slot]) -> bool {
@@ -255,7 +241,12 @@ impl Peers {
         range: Range<usize>,
     ) -> Result<Bytes, Unfetched> {
         let mut failure = Unfetched::Nowhere;
-        for slot in self.replicas(group).into_iter().filter(|slot| *slot != self.me) {
+        // Processes differ in whom they ask first, and leave to the last one that may have a hung disk.
+        let mut replicas = self.replicas(group);
+        let turn = self.me.index() % replicas.len().max(1);
+        replicas.rotate_left(turn);
+        replicas.sort_by_key(|slot| !self.is_ready(*slot));
+        for slot in replicas.into_iter().filter(|slot| *slot != self.me) {
             let fetch = ToGroup::Fetch { chunk, start: range.start as u32, end: range.end as u32 };
             match self.call(slot, Request::Group(group, fetch)).await {
                 Ok(Reply::Chunk(Some(body))) => return Ok(body.data().clone()),

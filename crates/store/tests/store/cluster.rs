@@ -52,6 +52,8 @@ pub struct Process {
     pub dir: PathBuf,
     pub flags: Vec<String>,
     pub replica_secret: &'static str,
+    /// A `windlass` binary to run in place of this crate's own.
+    pub binary: Option<PathBuf>,
     child: Option<Child>,
     _port_lock: File,
 }
@@ -96,6 +98,7 @@ impl Cluster {
             dir,
             flags: Vec::new(),
             replica_secret,
+            binary: std::env::var_os("WINDLASS_STORE_BINARY").map(PathBuf::from),
             child: None,
             _port_lock: lock,
         });
@@ -111,9 +114,11 @@ impl Cluster {
     }
 
     pub fn start(&mut self, at: usize) {
+        let log = File::options().create(true).append(true).open(self.log_path(at)).unwrap();
         let (address, process) = (self.address(at), &mut self.processes[at]);
-        let log = File::options().create(true).append(true).open(process.dir.with_extension("log")).unwrap();
-        let child = Command::new(env!("CARGO_BIN_EXE_windlass-store"))
+        let own = Path::new(env!("CARGO_BIN_EXE_windlass-store"));
+        let child = Command::new(process.binary.as_deref().unwrap_or(own))
+            .args(process.binary.as_ref().map(|_| "store"))
             .args(["--listen", &address, "--peers", &self.peers, "--index", &process.index.to_string()])
             .args([
                 "--access-key",
@@ -188,8 +193,12 @@ impl Cluster {
         assert!(self.exited(at).await.success(), "a drain exits with 0");
     }
 
+    fn log_path(&self, at: usize) -> PathBuf {
+        self.root.path().join(format!("store-{at}.log"))
+    }
+
     pub fn log(&self, at: usize) -> String {
-        fs::read_to_string(self.processes[at].dir.with_extension("log")).unwrap_or_default()
+        fs::read_to_string(self.log_path(at)).unwrap_or_default()
     }
 
     pub fn args(&self, processes: impl IntoIterator<Item = usize>) -> S3Args {

@@ -6,9 +6,12 @@ mod cluster;
 mod conformance;
 mod disks;
 mod linearizability;
+mod lookups;
 mod membership;
 mod minio;
 mod relay;
+#[cfg(target_os = "linux")]
+mod stalls;
 
 use std::ops::Range;
 

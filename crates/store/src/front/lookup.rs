@@ -1,0 +1,110 @@
+//! The store's end of a lookup channel: small gets from the catalog's group, which the client itself has
+//! confirmed by a second replica. `windlass_blob::s3::lookup` is the other end.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::{SinkExt, StreamExt};
+use http::header::{CONNECTION, UPGRADE};
+use http::{HeaderValue, Request, Response, StatusCode};
+use hyper::body::Incoming;
+use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::TokioIo;
+use s3s::Body;
+use tokio::time::timeout;
+use windlass_blob::Version;
+use windlass_blob::s3::CATALOG;
+use windlass_blob::s3::lookup::wire::{self, Answer, Get, Identity, Reply};
+
+use super::s3::etag;
+use super::{OPENING_TIMEOUT, download, status};
+use crate::Args;
+use crate::command::Object;
+use crate::group::Group;
+use crate::layout::GroupId;
+use crate::metrics::METRICS;
+use crate::router::Router;
+
+pub struct Lookups {
+    identity: Identity,
+    /// `None` on a process that holds no replica of the catalog.
+    catalog: Option<Arc<Group>>,
+}
+
+/// A channel that has been agreed to, and whose client has yet to prove itself.
+pub struct Opening {
+    upgrade: OnUpgrade,
+    challenge: String,
+}
+
+impl Lookups {
+    pub fn new(args: &Args, router: &Router) -> Self {
+        let identity = Identity::new(&args.access_key, &args.secret_key, &args.bucket);
+        Self { identity, catalog: router.groups.get(&GroupId::CATALOG).cloned() }
+    }
+
+    /// Answers a request to open a channel.
+    pub fn open(&self, request: Request<Incoming>) -> (Response<Body>, Option<Opening>) {
+        if request.headers().get(UPGRADE).is_none_or(|protocol| protocol != wire::PROTOCOL) {
+            return (status::text(StatusCode::BAD_REQUEST, format!("upgrade to {}\n", wire::PROTOCOL)), None);
+        }
+        if self.catalog.is_none() {
+            return (
+                status::text(StatusCode::MISDIRECTED_REQUEST, "the catalog is elsewhere\n".into()),
+                None,
+            );
+        }
+        let challenge = format!("{:032x}", rand::random::<u128>());
+        let response = Response::builder()
+            .status(StatusCode::SWITCHING_PROTOCOLS)
+            .header(CONNECTION, HeaderValue::from_static("upgrade"))
+            .header(UPGRADE, wire::PROTOCOL)
+            .header(wire::CHALLENGE_HEADER, &challenge);
+        let opening = Opening { upgrade: hyper::upgrade::on(request), challenge };
+        (response.body(Body::empty()).expect("the headers are valid"), Some(opening))
+    }
+
+    /// Answers the frames on a channel until it closes.
+    pub async fn serve(&self, Opening { upgrade, challenge }: Opening) -> io::Result<()> {
+        let catalog = self.catalog.as_ref().expect("only a replica opens channels");
+        let mut frames = wire::frames(TokioIo::new(upgrade.await.map_err(io::Error::other)?));
+        let proof = timeout(OPENING_TIMEOUT, frames.next()).await?.transpose()?.unwrap_or_default();
+        if !self.identity.is_proved(challenge.as_bytes(), &proof) {
+            return Err(io::Error::other("it has other keys, or names another bucket"));
+        }
+        let mut gets = Vec::new();
+        loop {
+            frames.send(reply(catalog, &gets).await.encode()).await?;
+            let Some(frame) = frames.next().await.transpose()? else { return Ok(()) };
+            gets = wire::decode_gets(&frame).map_err(io::Error::other)?;
+        }
+    }
+}
+
+async fn reply(catalog: &Group, gets: &[Get]) -> Reply {
+    let standing = catalog.public_standing();
+    let (mut answers, mut room) = (Vec::new(), wire::MAX_BODY_BYTES);
+    for get in gets.iter().filter(|_| standing.leads()) {
+        let object = catalog.storage.applied.lock().state.object(&get.key).cloned();
+        answers.push(match object {
+            // Its absence from this group would say nothing.
+            _ if !get.key.starts_with(CATALOG) => Answer::Declined,
+            None => Answer::Missing,
+            Some(object) => read(catalog, &object, get, &mut room).await.unwrap_or(Answer::Declined),
+        });
+    }
+    METRICS.lookups.inc_by(answers.len() as u64);
+    Reply { standing, answers }
+}
+
+/// What was asked for of an object, if that is one piece that is here and fits in `room`.
+async fn read(catalog: &Group, object: &Object, get: &Get, room: &mut usize) -> Option<Answer> {
+    let range = get.range.clone().unwrap_or(0..object.meta.size);
+    let [(chunk, range)] = download::pieces(object, &range).try_into().ok()?;
+    *room = room.checked_sub(range.len())?;
+    let body = catalog.storage.read(chunk, range).await?;
+    METRICS.get_bytes.inc_by(body.len() as u64);
+    let version = Version(format!("\"{}\"", etag(&object.meta).value()).into());
+    // To the second, as an S3 response has it.
+    Some(Answer::Found { body, version, modified: (object.meta.modified / 1000 * 1_000_000_000) as i64 })
+}

@@ -1,0 +1,50 @@
+//! Which bodies a replica takes when disks fill up. Deletes are always taken, but the log has one order, so a
+//! body that no majority will take would hold them up for good.
+
+use openraft::raft::AppendEntriesRequest;
+use windlass_blob::s3::VITAL;
+
+use super::Group;
+use crate::command::{Command, Proposal};
+use crate::peer::Disk;
+use crate::raft::{self, Entry, Types};
+
+/// What counts as a small put, and as a small message to a follower.
+const SMALL_BYTES: usize = 256 << 10;
+
+impl Group {
+    /// As the leader, whether to propose this.
+    pub(super) fn has_room_for(&self, Proposal { command, body }: &Proposal) -> bool {
+        let len = body.data().len();
+        if len > SMALL_BYTES {
+            // A bulk load can use up all of `--min-free` between two of the monitor's looks.
+            _ = self.peers.look_at_room();
+        }
+        // A client rewrites its lists of objects, which takes no room in the end, before it deletes any.
+        let makes_way = || match command {
+            Command::Put { key, parts, .. } if parts.is_empty() && len <= SMALL_BYTES => {
+                VITAL.iter().any(|prefix| key.starts_with(prefix))
+                    || self.storage.applied.lock().state.object(key).is_some()
+            }
+            _ => false,
+        };
+        len == 0
+            || self.peers.have_room(&self.storage.replicas)
+            || (!self.peers.is_out_of_space() && makes_way())
+    }
+
+    /// As a follower, whether to append these entries. One that declines falls behind, and is then sent
+    /// snapshots. Those take no room, and tell it what it may delete.
+    pub(super) fn should_take(&self, request: &AppendEntriesRequest<Types>) -> bool {
+        if self.peers.disk() == Disk::Hung {
+            return request.entries.is_empty();
+        }
+        let bytes = |entries: &[Entry]| entries.iter().map(raft::body_len).sum::<usize>();
+        if !self.peers.is_out_of_space() || bytes(&request.entries) == 0 {
+            return true;
+        }
+        let other_has_room = |slot| slot != request.vote.leader_id.node_id && self.peers.can_lead(slot);
+        let committed = request.entries.partition_point(|entry| Some(entry.log_id) <= request.leader_commit);
+        !self.others().any(other_has_room) && bytes(&request.entries[..committed]) <= SMALL_BYTES
+    }
+}

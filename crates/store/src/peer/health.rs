@@ -1,0 +1,129 @@
+//! How this process and the others are doing, and what they are therefore fit for.
+
+use std::io;
+use std::path::PathBuf;
+
+use super::Peers;
+use super::message::Health;
+use crate::disk::room;
+use crate::layout::Slot;
+use crate::metrics::METRICS;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    Well = 0,
+    /// It has lately held up writes that both other replicas had synced.
+    Slow = 1,
+    Hung = 2,
+}
+
+/// What this process knows of itself beyond the [`Health`] that it tells the others.
+pub struct Own {
+    pub(super) dir: PathBuf,
+    pub(super) min_free: u64,
+    pub(super) free: u64,
+    pub(super) disk: Disk,
+    pub(super) stopping: bool,
+}
+
+impl Peers {
+    /// Changes this process's health, and tells the others at once.
+    pub fn report(&self, change: impl FnOnce(&mut Health)) {
+        let mut health = self.health.lock();
+        let before = *health;
+        change(&mut health);
+        if *health != before {
+            self.news.send_replace(());
+        }
+    }
+
+    /// To the others, a process with a bad disk is the same as one that is stopping: work is to go elsewhere.
+    fn report_own(&self, change: impl FnOnce(&mut Own)) {
+        let mut own = self.own.lock();
+        change(&mut own);
+        let (draining, low) = (own.stopping || own.disk != Disk::Well, own.free < own.min_free);
+        drop(own);
+        self.report(|health| (health.draining, health.low_on_space) = (draining, low));
+    }
+
+    pub fn report_stopping(&self) {
+        self.report_own(|own| own.stopping = true);
+    }
+
+    pub fn report_disk(&self, disk: Disk) {
+        METRICS.disk_trouble.set(disk as i64);
+        self.report_own(|own| match (std::mem::replace(&mut own.disk, disk), disk) {
+            (before, now) if before == now => {}
+            (_, Disk::Well) => tracing::info!("the disk is trusted again"),
+            (_, Disk::Slow) => tracing::warn!("the disk is slow; this process leaves leading to the others"),
+            (_, Disk::Hung) => tracing::error!("the disk does not finish a write"),
+        });
+    }
+
+    /// Reports the free space as it is now, and returns it.
+    pub fn look_at_room(&self) -> io::Result<u64> {
+        let free = room::free_bytes(&self.own.lock().dir)?;
+        METRICS.free_bytes.set(free as i64);
+        self.report_own(|own| {
+            let (before, min_free) = (std::mem::replace(&mut own.free, free), own.min_free);
+            match (before < min_free, free < min_free) {
+                (false, true) => tracing::warn!("the disk is full: {free} bytes free, --min-free {min_free}"),
+                (true, false) => tracing::info!("the disk has room again"),
+                _ => {}
+            }
+        });
+        Ok(free)
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.own.lock().stopping
+    }
+
+    pub fn disk(&self) -> Disk {
+        self.own.lock().disk
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.own.lock().free
+    }
+
+    /// Whether this process is down to half of `--min-free`. The rest of that is for the puts that leaders
+    /// have already taken, and for the small ones without which a client cannot get rid of anything.
+    pub fn is_out_of_space(&self) -> bool {
+        let own = self.own.lock();
+        own.free < own.min_free / 2
+    }
+
+    pub fn health(&self, slot: Slot) -> Option<Health> {
+        if slot == self.me { Some(*self.health.lock()) } else { self.up.borrow().get(&slot).copied() }
+    }
+
+    pub fn is_up(&self, slot: Slot) -> bool {
+        self.health(slot).is_some()
+    }
+
+    pub fn is_ready(&self, slot: Slot) -> bool {
+        self.health(slot).is_some_and(|health| health.caught_up && !health.draining)
+    }
+
+    pub fn is_low_on_space(&self, slot: Slot) -> bool {
+        self.health(slot).is_some_and(|health| health.low_on_space)
+    }
+
+    pub fn can_lead(&self, slot: Slot) -> bool {
+        self.health(slot).is_some_and(|health| !health.draining && !health.low_on_space)
+    }
+
+    /// Whether this process and enough others to make a majority have room for a put.
+    pub fn have_room(&self, replicas: &[Slot]) -> bool {
+        let roomy = |slot: &Slot| self.health(*slot).is_some_and(|health| !health.low_on_space);
+        roomy(&self.me) && 2 * replicas.iter().filter(|slot| roomy(slot)).count() > replicas.len()
+    }
+
+    /// Whether deleted chunks are to be kept for a snapshot. A backup fails rather than fill the disk.
+    pub fn keep_deleted(&self) -> bool {
+        let own = *self.health.lock();
+        !own.low_on_space
+            && (own.snapshot_open || self.up.borrow().values().any(|health| health.snapshot_open))
+    }
+}
