@@ -102,8 +102,8 @@ impl TableSchema {
     pub fn push(&mut self, name: &str, kind: ColumnKind) -> ColumnId {
         let id = self.next_column();
         // Every version copies the recent columns and every settling copies the rest: the square root of
-        // the width makes the two costs equal.
-        if Arc::strong_count(&self.settled) > 1 && self.recent.len() < self.settled.len().isqrt() {
+        // the width makes the two costs equal, if a version adds one column. In a storm it adds hundreds.
+        if Arc::strong_count(&self.settled) > 1 && self.recent.len() < 16 * self.settled.len().isqrt() {
             self.recent.push(Some(name), kind);
             return id;
         }

@@ -3,7 +3,11 @@
 //! A layout is never refreshed in the background. One that lacks a column makes the line wait while
 //! the table is loaded again, and one whose table has since been dropped is ignored. So a storm of
 //! new columns costs nothing on nodes that are not sent those columns.
+//!
+//! A layout is copied to be extended. That of a wide table therefore holds only the columns that lines have
+//! named here, or each new column would cost a copy of all the rest.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -16,6 +20,8 @@ use windlass_line::{Layout, Layouts};
 const LOCK_SHARDS: usize = 4;
 const TYPICAL_LAYOUT_BYTES: usize = 2 << 10;
 const ENTRY_OVERHEAD_BYTES: usize = 200;
+/// A table with more columns is wide. A layout of this many is copied in some 10 µs.
+pub(crate) const WIDE: ColumnId = ColumnId(4096);
 
 pub(crate) struct LayoutCache {
     entries: Cache<Key, Arc<Entry>, ByBytes, Hasher>,
@@ -85,18 +91,30 @@ impl LayoutCache {
         })
     }
 
-    /// The layout of `schema`, which was loaded no earlier than `scope`.
-    pub fn arrange(&self, scope: Scope<'_>, schema: &TableSchema) -> Arc<Entry> {
+    /// The layout of `schema`, which was loaded no earlier than `scope`. It has at least the columns `named`,
+    /// or without them all.
+    pub fn arrange(
+        &self,
+        scope: Scope<'_>,
+        schema: &TableSchema,
+        named: Option<BTreeSet<ColumnId>>,
+    ) -> Arc<Entry> {
         let (database, name) = (scope.database, schema.name.as_bytes());
+        // Any change but the adding of columns would have made the entry void.
         let cached = self.get(scope, name).filter(|entry| entry.layout.table() == schema.id);
-        let columns = |first| schema.columns_from(first).map(|column| (column.name, column.id, column.kind));
-        let layout = match cached {
-            Some(entry) if entry.next_column >= schema.next_column() => return entry,
-            // Any change but the adding of columns would have made the entry void.
-            Some(entry) => entry.layout.with(columns(entry.next_column)),
-            None => Layout::new(schema.id, self.seed).with(columns(ColumnId(0))),
+        let known = cached.as_ref().map_or(ColumnId(0), |entry| entry.next_column);
+        let (mut columns, next_column): (Vec<_>, _) = match named {
+            Some(named) => (named.range(known..).filter_map(|&id| schema.column_by_id(id)).collect(), known),
+            None => (schema.columns_from(known).collect(), schema.next_column().max(known)),
         };
-        let (table, next_column) = (schema.name.clone(), schema.next_column());
+        columns.retain(|column| cached.as_ref().is_none_or(|entry| entry.layout.kind(column.name).is_none()));
+        let columns = columns.iter().map(|column| (column.name, column.id, column.kind));
+        let layout = match cached {
+            Some(entry) if columns.len() == 0 => return entry,
+            Some(entry) => entry.layout.with(columns),
+            None => Layout::new(schema.id, self.seed).with(columns),
+        };
+        let table = schema.name.clone();
         let entry = Arc::new(Entry { layout, table, next_column, era: database.invalidated });
         self.entries.insert(Key(database.id, name.into()), entry.clone());
         entry
@@ -139,5 +157,37 @@ impl Pinned {
 impl Layouts for Pinned {
     fn get(&mut self, table: &[u8]) -> Option<&Layout> {
         self.0.get(table).map(|entry| &entry.layout)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use windlass_base::{ColumnKind, Env};
+    use windlass_blob::Bucket;
+    use windlass_catalog::Change;
+    use windlass_log::{Log, LogConfig};
+    use windlass_peer::MemoryHub;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wide_tables_layout_grows_by_the_columns_that_lines_name() {
+        let (env, network) = (Env::seeded(1), MemoryHub::default().network("n"));
+        let log = Log::open(&env, Bucket::in_memory(&env), network, LogConfig::default()).await.unwrap();
+        log.join("n", "", "").await.unwrap();
+        let columns = (0..2 * WIDE.0).map(|index| (format!("c{index}"), ColumnKind::Float)).collect();
+        let catalog = log
+            .commit(Change::EnsureTable { database: "db".into(), table: "t".into(), columns })
+            .await
+            .unwrap();
+        let scope = Scope { catalog: &catalog, database: catalog.database_named("db").unwrap() };
+        let schema = log.table(scope.database.id, "t").await.unwrap().unwrap();
+        let cache = LayoutCache::new(64 << 20, 1);
+        let arrange = |ids: [u32; 2]| cache.arrange(scope, &schema, Some(ids.map(ColumnId).into()));
+        let (first, second) = (arrange([7, 5000]), arrange([7, 6000]));
+        let has =
+            |entry: &Entry| ["c7", "c5000", "c6000", "c8"].map(|name| entry.layout.kind(name).is_some());
+        assert_eq!((has(&first), has(&second)), ([true, true, false, false], [true, true, true, false]));
+        assert!(second.layout.heap_bytes() < 200 && Arc::ptr_eq(&second, &arrange([5000, 6000])));
     }
 }

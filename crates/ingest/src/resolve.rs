@@ -5,19 +5,19 @@
 //! need. Only deferred lines are read again, so one new column does not double a batch's cost. Their
 //! rows are then spliced back into line order, because the later of two lines for a point must win.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use tokio::task::yield_now;
 use tokio::time::sleep;
-use windlass_base::Sequence;
+use windlass_base::{ColumnId, Sequence};
 use windlass_batch::{Row, Rows, RowsBuilder};
-use windlass_catalog::{Catalog, Database, Refusal};
+use windlass_catalog::{Catalog, Database, Refusal, TableSchema};
 use windlass_line::{Encoder, Layouts, Line, first_line, next_line, skip_line};
 use windlass_log::LogError;
 
-use crate::cache::{Cached, Pinned, Scope};
+use crate::cache::{Cached, Pinned, Scope, WIDE};
 use crate::deliver::Parcel;
 use crate::plan::{Asks, Need, Plan};
 use crate::progress::{Obstacle, Progress};
@@ -194,19 +194,41 @@ impl<'a> Resolution<'a> {
         let mut layouts = Pinned::default();
         let Some(database) = &self.database else { return Ok(layouts) };
         let body = self.request.body;
-        let lines = self.waiting().take(self.lines_per_round());
-        let names: BTreeSet<_> = lines.filter_map(|line| Line::table(body, line.start)).collect();
-        let mut names = names.iter().peekable();
-        while names.peek().is_some() {
-            let some = names.by_ref().take(MAX_CONCURRENT_LOADS);
-            let loads: Vec<_> = some.map(|name| self.shared.log.table(database.id, name)).collect();
-            for schema in try_join_all(loads).await?.into_iter().flatten() {
-                layouts
-                    .insert(self.shared.layouts.arrange(Scope { catalog: &self.catalog, database }, &schema));
+        let mut tables = BTreeMap::<_, Vec<_>>::new();
+        for line in self.waiting().take(self.lines_per_round()) {
+            if let Some(name) = Line::table(body, line.start) {
+                tables.entry(name).or_default().push(line.start);
+            }
+        }
+        for some in Vec::from_iter(tables).chunks(MAX_CONCURRENT_LOADS) {
+            let loads: Vec<_> =
+                some.iter().map(|(name, _)| self.shared.log.table(database.id, name)).collect();
+            for (schema, (_, starts)) in try_join_all(loads).await?.into_iter().zip(some) {
+                let Some(schema) = schema else { continue };
+                let named =
+                    if schema.next_column() > WIDE { Some(self.named(&schema, starts).await) } else { None };
+                let scope = Scope { catalog: &self.catalog, database };
+                layouts.insert(self.shared.layouts.arrange(scope, &schema, named));
             }
             yield_now().await;
         }
         Ok(layouts)
+    }
+
+    /// The columns of `schema` that some deferred lines name.
+    async fn named(&self, schema: &TableSchema, starts: &[usize]) -> BTreeSet<ColumnId> {
+        let mut named = BTreeSet::new();
+        for (turn, starts) in starts.chunks(DEFERRED_LINES_PER_TURN).enumerate() {
+            if turn > 0 {
+                yield_now().await;
+            }
+            for &start in starts {
+                let line = Line::parse(self.request.body, start, self.request.clock);
+                let columns = line.expect("the first pass parsed it").columns;
+                named.extend(columns.iter().filter_map(|column| Some(schema.column(&*column.name)?.id)));
+            }
+        }
+        named
     }
 
     /// Encodes or refuses the waiting lines that it can. Returns what the others need, and whether

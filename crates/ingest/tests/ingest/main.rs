@@ -49,9 +49,13 @@ impl Fixture {
     }
 
     async fn with(config: ReceiverConfig) -> Self {
+        Self::with_columns(config, MAX_COLUMNS).await
+    }
+
+    async fn with_columns(config: ReceiverConfig, columns_per_table: usize) -> Self {
         let (env, hub, owners) = (Env::seeded(1), MemoryHub::default(), Arc::<Mutex<Owners>>::default());
         let bucket = Bucket::in_memory(&env);
-        let limits = Limits { columns_per_table: MAX_COLUMNS, ..Limits::default() };
+        let limits = Limits { columns_per_table, ..Limits::default() };
         let start = async |name| {
             let (network, owners) = (hub.network(name), owners.clone());
             network.serve(&env, Service::Write, Arc::new(move |request| answer(owners.clone(), request)));

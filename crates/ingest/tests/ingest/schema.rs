@@ -133,3 +133,16 @@ async fn of_two_clashing_lines_the_one_that_the_newest_catalog_rules_out_is_blam
     it.admin.commit(Change::EnsureTable { database: "db".into(), table: "m".into(), columns }).await.unwrap();
     assert_eq!(refused_numbers(it.write_with("m a=\"text\"\nm a=1i", false).await), [1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wide_table_takes_old_and_new_columns_and_refuses_wrong_kinds() {
+    let it = Fixture::with_columns(ReceiverConfig::default(), 10_000).await;
+    let columns = (0..5000).map(|index| (format!("c{index}"), ColumnKind::Float)).collect();
+    it.admin.commit(Change::EnsureTable { database: "db".into(), table: "m".into(), columns }).await.unwrap();
+    assert_eq!(it.write("m c4999=1 1").await, Outcome::Saved);
+    assert_eq!(refused_numbers(it.write("m c7=1,new=1 2\nm c8=1i,never=1 3\nm c4999=1,c9=1 4").await), [2]);
+    let rows = it.batches().pop().unwrap().rows;
+    let mut ids: Vec<_> = rows.iter().flat_map(|row| row.fields()).map(|(column, _)| column.0).collect();
+    ids.sort_unstable();
+    assert_eq!((ids, it.columns("m").await.len()), (vec![7, 9, 4999, 5000], 5001));
+}
