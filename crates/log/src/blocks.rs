@@ -3,18 +3,19 @@
 //! Any node may be sent any table, so in time every node wants every block. If all asked the store, one
 //! store process would have to send the catalog once for each node. So in a large cluster each block has a
 //! **keeper**, a member chosen by hash, which reads it once and serves the rest. Blocks never change and carry
-//! a checksum, so any keeper will do, and a node whose keeper is silent asks the store.
+//! a checksum, so any keeper will do. If one is slow the next is asked, and the store only within a node's share.
 
+use std::cmp::Reverse;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 use tokio::sync::OnceCell;
-use tokio::time::timeout;
 use windlass_base::{DecodeError, Hasher, Reader, Writer};
 use windlass_catalog::MemberState;
 use windlass_catalog::checkpoint::{Block, BlockRef, RunId};
@@ -24,10 +25,12 @@ use windlass_peer::{Address, Service};
 use crate::LogError;
 use crate::replica::Replica;
 use crate::schemas::{BySize, sized_cache};
+use crate::share::peers_first;
 use crate::stored::{pack_key, read_blocks};
 
-/// A keeper that takes longer is bypassed. It may itself have to ask S3.
-const KEEPER_PATIENCE: Duration = Duration::from_millis(200);
+/// How many keepers are asked for a block, and how long each has before the next is. It may have to ask S3.
+const KEEPERS_ASKED: usize = 2;
+const KEEPER_PATIENCE: Duration = Duration::from_millis(100);
 /// The blocks that a node keeps for others get this fraction of the memory for blocks.
 const KEPT_SHARE: usize = 8;
 
@@ -84,17 +87,25 @@ impl Replica {
     pub async fn read_block(&self, run: RunId, place: &BlockRef) -> Result<Option<Arc<Block>>, LogError> {
         let cluster = self.current().cluster();
         let read = async {
-            let stored = self.ask_keeper(Key(run, place.pack, place.offset, place.stored_bytes)).await;
-            if let Some(Ok(block)) = stored.map(|stored| Block::decode(cluster, place, &stored)) {
-                return Ok(Some(Arc::new(block)));
-            }
-            let blocks = read_blocks(&self.bucket, cluster, run, &[*place]).await?;
-            Ok(blocks.and_then(|mut blocks| blocks.pop()).map(Arc::new))
+            let key = Key(run, place.pack, place.offset, place.stored_bytes);
+            let keepers = self.keepers(key);
+            let rationed = !keepers.is_empty();
+            let ask = |keeper| async move {
+                let stored = self.network.call(&keeper, Service::Block, key.encode()).await.ok()?;
+                Block::decode(cluster, place, &stored).ok().map(|block| Ok(Some(block)))
+            };
+            let store = async {
+                let _permit = OptionFuture::from(rationed.then(|| self.permit())).await;
+                Ok(read_blocks(&self.bucket, cluster, run, &[*place]).await?.and_then(|mut all| all.pop()))
+            };
+            let block: Result<_, LogError> =
+                peers_first(keepers.into_iter().map(ask), KEEPER_PATIENCE, store).await;
+            Ok(block?.map(Arc::new))
         };
         self.blocks.decoded.get_or_read(Key(run, place.pack, place.offset, place.raw_bytes), read).await
     }
 
-    /// Answers a node that takes this one for a block's keeper. No bytes send it to the store.
+    /// Answers a node that takes this one for a block's keeper. No bytes send it elsewhere.
     pub async fn keep_block(&self, request: Bytes) -> Bytes {
         let Ok(key @ Key(run, pack, offset, bytes)) = Key::decode(&request) else { return Bytes::new() };
         let range = u64::from(offset)..u64::from(offset) + u64::from(bytes);
@@ -102,20 +113,19 @@ impl Replica {
         self.blocks.kept.get_or_read(key, read).await.ok().flatten().unwrap_or_default()
     }
 
-    async fn ask_keeper(&self, key: Key) -> Option<Bytes> {
-        let keeper = self.keeper(key)?;
-        timeout(KEEPER_PATIENCE, self.network.call(&keeper, Service::Block, key.encode())).await.ok()?.ok()
-    }
-
-    /// The member whose name hashes highest with the block, so that a restart moves only its own blocks.
-    fn keeper(&self, key: Key) -> Option<Address> {
+    /// The members whose names hash highest with the block, so that a restart moves only its own blocks.
+    fn keepers(&self, key: Key) -> Vec<Address> {
         let catalog = self.current();
         if catalog.level() < BLOCK_KEEPERS.level() || catalog.members().len() <= self.config.direct_readers {
-            return None;
+            return Vec::new();
         }
         let active = catalog.members().filter(|member| member.state == MemberState::Active);
-        let keeper = active.max_by_key(|member| Hasher::default().hash_one((key, &member.name)))?;
-        Some(keeper.peer_address.as_str().into())
+        let mut scored: Vec<_> =
+            active.map(|member| (Reverse(Hasher::default().hash_one((key, &member.name))), member)).collect();
+        if scored.len() > KEEPERS_ASKED {
+            scored.select_nth_unstable_by_key(KEEPERS_ASKED - 1, |&(score, _)| score);
+        }
+        scored.iter().take(KEEPERS_ASKED).map(|(_, member)| member.peer_address.as_str().into()).collect()
     }
 }
 

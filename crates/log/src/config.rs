@@ -19,8 +19,8 @@ pub struct LogConfig {
     pub checkpoint_entries: usize,
     /// In a cluster of more members than this, relays read the tail for the rest, and keepers the checkpoint.
     pub direct_readers: usize,
-    /// Up to this many members do without relays all the same if the store is nearby, since a relay then
-    /// takes longer than the store, and saves no money.
+    /// Up to this many members use their share of a nearby store before they ask a relay, which then takes
+    /// longer than the store and saves no money.
     pub nearby_readers: usize,
 }
 

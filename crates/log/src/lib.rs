@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `replica` | applies entries in order, publishes snapshots, and halts |
 //! | `tail` | shares reads of the tail among callers, and through relays among nodes |
+//! | `share` | bounds what a large cluster reads from the store |
 //! | `outbox`, `route` | batch a node's intents and find who will commit them |
 //! | `coordinator` | judges everybody's intents and puts them as one entry |
 //! | `push` | spreads new entries through a tree |
@@ -30,6 +31,7 @@ mod push;
 mod replica;
 mod route;
 mod schemas;
+mod share;
 pub mod stored;
 mod tail;
 

@@ -2,6 +2,9 @@
 //!
 //! The sender cuts the members into a few stretches and gives each to its first member, which does the
 //! same with the rest. A push is only a hint: whoever misses one finds the entry on its next tail read.
+//!
+//! Stretches are cut at round incarnation numbers, not after equal counts. Then a node that leaves changes one
+//! stretch. Otherwise it would shift them all, and the next entry would wait for a new connection to everybody.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,14 +13,14 @@ use bytes::Bytes;
 use tokio::time::timeout;
 use windlass_base::Incarnation;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Entry, Member};
+use windlass_catalog::{Entry, Member, MemberState};
 use windlass_peer::Service;
 
 use crate::message::Request;
 use crate::replica::Replica;
 
-/// The most pushes that one node makes for one entry.
-const FAN_OUT: usize = 12;
+/// The most stretches that one node serves.
+const FAN_OUT: usize = 16;
 const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
@@ -28,9 +31,8 @@ impl Replica {
             member.incarnation != entry.author.incarnation && !doubts.suspects.contains(&member.incarnation)
         };
         let members: Vec<_> = catalog.members_between(after, through).filter(wanted).collect();
-        for stretch in members.chunks(members.len().div_ceil(FAN_OUT).max(1)) {
-            let (to, through) =
-                (stretch[0].peer_address.as_str().into(), stretch[stretch.len() - 1].incarnation);
+        for (first, through) in stretches(&members) {
+            let to = first.peer_address.as_str().into();
             let request = Request::Push { entry: entry.object.clone(), through }.encode().into();
             let network = self.network.clone();
             self.env
@@ -52,4 +54,20 @@ impl Replica {
             self.push(&entry, me, through);
         }
     }
+}
+
+/// The first member and the last incarnation of each stretch.
+fn stretches<'a>(members: &[&'a Arc<Member>]) -> Vec<(&'a Member, Incarnation)> {
+    let cut = |bits: u32| members.chunk_by(move |a, b| a.incarnation.0 >> bits == b.incarnation.0 >> bits);
+    let bits = (0..u64::BITS).find(|&bits| cut(bits).count() <= FAN_OUT).expect("the top bit makes two");
+    let mut stretches = Vec::new();
+    for stretch in cut(bits) {
+        // Nobody is made to depend on a member that is about to stop.
+        let leaving = stretch.iter().take_while(|member| member.state == MemberState::Draining).count();
+        let (leaving, rest) =
+            stretch.split_at(if leaving < stretch.len().min(FAN_OUT) { leaving } else { 0 });
+        stretches.extend(leaving.iter().map(|member| (&***member, member.incarnation)));
+        stretches.push((&**rest[0], rest[rest.len() - 1].incarnation));
+    }
+    stretches
 }

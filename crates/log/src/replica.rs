@@ -22,6 +22,7 @@ use crate::message::News;
 use crate::outbox::Outbox;
 use crate::route::Doubts;
 use crate::schemas::{BLOCK_SHARE, Schemas};
+use crate::share::Share;
 use crate::stored::{entry_key, unreadable};
 use crate::tail::Tail;
 use crate::{Halt, LogConfig, LogError};
@@ -47,6 +48,9 @@ pub(crate) struct Replica {
     pub blocks: Blocks,
     pub schema_loads: windlass_base::metrics::Counter,
     pub tail: Tail,
+    pub share: Share,
+    /// Held while the root is read for the sake of a missing pack.
+    pub root_read: tokio::sync::Mutex<()>,
     pub outbox: Outbox,
     pub inbox: Inbox,
     pub doubts: watch::Sender<Doubts>,
@@ -91,6 +95,8 @@ impl Replica {
                 .metrics()
                 .counter("catalog_schema_loads", "Tables and directories that were not cached"),
             tail: Tail::new(env),
+            share: Share::new(),
+            root_read: tokio::sync::Mutex::default(),
             outbox: Outbox::default(),
             inbox: Inbox::default(),
             doubts: watch::Sender::default(),

@@ -6,16 +6,11 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use windlass_base::{Incarnation, Sequence};
-use windlass_catalog::{Catalog, Member, MemberState};
-use windlass_peer::Address;
+use windlass_catalog::{Catalog, Member};
 
 use crate::message::Role;
 use crate::replica::Replica;
 
-/// How many members read the tail from the store in a large cluster.
-const TOP_RELAYS: usize = 2;
-/// How many members one relay serves. Every level adds a round trip to every query, so the tree is wide.
-const RELAY_FAN_OUT: usize = 128;
 /// After this many members have been silent, a node commits for itself.
 const MAX_SILENT: usize = 3;
 /// How long silence is held against members.
@@ -93,23 +88,4 @@ impl Replica {
         let to = chosen.filter(|member| Some(member.incarnation) != me).cloned();
         Route { to, role, term: catalog.term() }
     }
-}
-
-/// The member that reads the tail for `me`, if any does.
-///
-/// A relay always joined before those it serves, so nodes with different views cannot form a cycle.
-pub(crate) fn tail_relay(catalog: &Catalog, me: Incarnation, direct_readers: usize) -> Option<Address> {
-    if catalog.members().len() <= direct_readers {
-        return None;
-    }
-    let elders = catalog.members().filter(|m| m.incarnation < me && m.state == MemberState::Active);
-    let elders: Vec<_> = elders.collect();
-    let below_top = elders.len().checked_sub(TOP_RELAYS)?;
-    // The first level alternates, so that the top relays share it.
-    let relay = if below_top < TOP_RELAYS * RELAY_FAN_OUT {
-        below_top % TOP_RELAYS
-    } else {
-        below_top / RELAY_FAN_OUT
-    };
-    Some(elders[relay].peer_address.as_str().into())
 }

@@ -197,9 +197,7 @@ impl Replica {
             };
             self.schema_loads.inc();
             let Some(state) = self.read_part(&root, part).await.map_err(|error| self.escalate(error))? else {
-                if self.refresh_root().await?.0.generation <= root.generation {
-                    return Err(self.stop(Halt::Damaged("a pack of the newest checkpoint is gone".into())));
-                }
+                self.leave_root(&root).await?;
                 continue;
             };
             let mut schemas = self.schemas.lock();

@@ -32,13 +32,13 @@ const FOLLOWER_SLACK: usize = 3;
 const GROWTH: u64 = 4;
 /// The most that a checkpoint rewrites of older runs without leaving it to the background.
 const INLINE_BYTES: u64 = 1 << 20;
-const SWEEP_EVERY: Duration = Duration::from_secs(30);
+const SWEEP_EVERY: Duration = Duration::from_secs(15);
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// Moves to the newest root, and returns it with its version if one is stored.
-    pub async fn refresh_root(&self) -> Result<(Arc<Root>, Option<Version>), LogError> {
+    async fn refresh_root(&self) -> Result<(Arc<Root>, Option<Version>), LogError> {
         let held = self.schemas.lock().root.clone();
         let found = read_root(&self.bucket, self.config.level).await;
         if let Err(LogError::Halted(_)) = found {
@@ -56,6 +56,22 @@ impl Replica {
             None if held.generation == 0 => Ok((held, None)),
             _ => Err(self.stop(Halt::WrongBucket(format!("checkpoint {} is gone", held.generation)))),
         }
+    }
+
+    /// Moves on from a root that has lost a pack. All who find that out at once share one read.
+    pub async fn leave_root(&self, stale: &Root) -> Result<(), LogError> {
+        let _alone = self.root_read.lock().await;
+        let held = self.schemas.lock().root.generation;
+        if held <= stale.generation && self.refresh_root().await?.0.generation <= stale.generation {
+            return Err(self.stop(Halt::Damaged("a pack of the newest checkpoint is gone".into())));
+        }
+        Ok(())
+    }
+
+    /// Moves to the newest root, within this node's share of the store.
+    async fn follow_root(&self) -> Result<(), LogError> {
+        let _permit = self.permit().await;
+        self.refresh_root().await.map(drop)
     }
 
     fn tail_is_long(&self, slack: usize) -> bool {
@@ -78,7 +94,7 @@ pub(crate) async fn keep_tail_short(replica: Arc<Replica>) {
             step(&replica, &mut writer).await
         } else {
             writer = None;
-            if replica.tail_is_long(FOLLOWER_SLACK) { replica.refresh_root().await.map(drop) } else { Ok(()) }
+            if replica.tail_is_long(FOLLOWER_SLACK) { replica.follow_root().await } else { Ok(()) }
         };
         if let Err(error) = &step {
             tracing::debug!(%error, "could not write or read a checkpoint");
@@ -102,7 +118,7 @@ async fn step(replica: &Arc<Replica>, kept: &mut Option<Writer>) -> Result<(), L
         Some(writer) => writer,
         None => {
             let (root, version) = replica.refresh_root().await?;
-            Writer { root, version, merging: None, swept: Instant::now() }
+            Writer { root, version, merging: None, next_sweep: None }
         }
     };
     if writer.store_root(replica).await? {
@@ -118,7 +134,14 @@ struct Writer {
     root: Arc<Root>,
     version: Option<Version>,
     merging: Option<Merging>,
-    swept: Instant,
+    next_sweep: Option<Sweep>,
+}
+
+/// What was live when a root was stored. The rest is deleted later, when the other nodes have moved on.
+struct Sweep {
+    root: Arc<Root>,
+    merging: Option<RunId>,
+    due: Instant,
 }
 
 /// A background merge. Dropping it stops it.
@@ -211,12 +234,17 @@ impl Writer {
 
     /// Now and then, deletes the packs that no root will list again.
     fn sweep(&mut self, replica: &Arc<Replica>) {
-        if self.swept.elapsed() < SWEEP_EVERY {
+        let is_due = |sweep: &Sweep| {
+            Instant::now() >= sweep.due
+                && self.root.generation > sweep.root.generation + FOLLOWER_SLACK as u64
+        };
+        if !self.next_sweep.as_ref().is_none_or(is_due) {
             return;
         }
-        self.swept = Instant::now();
-        let (root, bucket) = (self.root.clone(), replica.bucket.clone());
         let merging = self.merging.as_ref().map(|merging| merging.id);
+        let next = Sweep { root: self.root.clone(), merging, due: Instant::now() + SWEEP_EVERY };
+        let Some(Sweep { root, merging, .. }) = self.next_sweep.replace(next) else { return };
+        let bucket = replica.bucket.clone();
         replica.spawn(async move {
             let Ok(packs) = bucket.list(PACK_DIRECTORY, None).await else { return };
             for pack in packs {

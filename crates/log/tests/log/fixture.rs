@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use windlass_base::{ColumnKind, Env};
 use windlass_blob::{Backend, BackendError, Bucket, Condition, Listed, MemoryBackend, Object, Version};
 use windlass_catalog::{Change, TableSchema};
@@ -27,6 +28,16 @@ pub struct Store {
     pub gets: AtomicU64,
     pub entry_puts: AtomicU64,
     pub pack_bytes: AtomicU64,
+    /// Replaces [`GET`], and [`PUT`] with twice that.
+    pub speed: Mutex<Option<Speed>>,
+    busy_until: Mutex<Option<Instant>>,
+}
+
+/// A store process that serves gets one after another.
+#[derive(Clone, Copy)]
+pub struct Speed {
+    pub latency: Duration,
+    pub gets_per_second: u32,
 }
 
 impl Store {
@@ -38,6 +49,14 @@ impl Store {
         for key in self.keys(directory).await {
             self.objects.delete(&key).await.unwrap();
         }
+    }
+
+    /// How long a get waits for its turn, in the whole milliseconds that timers have.
+    fn queue(&self, speed: Speed) -> Duration {
+        let (now, mut busy_until) = (Instant::now(), self.busy_until.lock());
+        let turn = busy_until.unwrap_or(now).max(now);
+        *busy_until = Some(turn + Duration::from_secs(1) / speed.gets_per_second);
+        Duration::from_millis((turn - now).as_millis() as u64)
     }
 
     async fn slowly<T>(
@@ -59,13 +78,18 @@ impl Store {
 impl Backend for Store {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError> {
         self.gets.fetch_add(1, Relaxed);
-        self.slowly(GET, self.objects.get(key, range)).await
+        let speed = *self.speed.lock();
+        if let Some(speed) = speed {
+            sleep(self.queue(speed)).await;
+        }
+        self.slowly(speed.map_or(GET, |speed| speed.latency), self.objects.get(key, range)).await
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {
         self.entry_puts.fetch_add(key.contains("/log/").into(), Relaxed);
         self.pack_bytes.fetch_add(if key.contains("/packs/") { body.len() as u64 } else { 0 }, Relaxed);
-        let result = self.slowly(PUT, self.objects.put(key, body, condition)).await;
+        let latency = self.speed.lock().map_or(PUT, |speed| speed.latency * 2);
+        let result = self.slowly(latency, self.objects.put(key, body, condition)).await;
         match self.replies_to_lose.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)) {
             Ok(_) => Err(BackendError::Unavailable("the reply was lost".into())),
             Err(_) => result,

@@ -4,4 +4,5 @@ mod checkpoints;
 mod commits;
 mod fixture;
 mod levels;
+mod overload;
 mod reads;

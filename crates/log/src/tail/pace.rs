@@ -1,0 +1,170 @@
+//! When a read of the tail begins, and whom it asks.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until, timeout};
+use windlass_base::Sequence;
+use windlass_peer::Address;
+
+use super::READ_TIMEOUT;
+use super::read::Source;
+use super::relays::Plan;
+use crate::LogError;
+use crate::replica::Replica;
+use crate::share::Tariff;
+
+/// The most reads in flight at once, and the most to which another is added only because they are slow.
+const MAX_READS: usize = 16;
+const MAX_HEDGED_READS: usize = 4;
+/// The least time between overlapping requests to a relay, which cost nothing at the store.
+const RELAY_SPACING: Duration = Duration::from_millis(1);
+/// How many reads of the store overlap. A caller waits that fraction of a read for one to begin, and on S3
+/// each costs a large cluster about $250 a month.
+const STORE_OVERLAP: u32 = 2;
+/// How long callers wait on reads in flight before another is begun for them.
+const HEDGE_AFTER: Duration = Duration::from_millis(250);
+/// The shortest sleep there is.
+const TIMER_TICK: Duration = Duration::from_millis(1);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// How many relays one read may ask. The next is asked when a read has taken this many times the usual.
+const RELAYS_ASKED: usize = 2;
+const RELAY_PATIENCE: u32 = 3;
+const MIN_RELAY_PATIENCE: Duration = Duration::from_millis(10);
+const MAX_RELAY_PATIENCE: Duration = Duration::from_millis(200);
+/// What a relayed read is taken to cost until some have been timed.
+const FIRST_GUESS: Duration = Duration::from_millis(20);
+
+/// A moving average of how long reads take.
+#[derive(Clone, Copy)]
+struct Typical(Duration);
+
+impl Typical {
+    fn note(&mut self, took: Duration) {
+        // Capped, so that one slow read does not hold back those after it.
+        self.0 = (self.0 * 7 + took.min(self.0 * 4 + Duration::from_millis(1))) / 8;
+    }
+}
+
+struct Read {
+    number: u64,
+    began: Instant,
+    relayed: bool,
+}
+
+struct Pace<'a> {
+    replica: &'a Replica,
+    direct: Typical,
+    relayed: Typical,
+    last_begun: Instant,
+    /// The read that could not begin at once, for want of a share, may then.
+    affordable_at: Instant,
+    failed_at: Option<Instant>,
+    plan: Plan,
+    /// The topology, the nearness of the store and the membership that the plan is for.
+    planned_for: (Sequence, bool, bool),
+}
+
+impl<'a> Pace<'a> {
+    fn next_start(&self, in_flight: usize) -> Option<Instant> {
+        let tail = &self.replica.tail;
+        let wanted = tail.wanted.load(SeqCst);
+        let start = if in_flight == MAX_READS {
+            return None;
+        } else if wanted > tail.begun.load(SeqCst) {
+            self.last_begun + if self.failed_at.is_some() { RETRY_AFTER } else { self.spacing(in_flight) }
+        } else if wanted > *tail.done.borrow() && in_flight < MAX_HEDGED_READS {
+            let failed = self.failed_at.filter(|_| in_flight == 0);
+            failed.map_or(self.last_begun + HEDGE_AFTER, |at| at + RETRY_AFTER)
+        } else {
+            return None;
+        };
+        Some(start.max(self.affordable_at))
+    }
+
+    fn spacing(&self, in_flight: usize) -> Duration {
+        match in_flight {
+            0 => Duration::ZERO,
+            _ if !self.plan.relays.is_empty() => RELAY_SPACING.max(self.relayed.0 / MAX_READS as u32),
+            // A timer would take longer than the read. Past the overlap, the end of a read starts the next.
+            _ if self.direct.0 < TIMER_TICK && in_flight < STORE_OVERLAP as usize => Duration::ZERO,
+            _ => self.direct.0 / STORE_OVERLAP * (in_flight as u32).div_ceil(STORE_OVERLAP),
+        }
+    }
+
+    /// Whom to ask now. `None` if there is only the store, and the share is spent.
+    fn source(&mut self) -> Option<Source<'a>> {
+        let (replica, catalog) = (self.replica, self.replica.current());
+        let nearby = replica.tail.store_is_nearby();
+        let wanted = (catalog.topology_sequence(), nearby, replica.me().is_some());
+        if std::mem::replace(&mut self.planned_for, wanted) != wanted {
+            self.plan = Plan::new(&catalog, replica.me(), &replica.config, nearby);
+        }
+        let Plan { tariff, ref relays } = self.plan;
+        if relays.is_empty() {
+            let permit = replica.share.try_permit(tariff);
+            return permit.inspect_err(|&later| self.affordable_at = later).ok().map(Source::Store);
+        }
+        let direct = nearby && catalog.members().len() <= replica.config.nearby_readers;
+        let spare = direct.then(|| replica.share.spare(tariff)).flatten();
+        let patience = (self.relayed.0 * RELAY_PATIENCE).clamp(MIN_RELAY_PATIENCE, MAX_RELAY_PATIENCE);
+        Some(Source::Relays { spare, relays: relays.iter().take(RELAYS_ASKED).cloned().collect(), patience })
+    }
+
+    fn begin(&mut self, source: &Source<'_>) -> Read {
+        self.last_begun = Instant::now();
+        let number = self.replica.tail.begun.fetch_add(1, SeqCst) + 1;
+        Read { number, began: self.last_begun, relayed: matches!(source, Source::Relays { spare: None, .. }) }
+    }
+
+    fn finished(&mut self, read: Read, outcome: Result<Option<Address>, LogError>) {
+        let (tail, now) = (&self.replica.tail, Instant::now());
+        self.failed_at = outcome.is_err().then_some(now);
+        *tail.failure.lock() = outcome.as_ref().err().map(LogError::to_string);
+        let Ok(relay) = outcome else { return };
+        // A relay that was overtaken by the next goes to the back, so a slow one costs each node one wait.
+        if relay.is_some() && relay.as_ref() == self.plan.relays.get(1) {
+            self.plan.relays.rotate_left(1);
+        }
+        if read.relayed { &mut self.relayed } else { &mut self.direct }.note(now - read.began);
+        tail.done.send_if_modified(|done| read.number > std::mem::replace(done, read.number.max(*done)));
+    }
+}
+
+/// Makes the reads that callers want.
+pub(crate) async fn serve_readers(replica: Arc<Replica>) {
+    let (replica, now) = (&*replica, Instant::now());
+    let mut pace = Pace {
+        replica,
+        direct: Typical(Duration::ZERO),
+        relayed: Typical(FIRST_GUESS),
+        last_begun: now,
+        affordable_at: now,
+        failed_at: None,
+        plan: Plan { tariff: Tariff::Free, relays: Vec::new() },
+        planned_for: (Sequence(0), false, false),
+    };
+    let mut reads = FuturesUnordered::new();
+    loop {
+        let start = pace.next_start(reads.len());
+        if start.is_some_and(|start| start <= Instant::now()) {
+            reads.extend(pace.source().map(|source| {
+                let read = pace.begin(&source);
+                async move {
+                    let too_slow = |_| Err(LogError::Unavailable("the blob store does not answer".into()));
+                    (read, timeout(READ_TIMEOUT, replica.read(source)).await.unwrap_or_else(too_slow))
+                }
+            }));
+            continue;
+        }
+        tokio::select! {
+            biased;
+            Some((read, outcome)) = reads.next() => pace.finished(read, outcome),
+            () = replica.tail.wake.notified() => {}
+            () = sleep_until(start.unwrap_or(now)), if start.is_some() => {}
+        }
+    }
+}

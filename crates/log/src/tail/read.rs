@@ -1,0 +1,132 @@
+//! One read of the tail, from the store or through a relay.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use tokio::time::Instant;
+use windlass_base::Sequence;
+use windlass_catalog::Entry;
+use windlass_catalog::wire::Wire;
+use windlass_peer::{Address, Service};
+
+use crate::message::News;
+use crate::replica::Replica;
+use crate::share::{Permit, peers_first};
+use crate::stored::{entry_key, read_entry};
+use crate::{Halt, LogError};
+
+/// A store that answers this fast is not S3, and reading it costs no money.
+const NEARBY: Duration = Duration::from_millis(6);
+/// It counts as nearby until this many reads in a row have been slower.
+const SLOW_READS: u32 = 32;
+/// The most entries that a node which is behind asks for at once.
+const MAX_WINDOW: u64 = 16;
+/// A read that a relay could make has time for one entry whose push is still on its way.
+const SPARE_ROUNDS: u64 = 2;
+
+/// Whom one read asks.
+pub(super) enum Source<'a> {
+    Store(Permit<'a>),
+    /// The store if there is a permit to spare. Failing that, each relay if the one before takes `patience`,
+    /// and last the store again, when the share allows.
+    Relays {
+        spare: Option<Permit<'a>>,
+        relays: Vec<Address>,
+        patience: Duration,
+    },
+}
+
+impl Replica {
+    /// Returns the relay that answered, if one did.
+    pub(super) async fn read(&self, source: Source<'_>) -> Result<Option<Address>, LogError> {
+        let (spare, relays, patience) = match source {
+            Source::Store(permit) => return self.read_store(permit).await.map(|()| None),
+            Source::Relays { spare, relays, patience } => (spare, relays, patience),
+        };
+        // Chasing a log that outruns the reads is dear, and left to the relays.
+        if let Some(permit) = spare
+            && self.find_tail(permit, SPARE_ROUNDS).await?
+        {
+            return Ok(None);
+        }
+        let ask = |relay| async move { self.ask_relay(&relay).await.map(|()| Ok(Some(relay))) };
+        let store = async { self.read_store(self.permit().await).await.map(|()| None) };
+        peers_first(relays.into_iter().map(ask), patience, store).await
+    }
+
+    /// Answers a node for which this one is the relay.
+    pub async fn relay(&self, request: Bytes) -> Bytes {
+        let news = match Sequence::decode(&request) {
+            Ok(have) => self.fresh().await.ok().map(|_| self.news(have)),
+            Err(_) => None,
+        };
+        news.encode().into()
+    }
+
+    /// Fails, and halts, unless the bucket still has this entry. "No entry N+1" means nothing without it:
+    /// an emptied bucket says that too.
+    pub async fn check_anchor(&self, (sequence, start): (Sequence, Bytes)) -> Result<(), LogError> {
+        let began = Instant::now();
+        let found = self.bucket.get_range(&entry_key(sequence), 0..start.len() as u64).await?;
+        let fast = began.elapsed() < NEARBY;
+        let nearness = |left: u32| Some(if fast { SLOW_READS } else { left.saturating_sub(1) });
+        let _ = self.tail.nearness.fetch_update(Relaxed, Relaxed, nearness);
+        let why = match found {
+            Some(found) if found == start => return Ok(()),
+            Some(_) => format!("its entry {sequence} is not the one this node read"),
+            None => format!("entry {sequence} is gone"),
+        };
+        Err(self.stop(Halt::WrongBucket(why)))
+    }
+
+    pub(super) async fn read_store(&self, permit: Permit<'_>) -> Result<(), LogError> {
+        self.find_tail(permit, u64::MAX).await.map(drop)
+    }
+
+    /// Applies entries until one is missing, and returns whether that took at most `rounds`.
+    ///
+    /// If a get takes longer than a commit, asking for one at a time would never get there. So each round asks
+    /// for as many as the log gained in the last, and a few more.
+    async fn find_tail(&self, mut permit: Permit<'_>, rounds: u64) -> Result<bool, LogError> {
+        self.tail.from_store.inc();
+        let anchor = self.anchor();
+        let mut from = anchor.0;
+        let both = futures::try_join!(read_entry(&self.bucket, from.next()), self.check_anchor(anchor));
+        if !self.take(both.map(|(entry, ())| entry))? {
+            return Ok(true);
+        }
+        for round in 1..rounds {
+            let gained = self.sequence().0 - from.0;
+            from = Sequence(from.0 + gained);
+            let window = (gained + round - 1).min(MAX_WINDOW);
+            // A read is two gets. Only the last round counts, or a node far behind would never be out of debt.
+            permit.reads = 1 + window as u32 / 2;
+            let reads = (1..=window).map(|ahead| read_entry(&self.bucket, Sequence(from.0 + ahead)));
+            let mut reads: FuturesOrdered<_> = reads.collect();
+            while let Some(read) = reads.next().await {
+                if !self.take(read)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Applies the entry that was read, and returns whether there was one.
+    fn take(&self, read: Result<Option<Entry>, LogError>) -> Result<bool, LogError> {
+        let entry = read.map_err(|error| self.escalate(error))?;
+        entry.map_or(Ok(false), |entry| self.accept(entry).map(|()| true))
+    }
+
+    /// Succeeds once this node has what the relay found. Entries too large for the reply come by push.
+    async fn ask_relay(&self, relay: &Address) -> Option<()> {
+        self.tail.from_relay.inc();
+        let reply = self.network.call(relay, Service::Tail, self.sequence().encode().into()).await.ok()?;
+        let sequence = self.hear(Option::<News>::decode(&reply).ok()??).ok()?;
+        self.reach(sequence).await;
+        Some(())
+    }
+}
