@@ -3,6 +3,8 @@
 #![expect(clippy::disallowed_methods, reason = "this is where the real machine comes in")]
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::FutureExt;
@@ -87,20 +89,26 @@ impl Drop for SystemHost {
 pub struct SeededHost {
     rng: Mutex<StdRng>,
     started: Instant,
+    clock_error: AtomicI64,
 }
 
 impl SeededHost {
     /// 2025-03-01T00:00:00Z.
-    const START_NANOS: i64 = 1_740_787_200_000_000_000;
+    pub const START_NANOS: i64 = 1_740_787_200_000_000_000;
 
     pub fn new(seed: u64) -> Self {
-        Self { rng: Mutex::new(StdRng::seed_from_u64(seed)), started: Instant::now() }
+        Self { rng: Mutex::new(StdRng::seed_from_u64(seed)), started: Instant::now(), clock_error: 0.into() }
+    }
+
+    /// Makes the wall clock read this many nanoseconds more than it would have.
+    pub fn set_clock_error(&self, nanos: i64) {
+        self.clock_error.store(nanos, Relaxed);
     }
 }
 
 impl Host for SeededHost {
     fn wall_nanos(&self) -> i64 {
-        Self::START_NANOS + self.started.elapsed().as_nanos() as i64
+        Self::START_NANOS + self.started.elapsed().as_nanos() as i64 + self.clock_error.load(Relaxed)
     }
 
     fn random(&self) -> u64 {

@@ -15,6 +15,8 @@ pub struct Version(pub Arc<str>);
 pub struct Object {
     pub body: Bytes,
     pub version: Version,
+    /// When it was put, by the store's clock, in nanoseconds since 1970. S3 rounds it down to a second.
+    pub modified: i64,
 }
 
 /// One entry of a listing.

@@ -89,7 +89,7 @@ impl Bucket {
 
     /// A new, empty bucket in memory.
     pub fn in_memory(env: &Env) -> Self {
-        Self::new(env, Arc::new(MemoryBackend::default()))
+        Self::new(env, Arc::new(MemoryBackend::new(env.clone())))
     }
 
     /// The same bucket, starting no new attempt once a request has taken `patience`.

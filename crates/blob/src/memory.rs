@@ -7,18 +7,33 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use windlass_base::Hasher;
+use windlass_base::{Env, Hasher};
 
 use crate::{Backend, BackendError, Condition, Listed, Object, Version};
 
 /// A store that never fails. As on S3, a version is a hash of the content.
-#[derive(Debug, Default)]
-pub struct MemoryBackend(Mutex<BTreeMap<String, Object>>);
+pub struct MemoryBackend {
+    objects: Mutex<BTreeMap<String, Object>>,
+    clock: Env,
+}
+
+impl MemoryBackend {
+    /// An empty store that dates its objects by the wall clock of `clock`.
+    pub fn new(clock: Env) -> Self {
+        Self { objects: Mutex::default(), clock }
+    }
+}
+
+impl Default for MemoryBackend {
+    fn default() -> Self {
+        Self::new(Env::seeded(0))
+    }
+}
 
 #[async_trait]
 impl Backend for MemoryBackend {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError> {
-        let mut object = self.0.lock().get(key).cloned().ok_or(BackendError::NotFound)?;
+        let mut object = self.objects.lock().get(key).cloned().ok_or(BackendError::NotFound)?;
         if let Some(range) = range {
             let end = range.end.min(object.body.len() as u64);
             if range.start >= end {
@@ -30,7 +45,7 @@ impl Backend for MemoryBackend {
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {
-        let mut objects = self.0.lock();
+        let mut objects = self.objects.lock();
         let current = objects.get(key).map(|object| &object.version);
         let holds = match &condition {
             Condition::Always => true,
@@ -41,17 +56,20 @@ impl Backend for MemoryBackend {
             return Err(BackendError::Precondition);
         }
         let version = Version(format!("{:x}", Hasher::default().hash_one(&body)).into());
-        objects.insert(key.to_owned(), Object { body, version: version.clone() });
+        objects.insert(
+            key.to_owned(),
+            Object { body, version: version.clone(), modified: self.clock.wall_nanos() },
+        );
         Ok(version)
     }
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
-        self.0.lock().remove(key);
+        self.objects.lock().remove(key);
         Ok(())
     }
 
     async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError> {
-        let objects = self.0.lock();
+        let objects = self.objects.lock();
         let listed = objects
             .range(directory.max(after.unwrap_or_default()).to_owned()..)
             .take_while(|(key, _)| key.starts_with(directory))

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{Env, HashMap, Incarnation, ShardId};
 use windlass_catalog::{Catalog, Change, MemberState};
 use windlass_log::Log;
+use windlass_shard::Shards;
 
 use crate::placement::{Loads, Planner, inherit};
 use crate::{Membership, Outlook, UpgradeStatus, survey};
@@ -41,12 +42,12 @@ impl Steward {
     }
 
     /// Waits for the role and then keeps it, since nobody can become older than the oldest.
-    pub async fn run(self) {
+    pub async fn run(self, shards: Shards) {
         let mut catalogs = self.log.subscribe_topology();
         let is_oldest =
             |catalog: &Arc<Catalog>| catalog.members().next().is_some_and(|m| m.incarnation == self.me);
         if catalogs.wait_for(is_oldest).await.is_ok() {
-            futures::join!(self.beat(), self.poll(), self.rescue(), self.tidy(), self.raise());
+            futures::join!(self.beat(), self.poll(), self.rescue(), self.tidy(), self.raise(&shards));
         }
     }
 
@@ -165,10 +166,15 @@ impl Steward {
         self.commit(changes, purpose).await;
     }
 
-    async fn raise(&self) {
+    async fn raise(&self, shards: &Shards) {
         loop {
             let status = UpgradeStatus::of(&self.log.current(), self.node.config.soak);
-            if matches!(status.outlook, Outlook::RisesAt(due) if due <= self.env.wall_nanos()) {
+            // A raise ends the chance to roll back, so this node's clock alone does not decide it.
+            if let Outlook::RisesAt(due) = status.outlook
+                && due <= self.env.wall_nanos()
+                && shards.settled_time().await.is_ok_and(|now| due <= now)
+                && UpgradeStatus::of(&self.log.current(), self.node.config.soak) == status
+            {
                 let raise = Change::Raise { level: status.supported, despite_hold: false };
                 self.commit(vec![raise], "raising the feature level after its soak").await;
             }

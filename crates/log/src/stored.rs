@@ -81,7 +81,7 @@ pub async fn replay_whole(
 
 /// Reads the newest root, for a binary that supports the level `supported`.
 pub async fn read_root(bucket: &Bucket, supported: Level) -> Result<Option<(Arc<Root>, Version)>, LogError> {
-    let Some(Object { body, version }) = bucket.get(ROOT_KEY).await? else { return Ok(None) };
+    let Some(Object { body, version, .. }) = bucket.get(ROOT_KEY).await? else { return Ok(None) };
     let root = Root::decode(&body, supported).map_err(|error| unreadable(ROOT_KEY, error))?;
     Ok(Some((Arc::new(root), version)))
 }

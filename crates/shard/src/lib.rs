@@ -19,6 +19,7 @@
 
 mod cache;
 mod claim;
+mod clock;
 mod compact;
 mod config;
 mod erase;
@@ -44,4 +45,4 @@ mod write;
 
 pub use config::{Config, PutBudget};
 pub(crate) use error::Error;
-pub use shards::{CompactionFailed, ShardLoad, Shards};
+pub use shards::{CompactionFailed, ShardLoad, Shards, TimeUnknown};

@@ -16,7 +16,7 @@ use windlass_segment::{Effort, Engine};
 
 use crate::cache::Cache;
 use crate::claim::Manifests;
-use crate::erase::CautiousClock;
+use crate::clock::Clock;
 use crate::ledger::{Judge, Ledger};
 use crate::metrics::ShardMetrics;
 use crate::scan::Scans;
@@ -39,7 +39,7 @@ pub(crate) struct Owner {
     pub me: Incarnation,
     /// Knows of no erasures, so it is used only through [`Engine::erasing`].
     pub engine: Engine,
-    pub clock: CautiousClock,
+    pub clock: Clock,
     pub cache: Arc<Cache>,
     pub metrics: ShardMetrics,
     pub unflushed: Budget,
@@ -68,7 +68,7 @@ impl Owner {
             cluster,
             me: log.incarnation(),
             reader: Reader::new(env, network, log.clone()),
-            clock: CautiousClock::new(env),
+            clock: Clock::new(env, bucket.clone(), log.clone()),
             engine: Engine::new(env.clone(), cluster, config.index_cache_bytes),
             cache: Arc::new(Cache::new(env, bucket.clone(), cluster, &config)),
             metrics: ShardMetrics::new(env.metrics()),

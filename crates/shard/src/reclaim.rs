@@ -81,6 +81,9 @@ pub(crate) async fn reclaim(
     tenure: &Arc<Tenure>,
     seen: &mut HashSet<FileId>,
 ) -> Result<(), Error> {
+    if Terms::of(&owner.log.current(), tenure).shortest_retention.is_some() {
+        owner.clock.catch_up().await?;
+    }
     let _alone = tenure.compacting.lock().await;
     *seen = tenure.segments().iter().map(|it| it.listing.file()).filter(|file| seen.contains(file)).collect();
     while !tenure.has_ended() {
@@ -128,7 +131,7 @@ async fn first_wasteful_run(
 async fn judge(owner: &Owner, tenure: &Tenure, segment: &Arc<StoredSegment>) -> Result<Fate, Error> {
     let (terms, summary) = (Terms::of(&owner.log.current(), tenure), &segment.listing.summary);
     let age =
-        Duration::from_nanos(owner.clock.now(&owner.env).saturating_sub(summary.time.min).max(0) as u64);
+        Duration::from_nanos(owner.clock.for_destroying().saturating_sub(summary.time.min).max(0) as u64);
     // A shard with nothing to erase makes no request.
     if terms.invalidated <= summary.stamp && terms.shortest_retention.is_none_or(|period| age <= period) {
         return Ok(Fate::Keep);

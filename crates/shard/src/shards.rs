@@ -15,7 +15,7 @@ use windlass_segment::Effort;
 
 use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
-use crate::{Config, compact, flush, janitor, reclaim, scan, wal, write};
+use crate::{Config, clock, compact, flush, janitor, reclaim, scan, wal, write};
 
 /// The shards of one incarnation. Clones share them.
 #[derive(Clone)]
@@ -41,6 +41,11 @@ pub struct CompactionFailed {
     pub reason: String,
 }
 
+/// Why [`Shards::settled_time`] has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the time cannot be confirmed: {0}")]
+pub struct TimeUnknown(String);
+
 impl Shards {
     /// Owns whatever the log assigns to its incarnation, and serves writes and scans, until `env` is
     /// cancelled. The log must have joined.
@@ -50,6 +55,7 @@ impl Shards {
         env.spawn(wal::writer::run(owner.clone()));
         env.spawn(janitor::trim_own_wal(owner.clone()));
         env.spawn(janitor::patrol(owner.clone()));
+        env.spawn(clock::run(owner.clone()));
         env.spawn(scan::expire(owner.clone()));
         // The network outlives an incarnation, and must not keep its memtables alive.
         let (for_writes, for_scans) = (Arc::downgrade(&owner), Arc::downgrade(&owner));
@@ -84,6 +90,12 @@ impl Shards {
         for tenure in self.tenures() {
             let _ = tenure.reached(Phase::Serving).await;
         }
+    }
+
+    /// The present, in nanoseconds since 1970, for a decision that cannot be undone. No wrong clock makes it
+    /// late; for some hours after the whole cluster was stopped it may be early.
+    pub async fn settled_time(&self) -> Result<i64, TimeUnknown> {
+        self.0.clock.settled().await.map_err(|error| TimeUnknown(error.to_string()))
     }
 
     pub fn loads(&self) -> Vec<ShardLoad> {

@@ -69,6 +69,8 @@ async fn claim(
 }
 
 async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>, wals: Arc<Survey>) {
+    // The earlier owners are fenced now, but may have destroyed rows by a later time than this node knows.
+    owner.clock.outdate();
     let all_ended = futures::future::join_all(group.iter().map(|(tenure, _)| tenure.env.cancelled()));
     tokio::select! {
         biased;

@@ -204,8 +204,8 @@ impl Tenure {
     /// The engine for a flush or a compaction, and what it keeps: this shard's range, less the tables that
     /// were dropped. Call this once the input is chosen, so that the catalog is at least as new.
     pub fn rewriter(&self, owner: &Owner) -> (Engine, Keep) {
-        let (catalog, shard) = (owner.log.current(), self.shard.clone());
-        let engine = owner.engine.erasing(erasures(&catalog, shard.database, owner.clock.now(&owner.env)));
+        let (now, catalog, shard) = (owner.clock.for_destroying(), owner.log.current(), self.shard.clone());
+        let engine = owner.engine.erasing(erasures(&catalog, shard.database, now));
         let keep = move |table| {
             shard.range.hashes_of(table).filter(|_| !catalog.is_table_dropped(shard.database, table))
         };

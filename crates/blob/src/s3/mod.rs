@@ -267,11 +267,12 @@ impl Backend for S3 {
             let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
             let found = AmazonS3::get_opts(store, path, options).await?;
             let etag = found.meta.e_tag.clone();
-            Ok((found.bytes().await?, etag))
+            let modified = found.meta.last_modified.timestamp_millis().saturating_mul(1_000_000);
+            Ok((found.bytes().await?, etag, modified))
         };
         // Boxed, or every lookup would have to allocate and move the kilobytes of this future.
-        let (body, etag) = Box::pin(self.attempt(key, get)).await?;
-        Ok(Object { body, version: version(etag)? })
+        let (body, etag, modified) = Box::pin(self.attempt(key, get)).await?;
+        Ok(Object { body, version: version(etag)?, modified })
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {

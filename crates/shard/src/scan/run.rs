@@ -67,6 +67,7 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, outlet: &Outlet) -> Res
         None => keep(owner, &open, serving(owner, (open.shard, open.epoch)).await?.pin()),
     };
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
+    run.learn_time(owner).await?;
     let mut pager = Pager { outlet, run: owner.env.random(), stamp };
     let helpers = share::helpers(owner, &run);
     let mut running = run.clone().start(owner);
@@ -116,6 +117,9 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
         segments: listings.into_iter().map(stored).collect(),
         memtables: vec![],
     };
+    // The owner may have destroyed rows by a later time than this node knows.
+    owner.clock.outdate();
+    run.learn_time(owner).await?;
     let mut running = run.start(owner);
     Pager { outlet, run: owner.env.random(), stamp: Sequence(0) }.finish(running.next().await?, running).await
 }
@@ -177,6 +181,13 @@ impl Run {
         ))
     }
 
+    async fn learn_time(&self, owner: &Owner) -> Result<(), Reply> {
+        if self.catalog.database(self.database).is_some_and(|it| it.retention_of(self.scan.table).is_some()) {
+            owner.clock.sync().await.map_err(|error| Reply::Retry(error.to_string()))?;
+        }
+        Ok(())
+    }
+
     pub fn within(mut self, time: TimeRange) -> Self {
         self.scan.time = time;
         self.segments.retain(|segment| segment.listing.summary.time.overlaps(time));
@@ -185,7 +196,7 @@ impl Run {
 
     pub fn start(self, owner: &Owner) -> Running {
         let Self { scan, catalog, database, hashes, segments, memtables } = self;
-        let engine = owner.engine.erasing(erasures(&catalog, database, owner.env.wall_nanos()));
+        let engine = owner.engine.erasing(erasures(&catalog, database, owner.clock.for_queries(&catalog)));
         let for_engine = segments.iter().map(StoredSegment::for_engine).collect();
         Running { execution: engine.scan(scan, hashes, for_engine, memtables), segments }
     }

@@ -9,19 +9,19 @@ use windlass_gather::Error;
 
 use crate::harness::{Cluster, Node, Table, fleet, pass, scan, settle};
 
-const SECOND: i64 = 1_000_000_000;
+pub const SECOND: i64 = 1_000_000_000;
 
 fn delete_device(table: Table, device: u32) -> Change {
     let rows = RowFilter { first: i64::MIN, last: i64::MAX, tags: vec![(ColumnId(0), device.to_string())] };
     Change::DeleteRows { database: table.database, table: table.id, rows, nonce: device.into() }
 }
 
-fn retain(table: Table, seconds: Option<u64>, now: i64) -> Change {
+pub fn retain(table: Table, seconds: Option<u64>, now: i64) -> Change {
     let retention = seconds.map(Duration::from_secs);
     Change::SetRetention { database: table.database, table: None, retention, now }
 }
 
-fn stored_points(node: &Node) -> u64 {
+pub fn stored_points(node: &Node) -> u64 {
     node.shards.segment_infos().iter().map(|segment| segment.points).sum()
 }
 

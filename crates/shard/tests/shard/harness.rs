@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, TableId, Task};
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, SeededHost, TableId, Task};
 use windlass_batch::{Batch, BatchId, RowsBuilder, SeriesKey, Value, Verdict, WriteReply, WriteRequest};
 use windlass_blob::{Backend, Bucket, MemoryBackend};
 use windlass_catalog::{Change, Position, Shard};
@@ -43,6 +43,7 @@ pub struct Cluster {
     env: Env,
     config: Config,
     pub store: Arc<MemoryBackend>,
+    pub store_clock: Arc<SeededHost>,
     pub hub: MemoryHub,
     /// The coordinator, which also sends every write and query, and owns nothing.
     pub client: Node,
@@ -85,13 +86,21 @@ impl Cluster {
     }
 
     pub async fn with_config(config: Config) -> Self {
-        let (env, store, hub) = (Env::seeded(1), Arc::default(), MemoryHub::default());
+        let (env, hub, store_clock) = (Env::seeded(1), MemoryHub::default(), Arc::new(SeededHost::new(0)));
+        let store = Arc::new(MemoryBackend::new(Env::new(store_clock.clone())));
         let client = Node::start(&env, &store, &hub, &config, "client").await;
-        Self { env, config, store, hub, client, next_batch: AtomicU64::new(1) }
+        Self { env, config, store, store_clock, hub, client, next_batch: AtomicU64::new(1) }
     }
 
     pub async fn node(&self, name: &str) -> Node {
         Node::start(&self.env, &self.store, &self.hub, &self.config, name).await
+    }
+
+    /// A node whose wall clock is wrong by this many nanoseconds from its start.
+    pub async fn node_with_clock_error(&self, name: &str, nanos: i64) -> Node {
+        let host = SeededHost::new(self.env.random());
+        host.set_clock_error(self.env.wall_nanos() - windlass_base::Host::wall_nanos(&host) + nanos);
+        Node::start(&Env::new(Arc::new(host)), &self.store, &self.hub, &self.config, name).await
     }
 
     pub async fn commit(&self, change: Change) {

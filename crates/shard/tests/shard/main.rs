@@ -2,6 +2,7 @@
 //! Time is paused, so waiting costs nothing.
 
 mod cleanup;
+mod clocks;
 mod erasing;
 mod fencing;
 mod harness;

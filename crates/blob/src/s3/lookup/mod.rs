@@ -56,7 +56,7 @@ impl Lookups {
         queue.send((Get { key: key.to_owned(), range }, answer)).await.ok()?;
         match answered.await.ok()? {
             Answer::Missing => Some(Err(BackendError::NotFound)),
-            Answer::Found { body, version, .. } => Some(Ok(Object { body, version })),
+            Answer::Found { body, version, modified } => Some(Ok(Object { body, version, modified })),
             Answer::Declined => None,
         }
     }

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use axum::extract::State;
 use serde::Deserialize;
+use tokio::time::timeout;
 use windlass_catalog::{Catalog, Change, records};
 
 use super::{DatabaseName, TableName, database_named, find_table};
-use crate::Server;
 use crate::error::{ApiError, ApiResult};
 use crate::routes::input::{Document, Parameters};
 use crate::routes::{Shared, commit};
+use crate::{CATALOG_PATIENCE, Server};
 
 const FOREVER: &str = "forever";
 const DAY_SECONDS: u64 = 24 * 3600;
@@ -123,17 +124,12 @@ async fn set(server: &Server, database: &str, table: Option<&str>, period: Optio
             (session, database_named(&catalog, database)?.id, None)
         }
     };
-    commit(
-        &session,
-        Change::SetRetention {
-            database,
-            table,
-            retention: period.map(|period| period.0),
-            now: server.env.wall_nanos(),
-        },
-    )
-    .await
-    .map(drop)
+    // What has expired by `now` stays expired for good, so this node's clock alone will not do.
+    let now = timeout(CATALOG_PATIENCE, session.shards.settled_time()).await;
+    let now =
+        now.map_err(|_| ApiError::unavailable("the time cannot be confirmed: the store is not answering"))?;
+    let (now, retention) = (now.map_err(ApiError::unavailable)?, period.map(|period| period.0));
+    commit(&session, Change::SetRetention { database, table, retention, now }).await.map(drop)
 }
 
 #[cfg(test)]

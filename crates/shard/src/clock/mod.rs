@@ -1,0 +1,226 @@
+//! The time by which rows expire. No one wall clock decides it: see [`witnesses`].
+//!
+//! The cluster keeps one small object that holds a time which has certainly passed. Its date of
+//! modification is how a node reads the store's clock. Rows are destroyed only by a time that is recorded
+//! there, and a new owner reads it before it answers. So an owner whose clock is behind still hides all
+//! that its predecessor destroyed, which matters because a rewrite may drop an expired overwrite and leave
+//! the value under it in an older segment.
+
+mod witnesses;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use windlass_base::metrics::Gauge;
+use windlass_base::{ClusterId, Env, Level, Reader, Seal, Writer};
+use windlass_blob::{Bucket, Object, StoreError};
+use windlass_catalog::Catalog;
+use windlass_log::Log;
+
+use self::witnesses::{TOLERANCE, Witnesses, distance};
+use crate::Error;
+use crate::owner::Owner;
+
+const KEY: &str = "cluster/time";
+/// With [`RECORD_EVERY`], this keeps the record within [`TOLERANCE`] of the present.
+const READ_EVERY: Duration = Duration::from_secs(30);
+/// The whole cluster puts the record about this often at most.
+const RECORD_EVERY: Duration = Duration::from_secs(10);
+/// The store's clock is read again, which takes a put, only while this node's is further from it than this.
+const NEAR: Duration = Duration::from_secs(5);
+
+pub(crate) struct Clock {
+    env: Env,
+    bucket: Bucket,
+    log: Log,
+    seal: Seal,
+    skew: Gauge,
+    state: Mutex<State>,
+    /// Held during a reading, so that those who wait for one share it.
+    reading: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    witnesses: Witnesses,
+    /// How many times the last reading has been declared out of date.
+    demands: u64,
+    /// What `demands` was when the last complete reading began.
+    met: Option<u64>,
+    read_at: Option<Instant>,
+    /// A recorded time, after which the catalog's tail was read.
+    destroyable: Option<i64>,
+}
+
+impl Clock {
+    pub fn new(env: &Env, bucket: Bucket, log: Log) -> Self {
+        Self {
+            env: env.clone(),
+            seal: seal(log.current().cluster()),
+            skew: env
+                .metrics()
+                .gauge("clock_skew_seconds", "How far this node's clock is ahead of the store's"),
+            state: Mutex::default(),
+            reading: Default::default(),
+            bucket,
+            log,
+        }
+    }
+
+    /// Makes the next [`Self::sync`] read the record again.
+    pub fn outdate(&self) {
+        self.state.lock().demands += 1;
+    }
+
+    /// Returns once there is a reading that began after the last [`Self::outdate`]. Mostly that is at once.
+    pub async fn sync(&self) -> Result<(), Error> {
+        let wanted = Some(self.state.lock().demands);
+        if self.state.lock().met < wanted {
+            let _alone = self.reading.lock().await;
+            if self.state.lock().met < wanted {
+                self.read().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The time by which queries hide rows. Before the first [`Self::sync`] it hides none.
+    pub fn for_queries(&self, catalog: &Catalog) -> i64 {
+        let first_join = catalog.members().map(|member| member.joined_at).min().unwrap_or(i64::MIN);
+        self.state.lock().witnesses.shown(self.env.wall_nanos(), first_join).unwrap_or(i64::MIN)
+    }
+
+    /// The time by which rows are destroyed. Ask for it before taking the catalog: a retention that was
+    /// lengthened before this time is then in that catalog, however long the node has been cut off.
+    pub fn for_destroying(&self) -> i64 {
+        let lag = TOLERANCE.as_nanos() as i64;
+        self.state.lock().destroyable.map_or(i64::MIN, |time| time.saturating_sub(lag))
+    }
+
+    /// A time that has passed, and that is past all that any node has destroyed.
+    pub async fn settled(&self) -> Result<i64, Error> {
+        let _alone = self.reading.lock().await;
+        self.read().await?;
+        Ok(self
+            .state
+            .lock()
+            .witnesses
+            .settled(self.env.wall_nanos())
+            .expect("a reading has the store's time"))
+    }
+
+    /// Takes a new reading unless the last is recent. Only a reading moves [`Self::for_destroying`].
+    pub async fn catch_up(&self) -> Result<(), Error> {
+        let _alone = self.reading.lock().await;
+        if self.state.lock().read_at.is_some_and(|at| at.elapsed() < RECORD_EVERY) {
+            return Ok(());
+        }
+        self.read().await
+    }
+
+    async fn read(&self) -> Result<(), Error> {
+        let demands = self.state.lock().demands;
+        let mut object = self.bucket.get(KEY).await?;
+        let store = self.state.lock().witnesses.store();
+        if store.is_none_or(|store| distance(store, self.env.wall_nanos()) > NEAR) {
+            let rewritten = self.rewrite(object.as_ref(), decode(self.seal, object.as_ref())).await?;
+            self.state.lock().witnesses.hear_store(rewritten.modified);
+            object = Some(rewritten);
+        }
+        let mut recorded = decode(self.seal, object.as_ref());
+        let count = self.weigh(recorded);
+        let is_due = |count: &i64| {
+            recorded
+                .is_none_or(|old| distance(*count, old) > if *count > old { RECORD_EVERY } else { TOLERANCE })
+        };
+        if let Some(count) = count.filter(is_due) {
+            recorded = decode(self.seal, Some(&self.rewrite(object.as_ref(), Some(count)).await?));
+        }
+        let settled = self.state.lock().witnesses.settled(self.env.wall_nanos());
+        self.log.fresh().await?;
+        let mut state = self.state.lock();
+        (state.met, state.read_at, state.destroyable) =
+            (Some(demands), Some(Instant::now()), recorded.min(settled));
+        Ok(())
+    }
+
+    fn weigh(&self, recorded: Option<i64>) -> Option<i64> {
+        let (wall, witnesses) = (self.env.wall_nanos(), &mut self.state.lock().witnesses);
+        recorded.into_iter().for_each(|time| witnesses.hear_record(time));
+        let count = witnesses.weigh(wall);
+        let ahead_by_seconds = wall.saturating_sub(witnesses.store()?) / 1_000_000_000;
+        self.skew.set(ahead_by_seconds);
+        if ahead_by_seconds.unsigned_abs() > TOLERANCE.as_secs() {
+            tracing::warn!(
+                ahead_by_seconds,
+                "this node's clock disagrees with the store's. Set whichever is wrong; until then, expired rows \
+                 may be kept and shown for longer"
+            );
+        } else if let Some(jump) = witnesses.doubted() {
+            tracing::warn!(
+                seconds = jump.as_secs(),
+                "the time has jumped since the cluster last recorded it, as it does after a stop. If the clock is \
+                 wrong, set it now: retention will destroy rows by it once it has stood for as long as the jump, \
+                 or 6 hours"
+            );
+        }
+        count
+    }
+
+    /// Returns an object that was put after `old` was read: ours, or a rival's, which serves as well.
+    async fn rewrite(&self, old: Option<&Object>, time: Option<i64>) -> Result<Object, StoreError> {
+        let body = encode(self.seal, time, self.env.random());
+        match old {
+            Some(old) => drop(self.bucket.swap(KEY, &old.version, body.into()).await?),
+            None => drop(self.bucket.create(KEY, body.into()).await?),
+        }
+        self.bucket.get(KEY).await?.ok_or_else(|| StoreError::Unavailable(format!("{KEY} has vanished")))
+    }
+}
+
+/// Keeps the record current even while nothing can expire, so that a wrong clock is known for one later.
+pub(crate) async fn run(owner: Arc<Owner>) {
+    loop {
+        if let Err(error) = owner.clock.catch_up().await {
+            tracing::warn!(%error, "cannot compare clocks with the store yet");
+        }
+        sleep(owner.env.jitter(READ_EVERY)).await;
+    }
+}
+
+/// A binary that does not know the record never opens it, so it needs no level.
+fn seal(cluster: ClusterId) -> Seal {
+    Seal { magic: *b"WLTM", level: Level(0), cluster }
+}
+
+/// The nonce makes each put differ from the last, as a compare-and-set needs.
+fn encode(seal: Seal, time: Option<i64>, nonce: u64) -> Vec<u8> {
+    seal.wrap(|body| {
+        body.put_option(time, Writer::put_i64);
+        body.put_u64(nonce);
+    })
+}
+
+/// A damaged record counts as none, and is overwritten.
+fn decode(seal: Seal, object: Option<&Object>) -> Option<i64> {
+    let (_, body) = seal.open(&object?.body).ok()?;
+    Reader::new(body).option(Reader::i64).ok()?
+}
+
+#[cfg(test)]
+mod tests {
+    use windlass_blob::Version;
+
+    use super::*;
+
+    #[test]
+    fn the_record_is_pinned() {
+        let bytes = encode(seal(ClusterId(7)), Some(258), 3);
+        assert_eq!(bytes[..7], *b"WLTM\0\0\x07");
+        assert_eq!(bytes[26..], [1, 2, 1, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0]);
+        let object = Object { body: bytes.into(), version: Version("".into()), modified: 0 };
+        assert_eq!([7, 8].map(|id| decode(seal(ClusterId(id)), Some(&object))), [Some(258), None]);
+    }
+}
