@@ -1,6 +1,5 @@
 //! Requests to nodes, recorded in the history.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,16 +14,15 @@ use windlass_node::Session;
 use windlass_scan::{Aggregate, Column, Datum, Frame, Function, Output, Scan, TimeBucket};
 
 use crate::Sim;
-use crate::history::{Contents, Field, Line, NEVER, Place, Read, Removal, Span, Table, Target, Tick, Write};
+use crate::history::{
+    Contents, Field, Line, NEVER, Place, RENAMED, Read, Removal, Retention, Span, Table, Target, Tick, Write,
+};
 use crate::world::NodeId;
 
 /// Telegraf's time-out. A node that is running must answer a write within it, whatever else is wrong.
 const WRITE_DEADLINE: Duration = Duration::from_secs(5);
 /// When clients give up on other requests.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// How the names of renamed fields begin.
-const RETIRED: &str = "retired";
 
 impl Sim {
     /// A line of float fields.
@@ -107,6 +105,37 @@ impl Sim {
         span.end != NEVER
     }
 
+    /// Sets the period of a table or of its database, unless that does not exist. Returns whether it is known to
+    /// be set.
+    pub async fn retain(
+        &self,
+        node: NodeId,
+        table: Table,
+        of_database: bool,
+        period: Option<Duration>,
+    ) -> bool {
+        let start = self.tick();
+        tracing::info!(target: "sim", "retention {start} on node {node}: {period:?} for {table}, {of_database}");
+        let ask = move |it| timeout(CLIENT_TIMEOUT, retain(it, table, of_database, period));
+        let index = {
+            let retentions = &mut self.history.lock().retentions;
+            retentions.push(Retention { span: Span { start, end: NEVER }, table, of_database, period });
+            retentions.len() - 1
+        };
+        let answer = self.on(node, ask).await;
+        tracing::info!(target: "sim", "retention {start}: {answer:?}");
+        let end = self.tick();
+        let span = &mut self.history.lock().retentions[index].span;
+        match answer {
+            Some(Ok(Ok(()))) => span.end = end,
+            Some(Ok(Err(CommitError::Refused(Refusal::Gated(_) | Refusal::NotFound(_))))) => {
+                span.start = NEVER
+            }
+            _ => {}
+        }
+        span.end != NEVER
+    }
+
     /// Asks for a change to the catalog, as an operator or the steward would.
     pub async fn commit(&self, node: NodeId, intent: impl Into<Intent>) -> Result<(), CommitError> {
         let intent = intent.into();
@@ -118,7 +147,7 @@ impl Sim {
     }
 
     fn tick(&self) -> Tick {
-        self.history.lock().tick()
+        self.history.lock().tick(self.world.true_time())
     }
 }
 
@@ -140,7 +169,7 @@ async fn remove(session: Arc<Session>, table: Table, what: Target, nonce: u64) -
                 database,
                 table: table()?,
                 column: column(name)?,
-                name: format!("{RETIRED}{nonce}"),
+                name: format!("{name}{RENAMED}{nonce}"),
             },
             Target::Rows { series, times } => {
                 let tag = column("series")?;
@@ -158,6 +187,23 @@ async fn remove(session: Arc<Session>, table: Table, what: Target, nonce: u64) -
         announced.map_err(|error| LogError::Unavailable(error.to_string()))?;
     }
     Ok(())
+}
+
+async fn retain(
+    session: Arc<Session>,
+    table: Table,
+    of_database: bool,
+    retention: Option<Duration>,
+) -> Result<(), CommitError> {
+    let (log, missing) = (&session.log, || CommitError::Refused(Refusal::NotFound(table.to_string())));
+    let database = log.fresh().await?.database_named(table.database).ok_or_else(missing)?.id;
+    let table = match of_database {
+        true => None,
+        false => Some(log.table(database, table.name).await?.ok_or_else(missing)?.id),
+    };
+    let now =
+        session.shards.settled_time().await.map_err(|error| LogError::Unavailable(error.to_string()))?;
+    log.commit(Change::SetRetention { database, table, retention, now }).await.map(drop)
 }
 
 /// `SELECT *`, planned as the SQL engine plans it. If `grouped`, the same rows come by way of partial
@@ -208,12 +254,7 @@ fn contents(schema: &TableSchema, frames: &[Frame]) -> Contents {
                 (Datum::Word(id), _) => values.push((column.name.into(), id)),
             }
         }
-        let mut values: BTreeMap<String, _> = values.into_iter().collect();
-        let only_retired =
-            values.extract_if(.., |name, _| name.starts_with(RETIRED)).count() > 0 && values.is_empty();
-        if !only_retired {
-            contents.rows.push((place, values));
-        }
+        contents.rows.push((place, values.into_iter().collect()));
     }
     contents
 }

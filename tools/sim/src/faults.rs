@@ -10,7 +10,7 @@ use windlass_catalog::{BASE_LEVEL, Change, Position, SUPPORTED_LEVEL, Shard};
 use windlass_peer::Service;
 
 use crate::Sim;
-use crate::workload::{FLEETING, LASTING};
+use crate::workload::tables;
 use crate::world::{Moment, NodeId, Outage, Step, Trap};
 
 /// Past every time-out and every delay before a deletion.
@@ -57,6 +57,8 @@ pub(crate) enum Fault {
     Partition,
     StoreOutage,
     ClockJump,
+    /// A node crashes, and starts again with a wrong clock.
+    WrongBoot,
     /// A healthy node is evicted.
     Evict,
     Move,
@@ -67,7 +69,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 18] = {
+    pub const ALL: [Self; 19] = {
         use Fault::*;
         [
             Crash,
@@ -82,6 +84,7 @@ impl Fault {
             Partition,
             StoreOutage,
             ClockJump,
+            WrongBoot,
             Evict,
             Move,
             Split,
@@ -129,8 +132,7 @@ impl Fault {
             }
             Self::SlowFiles => {
                 let _trap = world.trap(node, Moment::Before, Step::Get, "shard/");
-                let queries =
-                    LASTING.into_iter().chain(FLEETING).map(|table| sim.read(world.pick(&nodes), table));
+                let queries = tables().map(|table| sim.read(world.pick(&nodes), table));
                 let _ = timeout(world.millis(500..=4_000), join_all(queries)).await;
             }
             Self::Partition => partition(&sim, &some(), lasts).await,
@@ -142,8 +144,11 @@ impl Fault {
                 sleep(lasts).await;
                 world.store.set_outage(victims, None);
             }
-            Self::ClockJump => {
-                process.jump_clock(world.pick(&[-1, 1]) * world.any_scale(1 << 32).as_nanos() as i64);
+            Self::ClockJump => set_clock(&sim, node),
+            Self::WrongBoot => {
+                sim.kill(node);
+                set_clock(&sim, node);
+                restart_after(&sim, &[node], lasts).await;
             }
             Self::Flush => drop(sim.on(node, async |session| session.shards.flush_all().await).await),
             Self::Compact => drop(sim.on(node, async |session| session.shards.compact_all().await).await),
@@ -185,6 +190,16 @@ impl Fault {
             _ => Change::Raise { level: SUPPORTED_LEVEL, despite_hold: true },
         })
     }
+}
+
+/// Sets a clock wrong, or right again. In one run that is the store's or any of the nodes', never both.
+fn set_clock(sim: &Sim, node: NodeId) {
+    const YEAR_MILLIS: u64 = 1 << 35;
+    let world = &sim.world;
+    let (store, nodes) = world.clocks.ever_set();
+    let on_store = store || !nodes && world.chance(0.3);
+    let size = if world.chance(0.5) { world.any_scale(YEAR_MILLIS) } else { world.millis(0..=YEAR_MILLIS) };
+    world.clocks.set((!on_store).then_some(node), world.pick(&[-1, -1, 0, 1, 1]) * size.as_nanos() as i64);
 }
 
 /// Catches one request of any node at one of `spots`.

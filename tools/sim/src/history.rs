@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Write as _};
-
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use windlass_ingest::Outcome;
 
@@ -12,6 +12,9 @@ pub type Tick = u64;
 
 /// The end of an operation whose client never heard back.
 pub const NEVER: Tick = Tick::MAX;
+
+/// Follows a field's first name in any later one.
+pub const RENAMED: char = '~';
 
 #[derive(Clone, Copy, Debug)]
 pub struct Span {
@@ -88,7 +91,7 @@ pub enum Target {
     Database,
     Table,
     Field(&'static str),
-    /// Renames the field to something that queries then ignore, so to its old name it is a drop.
+    /// Renames the field to its name, [`RENAMED`] and a number. That frees the name, and keeps the values.
     FieldName(&'static str),
     Rows {
         series: Option<u32>,
@@ -96,19 +99,33 @@ pub enum Target {
     },
 }
 
+/// A change of retention that may have happened. Its span never ends unless it was acknowledged.
+#[derive(Clone, Debug)]
+pub struct Retention {
+    pub span: Span,
+    pub table: Table,
+    /// Whether it is the period of the table's database, which holds for tables that have none.
+    pub of_database: bool,
+    pub period: Option<Duration>,
+}
+
 #[derive(Debug, Default)]
 pub struct History {
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
     pub removals: Vec<Removal>,
-    ticks: Tick,
+    pub retentions: Vec<Retention>,
+    /// The true time of each tick, in nanoseconds since 1970.
+    pub times: Vec<i64>,
+    /// Whether any clock has been wrong.
+    pub wrong_clocks: bool,
 }
 
 impl History {
     /// A number above all before it, for a time or for a line's ID.
-    pub fn tick(&mut self) -> Tick {
-        self.ticks += 1;
-        self.ticks
+    pub fn tick(&mut self, time: i64) -> Tick {
+        self.times.push(time);
+        self.times.len() as Tick
     }
 }
 
@@ -126,6 +143,7 @@ impl Removal {
         }
     }
 
+    /// Whether a value is gone from under this name. After a rename it must be under another.
     pub fn takes_value(&self, place: Place, field: &str) -> bool {
         match &self.what {
             Target::Rows { series, times } => {

@@ -70,6 +70,7 @@ pub fn run(seed: u64, script: impl AsyncFnOnce(Sim)) -> Report {
             sim.world.violate("the script is stuck");
         }
         sim.check_formats();
+        sim.history.lock().wrong_clocks = sim.world.clocks.were_ever_wrong();
         let (history, mut violations) = (sim.history.lock(), sim.world.violations());
         violations.extend(check::check(&history));
         let (digest, simulated) = (sim.world.digest(), sim.world.elapsed());

@@ -19,13 +19,15 @@ use windlass_ingest::Outcome;
 use crate::Sim;
 use crate::faults::{Fault, LONG_PAUSE};
 use crate::history::Place;
-use crate::workload::{FLEETING, LASTING, Workload};
+use crate::workload::{Workload, tables};
 use crate::world::{Outage, Weather};
 
 /// How long a healed cluster may take to serve everything again.
 const RECOVERY: Duration = Duration::from_secs(60);
 /// How long a healed, idle cluster may keep any WAL object.
 const CLEAN_UP: Duration = Duration::from_secs(600);
+/// Long enough for rows that expired during a storm to be destroyed.
+const UNTIL_DESTROYED: Duration = Duration::from_secs(120);
 
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
@@ -77,6 +79,10 @@ async fn storm(sim: &Sim) {
     )
     .await;
 
+    // No clock is set before the cluster has first recorded the time.
+    while sim.on(0, async |it| it.shards.settled_time().await.ok()).await.flatten().is_none() {
+        sleep(Duration::from_millis(100)).await;
+    }
     let calm = world.weather().clone();
     let [store_mishap, network_mishap, stall] = [(); 3].map(|()| world.pick(&[0.0, 0.0, 0.005, 0.05]));
     *world.weather() = Weather { store_mishap, network_mishap, stall, ..calm.clone() };
@@ -88,6 +94,7 @@ async fn storm(sim: &Sim) {
     let workload = Workload {
         think: world.pick(&[100, 400, 1_500]),
         drops: world.chance(0.5),
+        retention: world.chance(0.4),
         strict: false,
         avoid: None,
     };
@@ -108,6 +115,9 @@ async fn storm(sim: &Sim) {
     // A request may wait on a node that stays dead, but every fault undoes itself well within this.
     let _ = timeout(LONG_PAUSE + RECOVERY, async { while tasks.join_next().await.is_some() {} }).await;
     *world.weather() = calm;
+    if workload.retention && world.chance(0.2) {
+        sleep(UNTIL_DESTROYED).await;
+    }
 }
 
 /// One node is lost, and clients of the others must not notice. Or the store is lost for a while. Either
@@ -120,7 +130,8 @@ async fn one_failure(sim: &Sim) {
     let victim = (failure < 4).then(|| world.pick(&nodes));
     let (mut clients, end) = (JoinSet::new(), Instant::now() + LASTS);
     for _ in 0..3 {
-        let workload = Workload { think: 400, drops: false, strict: victim.is_some(), avoid: victim };
+        let workload =
+            Workload { think: 400, drops: false, retention: false, strict: victim.is_some(), avoid: victim };
         clients.spawn(workload.client(sim.clone(), move |now| now > end));
     }
     sleep(world.millis(0..=4_000)).await;
@@ -156,7 +167,7 @@ async fn upgrade(sim: &Sim) {
     let done = Arc::new(AtomicBool::new(false));
     let mut clients = JoinSet::new();
     for done in [(); 3].map(|()| done.clone()) {
-        let workload = Workload { think: 200, drops: false, strict: true, avoid: None };
+        let workload = Workload { think: 200, drops: false, retention: false, strict: true, avoid: None };
         clients.spawn(workload.client(sim.clone(), move |_| done.load(Relaxed)));
     }
     if world.chance(0.5) {
@@ -194,7 +205,7 @@ async fn recover(sim: &Sim) {
     tracing::info!(target: "sim", "healed");
     let serve = async {
         let nodes = sim.nodes();
-        for (index, table) in LASTING.into_iter().chain(FLEETING).enumerate() {
+        for (index, table) in tables().enumerate() {
             let (writer, reader) = (nodes[index % nodes.len()], nodes[(index + 1) % nodes.len()]);
             loop {
                 // An old binary may exit at any time, if a raise is still on its way.

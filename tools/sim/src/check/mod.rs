@@ -4,11 +4,13 @@
 //! |---|---|
 //! | P1, P4, P6, and what 204, 400, 503 and 504 mean | `reads`, on the history |
 //! | A line is refused only for cause, and leaves no schema | `refusals`, on the history |
+//! | Retention takes what has expired, for good, and nothing else | `reads`, by the bounds of `expiry` |
 //! | P2, P3 | `catalogs`, on every snapshot that any node holds; the simulated store |
 //! | P5 | `reads`, and the deadline in `client` |
 //! | P7 | the upgrade scenario, in which no request may fail |
 
 mod catalogs;
+mod expiry;
 mod reads;
 mod refusals;
 
@@ -17,6 +19,7 @@ use std::collections::BTreeMap;
 pub(crate) use catalogs::Catalogs;
 use windlass_ingest::Outcome;
 
+use self::expiry::Expiry;
 use crate::history::{History, Line, NEVER, Removal, Span, Table, Tick};
 
 /// Everything in `history` that breaks a promise.
@@ -43,6 +46,7 @@ pub fn check(history: &History) -> Vec<String> {
     let mut violations = Vec::new();
     for (table, mut facts) in tables {
         facts.removals = history.removals.iter().filter(|removal| removal.concerns(table)).collect();
+        facts.expiry = Expiry::of(history, table);
         let mut reads: Vec<_> = history.reads.iter().filter(|read| read.table == table).collect();
         reads.sort_by_key(|read| read.span.end);
         let found = reads::check(&facts, &reads).into_iter().chain(refusals::check(&facts, &reads));
@@ -77,6 +81,7 @@ struct Sent<'a> {
 struct Facts<'a> {
     sent: Vec<Sent<'a>>,
     removals: Vec<&'a Removal>,
+    expiry: Expiry,
 }
 
 impl Sent<'_> {

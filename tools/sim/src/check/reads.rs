@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 
 use super::{Facts, Fate, Sent};
-use crate::history::{Place, Read, Removal, Target, Tick};
+use crate::history::{Place, RENAMED, Read, Removal, Target, Tick};
 
-type Values<'a> = BTreeMap<(Place, &'a str), usize>;
+/// The lines that a query shows in each field, by its first name. Each rename may have left one.
+type Values<'a> = BTreeMap<(Place, &'a str), Vec<usize>>;
 
 /// `reads` are in the order in which they ended.
 pub(super) fn check(facts: &Facts<'_>, reads: &[&Read]) -> Vec<String> {
@@ -22,7 +23,7 @@ pub(super) fn check(facts: &Facts<'_>, reads: &[&Read]) -> Vec<String> {
     for read in reads {
         let values = checker.trace(read);
         checker.check_nothing_is_missing(read, &values);
-        for &index in values.values() {
+        for &index in values.values().flatten() {
             checker.known_from[index] = checker.known_from[index].min(read.span.end);
         }
     }
@@ -50,10 +51,11 @@ impl Checker<'_> {
                 self.report(read, format!("P4: {place:?} has no field that the query's catalog knows"));
             }
             for (name, id) in fields {
+                let first_name = name.split(RENAMED).next().unwrap_or(name);
                 let wrote_it = |&&index: &&usize| {
                     let Sent { line, span, .. } = self.facts.sent[index];
                     line.place == *place
-                        && line.fields.iter().any(|f| f.name == *name)
+                        && line.fields.iter().any(|f| f.name == first_name)
                         && span.start < read.span.end
                 };
                 let Some(&index) = self.by_id.get(id).filter(wrote_it) else {
@@ -64,6 +66,9 @@ impl Checker<'_> {
                 let fault = match sent.fate {
                     Fate::Refused | Fate::Voided => Some("400: a refused line is visible"),
                     Fate::NotSaved => Some("503: a line that was not saved is visible"),
+                    _ if self.facts.expiry.surely_takes(place.time, sent.acknowledged(), read.span.start) => {
+                        Some("retention: an expired line is visible")
+                    }
                     _ => {
                         let mut removals = self.facts.surely_between(&sent, read.span.start);
                         removals.any(|it| it.takes_value(*place, name)).then_some("a dropped line is visible")
@@ -72,7 +77,7 @@ impl Checker<'_> {
                 if let Some(fault) = fault {
                     self.report(read, format!("{fault}: {}", sent.line));
                 }
-                values.insert((*place, name), index);
+                values.entry((*place, first_name)).or_default().push(index);
             }
         }
         values
@@ -80,7 +85,7 @@ impl Checker<'_> {
 
     fn check_nothing_is_missing(&mut self, read: &Read, values: &Values<'_>) {
         let mut shown = vec![false; self.facts.sent.len()];
-        values.values().for_each(|&index| shown[index] = true);
+        values.values().flatten().for_each(|&index| shown[index] = true);
         for (index, sent) in self.facts.sent.iter().enumerate() {
             let promise = match () {
                 () if shown[index] => "P4: a line is shown in part",
@@ -92,18 +97,24 @@ impl Checker<'_> {
                 // A row is shown whole, so only the loss of a single field excuses half of one.
                 let excuses = |removal: &Removal| {
                     removal.takes_value(sent.line.place, &field.name)
-                        && (!shown[index] || matches!(removal.what, Target::Field(_) | Target::FieldName(_)))
+                        && match removal.what {
+                            Target::Field(_) => true,
+                            Target::FieldName(_) => false,
+                            _ => !shown[index],
+                        }
                 };
                 if self.facts.maybe_between(sent, read.span.end).any(excuses) {
                     continue;
                 }
-                match values.get(&(sent.line.place, &field.name)).map(|&winner| self.facts.sent[winner]) {
+                let Facts { sent: all, expiry, .. } = self.facts;
+                let expired = || expiry.maybe_takes(sent.line.place.time, sent.span.start, read.span.end);
+                match values.get(&(sent.line.place, &field.name)) {
+                    None if !shown[index] && expired() => continue,
                     None => self.report(read, format!("{promise}: {}", sent.line)),
-                    Some(winner) if winner.precedes(sent) => {
-                        self.report(
-                            read,
-                            format!("P6: `{}` won over the later `{}`", winner.line, sent.line),
-                        );
+                    // Expiry is no excuse here: it takes the value under an overwrite too.
+                    Some(winners) if winners.iter().all(|&winner| all[winner].precedes(sent)) => {
+                        let winner = all[winners[0]].line;
+                        self.report(read, format!("P6: `{winner}` won over the later `{}`", sent.line));
                     }
                     Some(_) => continue,
                 }

@@ -1,10 +1,12 @@
 //! The checks can fail: each of these small histories breaks one promise.
 
+use std::time::Duration;
+
 use windlass_ingest::{Outcome, RefusedLine};
 
 use super::check;
 use crate::history::{
-    Contents, Field, History, Line, NEVER, Place, Read, Removal, Span, Table, Target, Write,
+    Contents, Field, History, Line, NEVER, Place, Read, Removal, Retention, Span, Table, Target, Write,
 };
 
 const TABLE: Table = Table { database: "d", name: "t" };
@@ -16,7 +18,19 @@ struct Script(History);
 
 impl Script {
     fn span(&mut self) -> Span {
-        Span { start: self.0.tick(), end: self.0.tick() }
+        let now = self.0.times.last().copied().unwrap_or(0);
+        Span { start: self.0.tick(now), end: self.0.tick(now) }
+    }
+
+    fn wait(mut self, hours: i64) -> Self {
+        self.0.tick(self.0.times.last().unwrap_or(&0) + hours * 3_600_000_000_000);
+        self
+    }
+
+    fn retain(mut self, of_database: bool, hours: Option<u64>) -> Self {
+        let (span, period) = (self.span(), hours.map(Duration::from_hours));
+        self.0.retentions.push(Retention { span, table: TABLE, of_database, period });
+        self
     }
 
     /// A name that ends in `i` is an integer field of the name before it.
@@ -113,4 +127,25 @@ fn a_removal_takes_exactly_what_it_names() {
     without(0).read(&[("a", 1)]).breaks("a dropped line");
     without(1).read(&[]).breaks("P1");
     without(0).write(&["ai"], 400).read(&[]).passes();
+}
+
+#[test]
+fn a_rename_keeps_the_values_under_the_new_name_only() {
+    let renamed = || saved(&["a"]).remove(Target::FieldName("a"), true);
+    renamed().write(&["a"], 204).read(&[("a~1", 1), ("a", 2)]).passes();
+    renamed().read(&[]).breaks("P1");
+    renamed().read(&[("a", 1)]).breaks("a dropped line");
+}
+
+#[test]
+fn retention_takes_what_has_expired_for_good_and_nothing_else() {
+    let aged = |hours| saved(&["a"]).retain(true, Some(2)).wait(hours);
+    aged(1).read(&[]).breaks("P1");
+    aged(3).read(&[]).passes();
+    aged(3).read(&[("a", 1)]).breaks("retention");
+    aged(3).retain(true, None).read(&[("a", 1)]).breaks("retention");
+    aged(3).retain(true, None).write(&["a"], 204).read(&[]).breaks("P1");
+    aged(1).retain(true, None).wait(2).read(&[]).breaks("P1");
+    aged(1).retain(false, Some(9)).wait(2).read(&[]).breaks("P1");
+    aged(2).write(&["a"], 204).read(&[("a", 1)]).breaks("P6");
 }

@@ -3,6 +3,7 @@
 //! All of it runs on one thread under tokio's paused clock, and every choice comes from one seeded
 //! generator, so a seed fixes the whole run.
 
+mod clocks;
 mod network;
 mod process;
 mod store;
@@ -21,6 +22,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 use windlass_base::Hasher;
 
+pub use clocks::{Clocks, START_NANOS};
 pub use network::Wires;
 pub use process::Process;
 pub use store::{Outage, Store};
@@ -59,6 +61,7 @@ impl Default for Weather {
 }
 
 pub struct World {
+    pub clocks: Clocks,
     pub store: Store,
     pub wires: Wires,
     traps: trap::Traps,
@@ -73,8 +76,10 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64) -> Arc<Self> {
+        let clocks = Clocks::default();
         Arc::new(Self {
-            store: Store::default(),
+            store: Store::new(clocks.of_store()),
+            clocks,
             wires: Wires::default(),
             traps: trap::Traps::default(),
             started: Instant::now(),
@@ -88,6 +93,11 @@ impl World {
 
     pub fn elapsed(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    /// What a right clock reads.
+    pub fn true_time(&self) -> i64 {
+        START_NANOS + self.elapsed().as_nanos() as i64
     }
 
     pub fn weather(&self) -> MutexGuard<'_, Weather> {

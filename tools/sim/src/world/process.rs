@@ -12,8 +12,6 @@ use windlass_base::{Env, Host, Job};
 
 use super::{NodeId, World};
 
-/// 2025-03-01T00:00:00Z.
-const START_NANOS: i64 = 1_740_787_200_000_000_000;
 const LONGEST_STALL_MILLIS: u64 = 40;
 
 /// A handle to a process. Clones share it.
@@ -40,7 +38,6 @@ struct State {
     pauses: usize,
     ever_paused: bool,
     parked: Vec<Waker>,
-    clock_offset: i64,
 }
 
 impl Process {
@@ -63,10 +60,6 @@ impl Process {
 
     pub fn resume(&self) {
         self.host.change(|state| state.pauses = state.pauses.saturating_sub(1));
-    }
-
-    pub fn jump_clock(&self, nanos: i64) {
-        self.host.change(|state| state.clock_offset += nanos);
     }
 
     pub fn is_dead(&self) -> bool {
@@ -99,7 +92,7 @@ impl SimHost {
 
 impl Host for SimHost {
     fn wall_nanos(&self) -> i64 {
-        START_NANOS + self.0.world.elapsed().as_nanos() as i64 + self.0.state.lock().clock_offset
+        self.0.world.true_time() + self.0.world.clocks.error(self.0.node)
     }
 
     fn random(&self) -> u64 {

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use windlass_base::Level;
+use windlass_base::{Env, Level};
 use windlass_blob::{Backend, BackendError, Condition, Listed, MemoryBackend, Object, Version};
 
 use super::trap::Reply;
@@ -35,7 +35,6 @@ pub enum Outage {
     Deaf,
 }
 
-#[derive(Default)]
 pub struct Store {
     /// What is truly stored, for checks to read without faults.
     pub objects: MemoryBackend,
@@ -46,6 +45,15 @@ pub struct Store {
 }
 
 impl Store {
+    pub(super) fn new(clock: Env) -> Self {
+        Self {
+            objects: MemoryBackend::new(clock),
+            colliding: false.into(),
+            outages: watch::Sender::default(),
+            newest_format: Mutex::default(),
+        }
+    }
+
     /// Starts or, with `None`, ends an outage for some nodes.
     pub fn set_outage(&self, nodes: impl IntoIterator<Item = NodeId>, outage: Option<Outage>) {
         self.outages.send_modify(|outages| {
@@ -180,8 +188,9 @@ async fn carry<T>(
 #[async_trait]
 impl Backend for Connection {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Answer<Object> {
-        self.request(Step::Get, key, |world, key| async move { world.store.objects.get(&key, range).await })
-            .await
+        let get = |world: Arc<World>, key: String| async move { world.store.objects.get(&key, range).await };
+        let object = self.request(Step::Get, key, get).await?;
+        Ok(Object { modified: object.modified - object.modified.rem_euclid(1_000_000_000), ..object })
     }
 
     async fn put(&self, key: &str, body: Bytes, mut condition: Condition) -> Answer<Version> {
