@@ -1,10 +1,11 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use windlass_base::{ClusterId, Env, Level};
-use windlass_peer::{CallError, Network, Service, TcpConfig, TcpNetwork};
+use windlass_peer::{CallError, MAX_KEPT_CONNECTIONS, Network, Service, TcpConfig, TcpNetwork};
 
 async fn node(env: &Env, secret: &str, cluster: u128) -> Arc<TcpNetwork> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -58,4 +59,41 @@ async fn a_request_that_reached_a_handler_is_never_called_unsent() {
         scope.cancel();
     });
     assert!(matches!(outcome, Err(CallError::Lost(_))));
+}
+
+#[tokio::test]
+async fn calling_ever_more_peers_closes_idle_connections_and_fails_no_call() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+
+    let env = Env::system();
+    let (caller, slow, release) =
+        (node(&env, "s", 1).await, node(&env, "s", 1).await, Arc::new(Notify::new()));
+    let released = release.clone();
+    let wait = move |request| {
+        let released = released.clone();
+        async move { (released.notified().await, request).1 }
+    };
+    slow.serve(&env, Service::Scan, Arc::new(wait));
+    let others = async {
+        let mut peers = Vec::new();
+        for _ in 0..MAX_KEPT_CONNECTIONS + 20 {
+            peers.push(node(&env, "s", 1).await);
+        }
+        for peer in peers.iter().chain(&peers) {
+            assert_eq!(caller.call(peer.address(), Service::Write, "hi".into()).await, Ok("hi".into()));
+        }
+        let open = env.metrics().gauge("peer_connections_in", "");
+        let bounded = async {
+            while open.get() > MAX_KEPT_CONNECTIONS as i64 {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        // Well short of the time after which idle connections close anyway.
+        tokio::time::timeout(Duration::from_secs(10), bounded).await.unwrap();
+        release.notify_one();
+    };
+    let (oldest, ()) = tokio::join!(caller.call(slow.address(), Service::Scan, "late".into()), others);
+    assert_eq!(oldest, Ok("late".into()));
 }

@@ -1,12 +1,13 @@
 //! The real network: requests multiplexed over TCP, with a shared secret and optional TLS.
 //!
 //! A node opens at most three connections to a peer, one for each [`Lane`], when it first needs them, and
-//! closes them when idle. So its connections follow whom it talks to, not the size of the cluster.
+//! closes them when idle. It keeps at most [`MAX_KEPT_CONNECTIONS`], whatever the size of the cluster.
 
 mod frame;
 mod handshake;
 mod inbound;
 mod outbound;
+mod pool;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -14,14 +15,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::rustls::{ClientConfig, ServerConfig};
-use windlass_base::{ClusterId, Env, HashMap, Level};
+use windlass_base::{ClusterId, Env, Level};
 
-use self::outbound::Connection;
+pub use self::pool::MAX_KEPT_CONNECTIONS;
+use self::pool::Pool;
 use crate::{Address, CallError, Handler, MAX_MESSAGE_BYTES, Network, Service, Services};
 
 /// How long connecting and the handshake may take together.
@@ -74,7 +75,7 @@ struct Endpoint {
     config: TcpConfig,
     identity: OnceLock<(ClusterId, Level)>,
     services: Services,
-    connections: Mutex<HashMap<(Address, Lane), Arc<Connection>>>,
+    connections: Pool,
 }
 
 /// A [`Network`] over TCP.
@@ -88,9 +89,11 @@ impl TcpNetwork {
             config,
             identity: OnceLock::new(),
             services: Services::default(),
-            connections: Mutex::default(),
+            connections: Pool::default(),
         });
         env.spawn(inbound::listen(endpoint.clone(), listener));
+        let shared = endpoint.clone();
+        env.spawn(async move { shared.connections.close_idle().await });
         Arc::new(Self(endpoint))
     }
 }
@@ -116,7 +119,7 @@ impl Network for TcpNetwork {
         if to == self.address() {
             return self.0.services.dispatch(service, request).await;
         }
-        Connection::to(&self.0, to, service.into()).call(service, request).await
+        self.0.connections.get(&self.0, to, service.into()).call(service, request).await
     }
 }
 

@@ -1,31 +1,28 @@
 //! Connections that this node opened.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 use windlass_base::HashMap;
 
 use super::frame::{Frame, QUEUE_FRAMES};
 use super::handshake::{Role, shake};
-use super::{CONNECT_TIMEOUT, Endpoint, Lane, Stream, tune};
+use super::{CONNECT_TIMEOUT, Endpoint, Stream, tune};
 use crate::{Address, CallError, Service};
 
-/// A connection that carries no call for this long is closed.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// One lane to one peer. A failed connection is forgotten, and the next call opens another.
+/// One lane to one peer. It closes when dropped.
 pub(super) struct Connection {
     requests: mpsc::Sender<Frame>,
-    calls: Mutex<Calls>,
+    calls: Arc<Mutex<Calls>>,
 }
 
 #[derive(Default)]
@@ -34,6 +31,14 @@ struct Calls {
     waiting: HashMap<u32, Waiter>,
     /// Why the connection ended, once it has.
     closed: Option<String>,
+}
+
+impl Calls {
+    /// Drops the requests whose callers have gone, and marks the rest as written.
+    fn keep_awaited(&mut self, frames: &mut Vec<Frame>) {
+        frames
+            .retain(|frame| self.waiting.get_mut(&frame.call).map(|waiter| waiter.written = true).is_some());
+    }
 }
 
 struct Waiter {
@@ -52,15 +57,15 @@ impl Drop for Waiting<'_> {
 }
 
 impl Connection {
-    pub fn to(endpoint: &Arc<Endpoint>, address: &Address, lane: Lane) -> Arc<Self> {
-        let mut connections = endpoint.connections.lock();
-        let open = connections.entry((address.clone(), lane)).or_insert_with(|| {
-            let (requests, queue) = mpsc::channel(QUEUE_FRAMES);
-            let connection = Arc::new(Self { requests, calls: Mutex::default() });
-            endpoint.env.spawn(connection.clone().live(endpoint.clone(), (address.clone(), lane), queue));
-            connection
-        });
-        open.clone()
+    pub fn open(endpoint: &Arc<Endpoint>, address: Address) -> Arc<Self> {
+        let (requests, queue) = mpsc::channel(QUEUE_FRAMES);
+        let calls = Arc::new(Mutex::default());
+        endpoint.env.spawn(live(endpoint.clone(), address, calls.clone(), queue));
+        Arc::new(Self { requests, calls })
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.calls.lock().closed.is_some()
     }
 
     pub async fn call(&self, service: Service, body: Bytes) -> Result<Bytes, CallError> {
@@ -79,77 +84,57 @@ impl Connection {
         let _ = self.requests.send(Frame { call: waiting.1, code: service as u8, body }).await;
         outcome.await.expect("a waiter is answered before it is dropped")
     }
+}
 
-    async fn live(
-        self: Arc<Self>,
-        endpoint: Arc<Endpoint>,
-        key: (Address, Lane),
-        queue: mpsc::Receiver<Frame>,
-    ) {
-        let Err(error) = self.carry(&endpoint, &key.0, queue).await;
-        if error.kind() == io::ErrorKind::PermissionDenied {
-            tracing::warn!(peer = %key.0, %error, "cannot use a peer");
-        }
-        endpoint.connections.lock().remove(&key);
-        let reason = format!("{}: {error}", key.0);
-        let mut calls = self.calls.lock();
-        for (_, waiter) in calls.waiting.drain() {
-            let failure = if waiter.written { CallError::Lost } else { CallError::NotSent };
-            let _ = waiter.reply.send(Err(failure(reason.clone())));
-        }
-        calls.closed = Some(reason);
+async fn live(
+    endpoint: Arc<Endpoint>,
+    address: Address,
+    calls: Arc<Mutex<Calls>>,
+    queue: mpsc::Receiver<Frame>,
+) {
+    let Err(error) = carry(&endpoint, &address, &calls, queue).await;
+    if error.kind() == io::ErrorKind::PermissionDenied {
+        tracing::warn!(peer = %address, %error, "cannot use a peer");
     }
-
-    async fn carry(
-        &self,
-        endpoint: &Endpoint,
-        address: &str,
-        mut queue: mpsc::Receiver<Frame>,
-    ) -> io::Result<std::convert::Infallible> {
-        let stream = timeout(CONNECT_TIMEOUT, connect(endpoint, address)).await??;
-        let (reader, mut writer) = tokio::io::split(stream);
-        let read = async {
-            let mut reader = BufReader::new(reader);
-            loop {
-                let frame = Frame::read(&mut reader).await?;
-                if let Some(waiter) = self.calls.lock().waiting.remove(&frame.call) {
-                    let _ = waiter.reply.send(frame.into_outcome());
-                }
-            }
-        };
-        let write = async {
-            let mut frames = Vec::new();
-            loop {
-                queue.recv_many(&mut frames, QUEUE_FRAMES).await;
-                self.keep_awaited(&mut frames);
-                Frame::write_all(&mut writer, &mut frames).await?;
-            }
-        };
-        // Reading comes first so that a connection the peer has closed is noticed before more is written.
-        tokio::select! {
-            biased;
-            ended = read => ended,
-            ended = write => ended,
-            () = self.idle() => Err(io::Error::other("the connection was closed as idle")),
-        }
+    let reason = format!("{address}: {error}");
+    let mut calls = calls.lock();
+    for (_, waiter) in calls.waiting.drain() {
+        let failure = if waiter.written { CallError::Lost } else { CallError::NotSent };
+        let _ = waiter.reply.send(Err(failure(reason.clone())));
     }
+    calls.closed = Some(reason);
+}
 
-    /// Drops the requests whose callers have gone, and marks the rest as written.
-    fn keep_awaited(&self, frames: &mut Vec<Frame>) {
-        let mut calls = self.calls.lock();
-        frames
-            .retain(|frame| calls.waiting.get_mut(&frame.call).map(|waiter| waiter.written = true).is_some());
-    }
-
-    async fn idle(&self) {
+async fn carry(
+    endpoint: &Endpoint,
+    address: &str,
+    calls: &Mutex<Calls>,
+    mut queue: mpsc::Receiver<Frame>,
+) -> io::Result<Infallible> {
+    let stream = timeout(CONNECT_TIMEOUT, connect(endpoint, address)).await??;
+    let (reader, mut writer) = tokio::io::split(stream);
+    let read = async {
+        let mut reader = BufReader::new(reader);
         loop {
-            let last = self.calls.lock().last;
-            sleep(IDLE_TIMEOUT).await;
-            let calls = self.calls.lock();
-            if calls.last == last && calls.waiting.is_empty() {
-                return;
+            let frame = Frame::read(&mut reader).await?;
+            if let Some(waiter) = calls.lock().waiting.remove(&frame.call) {
+                let _ = waiter.reply.send(frame.into_outcome());
             }
         }
+    };
+    let write = async {
+        let mut frames = Vec::new();
+        while queue.recv_many(&mut frames, QUEUE_FRAMES).await > 0 {
+            calls.lock().keep_awaited(&mut frames);
+            Frame::write_all(&mut writer, &mut frames).await?;
+        }
+        Err(io::Error::other("the connection is no longer wanted"))
+    };
+    // Reading comes first so that a connection the peer has closed is noticed before more is written.
+    tokio::select! {
+        biased;
+        ended = read => ended,
+        ended = write => ended,
     }
 }
 
