@@ -11,7 +11,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{Env, HashMap, Incarnation, ShardId};
+use windlass_base::{Env, HashMap, HashSet, Incarnation, ShardId};
 use windlass_catalog::{Catalog, Change, MemberState};
 use windlass_log::Log;
 use windlass_shard::Shards;
@@ -27,6 +27,9 @@ const ABSENCE_INTERVALS: u32 = 12;
 /// A new owner's report of a lower load is believed only after this many balance intervals, since many senders
 /// write only every ten seconds.
 const SETTLING_INTERVALS: u32 = 2;
+
+/// The most members asked for their loads at once. A larger cluster takes turns.
+const MAX_SURVEYED: usize = 256;
 
 pub(crate) struct Steward {
     env: Env,
@@ -88,7 +91,7 @@ impl Steward {
         let mut catalogs = self.log.subscribe_topology();
         let mut moved_at = HashMap::default();
         let (mut members, mut members_since) = (Vec::new(), Instant::now());
-        let mut survey_due = Instant::now();
+        let (mut survey_due, mut turn) = (Instant::now(), 0);
         loop {
             let catalog = self.log.current();
             let homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
@@ -96,11 +99,17 @@ impl Steward {
 
             let now: Vec<_> = catalog.members().map(|member| member.incarnation).collect();
             if now != members {
-                (members, members_since, survey_due) = (now, Instant::now(), Instant::now());
+                // A node that comes back has its shards waiting, so only a newcomer is worth a survey.
+                let homes: HashSet<_> = catalog.shards().map(|shard| &shard.home).collect();
+                if catalog.members().any(|it| !members.contains(&it.incarnation) && !homes.contains(&it.name))
+                {
+                    survey_due = Instant::now();
+                }
+                (members, members_since) = (now, Instant::now());
             }
             if survey_due <= Instant::now() {
                 survey_due = Instant::now() + interval;
-                self.survey(&mut moved_at).await;
+                self.survey(&mut turn, &mut moved_at).await;
                 if self.split().await {
                     // The halves may be too hot as well.
                     survey_due = Instant::now() + interval / 3;
@@ -112,11 +121,20 @@ impl Steward {
         }
     }
 
-    /// Asks every member for its loads. `moved_at` has each shard's owner, and since when we have seen it so.
-    async fn survey(&self, moved_at: &mut HashMap<ShardId, (Option<Incarnation>, Instant)>) {
+    /// Asks members for their loads, from number `turn` on. `moved_at` has each shard's owner, and since when we
+    /// have seen it so.
+    async fn survey(
+        &self,
+        turn: &mut usize,
+        moved_at: &mut HashMap<ShardId, (Option<Incarnation>, Instant)>,
+    ) {
         let catalog = self.log.current();
-        let reports =
-            join_all(catalog.members().map(|member| survey::loads(&*self.node.network, member))).await;
+        let mut members: Vec<_> = catalog.members().collect();
+        let first = *turn % members.len().max(1);
+        members.rotate_left(first);
+        members.truncate(MAX_SURVEYED);
+        *turn = first + members.len();
+        let reports = join_all(members.iter().map(|member| survey::loads(&*self.node.network, member))).await;
         let settling = self.node.config.balance_interval * SETTLING_INTERVALS;
         let mut loads = self.loads.lock();
         inherit(&mut loads, &catalog);
