@@ -183,7 +183,7 @@ pub enum Refusal {
     NotLeader(Option<Slot>),
     #[error("a majority of this key's replicas cannot be reached")]
     NoMajority,
-    #[error("the store's disk is full: delete data, or give the store more room")]
+    #[error("the disk is full: delete data, or give the store more room")]
     Full,
     #[error("the leader was lost while it worked on the request, which may yet take effect")]
     Unknown,

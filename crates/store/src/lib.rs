@@ -27,6 +27,7 @@ mod raft;
 mod roster;
 mod router;
 mod snapshot;
+mod socket;
 mod state;
 mod tls;
 

@@ -41,7 +41,7 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
     tracing::info!("store process {} listens on {}", peers.me, args.listen);
 
-    let front = Front::new(&args, router.clone(), tls);
+    let front = Front::new(&args, router.clone(), tls)?;
     let listening = tokio::spawn(front.clone().listen(listener));
     tokio::spawn(peers.clone().gossip());
     let mut work = JoinSet::new();

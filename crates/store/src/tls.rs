@@ -14,6 +14,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Args;
 use crate::peer::link::Stream;
+use crate::socket::Socket;
 
 #[derive(Clone)]
 pub struct Tls(Option<(TlsAcceptor, TlsConnector)>);
@@ -60,6 +61,7 @@ impl Tls {
         tcp.set_nodelay(true)?;
         // Frees the connections of machines that vanished.
         rustix::net::sockopt::set_socket_keepalive(&tcp, true)?;
+        let tcp = Socket::new(tcp);
         Ok(BufReader::new(match &self.0 {
             Some((acceptor, _)) => Box::new(acceptor.accept(tcp).await?),
             None => Box::new(tcp),

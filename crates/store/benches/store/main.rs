@@ -1,4 +1,4 @@
-//! Measures the store: `cargo bench -p windlass-store -- [puts] [reads] [mix] [failover] [scale]`.
+//! Measures the store: `cargo bench -p windlass-store -- [puts] [bulk] [reads] [mix] [failover] [scale]`.
 //!
 //! With `WINDLASS_MINIO` set, `puts` alternates between the store and MinIO. With `WINDLASS_STORE_BINARY`
 //! set to a `windlass` binary, that is the store.
@@ -6,6 +6,7 @@
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../../tests/store/cluster.rs"]
 mod cluster;
+mod failover;
 #[path = "../../tests/store/minio.rs"]
 mod minio;
 mod mix;
@@ -17,9 +18,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use hdrhistogram::Histogram;
-use nix::sys::signal::Signal;
-use tokio::time::sleep;
 use windlass_blob::s3::S3;
 use windlass_blob::{Backend, Condition};
 
@@ -94,47 +94,36 @@ async fn puts() {
     }
 }
 
+/// WAL objects as large as a bulk load makes them. Each round has a new store, to bound the disk that it takes.
+async fn bulk() {
+    const MIB: usize = 1 << 20;
+    const OBJECTS: usize = 200;
+    let body = Bytes::from_iter((0..4 * MIB as u32).map(|n| (n.wrapping_mul(2_654_435_761) >> 24) as u8));
+    for _ in 0..ROUNDS {
+        let cluster = Cluster::running(3).await;
+        let (bucket, pids, gigabytes) =
+            (&cluster.bucket(), pids(&cluster), (OBJECTS * body.len()) as f64 / 1e9);
+        for name in ["put", "get"] {
+            let (start, before, body) = (Instant::now(), cpu(&pids), &body);
+            let request = async |n: usize| {
+                let (key, sent) = (format!("wal/{}/{n}", n % 3), Instant::now());
+                match name {
+                    "put" => bucket.put(&key, body.clone()).await.unwrap(),
+                    _ => assert!(bucket.get(&key).await.unwrap().is_some()),
+                }
+                sent.elapsed()
+            };
+            let latencies: Vec<_> = stream::iter(0..OBJECTS).map(request).buffer_unordered(6).collect().await;
+            let (rate, cost) = (gigabytes / start.elapsed().as_secs_f64(), (cpu(&pids) - before) / gigabytes);
+            println!("4 MiB {name}s: {rate:.2} GB/s, {cost:.2} CPU seconds a GB, {}", summary(latencies));
+        }
+    }
+}
+
 async fn scale() {
     for size in [3, 6, 9].repeat(ROUNDS) {
         let cluster = Cluster::running(size).await;
         saturate(&format!("{size} processes"), &cluster.client(), &pids(&cluster), 32 * size, 1024).await;
-    }
-}
-
-/// The slowest request, retries included, of clients that put and get in every group during a fault.
-async fn failover() {
-    let mut cluster = Cluster::running(3).await;
-    for signal in [Signal::SIGKILL, Signal::SIGSTOP, Signal::SIGTERM] {
-        for at in 0..3 {
-            let (bucket, start) = (cluster.bucket(), Instant::now());
-            let work = async |key: &str| {
-                let mut slowest = Duration::ZERO;
-                while start.elapsed() < Duration::from_secs(4) {
-                    let sent = Instant::now();
-                    bucket.put(key, "x".into()).await.unwrap();
-                    bucket.get(key).await.unwrap();
-                    slowest = slowest.max(sent.elapsed());
-                    sleep(Duration::from_millis(2)).await;
-                }
-                slowest
-            };
-            let fault = async {
-                sleep(Duration::from_millis(500)).await;
-                cluster.signal(at, signal);
-                match signal {
-                    Signal::SIGTERM => {}
-                    _ => sleep(Duration::from_secs(2)).await,
-                }
-                match signal {
-                    Signal::SIGSTOP => cluster.signal(at, Signal::SIGCONT),
-                    _ => _ = cluster.exited(at).await,
-                }
-                cluster.start_all().await;
-            };
-            let (slowest, ()) =
-                tokio::join!(join_all(["catalog/a/x", "wal/0/x", "wal/1/x", "wal/2/x"].map(work)), fault);
-            println!("{signal} to process {at}: slowest put and get {:.0?}", slowest.iter().max().unwrap());
-        }
     }
 }
 
@@ -145,6 +134,9 @@ async fn main() {
     if wanted("puts") {
         puts().await;
     }
+    if wanted("bulk") {
+        bulk().await;
+    }
     if wanted("reads") {
         reads::run().await;
     }
@@ -152,7 +144,7 @@ async fn main() {
         mix::run().await;
     }
     if wanted("failover") {
-        failover().await;
+        failover::run().await;
     }
     if wanted("scale") {
         scale().await;

@@ -1,6 +1,7 @@
 //! The store's end of a lookup channel: small gets from the catalog's group, which the client itself has
 //! confirmed by a second replica. `windlass_blob::s3::lookup` is the other end.
 
+use std::future::pending;
 use std::io;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use hyper::body::Incoming;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use s3s::Body;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use windlass_blob::Version;
 use windlass_blob::s3::CATALOG;
@@ -18,17 +20,19 @@ use windlass_blob::s3::lookup::wire::{self, Answer, Get, Identity, Reply};
 
 use super::s3::etag;
 use super::{OPENING_TIMEOUT, download, status};
-use crate::Args;
 use crate::command::Object;
 use crate::group::Group;
 use crate::layout::GroupId;
 use crate::metrics::METRICS;
 use crate::router::Router;
+use crate::{Args, MAX_DISK_THREADS};
 
 pub struct Lookups {
     identity: Identity,
     /// `None` on a process that holds no replica of the catalog.
     catalog: Option<Arc<Group>>,
+    /// Has a thread of its own, so that a lookup never waits while megabytes of a put are copied and summed.
+    runtime: Handle,
 }
 
 /// A channel that has been agreed to, and whose client has yet to prove itself.
@@ -38,9 +42,15 @@ pub struct Opening {
 }
 
 impl Lookups {
-    pub fn new(args: &Args, router: &Router) -> Self {
+    pub fn start(args: &Args, router: &Router) -> io::Result<Self> {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_all().max_blocking_threads(MAX_DISK_THREADS).build()?;
+        let handle = runtime.handle().clone();
+        std::thread::Builder::new()
+            .name("store-lookup".into())
+            .spawn(move || runtime.block_on(pending::<()>()))?;
         let identity = Identity::new(&args.access_key, &args.secret_key, &args.bucket);
-        Self { identity, catalog: router.groups.get(&GroupId::CATALOG).cloned() }
+        Ok(Self { identity, catalog: router.groups.get(&GroupId::CATALOG).cloned(), runtime: handle })
     }
 
     /// Answers a request to open a channel.
@@ -66,18 +76,21 @@ impl Lookups {
 
     /// Answers the frames on a channel until it closes.
     pub async fn serve(&self, Opening { upgrade, challenge }: Opening) -> io::Result<()> {
-        let catalog = self.catalog.as_ref().expect("only a replica opens channels");
+        let catalog = self.catalog.clone().expect("only a replica opens channels");
         let mut frames = wire::frames(TokioIo::new(upgrade.await.map_err(io::Error::other)?));
         let proof = timeout(OPENING_TIMEOUT, frames.next()).await?.transpose()?.unwrap_or_default();
         if !self.identity.is_proved(challenge.as_bytes(), &proof) {
             return Err(io::Error::other("it has other keys, or names another bucket"));
         }
-        let mut gets = Vec::new();
-        loop {
-            frames.send(reply(catalog, &gets).await.encode()).await?;
-            let Some(frame) = frames.next().await.transpose()? else { return Ok(()) };
-            gets = wire::decode_gets(&frame).map_err(io::Error::other)?;
-        }
+        let answer = async move {
+            let mut gets = Vec::new();
+            loop {
+                frames.send(reply(&catalog, &gets).await.encode()).await?;
+                let Some(frame) = frames.next().await.transpose()? else { return Ok(()) };
+                gets = wire::decode_gets(&frame).map_err(io::Error::other)?;
+            }
+        };
+        self.runtime.spawn(answer).await?
     }
 }
 

@@ -64,14 +64,12 @@ pub struct Front {
 }
 
 impl Front {
-    pub fn new(args: &Args, router: Arc<Router>, tls: Tls) -> Arc<Self> {
+    pub fn new(args: &Args, router: Arc<Router>, tls: Tls) -> io::Result<Arc<Self>> {
         let mut s3 = S3ServiceBuilder::new(s3::Api::new(router.clone(), args.bucket.clone()));
         s3.set_auth(SimpleAuth::from_single(args.access_key.clone(), args.secret_key.clone()));
-        Arc::new(Self {
-            lookups: args
-                .latency
-                .is_none_or(|it| it == Latency::default())
-                .then(|| Lookups::new(args, &router)),
+        let is_itself = args.latency.unwrap_or_default() == Latency::default();
+        Ok(Arc::new(Self {
+            lookups: is_itself.then(|| Lookups::start(args, &router)).transpose()?,
             router,
             s3: s3.build(),
             tls,
@@ -79,7 +77,7 @@ impl Front {
             latency: args.latency.unwrap_or_default(),
             clients: quarters_of_descriptors(2),
             closing: watch::Sender::new(false),
-        })
+        }))
     }
 
     pub async fn listen(self: Arc<Self>, listener: TcpListener) {

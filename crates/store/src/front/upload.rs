@@ -13,7 +13,8 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::s3::parse_etag;
 use crate::body::{Body, MAX_BODY};
-use crate::command::{Command, Condition, Meta, Operation, Outcome, Proposal, Refusal};
+use crate::command::{ChunkId, Command, Condition, Meta, Operation, Outcome, Proposal, Refusal};
+use crate::layout::GroupId;
 use crate::metrics::METRICS;
 use crate::router::Router;
 
@@ -75,6 +76,21 @@ impl Parts {
         self.hash.update(&part);
         Ok(Body::new(part.freeze()))
     }
+
+    /// Replicates all parts but the last, and returns where they went, their names, and that last part.
+    async fn stage(&mut self, router: &Router, key: &str) -> S3Result<(GroupId, Vec<ChunkId>, Body)> {
+        let mut body = self.next().await?;
+        let group = router.place(key).await?;
+        let mut parts = Vec::new();
+        while self.remaining > 0 {
+            let stage = router.execute(group, Operation::Write(Proposal { command: Command::Stage, body }));
+            let (staged, next) = tokio::join!(stage, self.next());
+            let Outcome::Staged(part) = staged? else { return Err(Refusal::Unknown.into()) };
+            parts.push(part);
+            body = next?;
+        }
+        Ok((group, parts, body))
+    }
 }
 
 fn condition(input: &PutObjectInput) -> S3Result<Condition> {
@@ -102,16 +118,12 @@ impl Uploads {
         let _memory = self.memory.acquire_many(size.min(2 * MAX_BODY as u64) as u32).await;
         let mut source =
             Parts { stream: input.body, unread: Bytes::new(), remaining: size, hash: Xxh3Default::new() };
-        let mut body = source.next().await?;
-        let group = router.place(&input.key).await?;
-        let mut parts = Vec::new();
-        while source.remaining > 0 {
-            let stage = router.execute(group, Operation::Write(Proposal { command: Command::Stage, body }));
-            let (staged, next) = tokio::join!(stage, source.next());
-            let Outcome::Staged(part) = staged? else { return Err(Refusal::Unknown.into()) };
-            parts.push(part);
-            body = next?;
+        let staged = source.stage(router, &input.key).await;
+        if staged.as_ref().is_err_and(|error| error.status_code().is_some_and(|it| it.is_server_error())) {
+            // A client that is still sending would see a broken connection, and not the reason.
+            while let Ok(Some(_)) = source.more().await {}
         }
+        let (group, parts, body) = staged?;
         let modified = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let meta = Meta { etag: source.hash.digest128(), size, modified };
         let claimed = input.metadata.as_ref().and_then(|metadata| metadata.get(CHECKSUM_METADATA));

@@ -5,6 +5,8 @@ mod backup;
 mod cluster;
 mod conformance;
 mod disks;
+#[cfg(target_os = "linux")]
+mod full;
 mod linearizability;
 mod lookups;
 mod membership;

@@ -144,3 +144,22 @@ async fn a_leader_that_is_cut_off_gives_no_stale_read() {
     cut.send_replace(None);
     assert_eq!(bucket_at(&cluster.args([0])).get("catalog/x").await.unwrap().unwrap().body, "new");
 }
+
+/// A later release raises the level by changing this number in the roster.
+#[tokio::test]
+async fn a_store_whose_level_was_raised_keeps_this_binary_out() {
+    const LEVEL_AT: usize = 4 + 2 + 2 + 1 + 16;
+    let mut cluster = Cluster::running(3).await;
+    cluster.stop(0).await;
+    let (path, raised) = (cluster.processes[0].dir.join("roster"), windlass_store::LEVEL + 1);
+    let mut roster = std::fs::read(&path).unwrap();
+    roster.truncate(roster.len() - 4);
+    roster[LEVEL_AT..][..2].copy_from_slice(&raised.to_le_bytes());
+    roster.extend(crc32fast::hash(&roster).to_le_bytes());
+    std::fs::write(path, roster).unwrap();
+
+    cluster.start(0);
+    assert!(!cluster.exited(0).await.success());
+    let reason = format!("the store is at level {raised}, and this binary has only level {}", raised - 1);
+    assert!(cluster.log(0).contains(&reason), "{}", cluster.log(0));
+}

@@ -1,0 +1,178 @@
+//! Disks that really run out of room. Each is a small tmpfs in a namespace of its own, which needs no
+//! privilege; where the system forbids that, these tests are skipped.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use futures::{StreamExt, stream};
+use windlass_blob::{Backend, BackendError, Condition};
+
+use crate::cluster::{Cluster, eventually};
+use crate::noise;
+
+const MIB: usize = 1 << 20;
+
+/// A file system of 96 MiB, which lasts until this is dropped.
+struct SmallDisk {
+    holder: Child,
+    path: PathBuf,
+}
+
+impl SmallDisk {
+    fn new(at: PathBuf) -> Option<Self> {
+        fs::create_dir(&at).unwrap();
+        let script = r#"mount -t tmpfs -o size=96m tmpfs "$0" && echo mounted && exec cat"#;
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(&at);
+        let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().ok()?;
+        let mounted = BufReader::new(holder.stdout.take()?).lines().next().is_some();
+        let path = format!("/proc/{}/root{}", holder.id(), at.display()).into();
+        Some(Self { holder, path }).filter(|_| mounted)
+    }
+
+    /// Takes every free byte, as another program might.
+    fn fill(&self) {
+        let mut file = File::options().create(true).append(true).open(self.path.join("foreign")).unwrap();
+        while file.write_all(&[1; 1 << 16]).is_ok() {}
+    }
+
+    fn relieve(&self) {
+        fs::remove_file(self.path.join("foreign")).unwrap();
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        drop(self.holder.stdin.take());
+        _ = self.holder.wait();
+    }
+}
+
+/// A store whose first `count` processes are on small disks.
+async fn on_small_disks(count: usize) -> Option<(Cluster, Vec<SmallDisk>)> {
+    let mut cluster = Cluster::new(3);
+    let disks = (0..count).map(|at| SmallDisk::new(cluster.root.path().join(format!("disk-{at}"))));
+    let Some(disks) = disks.collect::<Option<Vec<_>>>() else {
+        eprintln!("skipped: cannot mount a tmpfs in a user namespace");
+        return None;
+    };
+    for (process, disk) in cluster.processes.iter_mut().zip(&disks) {
+        (process.dir, process.flags) = (disk.path.join("store"), vec!["--min-free=32MiB".into()]);
+    }
+    cluster.start_all().await;
+    for disk in &disks {
+        eventually("there is a reserve", async || disk.path.join("store/reserve").exists()).await;
+    }
+    Some((cluster, disks))
+}
+
+fn key(n: u64) -> String {
+    format!("wal/{}/{n}", n % 3)
+}
+
+async fn put(cluster: &Cluster, objects: std::ops::Range<u64>) {
+    let bucket = cluster.bucket();
+    for n in objects {
+        bucket.put(&key(n), noise(n, MIB)).await.unwrap();
+    }
+}
+
+async fn check(cluster: &Cluster, objects: impl IntoIterator<Item = u64>) {
+    let bucket = cluster.bucket();
+    for n in objects {
+        assert!(
+            bucket.get(&key(n)).await.unwrap().is_some_and(|it| it.body == noise(n, MIB)),
+            "{n} was lost"
+        );
+    }
+}
+
+async fn delete(cluster: &Cluster, objects: impl IntoIterator<Item = u64>) {
+    cluster.bucket().delete_all(&objects.into_iter().map(key).collect::<Vec<_>>()).await.unwrap();
+}
+
+async fn until_refused(cluster: &Cluster) {
+    let client = cluster.client();
+    let refused = async || {
+        let put = client.put("wal/0/refused", noise(0, 12 * MIB), Condition::Always).await;
+        put.is_err_and(|error| error.to_string().contains("disk is full"))
+    };
+    eventually("puts are refused", refused).await;
+}
+
+#[tokio::test]
+async fn a_store_that_is_loaded_until_full_makes_room_by_deletes() {
+    let Some((cluster, _disks)) = on_small_disks(3).await else { return };
+    let client = cluster.client();
+    client.put("shard/0/manifest", "1".into(), Condition::Always).await.unwrap();
+    let load = async |n| (n, client.put(&key(n), noise(n, MIB), Condition::Always).await);
+    let outcomes: Vec<(u64, Result<_, BackendError>)> =
+        stream::iter(0..150).map(load).buffered(6).collect().await;
+    let saved: Vec<u64> = outcomes.iter().filter(|(_, put)| put.is_ok()).map(|(n, _)| *n).collect();
+    assert!((30..96).contains(&saved.len()), "{} were saved", saved.len());
+    until_refused(&cluster).await;
+    assert!(cluster.log(0).contains("the disk is full"));
+
+    for vital in ["catalog/log/1", "cluster/heartbeat", "shard/0/manifest"] {
+        cluster.bucket().put(vital, "2".into()).await.unwrap();
+    }
+    check(&cluster, saved.iter().copied()).await;
+    delete(&cluster, (0..150).filter(|n| !saved[..5].contains(n))).await;
+    put(&cluster, 200..220).await;
+    check(&cluster, saved[..5].iter().copied().chain(200..220)).await;
+}
+
+#[tokio::test]
+async fn with_every_disk_filled_by_a_stranger_deletes_and_restarts_still_work() {
+    let Some((mut cluster, disks)) = on_small_disks(3).await else { return };
+    put(&cluster, 0..45).await;
+    disks.iter().for_each(SmallDisk::fill);
+    until_refused(&cluster).await;
+    check(&cluster, 0..45).await;
+    cluster.stop(0).await;
+    cluster.start_all().await;
+    cluster.kill(1).await;
+    cluster.start_all().await;
+
+    delete(&cluster, 3..45).await;
+    put(&cluster, 100..103).await;
+    check(&cluster, (0..3).chain(100..103)).await;
+}
+
+#[tokio::test]
+async fn with_even_the_reserve_gone_a_store_waits_and_returns_by_itself() {
+    let Some((cluster, disks)) = on_small_disks(3).await else { return };
+    put(&cluster, 0..6).await;
+    let (client, long_keys) = (cluster.client(), vec![format!("wal/0/{}", "x".repeat(900)); 20]);
+    let exhausted = async || {
+        disks.iter().for_each(SmallDisk::fill);
+        _ = tokio::time::timeout(std::time::Duration::from_millis(100), client.delete_many(&long_keys)).await;
+        let waiting = stream::iter(0..3).filter(|at| {
+            let cluster = &cluster;
+            let at = *at;
+            async move { cluster.metric(at, "waiting_for_room").await > 0.0 }
+        });
+        waiting.count().await >= 2
+    };
+    eventually("two of the disks have not a byte left", exhausted).await;
+    disks.iter().for_each(SmallDisk::relieve);
+    put(&cluster, 6..12).await;
+    check(&cluster, 0..12).await;
+}
+
+#[tokio::test]
+async fn one_full_replica_is_carried_hears_of_deletes_and_catches_up() {
+    let Some((mut cluster, _disks)) = on_small_disks(1).await else { return };
+    put(&cluster, 0..120).await;
+    assert!(cluster.metric(0, "free_bytes").await < (32 * MIB) as f64);
+    eventually("it stops leading", async || cluster.metric(0, "leader").await == 0.0).await;
+
+    // These come after bodies that it has no room for.
+    delete(&cluster, 0..110).await;
+    eventually("it has room and leads again", async || cluster.metric(0, "leader").await == 2.0).await;
+    eventually("repairs end", async || cluster.metric(0, "wanted_chunks").await == 0.0).await;
+    cluster.kill(1).await;
+    check(&cluster, 110..120).await;
+}
