@@ -1,6 +1,7 @@
 //! The log as the rest of a node sees it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::watch;
@@ -10,11 +11,13 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Change, Departure, Directory, Intent, NodeInfo, Part, Refusal, TableSchema};
 use windlass_peer::{Network, Service};
 
-use crate::message::{Reply, Request};
+use crate::message::{News, Reply, Request};
 use crate::outbox::BATCH_INTENTS;
 use crate::replica::Replica;
 use crate::{CommitError, Halt, LogConfig, LogError, checkpoint, coordinator, open, outbox, tail};
 
+/// How long a member may take to say how far its log goes. A join does not depend on the answer.
+const COMPARISON_PATIENCE: Duration = Duration::from_millis(250);
 /// Each earlier run of a node may have left one join on its way, which can overtake this run's once.
 const MAX_JOIN_ATTEMPTS: usize = 16;
 
@@ -49,6 +52,7 @@ impl Log {
     pub async fn join(&self, name: &str, url: &str, version: &str) -> Result<Incarnation, CommitError> {
         let replica = &self.0;
         assert_eq!(replica.name.get_or_init(|| name.into()), name, "a log joins under one name");
+        self.refuse_a_copy().await?;
         self.serve_peers();
         let peer_address = replica.network.address().to_string();
         let node = NodeInfo { name: name.into(), url: url.into(), peer_address, version: version.into() };
@@ -66,6 +70,24 @@ impl Log {
         replica.patiently(replica.check_anchor(replica.anchor())).await?;
         // Granted but not a member: a namesake joined in the same entry.
         Ok(replica.me().ok_or_else(|| replica.stop(Halt::Departed(Departure::Replaced)))?)
+    }
+
+    /// Halts if the member that would commit our join has entries that our bucket lacks. The join would land in
+    /// that member's bucket, and disturb its cluster.
+    async fn refuse_a_copy(&self) -> Result<(), LogError> {
+        let (replica, catalog) = (&self.0, self.current());
+        let Some(member) = replica.route(&catalog).to else { return Ok(()) };
+        let address = member.peer_address.as_str().into();
+        let ask = replica.network.call(&address, Service::Tail, catalog.sequence().encode().into());
+        let reply = tokio::time::timeout(COMPARISON_PATIENCE, ask).await.ok().and_then(Result::ok);
+        let Some(News { sequence, .. }) = reply.and_then(|reply| Option::<News>::decode(&reply).ok()?) else {
+            return Ok(());
+        };
+        if sequence <= catalog.sequence() || sequence <= self.fresh().await?.sequence() {
+            return Ok(());
+        }
+        let why = format!("it lacks entry {sequence}, which the running member '{}' has", member.name);
+        Err(replica.stop(Halt::WrongBucket(why)))
     }
 
     /// This node's incarnation.

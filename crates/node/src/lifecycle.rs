@@ -21,6 +21,9 @@ use crate::{Fatal, NodeConfig, Session};
 /// The mean pause between two attempts to join.
 const REJOIN_PAUSE: Duration = Duration::from_millis(200);
 
+const REMEDY_FOR_A_COPY: &str = "If this bucket is a restored copy, stop every node of the original first, or \
+                                 give the copy's nodes another peer secret";
+
 pub(crate) struct Lifecycle {
     env: Env,
     bucket: Bucket,
@@ -75,11 +78,17 @@ impl Lifecycle {
         let log = log.map_err(CommitError::Log)?;
         let membership = self.meet(&log);
         let NodeConfig { name, url, version, .. } = &self.config;
-        let incarnation = tokio::select! {
+        let joined = tokio::select! {
             biased;
-            halt = log.stopped() => return Err(halt.into()),
-            joined = membership.join(scope, &log, [name, url, version], self.arrival) => joined?,
+            halt = log.stopped() => Err(LogError::Halted(halt).into()),
+            joined = membership.join(scope, &log, [name, url, version], self.arrival) => joined,
         };
+        let incarnation = joined.map_err(|error| match error {
+            CommitError::Log(LogError::Halted(halt @ Halt::WrongBucket(_))) => {
+                Ended::Fatal(format!("{halt}. {REMEDY_FOR_A_COPY}"))
+            }
+            error => error.into(),
+        })?;
         let shards = Shards::start(
             scope,
             self.bucket.clone(),

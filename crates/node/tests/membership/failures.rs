@@ -146,3 +146,18 @@ async fn ten_neighbours_cut_off_together_are_replaced_within_three_seconds() {
         fleet.assert_settled(&rest).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_name_on_an_old_copy_stops_with_the_remedy_and_leaves_the_original_alone() {
+    // The entry with many tables is too large to travel with the answer to a join.
+    for later_tables in [1, 9000] {
+        let fleet = Fleet::of(3, 3).await;
+        let stray = fleet.start_namesake(9, true).await;
+        fleet.hub.cut("elsewhere", "0");
+        fleet.write(0, 0, (0..later_tables).map(|table| format!("{table:0100} v=1 1\n")).collect()).await;
+        fleet.hub.heal();
+        let fatal = tokio::time::timeout(std::time::Duration::from_secs(60), stray.fatal()).await.unwrap();
+        assert!(fatal.0.contains("lacks entry") && fatal.0.contains("peer secret"), "{fatal}");
+        assert_eq!(fleet.catalog().last_run_of("9"), None);
+    }
+}
