@@ -56,6 +56,18 @@ impl Database {
         self.rules.iter().map(|(&table, rules)| (table, &**rules))
     }
 
+    /// How many row deletions are in force, in all its tables.
+    pub fn delete_count(&self) -> usize {
+        self.rules.values().map(|rules| rules.deletes.len()).sum()
+    }
+
+    /// The tables with a row deletion in force from entry `through` or earlier.
+    pub(crate) fn tables_deleted_from(&self, through: Sequence) -> impl Iterator<Item = TableId> {
+        let has_one =
+            move |rules: &TableRules| rules.deletes.first().is_some_and(|it| it.sequence <= through);
+        self.tables_with_rules().filter(move |(_, rules)| has_one(rules)).map(|(table, _)| table)
+    }
+
     /// How long a table's data is kept. `None` is for ever.
     pub fn retention_of(&self, table: TableId) -> Option<Duration> {
         self.rules(table).retention.or(self.retention).filter(|&period| period != Duration::MAX)

@@ -3,7 +3,9 @@
 use std::fmt;
 use std::time::Duration;
 
-use windlass_base::{ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, ShardId, TableId};
+use windlass_base::{
+    ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, TableId,
+};
 
 use crate::{NodeInfo, Position, Record, RowFilter, Token, TokenHash};
 
@@ -102,7 +104,7 @@ pub enum Change {
     Attach(Record),
     /// Sets how long a table's data is kept, or with `table: None` a database's. With `retention: None` a
     /// table follows its database, and a database keeps data for ever. So does `Duration::MAX`.
-    /// `now` is the requester's wall clock: what has expired by then stays so under a longer period.
+    /// `now` is a time that has passed: what has expired by then stays so under a longer period.
     SetRetention {
         database: DatabaseId,
         table: Option<TableId>,
@@ -128,6 +130,12 @@ pub enum Change {
         table: TableId,
         rows: RowFilter,
         nonce: u64,
+    },
+    /// Forgets a database's row deletions up to those of entry `through`. The requester must know that every
+    /// shard has carried them out.
+    RetireDeletes {
+        database: DatabaseId,
+        through: Sequence,
     },
     /// Adds a token whose name is not in use.
     CreateToken(Token),

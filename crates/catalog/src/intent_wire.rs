@@ -3,7 +3,7 @@
 //! A new kind of change gets a new tag, and [`Change::gated_by`] keeps it from being sent to a
 //! coordinator that might not know it.
 
-use crate::records::{DELETE_ROWS, DROP_FIELD, RENAME_FIELD, SET_RETENTION, SPLIT, TOKEN};
+use crate::records::{DELETE_ROWS, DROP_FIELD, RENAME_FIELD, RETIRE_DELETES, SET_RETENTION, SPLIT, TOKEN};
 use crate::{Blocker, Change, Gate, Intent, NodeInfo, RecordId, Refusal, wire_enum, wire_struct};
 
 wire_struct!(Intent { changes });
@@ -33,6 +33,7 @@ wire_enum!(Change {
     19 => DeleteRows { database, table, rows, nonce },
     20 => CreateToken(token),
     21 => RevokeToken { hash },
+    22 => RetireDeletes { database, through },
 });
 
 wire_enum!(Refusal {
@@ -59,6 +60,7 @@ impl Change {
             Self::DropField { .. } => Some(DROP_FIELD),
             Self::RenameField { .. } => Some(RENAME_FIELD),
             Self::DeleteRows { .. } => Some(DELETE_ROWS),
+            Self::RetireDeletes { .. } => Some(RETIRE_DELETES),
             Self::CreateToken(_) | Self::RevokeToken { .. } => Some(TOKEN),
             Self::Attach(record) if !record.skip_safe => Some(record.id),
             _ => None,

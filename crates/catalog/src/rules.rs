@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use windlass_base::{ColumnId, Sequence, TableId};
 
-/// The most row deletions that a table may have in force. One that a later deletion covers does not count.
+/// The most row deletions that a table may have in force. Those that are covered or retired do not count.
 pub const MAX_DELETES_PER_TABLE: usize = 1000;
 /// The same for all tables of a database together, since every checkpoint's root carries them.
 pub const MAX_DELETES_PER_DATABASE: usize = 20_000;
@@ -16,9 +16,8 @@ pub const MAX_DELETE_TAG_BYTES: usize = 4096;
 /// The rules of one table. Most tables have none.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TableRules {
-    /// The last entry that dropped or renamed one of its fields, deleted rows or lengthened its
-    /// own retention. Writes stamped before it
-    /// must be resolved again.
+    /// The last entry that dropped or renamed one of its fields, deleted rows, retired deletions or lengthened
+    /// its own retention. Writes stamped before it must be resolved again.
     pub invalidated: Sequence,
     /// Overrides its database's. `Duration::MAX` keeps data for ever.
     pub retention: Option<Duration>,

@@ -131,7 +131,9 @@ impl Cursor {
             Reply::Busy => Setback::Passing("its owner is running too many scans".into()),
             Reply::Gone => Setback::Passing("its owner no longer knows the scan".into()),
             Reply::Retry(reason) => Setback::Passing(reason),
-            Reply::Segments(_) => Setback::Final(Error::Failed("an owner gave the wrong reply".into())),
+            Reply::Segments(_) | Reply::Purged => {
+                Setback::Final(Error::Failed("an owner gave the wrong reply".into()))
+            }
             Reply::Dropped => Setback::Final(Error::Dropped),
             Reply::Failed(reason) => Setback::Final(Error::Failed(reason)),
         })

@@ -42,6 +42,13 @@ pub enum Request {
         shard: ShardId,
         epoch: Epoch,
     },
+    /// Asks the owner to carry out every row deletion up to `sequence`, and then reply [`Reply::Purged`]. Sent
+    /// only at the level of `RETIRE_DELETES`.
+    Purge {
+        shard: ShardId,
+        epoch: Epoch,
+        sequence: Sequence,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -91,6 +98,7 @@ pub enum Reply {
     /// The scan failed for good.
     Failed(String),
     Segments(Vec<SegmentInfo>),
+    Purged,
 }
 
 /// What operators are shown of one segment.
@@ -152,6 +160,12 @@ impl Request {
                 out.put_bytes(&help.segments);
                 help.scan.encode(&mut out);
             }
+            Self::Purge { shard, epoch, sequence } => {
+                out.put_u8(6);
+                out.put_varint(*shard);
+                out.put_varint(*epoch);
+                out.put_varint(*sequence);
+            }
             Self::Segments { shard, epoch } => {
                 out.put_u8(4);
                 out.put_varint(*shard);
@@ -186,6 +200,7 @@ impl Request {
                 segments: input.bytes()?.to_vec(),
                 scan: Scan::decode(input)?,
             }),
+            6 => Self::Purge { shard: input.varint()?, epoch: input.varint()?, sequence: input.varint()? },
             _ => return Err(DecodeError("unknown kind of scan request")),
         };
         input.finish().map(|()| request)
@@ -219,6 +234,7 @@ impl Reply {
                 out.put_u8(8);
                 out.put_str(reason);
             }
+            Self::Purged => out.put_u8(10),
             Self::Segments(segments) => {
                 out.put_u8(9);
                 out.put_list(segments, |out, segment| segment.encode(out));
@@ -244,6 +260,7 @@ impl Reply {
             7 => Self::Retry(input.str()?.to_owned()),
             8 => Self::Failed(input.str()?.to_owned()),
             9 => Self::Segments(input.list(SegmentInfo::decode)?),
+            10 => Self::Purged,
             _ => return Err(DecodeError("unknown kind of scan reply")),
         };
         input.finish().map(|()| reply)

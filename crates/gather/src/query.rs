@@ -170,22 +170,40 @@ impl Query {
 
     /// The segments of a database, by shard and oldest first. Fails if one of its shards is on the move.
     pub async fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentInfo>, Error> {
-        let State { catalog, reader, .. } = &*self.0;
-        let list = async |shard: &Shard| {
-            let address = catalog.member(shard.owner?)?.peer_address.as_str().into();
-            let request = Request::Segments { shard: shard.id, epoch: shard.epoch }.encode();
-            let reply = timeout(REPLY_PATIENCE, reader.network.call(&address, Service::Scan, request)).await;
-            match Reply::decode(&reply.ok()?.ok()?) {
-                Ok(Reply::Segments(segments)) => Some(segments),
-                _ => None,
-            }
-        };
         let mut segments = Vec::new();
-        for shard in catalog.database(database).ok_or(Error::Dropped)?.shards() {
-            let unavailable = || Error::Unavailable(format!("shard {} has no owner that answers", shard.id));
-            segments.extend(list(shard).await.ok_or_else(unavailable)?);
+        for shard in self.catalog().database(database).ok_or(Error::Dropped)?.shards() {
+            let request = Request::Segments { shard: shard.id, epoch: shard.epoch };
+            match timeout(REPLY_PATIENCE, self.ask_owner(shard, request)).await {
+                Ok(Some(Reply::Segments(listed))) => segments.extend(listed),
+                _ => return Err(Error::Unavailable(format!("shard {} has no owner that answers", shard.id))),
+            }
         }
         Ok(segments)
+    }
+
+    /// Has every shard of a database carry out all row deletions in [`Self::catalog`]. This has no time limit,
+    /// but gives up on an owner that departs.
+    pub async fn purge(&self, database: DatabaseId) -> Result<(), Error> {
+        let (sequence, log) = (self.catalog().sequence(), &self.0.reader.log);
+        let purge = async |shard: &Arc<Shard>| {
+            let mut catalogs = log.subscribe_topology();
+            let moved = catalogs.wait_for(|it| it.shard(shard.id).is_none_or(|now| now.epoch > shard.epoch));
+            let request = Request::Purge { shard: shard.id, epoch: shard.epoch, sequence };
+            let reply = tokio::select! {
+                biased;
+                reply = self.ask_owner(shard, request) => reply,
+                () = async { drop(moved.await) } => None,
+            };
+            let unavailable = || Error::Unavailable(format!("shard {} was not purged: {reply:?}", shard.id));
+            (reply == Some(Reply::Purged)).then_some(()).ok_or_else(unavailable)
+        };
+        let shards = self.catalog().database(database).ok_or(Error::Dropped)?.shards();
+        futures::future::try_join_all(shards.iter().map(purge).collect::<Vec<_>>()).await.map(drop)
+    }
+
+    async fn ask_owner(&self, shard: &Shard, request: Request) -> Option<Reply> {
+        let address = self.catalog().member(shard.owner?)?.peer_address.as_str().into();
+        Reply::decode(&self.0.reader.network.call(&address, Service::Scan, request.encode()).await.ok()?).ok()
     }
 
     /// Whether the tables that this query looked up were as new as in `tail`.

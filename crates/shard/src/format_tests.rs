@@ -221,3 +221,10 @@ fn a_damaged_scan_message_is_an_error_or_well_formed() {
         });
     }
 }
+
+#[test]
+fn purges_are_pinned() {
+    let request = Request::Purge { shard: ShardId(5), epoch: Epoch(70), sequence: Sequence(71) };
+    assert_eq!((&request.encode()[..], &Reply::Purged.encode()[..]), (&[6, 5, 70, 71][..], &[10][..]));
+    assert_eq!((Request::decode(&[6, 5, 70, 71]), Reply::decode(&[10])), (Ok(request), Ok(Reply::Purged)));
+}

@@ -16,7 +16,7 @@ use windlass_catalog::Catalog;
 use crate::layout::{Slot, WAL_ROOT, database_directory, parse_wal_key, wal_directory, wal_key};
 use crate::owner::Owner;
 use crate::wal::format::{self, Identity};
-use crate::{Error, sweep};
+use crate::{Error, retire, sweep};
 
 /// How often a node looks at its own WAL, at most. That costs no request unless there is work.
 const TRIM_EVERY: Duration = Duration::from_secs(2);
@@ -83,8 +83,9 @@ async fn is_released(
     Ok(!heirs.is_empty() || catalog.is_shard_dropped(shard))
 }
 
-/// While this node is the coordinator, cleans up after departures and drops.
+/// While this node is the coordinator, cleans up after departures, drops and row deletions.
 pub(crate) async fn patrol(owner: Arc<Owner>) {
+    owner.env.spawn(retire::run(owner.clone()));
     let mut emptied = HashSet::default();
     // The topology as of the last pass that left nothing, and when that was.
     let mut clean: Option<(Sequence, Instant)> = None;

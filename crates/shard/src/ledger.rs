@@ -6,6 +6,7 @@
 //! it: it is below its receiver's low-water mark, or its receiver has left the cluster.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use futures::FutureExt;
 use futures::future::Shared;
@@ -14,13 +15,20 @@ use windlass_base::{HashMap, Incarnation};
 use windlass_batch::{BatchId, Verdict};
 
 /// Gives a batch its verdict.
-pub(crate) type Judge = oneshot::Sender<Verdict>;
+pub(crate) struct Judge {
+    verdict: oneshot::Sender<Verdict>,
+    _cohort: Arc<()>,
+}
+
 /// A verdict to come. It fails if the node stops first.
 pub(crate) type Awaited = Shared<oneshot::Receiver<Verdict>>;
 
 #[derive(Default)]
 pub(crate) struct Ledger {
     receivers: HashMap<Incarnation, Account>,
+    /// Held by the judge of each batch that has been seen since [`Ledger::close_cohort`].
+    cohort: Arc<()>,
+    closed: Vec<Weak<()>>,
 }
 
 /// The batches of one receiver.
@@ -28,6 +36,7 @@ pub(crate) struct Ledger {
 pub(crate) struct Account {
     low_water: BatchId,
     verdicts: BTreeMap<BatchId, Awaited>,
+    cohort: Weak<()>,
 }
 
 /// Whether a batch has been seen before.
@@ -38,9 +47,23 @@ pub(crate) enum Sighting {
     Forgotten,
 }
 
+impl Judge {
+    pub fn send(self, verdict: Verdict) -> Result<(), Verdict> {
+        self.verdict.send(verdict)
+    }
+}
+
 impl Ledger {
+    /// Returns handles that are all dead once every batch seen so far has its verdict.
+    pub fn close_cohort(&mut self) -> Vec<Weak<()>> {
+        self.closed.push(Arc::downgrade(&std::mem::take(&mut self.cohort)));
+        self.closed.retain(|cohort| cohort.strong_count() > 0);
+        self.closed.clone()
+    }
+
     pub fn account(&mut self, receiver: Incarnation, low_water: BatchId) -> &mut Account {
         let account = self.receivers.entry(receiver).or_default();
+        account.cohort = Arc::downgrade(&self.cohort);
         account.low_water = account.low_water.max(low_water);
         while let Some(done) = account.verdicts.first_entry().filter(|first| *first.key() < low_water) {
             drop(done.remove());
@@ -63,6 +86,7 @@ impl Account {
             return Sighting::Again(verdict.clone());
         }
         let (judge, verdict) = oneshot::channel();
+        let judge = Judge { verdict: judge, _cohort: self.cohort.upgrade().expect("the ledger holds it") };
         Sighting::First(judge, self.verdicts.entry(id).or_insert(verdict.shared()).clone())
     }
 }

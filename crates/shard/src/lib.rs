@@ -35,6 +35,7 @@ mod meter;
 mod metrics;
 mod owner;
 mod reclaim;
+mod retire;
 mod scan;
 mod shards;
 mod sweep;

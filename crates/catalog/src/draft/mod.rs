@@ -165,6 +165,7 @@ impl<'a> Draft<'a> {
             Change::DeleteRows { database, table, ref rows, nonce } => {
                 self.delete_rows(database, table, rows, nonce)
             }
+            Change::RetireDeletes { database, through } => self.retire_deletes(database, through),
             Change::CreateToken(ref token) => self.create_token(token),
             Change::RevokeToken { ref hash } => self.revoke_token(hash),
         }

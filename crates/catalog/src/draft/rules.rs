@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use windlass_base::{ColumnId, ColumnKind, DatabaseId, TableId};
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, Sequence, TableId};
 
 use super::{Draft, Step, within};
 use crate::names::{check_column_name, check_length};
-use crate::records::{DeleteRows, DropField, RenameField, SetRetention};
+use crate::records::{DeleteRows, DropField, RenameField, RetireDeletes, SetRetention};
 use crate::{
     Column, Database, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE, MAX_TOKENS,
     Refusal, RowFilter, Scope, TableSchema, Token, TokenHash, check_database_name,
@@ -81,14 +81,24 @@ impl Draft<'_> {
         }
         let covered = earlier.iter().filter(|delete| rows.covers(&delete.rows)).count();
         let what = |place: String| {
-            format!("row deletions in force in {place}; one that covers earlier ones replaces them")
+            format!(
+                "row deletions in force in {place}; from feature level 32 they are retired once carried out, so \
+                 try again in a minute"
+            )
         };
         within(earlier.len() - covered + 1, MAX_DELETES_PER_TABLE, || {
             what(format!("table '{}'", schema.name))
         })?;
-        let all: usize = found.tables_with_rules().map(|(_, rules)| rules.deletes.len()).sum();
+        let all = found.delete_count();
         within(all - covered + 1, MAX_DELETES_PER_DATABASE, || what(format!("database '{}'", found.name)))?;
         self.write(Scope::Table(database, table), &DeleteRows { rows, nonce });
+        Ok(())
+    }
+
+    pub(super) fn retire_deletes(&mut self, database: DatabaseId, through: Sequence) -> Step {
+        if self.database(database)?.tables_deleted_from(through).next().is_some() {
+            self.write(Scope::Database(database), &RetireDeletes { through });
+        }
         Ok(())
     }
 

@@ -21,7 +21,7 @@ pub(crate) use self::level::{Raise, SetHold};
 pub(crate) use self::membership::{Depart, Drain, Forget, Join};
 pub(crate) use self::placement::{Assign, Child, Split};
 use self::rules::DatabaseRules;
-pub(crate) use self::rules::{DeleteRows, DropField, RenameField, SetRetention};
+pub(crate) use self::rules::{DeleteRows, DropField, RenameField, RetireDeletes, SetRetention};
 use self::snapshot::{ClusterState, DatabaseState, MemberEntry, RosterName};
 pub(crate) use self::tables::{AddColumns, CreateTable, DropTable};
 use crate::wire::Wire;
@@ -96,6 +96,8 @@ registry! {
     29 DELETE_ROWS     Event(DeleteRows)       "deleting rows";
     30 TOKEN           Setting                 "a scoped token";
     31 BLOCK_KEEPERS   Format                  "fetching checkpoint blocks from peers";
+    // Release 0.2.0 ends here.
+    32 RETIRE_DELETES  Event(RetireDeletes)    "retiring row deletions that have been carried out";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

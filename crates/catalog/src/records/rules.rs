@@ -119,6 +119,27 @@ impl Event for DeleteRows {
     }
 }
 
+/// Forgets the row deletions of the database of its scope, up to and including those of entry `through`. No
+/// stored row is subject to them any more. It invalidates their tables, so that a scan can tell.
+#[derive(Debug)]
+pub(crate) struct RetireDeletes {
+    pub through: Sequence,
+}
+
+wire_struct!(RetireDeletes { through });
+
+impl Event for RetireDeletes {
+    fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
+        let Scope::Database(database) = scope else { return Err(WRONG_SCOPE) };
+        let tables: Vec<_> = catalog.database_mut(database)?.tables_deleted_from(self.through).collect();
+        tables.into_iter().try_for_each(|table| {
+            invalidate(catalog, Scope::Table(database, table), |rules, _| {
+                rules.deletes.retain(|delete| delete.sequence > self.through);
+            })
+        })
+    }
+}
+
 /// In a checkpoint's root: the rules of the database of its scope. Written only if it has any.
 #[derive(Debug)]
 pub(crate) struct DatabaseRules {

@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use windlass_base::{ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, ShardId, TableId};
+use windlass_base::{
+    ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, TableId,
+};
 use windlass_catalog::{
     Blocker, Change, Gate, Grant, NodeInfo, Note, Position, Record, RecordId, Refusal, RowFilter, Scope,
     Token,
@@ -22,7 +24,7 @@ pub struct History {
 
 /// Oldest first.
 pub fn histories() -> Vec<History> {
-    vec![release_0_1_0(), release_0_2_0()]
+    vec![release_0_1_0(), release_0_2_0(), release_0_3_0()]
 }
 
 /// A skip-safe record of a type that no release will know. An empty body deletes.
@@ -158,4 +160,24 @@ fn release_0_2_0() -> History {
     ];
     changes.iter().for_each(|change| model.commit(change.clone()).unwrap());
     History { release: "0.2.0", level: new, model, changes, refusals: vec![Refusal::Exists("e".into())] }
+}
+
+fn release_0_3_0() -> History {
+    let (level, database) = (Level(32), DatabaseId(1));
+    let mut model = Model::new(level, &[("a", level)]);
+    let delete = |table, time| {
+        let rows = RowFilter { first: time, last: time, tags: Vec::new() };
+        Change::DeleteRows { database, table: TableId(table), rows, nonce: 1 }
+    };
+    let changes = vec![
+        ensure("wind", "turbine", &[("kw", ColumnKind::Float)]),
+        ensure("wind", "mast", &[("height", ColumnKind::Float)]),
+        delete(1, 1),
+        delete(2, 1),
+        delete(1, 2),
+        Change::RetireDeletes { database, through: Sequence(model.catalog.sequence().0 + 4) },
+    ];
+    changes.iter().for_each(|change| model.commit(change.clone()).unwrap());
+    assert_eq!(model.catalog.database(database).unwrap().delete_count(), 1);
+    History { release: "0.3.0", level, model, changes, refusals: Vec::new() }
 }

@@ -110,6 +110,7 @@ async fn random_change(env: &Env, log: &Log) -> Change {
             Change::CreateToken(Token { name: name("token", 3), hash, grants, created_at: 0 })
         }
         34 => Change::RevokeToken { hash },
+        38 => Change::RetireDeletes { database, through: windlass_base::Sequence(pick(100) as u64) },
         _ => ensure(),
     }
 }

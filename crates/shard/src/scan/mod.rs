@@ -16,7 +16,6 @@ use windlass_gather::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, 
 
 use self::admission::Seats;
 use crate::owner::Owner;
-use crate::tenure::Pin;
 
 const MAX_CURSORS: usize = 512;
 /// A cursor that has not been asked for a page for this long is closed. A join may leave one side unread
@@ -27,7 +26,7 @@ const PIN_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct Scans {
     cursors: Mutex<HashMap<CursorId, Arc<Cursor>>>,
-    pins: Mutex<HashMap<PinKey, (Pin, Instant)>>,
+    pins: Mutex<HashMap<PinKey, (run::Pinned, Instant)>>,
     /// For large scans that go at their reader's pace, and for those that merge first and go at their own.
     /// They are apart so that stalled exports cannot keep dashboards out.
     paging: Seats,
@@ -126,6 +125,9 @@ pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
             let listed = run::serving(owner, (shard, epoch)).await.map(|tenure| tenure.segment_infos());
             Err(listed.map_or_else(|reply| reply, Reply::Segments))
         }
+        Ok(Request::Purge { shard, epoch, sequence }) => Err(run::purge(owner, (shard, epoch), sequence)
+            .await
+            .map_or_else(|reply| reply, |()| Reply::Purged)),
         Err(error) => Err(Reply::Failed(error.to_string())),
     };
     match started {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{DatabaseId, Epoch, Sequence, ShardId};
+use windlass_base::{DatabaseId, Epoch, Sequence, ShardId, TableId};
 use windlass_catalog::Catalog;
 use windlass_gather::message::{Help, Open, Page, QueryId, Reply};
 use windlass_scan::{Frame, Scan, TimeRange};
@@ -16,10 +16,10 @@ use super::admission::Seat;
 use super::{Outlet, share};
 use crate::cache::StoredSegment;
 use crate::erase::erasures;
-use crate::flush;
 use crate::manifest::Listing;
 use crate::owner::Owner;
 use crate::tenure::{Phase, Pin, Tenure};
+use crate::{flush, retire};
 
 /// How long a scan waits for a takeover, which a damaged WAL object holds up for good, or for a flush.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -34,6 +34,13 @@ pub(super) struct Run {
     pub hashes: RangeInclusive<u64>,
     pub segments: Vec<Arc<StoredSegment>>,
     pub memtables: Vec<Snapshot>,
+}
+
+/// A snapshot, and a catalog sequence such that it has been purged of all deletions that were retired by then.
+#[derive(Clone)]
+pub(super) struct Pinned {
+    pin: Pin,
+    purged_at: Sequence,
 }
 
 pub(super) struct Running {
@@ -62,9 +69,11 @@ struct Pager<'a> {
 pub(super) async fn open(owner: &Arc<Owner>, open: Open, outlet: &Outlet) -> Result<(), Reply> {
     catch_up(owner, open.sequence).await?;
     let kept = owner.scans.pins.lock().get(&super::pin_key(&open)).map(|(pin, _)| pin.clone());
-    let pin = match kept {
+    let pin = match kept.filter(|kept| kept.suits(&owner.log.current(), open.scan.table)) {
         Some(pin) => pin,
-        None => keep(owner, &open, serving(owner, (open.shard, open.epoch)).await?.pin()),
+        None => {
+            keep(owner, &open, Pinned::of(owner, &open, &*serving(owner, (open.shard, open.epoch)).await?))
+        }
     };
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
     run.learn_time(owner).await?;
@@ -105,6 +114,10 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, outlet: &Outlet) -> Res
 pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(), Reply> {
     let _turn = owner.scans.helping.try_lock().map_err(|_| Reply::Busy)?;
     let catalog = catch_up(owner, help.sequence).await?;
+    if invalidated(&catalog, help.database, help.scan.table) > help.sequence {
+        // The segments may need a deletion that this catalog has retired.
+        return Err(Reply::Busy);
+    }
     let Help { database, hashes, scan, .. } = help;
     scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
     let listings = Listing::decode_all(&help.segments).map_err(|error| Reply::Failed(error.to_string()))?;
@@ -124,6 +137,19 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
     Pager { outlet, run: owner.env.random(), stamp: Sequence(0) }.finish(running.next().await?, running).await
 }
 
+pub(super) async fn purge(owner: &Arc<Owner>, id: (ShardId, Epoch), sequence: Sequence) -> Result<(), Reply> {
+    catch_up(owner, sequence).await?;
+    match retire::purge(owner, &serving(owner, id).await?).await {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(Reply::Moved(owner.log.current().sequence())),
+        Err(error) => Err(Reply::Retry(error.to_string())),
+    }
+}
+
+fn invalidated(catalog: &Catalog, database: DatabaseId, table: TableId) -> Sequence {
+    catalog.database(database).map_or(Sequence(0), |database| database.rules(table).invalidated)
+}
+
 async fn catch_up(owner: &Owner, sequence: Sequence) -> Result<Arc<Catalog>, Reply> {
     owner.log.catch_up(sequence).await.map_err(|error| Reply::Retry(error.to_string()))
 }
@@ -141,30 +167,52 @@ pub(super) async fn serving(owner: &Arc<Owner>, id: (ShardId, Epoch)) -> Result<
 }
 
 /// A snapshot of segments only. What reaches a memtable after this flush began is newer than the query.
-async fn flushed(owner: &Arc<Owner>, open: &Open) -> Result<Pin, Reply> {
+async fn flushed(owner: &Arc<Owner>, open: &Open) -> Result<Pinned, Reply> {
     let tenure = serving(owner, (open.shard, open.epoch)).await?;
     match timeout(PATIENCE, flush::spawn(owner, &tenure)).await {
-        Ok(Ok(Ok(()))) => Ok(Pin { memtables: Vec::new(), ..tenure.pin() }),
+        Ok(Ok(Ok(()))) => {
+            let mut pinned = Pinned::of(owner, open, &tenure);
+            pinned.pin.memtables.clear();
+            Ok(pinned)
+        }
         _ => Err(Reply::Retry("it could not be flushed for a shared scan".into())),
     }
 }
 
 /// Keeps a snapshot for the query's next scan, if it may have to plan again.
-fn keep(owner: &Owner, open: &Open, pin: Pin) -> Pin {
-    if pin.stamp > open.keep_above {
+fn keep(owner: &Owner, open: &Open, pin: Pinned) -> Pinned {
+    if pin.pin.stamp > open.keep_above {
         owner.scans.pins.lock().insert(super::pin_key(open), (pin.clone(), Instant::now()));
     }
     pin
 }
 
+impl Pinned {
+    fn of(owner: &Owner, open: &Open, tenure: &Tenure) -> Self {
+        // A tenure that has ended was left out of later purges, but it lasted when the query began.
+        let catalog = owner.log.current();
+        let purged_at =
+            if owner.holds_in(&catalog, tenure.id()) { catalog.sequence() } else { open.sequence };
+        Self { pin: tenure.pin(), purged_at }
+    }
+
+    /// Whether `catalog` is sure to have every deletion that the snapshot needs.
+    fn suits(&self, catalog: &Catalog, table: TableId) -> bool {
+        invalidated(catalog, self.pin.shard.database, table) <= self.purged_at
+    }
+}
+
 impl Run {
     /// Also returns the catalog that the asker must have planned with. That includes the table's last drop
     /// of a field, which would otherwise read as a column of NULLs.
-    fn of(owner: &Owner, scan: &Scan, pin: Pin) -> Result<(Self, Sequence), Reply> {
-        let Pin { shard, segments, memtables, stamp } = pin;
+    fn of(owner: &Owner, scan: &Scan, pinned: Pinned) -> Result<(Self, Sequence), Reply> {
         scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
         // Asked after pinning: a flush or compaction that left out the table's rows knew of its drop.
         let catalog = owner.log.current();
+        if !pinned.suits(&catalog, scan.table) {
+            return Err(Reply::Retry("rows were erased from the table as the scan began".into()));
+        }
+        let Pin { shard, segments, memtables, stamp } = pinned.pin;
         if catalog.is_table_dropped(shard.database, scan.table) {
             return Err(Reply::Dropped);
         }
@@ -173,8 +221,7 @@ impl Run {
         let relevant =
             |segment: &&Arc<StoredSegment>| segment.listing.summary.may_hold(scan.table, scan.time);
         let segments = segments.iter().filter(relevant).cloned().collect();
-        let rules = catalog.database(shard.database).map(|database| database.rules(scan.table));
-        let stamp = rules.map_or(stamp, |rules| stamp.max(rules.invalidated));
+        let stamp = stamp.max(invalidated(&catalog, shard.database, scan.table));
         Ok((
             Self { scan: scan.clone(), catalog, database: shard.database, hashes, segments, memtables },
             stamp,

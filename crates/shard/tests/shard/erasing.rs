@@ -162,3 +162,40 @@ async fn once_a_drop_is_announced_no_owner_logs_the_old_ids() {
     cluster.reader().announce(table.database, table.id).await.unwrap();
     assert_eq!(cluster.send(&a, &stale).await.unwrap(), Verdict::Refused(Cause::Stale));
 }
+
+fn deletes_in_force(cluster: &Cluster, table: Table) -> usize {
+    cluster.client.log.current().database(table.database).unwrap().delete_count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn routine_deletes_never_meet_the_limit_and_their_rows_stay_gone() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    for device in 0..1500 {
+        cluster.write(table, &[(device, 1, 1), (9999, 1, 1)]).await;
+        cluster.commit(delete_device(table, device)).await;
+        settle().await;
+    }
+    pass(400).await;
+    assert_eq!(deletes_in_force(&cluster, table), 0);
+    cluster.kill(&a).await;
+    cluster.hand(table, &b).await;
+    assert_eq!(cluster.read(table).await, [(9999, 1, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_is_not_retired_while_an_earlier_write_is_on_its_way() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    a.link.hold("put wal/");
+    let verdict = cluster.send(&a, &cluster.batch(table, &cluster.shard(table), &[(1, 1, 1)]));
+    settle().await;
+    cluster.commit(delete_device(table, 1)).await;
+    pass(400).await;
+    a.link.release("put wal/");
+    verdict.await.unwrap();
+    pass(400).await;
+    assert_eq!((deletes_in_force(&cluster, table), cluster.read(table).await), (0, vec![]));
+}

@@ -1,0 +1,70 @@
+//! Retiring row deletions once no stored row is subject to them, so that a table can have any number in time.
+//!
+//! The coordinator takes a catalog, has every shard of a database *purged* of all deletions in it, and then
+//! commits their retirement. Shards that move or split after their purge start from the purged manifest.
+//! Two nodes that do this at once do no harm.
+//!
+//! A snapshot from before a purge must not be scanned under a catalog from after the retirement, which would
+//! show the deleted rows. A retirement invalidates its tables, and `scan` goes by that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use windlass_base::{DatabaseId, HashSet};
+use windlass_catalog::records::RETIRE_DELETES;
+use windlass_catalog::{Change, Database, MAX_DELETES_PER_TABLE};
+
+use crate::owner::Owner;
+use crate::tenure::Tenure;
+use crate::{Error, flush, reclaim};
+
+/// A database with this many deletions is seen to at the next look, and any other once in this many looks.
+const URGENT_DELETES: usize = MAX_DELETES_PER_TABLE / 4;
+const LOOKS_PER_ROUND: u32 = 16;
+/// How long the owners may take. Their work is not lost if this runs out.
+const PATIENCE: Duration = Duration::from_secs(300);
+const VERDICT_POLL: Duration = Duration::from_millis(20);
+
+/// Retires deletions while this node is the coordinator.
+pub(crate) async fn run(owner: Arc<Owner>) {
+    for look in (1..=LOOKS_PER_ROUND).cycle() {
+        sleep(owner.env.jitter(owner.config.flush_interval / 4)).await;
+        let catalog = owner.log.current();
+        if catalog.coordinator() != Some(owner.me) || catalog.level() < RETIRE_DELETES.level() {
+            continue;
+        }
+        let enough = if look == LOOKS_PER_ROUND { 1 } else { URGENT_DELETES };
+        let is_due = |database: &&Arc<Database>| database.delete_count() >= enough;
+        for database in catalog.databases().filter(is_due).map(|it| it.id).collect::<Vec<_>>() {
+            let outcome = timeout(PATIENCE, retire(&owner, database)).await;
+            if let Err(error) = outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                tracing::warn!(%database, %error, "row deletions cannot be retired yet");
+            }
+        }
+    }
+}
+
+async fn retire(owner: &Owner, database: DatabaseId) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+    let query = owner.reader.begin().await?;
+    query.purge(database).await?;
+    owner.log.commit(Change::RetireDeletes { database, through: query.catalog().sequence() }).await?;
+    Ok(())
+}
+
+/// Leaves a serving tenure with no row that a deletion in this node's catalog applies to, in its memory, its WAL
+/// or its segments. Returns false if the tenure ended first.
+pub(crate) async fn purge(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bool, Error> {
+    // A batch that was admitted before a deletion can reach the memtable long after it.
+    let admitted = owner.ledger.lock().close_cohort();
+    while admitted.iter().any(|cohort| cohort.strong_count() > 0) {
+        sleep(VERDICT_POLL).await;
+    }
+    let (owner, purged) = (owner.clone(), tenure.clone());
+    let rewrite = tenure.env.spawn(async move {
+        let flushed = flush::spawn(&owner, &purged).await == Ok(Ok(()));
+        reclaim::reclaim(&owner, &purged, &mut HashSet::default()).await?;
+        Ok(flushed && !purged.has_ended())
+    });
+    rewrite.await.unwrap_or(Ok(false))
+}
