@@ -1,7 +1,6 @@
 //! The `windlass` command.
 
 mod admin;
-mod allocator;
 mod catalog;
 mod client;
 mod columns;
@@ -16,6 +15,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use windlass_store::{BackupArgs, Copied};
+
+#[global_allocator]
+static ALLOCATOR: windlass_quota::Allocator = windlass_quota::Allocator;
 
 /// A clustered time-series database that is upgraded one node at a time
 #[derive(Parser)]

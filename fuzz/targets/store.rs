@@ -63,7 +63,7 @@ fn serve(request: Request) {
         }
         Request::Group(_, ToGroup::Execute(Operation::Write(proposal))) => {
             state::State::default().apply(
-                raft::LogId { index: 9, ..raft::ORIGIN },
+                raft::LogId { index: 1, ..raft::ORIGIN },
                 Some(&proposal),
                 &mut Vec::new(),
             );

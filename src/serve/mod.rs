@@ -23,7 +23,6 @@ use windlass_store::tls_configs;
 
 pub use self::args::Args;
 use self::identity::Identity;
-use crate::allocator;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const PEER_PORT_OFFSET: u16 = 400;
@@ -85,7 +84,7 @@ async fn serve(args: Args) -> Result<()> {
     let mut limits = Limits::with_memory(memory.queries);
     limits.time = args.tuning.query_timeout.unwrap_or(limits.time);
     let memory_limit =
-        MemoryLimit { bytes: args.memory.as_u64() as usize, release_freed: allocator::release_freed };
+        MemoryLimit { bytes: args.memory.as_u64() as usize, release_freed: windlass_quota::release_freed };
     let config =
         Config { tokens, version: VERSION.into(), request_memory_bytes: memory.requests, memory_limit };
     let server = Server::new(&env, node.clone(), Engine::new(&env, limits), config);

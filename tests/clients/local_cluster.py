@@ -84,13 +84,13 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def started(*serve_flags: str) -> Iterator[Cluster]:
+def started(*serve_flags: str, nodes: int = 3) -> Iterator[Cluster]:
     """Starts $WINDLASS_BINARY on $WINDLASS_TEST_PORT, or else on ports that are free."""
     for _ in range(START_ATTEMPTS):
         port = os.environ.get("WINDLASS_TEST_PORT") or random.randrange(20_000, 31_000)
         with tempfile.TemporaryDirectory() as folder:
-            flags = ["--dir", folder, "--port", str(port), "--", *serve_flags]
-            command = [os.environ["WINDLASS_BINARY"], "up", *flags]
+            flags = ["--dir", folder, "--port", str(port), "--nodes", str(nodes)]
+            command = [os.environ["WINDLASS_BINARY"], "up", *flags, "--", *serve_flags]
             with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
                 try:
                     if any(line.startswith("ready") for line in up.stdout or []):

@@ -86,7 +86,8 @@ impl FlightService for Flight {
             return Ok(Response::new(rows(batch.schema(), stream::iter([Ok(batch)]))));
         }
         let answer = QueryTicket::decode(&ticket)?.run(self, &headers).await?;
-        Ok(Response::new(rows(labelled(&answer), answer.batches.map_err(status))))
+        let messages = answer.memory.clone().stream(rows(labelled(&answer), answer.batches.map_err(status)));
+        Ok(Response::new(messages.map(|message| message.map_err(|error| status(error.into()))?).boxed()))
     }
 
     /// A query's schema is left out, which the protocol allows. Giving it would mean planning twice, and

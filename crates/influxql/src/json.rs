@@ -78,10 +78,11 @@ impl Results {
     /// Adds rows that are sorted by series, and whose first `1 + tags` columns name it.
     pub async fn add(&mut self, env: &Env, mut answer: Answer, tags: usize) -> Result<()> {
         while let Some(batch) = answer.batches.try_next().await? {
-            let (mut results, written);
-            results = take(self);
-            (written, *self) = env.compute(move || (results.write(&batch, 1 + tags), results)).await;
-            written?;
+            let (mut results, memory) = (take(self), answer.memory.clone());
+            let written;
+            (written, *self) =
+                env.compute(move || (memory.run(|| results.write(&batch, 1 + tags)), results)).await;
+            written??;
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ use windlass_scan::{Datum, Frame, Output, Scan};
 use windlass_sql::{Body, Engine, Format, Frames, Limits, Request, Result, Route, SegmentInfo, Source, View};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: windlass_quota::Allocator = windlass_quota::Allocator;
 
 const ROUNDS: usize = 7;
 const QUERIES_A_ROUND: usize = 300;

@@ -9,6 +9,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{ColumnKind, Env};
 use windlass_catalog::TableSchema;
+use windlass_quota::Quota;
 
 use crate::table::data_type;
 use crate::{Encoder, Format, Result};
@@ -26,6 +27,8 @@ pub struct Answer {
     pub schema: SchemaRef,
     /// The rows are complete only if this ends without an error.
     pub batches: BoxStream<'static, Result<RecordBatch>>,
+    /// What encoding the rows is charged to, so that a result that nobody reads is counted too.
+    pub memory: Quota,
     pub(crate) tables: Vec<Arc<TableSchema>>,
     pub(crate) env: Env,
 }
@@ -40,19 +43,20 @@ pub enum Body {
 impl Answer {
     /// Encodes the rows. An error that comes early, as nearly all do, is returned here.
     pub async fn encode(self, format: Format) -> Result<Body> {
-        let start = (Some(Encoder::new(format, self.schema)?), self.batches, self.env);
-        let mut chunks = Box::pin(stream::try_unfold(start, async |(encoder, mut batches, env)| {
+        let start = (Some(Encoder::new(format, self.schema)?), self.batches, self.env, self.memory.clone());
+        let mut chunks = Box::pin(stream::try_unfold(start, async |(encoder, mut batches, env, memory)| {
             let Some(mut encoder) = encoder else { return Ok(None) };
             let (encoder, chunk) = match batches.try_next().await? {
-                None => (None, encoder.finish()),
+                None => (None, memory.run(|| encoder.finish())),
                 Some(batch) => {
                     let is_small = batch.num_rows() * batch.num_columns() <= INLINE_VALUES;
-                    let encode = move || (encoder.push(&batch), encoder);
+                    let memory = memory.clone();
+                    let encode = move || (memory.run(|| encoder.push(&batch)), encoder);
                     let (chunk, encoder) = if is_small { encode() } else { env.compute(encode).await };
                     (Some(encoder), chunk)
                 }
             };
-            Result::<_>::Ok(Some((chunk?, (encoder, batches, env))))
+            Result::<_>::Ok(Some((chunk??, (encoder, batches, env, memory))))
         }));
         let mut head = Vec::new();
         while let Some(chunk) = chunks.try_next().await? {
@@ -62,7 +66,7 @@ impl Answer {
                     all.try_filter(|chunk| std::future::ready(!chunk.is_empty())).boxed(),
                 ));
             }
-            head.extend_from_slice(&chunk);
+            self.memory.run(|| head.extend_from_slice(&chunk))?;
         }
         Ok(Body::Whole(head.into()))
     }

@@ -7,10 +7,12 @@ use futures::{StreamExt, TryStreamExt};
 use windlass_base::DatabaseId;
 use windlass_catalog::{Catalog, TableSchema};
 use windlass_gather::{Query, Reader};
+use windlass_quota::{outside, stream_outside};
 use windlass_scan::Scan;
 
 use crate::{Answer, Attempt, Error, Frames, Result, SegmentInfo, Source, View};
 
+/// It works outside the query's quota, because it fills caches and uses connections that outlive the query.
 struct ClusterView {
     query: Query,
     database: DatabaseId,
@@ -40,23 +42,23 @@ impl View for ClusterView {
     }
 
     async fn table_names(&self) -> Result<Vec<Arc<str>>> {
-        let tables = self.query.tables(self.database).await?;
+        let tables = outside(self.query.tables(self.database)).await?;
         Ok(tables.iter().map(|(name, _)| name.clone()).collect())
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<TableSchema>>> {
-        Ok(self.query.table(self.database, name).await?)
+        Ok(outside(self.query.table(self.database, name)).await?)
     }
 
     async fn scan(&self, scan: &Scan) -> Result<Option<Frames>> {
-        match self.query.scan(self.database, scan.clone()).await {
+        match outside(self.query.scan(self.database, scan.clone())).await {
             Err(windlass_gather::Error::Replan) => Ok(None),
-            frames => Ok(Some(frames?.err_into().boxed())),
+            frames => Ok(Some(stream_outside(frames?).err_into().boxed())),
         }
     }
 
     async fn segments(&self) -> Result<Vec<SegmentInfo>> {
-        Ok(self.query.segments(self.database).await?)
+        Ok(outside(self.query.segments(self.database)).await?)
     }
 }
 

@@ -4,12 +4,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::SessionState;
-use datafusion::execution::memory_pool::MemoryPool;
 use tokio::time::{Instant, timeout_at};
+use windlass_base::Env;
 use windlass_base::metrics::Counter;
-use windlass_base::{Budget, Env};
 
-use crate::limits::QueryMemory;
 use crate::parse::{Parsed, Tokens};
 use crate::pool::Pool;
 use crate::push::Constants;
@@ -53,7 +51,7 @@ pub(crate) struct Shared {
     pub direct_queries: Counter,
     pub general_queries: Counter,
     limits: Limits,
-    memory: Budget,
+    memory: windlass_quota::Pool,
 }
 
 impl Shared {
@@ -72,7 +70,7 @@ impl Engine {
             direct_queries: env.metrics().counter("sql_direct_queries", "SQL queries that were one scan"),
             general_queries: env.metrics().counter("sql_general_queries", "SQL queries that needed a plan"),
             limits,
-            memory: Budget::new(limits.memory_bytes),
+            memory: windlass_quota::Pool::new(limits.memory_bytes),
         };
         Self { shared: Arc::new(shared), route: Route::Best }
     }
@@ -90,13 +88,13 @@ impl Engine {
     /// Starts a query. It sees every write that was acknowledged, on any node, before this call.
     pub async fn query(&self, source: &dyn Source, request: Request) -> Result<Answer> {
         let admitted = self.admit(request)?;
-        let (Admitted { request, deadline, .. }, pool) = (&*admitted, &self.shared.pool);
+        let (Admitted { request, deadline, memory, .. }, pool) = (&*admitted, &self.shared.pool);
         let start =
             |parsed: Arc<Parsed>, view| Query { parsed, session: self.session(&admitted, view) }.run();
         let work = async {
             let Some(parsed) = parse_if_small(request)? else {
                 let session = self.session(&admitted, source.open(&request.database).await?);
-                return pool.run(Box::pin(async { large(session, true)?.0.run().await })).await;
+                return pool.run(memory, Box::pin(async { large(session, true)?.0.run().await })).await;
             };
             // System tables look at the view while their rows are read, which is too late to try again.
             if parsed.may_read_system_tables() {
@@ -117,7 +115,7 @@ impl Engine {
                 let (query, parameters) = large(session, has_params)?;
                 Ok(Description { schema: query.schema().await?, parameters })
             };
-            self.shared.pool.run(Box::pin(describe)).await
+            self.shared.pool.run(&admitted.memory, Box::pin(describe)).await
         };
         timeout_at(admitted.deadline, work).await.map_err(|_| self.shared.late())?
     }
@@ -125,7 +123,7 @@ impl Engine {
     fn admit(&self, request: Request) -> Result<Arc<Admitted>> {
         let Shared { env, running, memory, limits, .. } = &*self.shared;
         let (request, now, deadline) = (Arc::new(request), env.wall_nanos(), Instant::now() + limits.time);
-        let memory: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(memory, limits.query_memory_bytes));
+        let memory = memory.quota(limits.query_memory_bytes);
         let _ticket =
             running.admit(Entry { request: request.clone(), started: now, memory: memory.clone() })?;
         Ok(Arc::new(Admitted { request, constants: Constants { now }, memory, deadline, _ticket }))

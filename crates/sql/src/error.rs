@@ -2,6 +2,7 @@
 
 use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
+use windlass_quota::Exceeded;
 
 /// A failed query. No variant leaves anything behind: queries only read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -51,6 +52,21 @@ impl From<DataFusionError> for Error {
             // DataFusion calls many mistakes in a query "internal", such as a function given the wrong
             // types. Resending those cannot help, which is what 400 says.
             root => Self::Invalid(root.strip_backtrace()),
+        }
+    }
+}
+
+impl From<Exceeded> for Error {
+    fn from(exceeded: Exceeded) -> Self {
+        const ADVICE: &str = "narrow the time range, select fewer columns, or add a LIMIT";
+        match exceeded {
+            Exceeded::Quota(bytes) => Self::Invalid(format!(
+                "the query needs more than its {} MiB of memory: {ADVICE}",
+                bytes >> 20
+            )),
+            Exceeded::Pool => {
+                Self::Unavailable("other queries are using all of this node's query memory".into())
+            }
         }
     }
 }

@@ -18,7 +18,7 @@ use datafusion::physical_plan::{
 use futures::stream::BoxStream;
 
 pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
-type Run = dyn Fn(Vec<SendableRecordBatchStream>, Arc<TaskContext>) -> Batches + Send + Sync;
+type Run = dyn Fn(Vec<SendableRecordBatchStream>) -> Batches + Send + Sync;
 
 #[derive(Clone)]
 pub(crate) struct Operator {
@@ -37,7 +37,7 @@ impl Operator {
         detail: Arc<dyn fmt::Display + Send + Sync>,
         schema: SchemaRef,
         inputs: Vec<Arc<dyn ExecutionPlan>>,
-        run: impl Fn(Vec<SendableRecordBatchStream>, Arc<TaskContext>) -> Batches + Send + Sync + 'static,
+        run: impl Fn(Vec<SendableRecordBatchStream>) -> Batches + Send + Sync + 'static,
     ) -> Arc<dyn ExecutionPlan> {
         let properties = PlanProperties::new(
             EquivalenceProperties::new(schema),
@@ -95,6 +95,6 @@ impl ExecutionPlan for Operator {
     fn execute(&self, _partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let inputs = self.inputs.iter().map(|input| execute_stream(input.clone(), context.clone()));
         let inputs = inputs.collect::<Result<_>>()?;
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(inputs, context))))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(inputs))))
     }
 }

@@ -54,7 +54,8 @@ impl Query {
         for _ in 0..MAX_PLANS {
             let Some(direct) = self.bind().await? else {
                 engine.general_queries.inc();
-                return engine.pool.run(Box::pin(self.run_general())).await;
+                let memory = self.session.admitted.memory.clone();
+                return engine.pool.run(&memory, Box::pin(self.run_general())).await;
             };
             if let Some(frames) = self.session.view.scan(&direct.fetch.scan).await? {
                 engine.direct_queries.inc();
@@ -87,7 +88,8 @@ impl Query {
         let (schemas, head, session) = (direct.schemas(), stream::iter(head), self.session.clone());
         let (schema, tables) = (schemas.0.clone(), vec![direct.fetch.table.clone()]);
         let batches = if is_small {
-            let batches: Vec<_> = direct.run(schemas, head.boxed(), session).try_collect().await?;
+            let batches = direct.run(schemas, head.boxed(), session).try_collect();
+            let batches: Vec<_> = self.session.admitted.memory.future(batches).await??;
             stream::iter(batches).map(Ok).boxed()
         } else {
             self.on_pool(direct.run(schemas, head.chain(frames).boxed(), session))
@@ -130,10 +132,11 @@ impl Query {
         let batches = batches.inspect(move |_| {
             let _running = &session;
         });
-        engine.pool.stream(batches.boxed(), admitted.deadline, engine.late())
+        engine.pool.stream(&admitted.memory, batches.boxed(), admitted.deadline, engine.late())
     }
 
     fn answer(&self, schema: SchemaRef, batches: Batches, tables: Vec<Arc<TableSchema>>) -> Answer {
-        Answer { schema, batches, tables, env: self.session.engine.env.clone() }
+        let Session { engine, admitted, .. } = &*self.session;
+        Answer { schema, batches, tables, memory: admitted.memory.clone(), env: engine.env.clone() }
     }
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::execution::memory_pool::MemoryPool;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use windlass_base::Env;
 use windlass_base::metrics::{Gauge, Histogram};
+use windlass_quota::Quota;
 
 use crate::{Error, Request, Result};
 
@@ -16,7 +16,7 @@ pub(crate) struct Entry {
     pub request: Arc<Request>,
     /// By the wall clock, in nanoseconds.
     pub started: i64,
-    pub memory: Arc<dyn MemoryPool>,
+    pub memory: Quota,
 }
 
 pub(crate) struct Running {

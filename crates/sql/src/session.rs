@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::execution::memory_pool::MemoryPool;
 use tokio::time::Instant;
+use windlass_quota::Quota;
 use windlass_scan::Scan;
 
 use crate::engine::Shared;
@@ -15,7 +15,7 @@ use crate::{Error, Frames, Request, Result, Route, View};
 pub(crate) struct Admitted {
     pub request: Arc<Request>,
     pub constants: Constants,
-    pub memory: Arc<dyn MemoryPool>,
+    pub memory: Quota,
     pub deadline: Instant,
     pub _ticket: Ticket,
 }

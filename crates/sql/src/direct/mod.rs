@@ -18,7 +18,6 @@ use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{SortColumn, SortOptions, concat_batches, lexsort_to_indices, take_record_batch};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 pub(crate) use bind::{Simple, bind};
-use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use windlass_scan::Output;
 
@@ -64,10 +63,10 @@ impl Direct {
     pub fn run(self, (shown, all): (SchemaRef, SchemaRef), frames: Frames, session: Arc<Session>) -> Batches {
         let Self { fetch, order, skip, limit, .. } = self;
         let sorted = matches!(fetch.scan.output, Output::Top(_)) && fetch.ties_after.is_none();
-        let mut rows = fetch.batches(frames, all.clone(), session.clone());
+        let mut rows = fetch.batches(frames, all.clone(), session);
         if !order.is_empty() && !sorted {
             let keep = limit.map(|limit| limit.saturating_add(skip));
-            rows = stream::once(sort(rows, all.clone(), order, keep, session)).try_flatten().boxed();
+            rows = stream::once(sort(rows, all.clone(), order, keep)).try_flatten().boxed();
         }
         if shown.fields().len() < all.fields().len() {
             let columns: Vec<usize> = (0..shown.fields().len()).collect();
@@ -85,7 +84,6 @@ async fn sort(
     schema: SchemaRef,
     order: Vec<(usize, SortOptions)>,
     keep: Option<usize>,
-    session: Arc<Session>,
 ) -> Result<Batches> {
     let rank = |held: &mut Vec<RecordBatch>| -> Result<(RecordBatch, UInt32Array)> {
         let all =
@@ -97,23 +95,18 @@ async fn sort(
         let ranking = lexsort_to_indices(&order.iter().map(key).collect::<Vec<_>>(), keep)?;
         Ok((all, ranking))
     };
-    let memory = MemoryConsumer::new("ORDER BY").register(&session.admitted.memory);
     let (mut held, mut count) = (Vec::new(), 0);
     while let Some(batch) = rows.try_next().await? {
-        // Once as it arrives, and once joined to the others.
-        memory.try_grow(2 * batch.get_array_memory_size())?;
         count += batch.num_rows();
         held.push(batch);
         if keep.is_some_and(|keep| count / 2 > keep.max(BATCH_ROWS)) {
             let (all, ranking) = rank(&mut held)?;
             held.push(take_record_batch(&all, &ranking)?);
             count = ranking.len();
-            memory.try_resize(2 * held[0].get_array_memory_size())?;
         }
     }
     let (all, ranking) = rank(&mut held)?;
     let batches = (0..ranking.len()).step_by(BATCH_ROWS).map(move |start| {
-        let _held = &memory;
         Ok(take_record_batch(&all, &ranking.slice(start, BATCH_ROWS.min(ranking.len() - start)))?)
     });
     Ok(stream::iter(batches).boxed())

@@ -6,7 +6,6 @@ mod describe;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_catalog::TableSchema;
 use windlass_scan::{Datum, Frame, Merger, Output, Scan, SortKey, Top};
@@ -16,9 +15,6 @@ use crate::push::{MAX_TOP_ROWS, Order, Pick, Wanted};
 use crate::session::Session;
 use crate::{Error, Frames, Result};
 
-/// Roughly what a merger holds for each group, and for each of the group's values.
-const GROUP_BYTES: usize = 96;
-const VALUE_BYTES: usize = 32;
 /// How many rows beyond a limit are asked for in the hope of getting all that tie with the last.
 const SPARE_ROWS: usize = 32;
 /// How much longer the list gets each time that was not enough.
@@ -81,13 +77,9 @@ impl Fetch {
     /// Merges partial results, asking again for a top list that may have left out a tie.
     async fn complete(mut self, mut frames: Frames, session: Arc<Session>) -> Result<Frames> {
         loop {
-            let memory = MemoryConsumer::new("merging scan results").register(&session.admitted.memory);
-            let (mut merger, width) = (Merger::new(&self.scan.output), self.scan.output.kinds().len());
-            let mut widest_row = 0;
+            let mut merger = Merger::new(&self.scan.output);
             while let Some(frame) = frames.try_next().await? {
                 merger.push(&frame).map_err(|invalid| Error::Internal(invalid.to_string()))?;
-                widest_row = widest_row.max(frame.bytes() / frame.len().max(1));
-                memory.try_resize(merger.groups() * (GROUP_BYTES + width * VALUE_BYTES + widest_row))?;
                 tokio::task::coop::consume_budget().await;
             }
             let mut merged = merger.finish();
@@ -112,11 +104,7 @@ impl Fetch {
                 }
                 _ => {}
             }
-            let held = move |frame| {
-                let _memory = &memory;
-                Ok(frame)
-            };
-            return Ok(stream::iter([merged]).map(held).boxed());
+            return Ok(stream::iter([Ok(merged)]).boxed());
         }
     }
 }

@@ -13,8 +13,7 @@ use arrow::compute::{
 };
 use arrow::datatypes::{DataType, Float64Type, SchemaRef, TimestampNanosecondType};
 use datafusion::common::{Result, exec_err};
-use datafusion::execution::memory_pool::MemoryConsumer;
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::execution::SendableRecordBatchStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::node::{Role, Spec};
@@ -29,27 +28,15 @@ const BATCH_ROWS: usize = 8192;
 pub(super) async fn run(
     spec: Arc<Spec>,
     schema: SchemaRef,
-    mut input: SendableRecordBatchStream,
-    context: Arc<TaskContext>,
+    input: SendableRecordBatchStream,
 ) -> Result<Batches> {
-    let memory = MemoryConsumer::new("GapFill").register(context.memory_pool());
-    let mut batches = Vec::new();
-    while let Some(batch) = input.try_next().await? {
-        // Once as it arrives, and once sorted.
-        memory.try_grow(2 * batch.get_array_memory_size())?;
-        batches.push(batch);
-    }
-    let rows = concat_batches(&schema, &std::mem::take(&mut batches))?;
+    let rows = concat_batches(&schema, &input.try_collect::<Vec<_>>().await?)?;
     if rows.num_rows() == 0 {
         return Ok(stream::empty().boxed());
     }
     let (filler, series) = Filler::new(spec, &rows)?;
-    memory.try_grow(filler.starts.len() * rows.num_columns() * size_of::<i64>())?;
     let per_batch = BATCH_ROWS.div_ceil(filler.starts.len());
-    let batches = stream::iter(series).chunks(per_batch).map(move |series| {
-        let _held = &memory;
-        filler.fill(&series)
-    });
+    let batches = stream::iter(series).chunks(per_batch).map(move |series| filler.fill(&series));
     Ok(batches.boxed())
 }
 

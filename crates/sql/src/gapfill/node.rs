@@ -53,16 +53,10 @@ pub(crate) struct GapFill {
 impl GapFill {
     pub fn physical(&self, inputs: &[Arc<dyn ExecutionPlan>]) -> Arc<dyn ExecutionPlan> {
         let (spec, schema) = (self.spec.clone(), self.schema.inner().clone());
-        Operator::plan(
-            "GapFill",
-            spec.clone(),
-            schema.clone(),
-            inputs.to_vec(),
-            move |mut inputs, context| {
-                let filled = fill::run(spec.clone(), schema.clone(), inputs.remove(0), context);
-                stream::once(filled).try_flatten().boxed()
-            },
-        )
+        Operator::plan("GapFill", spec.clone(), schema.clone(), inputs.to_vec(), move |mut inputs| {
+            let filled = fill::run(spec.clone(), schema.clone(), inputs.remove(0));
+            stream::once(filled).try_flatten().boxed()
+        })
     }
 }
 

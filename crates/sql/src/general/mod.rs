@@ -51,7 +51,7 @@ pub(crate) fn shared_state() -> SessionState {
         .with_runtime_env(runtime)
         .with_default_features()
         .build();
-    for function in functions::scalar(&state) {
+    for function in functions::scalar() {
         state.register_udf(function).expect("a session takes any function");
     }
     for function in functions::aggregate() {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
@@ -55,10 +54,6 @@ impl Physical {
             *scan.opened.lock() = Some(frames);
         }
         let state = &session.engine.state;
-        let runtime = RuntimeEnv {
-            memory_pool: session.admitted.memory.clone(),
-            ..RuntimeEnv::clone(state.runtime_env())
-        };
         let context = TaskContext::new(
             None,
             String::new(),
@@ -67,7 +62,7 @@ impl Physical {
             Default::default(),
             Default::default(),
             Default::default(),
-            Arc::new(runtime),
+            state.runtime_env().clone(),
         );
         Ok(Some(execute_stream(self.plan.clone(), Arc::new(context))?.err_into().boxed()))
     }
@@ -83,7 +78,7 @@ impl OurNodes {
         let planned = Arc::new(PlannedScan { fetch: node.fetch.clone(), opened: Mutex::default() });
         self.scans.lock().push(planned.clone());
         let (session, schema) = (self.session.clone(), node.schema.inner().clone());
-        Operator::plan("Scan", node.fetch.clone(), schema.clone(), Vec::new(), move |_, _| {
+        Operator::plan("Scan", node.fetch.clone(), schema.clone(), Vec::new(), move |_| {
             let (opened, fetch) = (planned.opened.lock().take(), Fetch::clone(&planned.fetch));
             let (session, schema) = (session.clone(), schema.clone());
             let batches = async move {

@@ -141,7 +141,7 @@ fn queries(session: Arc<Session>, _: &Asked) -> Rows {
                     number(id),
                     query.request.sql.as_str().into(),
                     time(query.started),
-                    number(query.memory.reserved() as u64),
+                    number(query.memory.used() as u64),
                 ]
             });
         Ok(rows.collect())

@@ -107,7 +107,7 @@ impl TableProvider for SystemTable {
             Arc::new(format!("{self:?}")),
             schema.clone(),
             Vec::new(),
-            move |_, _| {
+            move |_| {
                 let (schema, columns) = (schema.clone(), columns.clone());
                 let groups =
                     rows(session.clone(), &asked).try_filter(|rows| std::future::ready(!rows.is_empty()));

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::StreamExt;
 use windlass_sql::{Error, Limits};
 
 use crate::fake::{Database, Ending, request};
@@ -56,10 +57,6 @@ async fn oversized_queries_are_refused_by_name() {
         (format!("SELECT 1, 2{}", " UNION SELECT 1, 2".repeat(5_000)), "set operations"),
         (format!("SELECT 1 FROM t{}", ", t".repeat(5_000)), "refers to tables"),
         (format!("WITH c0 AS (SELECT 1){doubling} SELECT * FROM c39"), "refers to tables"),
-        ("SELECT repeat('x', 2000000000)".into(), "MiB"),
-        ("SELECT lpad(id, 2000000000) FROM t".into(), "MiB"),
-        ("SELECT range(1, 2000000000)".into(), "MiB"),
-        ("SELECT array_repeat(v, 2000000000) FROM t".into(), "MiB"),
     ] {
         let message = database.refusal(&sql).await;
         assert!(message.contains(cause), "{sql:.80}: {message:.300}");
@@ -94,20 +91,52 @@ async fn the_largest_queries_that_are_admitted_work() {
 
 #[tokio::test]
 async fn memory_is_limited_for_each_query_and_for_all() {
-    let lines: String = (0..30_000).map(|n| format!("t,id=d{n} v={n} {n}\n")).collect();
+    let lines: String = (0..200_000).map(|n| format!("t,id=d{n} v={n} {n}\n")).collect();
     let hungry = [
         "SELECT * FROM t ORDER BY v",
         "SELECT id, max(v) FROM t GROUP BY id",
         "SELECT v + 1 FROM t ORDER BY id",
     ];
-    let database = Database::with_limits(&lines, Limits { query_memory_bytes: 1 << 18, ..Limits::default() });
-    let crowded = Database::with_limits(&lines, Limits { memory_bytes: 1 << 18, ..Limits::default() });
+    let database = Database::with_limits(&lines, Limits { query_memory_bytes: 4 << 20, ..Limits::default() });
+    let crowded = Database::with_limits(&lines, Limits { memory_bytes: 4 << 20, ..Limits::default() });
     for sql in hungry {
         assert!(database.refusal(sql).await.contains("MiB of memory"), "{sql}");
         assert!(matches!(crowded.try_json(sql).await, Err(Error::Unavailable(_))), "{sql}");
     }
-    assert_eq!(crowded.rows("SELECT * FROM t").await.len(), 30_000);
-    assert_eq!(crowded.rows("SELECT v FROM t ORDER BY v DESC LIMIT 1").await, ["29999.0"]);
+    let streamed = crowded.engine.query(&crowded, request("SELECT * FROM t")).await.unwrap().batches;
+    assert_eq!(streamed.fold(0, async |rows, batch| rows + batch.unwrap().num_rows()).await, 200_000);
+    assert_eq!(crowded.rows("SELECT v FROM t ORDER BY v DESC LIMIT 1").await, ["199999.0"]);
+}
+
+#[tokio::test]
+async fn no_function_or_operator_gets_past_the_limit_on_memory() {
+    let lines: String = (0..9_000).map(|n| format!("t,id=d{n} v={n} {n}\n")).collect();
+    let database = Database::with_limits(&lines, Limits::with_memory(32 << 20));
+    let multiplied = |first: &str, step: &str| {
+        (0..20).fold(first.to_owned(), |inner, _| format!("SELECT {step} AS s FROM ({inner})"))
+    };
+    let wide = "(SELECT repeat(max(id), 200000) AS s FROM t) w";
+    for sql in [
+        multiplied("SELECT id AS s FROM t", "s || s || s || s"),
+        multiplied("SELECT [v] AS s FROM t", "array_concat(s, s, s, s)"),
+        "WITH RECURSIVE r(s) AS (SELECT 'x' UNION ALL SELECT s || s FROM r) SELECT max(length(s)) FROM r"
+            .into(),
+        "SELECT repeat('x', 2000000000)".into(),
+        "SELECT lpad(id, 2000000000) FROM t".into(),
+        "SELECT range(1, 2000000000)".into(),
+        "SELECT array_repeat(v, 200000) FROM t".into(),
+        "SELECT array_agg(id) OVER (ORDER BY time) FROM t".into(),
+        format!("SELECT s, v FROM t CROSS JOIN {wide}"),
+        format!("SELECT s, unnest(range(500)) FROM {wide}"),
+        "SELECT id FROM t UNION ALL SELECT repeat(id, 100000) FROM t".into(),
+        format!("SELECT v, '{}' FROM t", "x".repeat(100_000)),
+    ] {
+        let message = database.refusal(&sql).await;
+        assert!(message.contains("its 24 MiB of memory"), "{sql:.80}: {message:.300}");
+        // The whole of the node's memory for queries is free again.
+        until_open(&database, 0).await;
+        assert_eq!(database.rows("SELECT length(repeat(max(id), 1000000)) FROM t").await, ["4000000"]);
+    }
 }
 
 #[tokio::test]

@@ -7,3 +7,6 @@ mod push_down;
 mod routes;
 mod schema;
 mod time_series;
+
+#[global_allocator]
+static ALLOCATOR: windlass_quota::Allocator = windlass_quota::Allocator;
