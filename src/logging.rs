@@ -5,6 +5,8 @@ use std::io::IsTerminal;
 use anyhow::{Context, Result};
 use tracing_subscriber::EnvFilter;
 
+use crate::log_queue::Stderr;
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Format {
     Text,
@@ -34,7 +36,7 @@ impl Args {
         for library in NEVER_VERBOSE {
             filter = filter.add_directive(format!("{library}=off").parse()?);
         }
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(Stderr::new);
         match self.log_format {
             Format::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
             Format::Json => logs.json().flatten_event(true).init(),

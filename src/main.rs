@@ -5,6 +5,7 @@ mod catalog;
 mod client;
 mod columns;
 mod daemon;
+mod log_queue;
 mod logging;
 mod serve;
 mod up;
