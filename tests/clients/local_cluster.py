@@ -18,6 +18,8 @@ from urllib.parse import urlencode, urlsplit
 
 TIMEOUT_S = 60
 START_ATTEMPTS = 5
+# Below those of the console test and of tools/harness, whose processes are down at times.
+FIRST_PORTS = range(10_000, 14_000)
 # 2025-03-01T00:00:00Z
 START_NS = 1_740_787_200 * 10**9
 
@@ -87,7 +89,7 @@ class Cluster:
 def started(*serve_flags: str, nodes: int = 3) -> Iterator[Cluster]:
     """Starts $WINDLASS_BINARY on $WINDLASS_TEST_PORT, or else on ports that are free."""
     for _ in range(START_ATTEMPTS):
-        port = os.environ.get("WINDLASS_TEST_PORT") or random.randrange(20_000, 31_000)
+        port = os.environ.get("WINDLASS_TEST_PORT") or random.choice(FIRST_PORTS)
         with tempfile.TemporaryDirectory() as folder:
             flags = ["--dir", folder, "--port", str(port), "--nodes", str(nodes)]
             command = [os.environ["WINDLASS_BINARY"], "up", *flags, "--", *serve_flags]

@@ -7,9 +7,11 @@
 mod cluster;
 mod layout;
 mod pid_file;
+mod port;
 mod process;
 
 pub use cluster::Cluster;
 pub use layout::{Layout, MAX_NODES, MAX_STORES, PORTS, Storage, secret};
 pub use pid_file::PidFile;
+pub use port::is_taken;
 pub use process::{Lifetime, Process, Role, Signal, http_client};

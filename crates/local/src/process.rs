@@ -14,7 +14,7 @@ use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::PidFile;
+use crate::{PidFile, port};
 
 pub(crate) const PID_FILE_VARIABLE: &str = "WINDLASS_PID_FILE";
 const POLL: Duration = Duration::from_millis(10);
@@ -74,6 +74,11 @@ impl Process {
 
     /// Starts the process with its output appended to its log, and notes its ID.
     pub fn spawn(&mut self, lifetime: Lifetime) -> Result<Child> {
+        // A second copy of a running process has a better reason to fail, and gives it itself.
+        if self.running_pid().is_none() {
+            let addresses = ["--listen", "--peer-listen"].map(|flag| self.flag(flag)?.parse().ok());
+            addresses.into_iter().flatten().try_for_each(port::wait_until_free)?;
+        }
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
         let log = OpenOptions::new()
             .create(true)

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, TcpListener};
 
 use anyhow::{Result, bail};
 use rand::seq::SliceRandom;
-use windlass_local::{Layout, MAX_NODES, PORTS};
+use windlass_local::{Layout, MAX_NODES, PORTS, is_taken};
 
 /// Below the range from which Linux gives out the ports of outgoing connections.
 const THOUSANDS: std::ops::Range<u16> = 20..32;
@@ -32,7 +32,7 @@ impl Ports {
             let first = base + lane * LANE_WIDTH;
             let guards = (lane..lane + lanes).map(|lane| listen(base + PORTS - 1 - lane)).collect();
             if let Some(_guards) = guards
-                && Layout::ports(first, width).all(|port| listen(port).is_some())
+                && Layout::ports(first, width).all(|port| !is_taken((Ipv4Addr::LOCALHOST, port).into()))
             {
                 return Ok(Self { first, _guards });
             }
