@@ -7,12 +7,17 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::Response;
+use futures::StreamExt;
 use tonic::{Code, Status};
 use tower::ServiceExt;
+use windlass_base::Budget;
 
 use super::Shared;
 use crate::access::{Caller, Confirm, Reading};
 use crate::traffic::Kind;
+
+/// All the messages of one call. It has room for the longest query, escaped as JSON.
+const MAX_BODY_BYTES: usize = 4 << 20;
 
 /// Checks the token, and counts each `DoGet` as a query.
 pub(super) async fn call(State(server): Shared, request: Request) -> Response {
@@ -27,7 +32,7 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     let is_query = head.uri.path().ends_with("/DoGet");
     let service =
         windlass_flight::service(server.engine.clone(), Arc::new(Reading { server: server.clone(), caller }));
-    let Ok(response) = service.oneshot(Request::from_parts(head, body)).await;
+    let Ok(response) = service.oneshot(Request::from_parts(head, charged(body, &server.bodies.budget))).await;
     if is_query {
         let status = match Status::from_header_map(response.headers()).map(|status| status.code()) {
             None | Some(Code::Ok) => StatusCode::OK,
@@ -40,4 +45,41 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
         server.traffic.answered(Kind::Query, status, started.elapsed());
     }
     response.map(Body::new)
+}
+
+/// Holds a call's messages to a size, and to the memory for requests. Unlike other bodies it is not read to its end
+/// first, because a gRPC client may wait for an answer before it ends its stream.
+fn charged(body: Body, budget: &Budget) -> Body {
+    let mut received = budget.reserve_anyway(0);
+    Body::from_stream(body.into_data_stream().map(move |chunk| {
+        let chunk = chunk.map_err(|error| Status::from_error(error.into_inner()))?;
+        if received.bytes() + chunk.len() > MAX_BODY_BYTES {
+            return Err(Status::invalid_argument(format!(
+                "a Flight request may be {} MiB",
+                MAX_BODY_BYTES >> 20
+            )));
+        }
+        match received.try_grow(chunk.len()) {
+            true => Ok(chunk),
+            false => Err(Status::unavailable("this node's memory for requests is spent")),
+        }
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use futures::{TryStreamExt, stream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_endless_stream_is_cut_off_by_its_size_or_by_the_budget() {
+        for (limit, code) in [(2 * MAX_BODY_BYTES, Code::InvalidArgument), (10_000, Code::Unavailable)] {
+            let endless = Body::from_stream(stream::repeat(Ok::<_, Status>(Bytes::from_static(&[0; 1000]))));
+            let read =
+                charged(endless, &Budget::new(limit)).into_data_stream().try_for_each(async |_| Ok(()));
+            assert_eq!(Status::from_error(read.await.unwrap_err().into()).code(), code);
+        }
+    }
 }

@@ -1,0 +1,145 @@
+//! The service through Arrow's own clients, over a stand-in for the cluster. `tests/clients` runs other
+//! languages' clients against a real one.
+
+#[allow(dead_code)]
+#[path = "../../sql/tests/sql/fake.rs"]
+mod fake;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array, RecordBatch, StringArray};
+use arrow::util::display::array_value_to_string;
+use arrow_flight::error::FlightError;
+use arrow_flight::flight_service_client::FlightServiceClient;
+use arrow_flight::flight_service_server::FlightServiceServer;
+use arrow_flight::sql::CommandGetTables;
+use arrow_flight::sql::client::FlightSqlServiceClient;
+use arrow_flight::{FlightInfo, Ticket};
+use futures::TryStreamExt;
+use serde_json::{Value, json};
+use tonic::Code;
+use windlass_flight::Flight;
+use windlass_sql::Limits;
+
+use crate::fake::{Database, Ending};
+
+#[global_allocator]
+static ALLOCATOR: windlass_quota::Allocator = windlass_quota::Allocator;
+
+const LINES: &str = "t,id=a v=1 0\nt,id=b v=2 1\nu n=3i 0";
+
+type Client = FlightSqlServiceClient<FlightServiceServer<Flight>>;
+type Result<T> = std::result::Result<T, FlightError>;
+
+/// Each client has a service of its own, as if it reached another node.
+fn client(database: &Database) -> Client {
+    let service = windlass_flight::service(database.engine.clone(), Arc::new(database.clone()));
+    let mut client = Client::new_from_inner(FlightServiceClient::new(service));
+    client.set_header("database", "db");
+    client
+}
+
+async fn get(database: &Database, ticket: Ticket) -> Result<Vec<RecordBatch>> {
+    client(database).do_get(ticket).await?.try_collect().await
+}
+
+async fn follow(database: &Database, mut info: FlightInfo) -> Vec<String> {
+    rows(&get(database, info.endpoint.remove(0).ticket.unwrap()).await.unwrap())
+}
+
+fn ticket(document: Value) -> Ticket {
+    Ticket::new(document.to_string())
+}
+
+fn sql(text: &str) -> Ticket {
+    ticket(json!({"sql_query": text}))
+}
+
+fn rows(batches: &[RecordBatch]) -> Vec<String> {
+    let row = |batch: &RecordBatch, row| {
+        let values = batch.columns().iter().map(|column| array_value_to_string(column, row).unwrap());
+        values.collect::<Vec<_>>().join(",")
+    };
+    batches.iter().flat_map(|batch| (0..batch.num_rows()).map(|at| row(batch, at))).collect()
+}
+
+#[track_caller]
+fn code<T: std::fmt::Debug>(result: Result<T>) -> Code {
+    match result {
+        Err(FlightError::Tonic(status)) => status.code(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_json_ticket_gives_rows_labelled_as_tags_and_fields() {
+    let query = json!({"database": "db", "sql_query": "SELECT id, v, time FROM t WHERE id = $id", "params": {"id": "b"}});
+    let batches = get(&Database::new(LINES), ticket(query)).await.unwrap();
+    assert_eq!(rows(&batches), ["b,2.0,2025-03-01T00:00:01"]);
+    let fields = batches[0].schema_ref().fields().iter();
+    let labels: Vec<_> = fields.map(|field| field.metadata()["iox::column::type"].clone()).collect();
+    assert_eq!(labels, ["tag", "field::float", "timestamp"].map(|kind| format!("iox::column_type::{kind}")));
+}
+
+#[tokio::test]
+async fn a_json_ticket_may_hold_influxql() {
+    let query = json!({"sql_query": "SELECT sum(v) FROM t", "query_type": "influxql"});
+    let batches = get(&Database::new(LINES), ticket(query)).await.unwrap();
+    assert_eq!(rows(&batches), ["t,1970-01-01T00:00:00,3.0"]);
+}
+
+#[tokio::test]
+async fn statements_and_table_lists_are_fetched_from_any_node() {
+    let database = Database::new(LINES);
+    let info = client(&database).execute("SELECT n FROM u".into(), None).await.unwrap();
+    assert_eq!(follow(&database, info).await, ["3"]);
+    let wanted = CommandGetTables { table_name_filter_pattern: Some("u%".into()), ..Default::default() };
+    let info = client(&database).get_tables(wanted).await.unwrap();
+    assert_eq!(follow(&database, info).await, ["public,iox,u,TABLE"]);
+}
+
+#[tokio::test]
+async fn a_prepared_statement_takes_one_row_of_parameters() {
+    let database = Database::new(LINES);
+    let text = "SELECT id FROM t WHERE v > $1 AND id <> $2";
+    let mut statement = client(&database).prepare(text.into(), None).await.unwrap();
+    assert_eq!(statement.parameter_schema().unwrap().fields().len(), 2);
+    assert_eq!(statement.dataset_schema().unwrap().field(0).name(), "id");
+    let parameters = |count| {
+        let (v, id) = (Float64Array::from(vec![0.5; count]), StringArray::from(vec!["a"; count]));
+        RecordBatch::try_from_iter([("0", Arc::new(v) as ArrayRef), ("1", Arc::new(id))]).unwrap()
+    };
+    statement.set_parameters(parameters(1)).unwrap();
+    assert_eq!(follow(&database, statement.execute().await.unwrap()).await, ["b"]);
+    statement.set_parameters(parameters(2)).unwrap();
+    assert_eq!(code(statement.execute().await), Code::InvalidArgument);
+}
+
+#[tokio::test]
+async fn bad_requests_are_invalid_arguments() {
+    let database = Database::with_limits(LINES, Limits::with_memory(16 << 20));
+    for bad in [
+        Ticket::new(&b"\xff\x00"[..]),
+        ticket(json!({"database": "db"})),
+        ticket(json!({"sql_query": "SELECT 1", "query_type": "flux"})),
+        sql("SELECT nothing FROM t"),
+        sql("DROP TABLE t"),
+        sql("SELECT repeat(id, 100000000) FROM t"),
+    ] {
+        assert_eq!(code(get(&database, bad).await), Code::InvalidArgument);
+    }
+}
+
+#[tokio::test]
+async fn a_result_larger_than_a_message_or_than_memory_is_streamed() {
+    let database = Database::with_limits(LINES, Limits::with_memory(64 << 20));
+    let batches = get(&database, sql("SELECT repeat('x', 600) || value FROM range(200000)")).await.unwrap();
+    assert_eq!(batches.iter().map(RecordBatch::num_rows).sum::<usize>(), 200_000);
+}
+
+#[tokio::test]
+async fn a_scan_that_fails_late_ends_the_stream_with_an_error() {
+    let database = Database::new(&(0..40_000).map(|n| format!("t v=1 {n}\n")).collect::<String>());
+    *database.state.ending.lock() = Ending::Fail;
+    assert_eq!(code(get(&database, sql("SELECT * FROM t")).await), Code::Unavailable);
+}
