@@ -26,7 +26,18 @@ pub(crate) fn check_column_name(name: &str) -> Result<(), Refusal> {
     if name == "time" {
         return Err(Refusal::Invalid("'time' cannot be the name of a tag or field".into()));
     }
-    check_length("column", name)
+    check_writable("column", name)
+}
+
+/// Refuses a name that no escape of line protocol can spell, since nothing could ever be written under it.
+pub(crate) fn check_writable(what: &str, name: &str) -> Result<(), Refusal> {
+    check_length(what, name)?;
+    let has_bare_tab = name.match_indices('\t').any(|(at, _)| !name[..at].ends_with('\\'));
+    if name.ends_with('\\') || name.contains('\n') || has_bare_tab {
+        let rule = "line protocol cannot write one that ends in a backslash, or holds a tab or a newline";
+        return Err(Refusal::Invalid(format!("invalid {what} name {name:?}: {rule}")));
+    }
+    Ok(())
 }
 
 pub(crate) fn check_length(what: &str, name: &str) -> Result<(), Refusal> {
@@ -34,4 +45,14 @@ pub(crate) fn check_length(what: &str, name: &str) -> Result<(), Refusal> {
         return Ok(());
     }
     Err(Refusal::Invalid(format!("a {what} name takes 1 to {MAX_NAME_BYTES} bytes, not {}", name.len())))
+}
+
+#[test]
+fn a_column_needs_a_name_that_a_line_can_hold() {
+    for name in ["a\\", "a\nb", "a\tb"] {
+        assert!(check_column_name(name).is_err(), "{name:?}");
+    }
+    for name in ["a\\b", "a b,c=d", "a\\\tb"] {
+        assert_eq!(check_column_name(name), Ok(()));
+    }
 }

@@ -3,7 +3,7 @@
 use windlass_base::{ColumnKind, DatabaseId, HashMap, Incarnation, TableId};
 
 use super::{Draft, Step, within};
-use crate::names::{check_column_name, check_length};
+use crate::names::{check_column_name, check_writable};
 use crate::records::{
     AddColumns, Child, Class, CreateDatabase, CreateTable, DropDatabase, DropTable, record_type,
 };
@@ -42,7 +42,7 @@ impl Draft<'_> {
         let (scope, first) = match schema.map(|schema| (schema.database, schema.id, schema.next_column())) {
             Some((database, table, first)) => (Scope::Table(database, table), first),
             None => {
-                check_length("table", name)?;
+                check_writable("table", name)?;
                 let count = found.map_or(0, |(_, count)| count as usize) + 1;
                 within(count, self.limits.tables_per_database, || {
                     format!("tables in database '{database}'")
