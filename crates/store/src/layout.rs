@@ -8,8 +8,9 @@ use std::fmt;
 use std::ops::Range;
 
 use anyhow::ensure;
+use bytes::Bytes;
 
-use crate::codec::codec;
+use crate::codec::{Codec, Encoder, Malformed, codec};
 
 const REPLICAS: u16 = 3;
 const MAX_PROCESSES: usize = 1024;
@@ -53,7 +54,18 @@ impl fmt::Display for GroupId {
 /// The sizes of the rings, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout(Vec<u16>);
-codec!(struct Layout { 0 });
+
+impl Codec for Layout {
+    fn put(&self, out: &mut Encoder) {
+        self.0.put(out);
+    }
+
+    fn get(input: &mut Bytes) -> Result<Self, Malformed> {
+        let rings = Vec::<u16>::get(input)?;
+        let processes: usize = rings.iter().copied().map(usize::from).sum();
+        if processes <= MAX_PROCESSES { Ok(Self(rings)) } else { Err(Malformed("layout")) }
+    }
+}
 
 impl Layout {
     /// Parses `A,B,C+D,E,F` into the layout and each slot's address.
@@ -124,6 +136,12 @@ mod tests {
             assert_eq!(new.groups_on(slot).filter(|group| *group != GroupId::CATALOG).count(), 3);
         }
         assert_eq!(new.replicas(GroupId(7)), [Slot(6), Slot(4), Slot(5)]);
+    }
+
+    #[test]
+    fn a_layout_with_too_many_processes_does_not_decode() {
+        let bytes = crate::codec::encode(&Layout(vec![3, u16::MAX]));
+        assert_eq!(crate::codec::decode::<Layout>(bytes.into()), Err(Malformed("layout")));
     }
 
     #[test]
