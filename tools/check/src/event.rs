@@ -45,6 +45,8 @@ pub enum Promise {
     Bystanders,
     /// A node on the wrong or an emptied bucket does not serve.
     Bucket,
+    /// A backup holds every point that was acknowledged before it began.
+    Backup,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +67,9 @@ pub struct Call {
     pub node: usize,
     /// Whether the node was reporting ready.
     pub ready: bool,
+    /// Whether it carried a scoped token, and not the operator's.
+    #[serde(default)]
+    pub scoped: bool,
     pub start: Time,
 }
 
@@ -133,6 +138,12 @@ pub enum Event {
         slots: Range<u32>,
         outcome: Outcome,
     },
+    /// A query of a cluster restored from a backup. The call starts when the backup began.
+    Restored {
+        call: Call,
+        table: Table,
+        outcome: Outcome,
+    },
     Viewed {
         node: usize,
         view: View,
@@ -156,6 +167,12 @@ pub enum Event {
     },
     /// All faults are healed and every node serves again.
     Calm,
+    /// A process, the checker or the whole machine has just got going again. It excuses nothing.
+    Stalled {
+        who: String,
+        millis: u64,
+        seen: String,
+    },
     /// Something planned, for whoever reads the history.
     Note(String),
     /// A violation that the driver of the faults saw directly.

@@ -22,22 +22,23 @@ pub enum Loss {
     Replies,
 }
 
-/// Proof that this process has a network to itself.
+/// Proof that this process has a network to itself, and mounts that end with it.
 #[derive(Clone, Copy)]
 pub struct Network(());
 
-/// Runs this program again in a new network namespace. In that run it returns the network; if the system
-/// does not allow one, it returns why.
+/// Runs this program again in new network and mount namespaces. In that run it returns the network; if the
+/// system does not allow them, it returns why.
 pub fn enter_namespace() -> Result<Network> {
     if std::env::var_os(INSIDE).is_some() {
         run(Command::new("ip").args(["link", "set", "lo", "up"]), "")?;
         return Ok(Network(()));
     }
-    let trial = ["--net", "setpriv", "--regid", "60000", "--clear-groups", "nft", "list", "ruleset"];
+    let trial =
+        ["--net", "--mount", "setpriv", "--regid", "60000", "--clear-groups", "nft", "list", "ruleset"];
     run(Command::new("unshare").args(trial), "").context("partitions need root, nftables and util-linux")?;
     let mut again = Command::new("unshare");
     Err(again
-        .arg("--net")
+        .args(["--net", "--mount"])
         .arg(std::env::current_exe()?)
         .args(std::env::args_os().skip(1))
         .env(INSIDE, "1")

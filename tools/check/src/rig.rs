@@ -13,6 +13,8 @@ use windlass_load::local::ClusterArgs;
 
 use crate::network::{Loss, Network};
 
+/// What tells a node where its bucket is.
+pub(crate) const STORE_FLAGS: [&str; 2] = ["--store", "--store-bucket"];
 const MINIO: &str = "minio";
 const READY_WITHIN: Duration = Duration::from_secs(60);
 
@@ -81,9 +83,17 @@ impl Rig {
             .args(arguments)
             .env("WINDLASS_URL", self.cluster.process(node)?.url)
             .env("WINDLASS_TOKEN", self.cluster.token());
-        let output = command.kill_on_drop(true).output().await?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-        Ok(())
+        run(&mut command).await
+    }
+
+    /// Runs a command that goes straight to the bucket of `node`, which may belong to another cluster.
+    pub async fn bucket_command(&self, node: &Process, arguments: &[&str]) -> Result<()> {
+        let mut command = tokio::process::Command::new(self.binary(&self.nodes[0])?);
+        command.args(arguments).envs(&node.env);
+        for flag in STORE_FLAGS {
+            command.args([flag, node.flag(flag).unwrap_or_default()]);
+        }
+        run(&mut command).await.with_context(|| format!("`windlass {}` failed", arguments.join(" ")))
     }
 
     fn binary_position(&self) -> usize {
@@ -192,4 +202,11 @@ impl Rig {
         }
         network.set(processes.len(), &cuts)
     }
+}
+
+/// Runs a command to its end. The error is what it printed.
+pub(crate) async fn run(command: &mut tokio::process::Command) -> Result<()> {
+    let output = command.kill_on_drop(true).output().await?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
 }

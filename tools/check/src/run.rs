@@ -20,6 +20,7 @@ use crate::history::History;
 use crate::judge::{Findings, Judge};
 use crate::network::Network;
 use crate::rig::Rig;
+use crate::stalls;
 use crate::workload::Workload;
 
 /// Makes flushes, compactions, splits and moves frequent under a small load.
@@ -124,7 +125,11 @@ pub async fn short_check(binary: &Path, minio: Option<&Path>) -> Result<()> {
 
 /// Runs the faults that `args` names. Without a `network`, partitions are left out.
 pub async fn check(args: &CheckArgs, network: Option<Network>) -> Result<Verdict> {
-    check_with(args, network, async |driver| inflict_faults(driver, args).await).await
+    check_with(args, network, async |driver| {
+        driver.workload.adopt_scoped_token().await?;
+        inflict_faults(driver, args).await
+    })
+    .await
 }
 
 impl CheckArgs {
@@ -215,6 +220,10 @@ async fn drive(
 ) -> Result<u64> {
     let (workload, mix) = (driver.workload.clone(), driver.mix.clone());
     let clients = AbortOnDropHandle::new(tokio::spawn(workload.clone().offer(rate)));
+    let _stalls = AbortOnDropHandle::new(tokio::spawn(stalls::watch(
+        driver.rig.cluster.clone(),
+        workload.history.clone(),
+    )));
     let operator = async {
         driver.recover().await?;
         script(driver).await?;
@@ -237,6 +246,10 @@ async fn drive(
             ensure!(read.is_some(), "node{} cannot read everything back", node + 1);
         }
         report.audits.push(mix.audit().await);
+    }
+    let node = driver.rig.cluster.process(&driver.rig.nodes[0])?;
+    if let Err(error) = driver.rig.bucket_command(&node, &["catalog", "verify"]).await {
+        workload.history.broken(Promise::P2, format!("{error:#}"));
     }
     if report.wrong() > 0 {
         workload

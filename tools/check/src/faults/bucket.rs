@@ -10,11 +10,10 @@ use windlass_load::local::ClusterArgs;
 
 use super::Driver;
 use crate::event::Promise;
-use crate::rig::Harm;
+use crate::rig::{Harm, STORE_FLAGS};
 
 /// Longer than a node waits before it takes a silent cluster for dead.
 const WATCH: Duration = Duration::from_secs(10);
-const STORE_FLAGS: [&str; 2] = ["--store", "--store-bucket"];
 const STORE_KEYS: [&str; 2] = ["WINDLASS_STORE_ACCESS_KEY", "WINDLASS_STORE_SECRET_KEY"];
 
 impl Driver {

@@ -74,12 +74,6 @@ pub(super) fn aim(fault: Fault, rig: &Rig, nodes: &[String], rng: &mut Rng) -> O
         Fault::KillEverything => outage(nodes, [each(Kill, nodes), each(Kill, &stores)].concat()),
         Fault::StoreGone => minute(outage(&[], each(if rig.on_minio() { Pause } else { Kill }, &stores))),
         Fault::StoreUnreachable => minute(outage(&[], partition(nodes, &stores))),
-        Fault::Restart
-        | Fault::RestartStore
-        | Fault::Stale
-        | Fault::StaleCoordinator
-        | Fault::Chain
-        | Fault::WrongBucket
-        | Fault::EmptiedBucket => return None,
+        _ => return None,
     })
 }

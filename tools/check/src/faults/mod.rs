@@ -1,7 +1,12 @@
 //! What goes wrong, and what the cluster must do about it besides answering truthfully.
 
+mod backup;
 mod bucket;
 mod catalog;
+mod clock;
+mod disks;
+mod kinds;
+mod logs;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +19,7 @@ use windlass_load::local::{COMPACT_PATH, FLUSH_PATH};
 use windlass_load::mix::{Phase, PhaseKind, Run};
 
 use self::catalog::Blow;
+pub use self::kinds::Fault;
 use crate::event::{Event, Promise, View};
 use crate::rig::{Harm, Rig};
 use crate::workload::Workload;
@@ -33,93 +39,6 @@ const FLUSHED_TAKEOVER_SHARE: f64 = 0.3;
 const TAKEOVER: Duration = Duration::from_secs(3);
 /// The default budget of a node.
 const MEMORY_LIMIT: u64 = 2 << 30;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Fault {
-    /// A planned restart of a node
-    Restart,
-    /// A planned restart of a store process
-    RestartStore,
-    /// SIGKILL to a node, which half the time loses its disk
-    Kill,
-    /// SIGSTOP to a node
-    Pause,
-    KillCoordinator,
-    PauseCoordinator,
-    /// Half the nodes, rounded up, lose their disks at once
-    KillHalf,
-    PauseHalf,
-    KillAll,
-    /// Nodes are killed or paused one after another, faster than takeovers finish
-    Chain,
-    /// A node reaches neither its peers nor the store
-    Isolate,
-    IsolateCoordinator,
-    /// A node reaches the store but not its peers
-    CutPeers,
-    CutCoordinatorPeers,
-    /// A node reaches its peers but not the store
-    CutStore,
-    /// A node cannot call its peers, but they can call it
-    OneWayOut,
-    /// Its peers cannot call a node, but it can call them
-    OneWayIn,
-    /// A node's calls to its peers are carried out, but the replies are lost
-    LosePeerReplies,
-    /// A node's requests to the store are carried out, but the replies are lost
-    LoseStoreReplies,
-    /// Two nodes cannot reach each other
-    CutLink,
-    /// Two halves, both of which reach the store
-    Split,
-    KillStore,
-    PauseStore,
-    /// A store process is cut from the others, and nodes still reach it
-    IsolateStore,
-    KillNodeAndStore,
-    PauseNodeAndStore,
-    PauseAllStores,
-    KillStoreMajority,
-    KillEverything,
-    /// A node is paused for 90 s amid writes, commits, a flush and queries, while the others compact
-    Stale,
-    StaleCoordinator,
-    /// The whole store is down for a minute
-    StoreGone,
-    /// No packet reaches the store for a minute
-    StoreUnreachable,
-    /// A node is restarted on another cluster's bucket
-    WrongBucket,
-    /// The store comes back empty under running nodes, and later with its data
-    EmptiedBucket,
-}
-
-impl Fault {
-    /// Whether the rig has what the fault needs.
-    pub fn is_possible(self, rig: &Rig) -> bool {
-        use Fault::*;
-        let blow = catalog::aim(self, rig, &rig.nodes, &mut Rng::new(0, 0)).unwrap_or_default();
-        let cuts = blow.harms.iter().any(|harm| matches!(harm, Harm::Cut(..)));
-        let one_store =
-            matches!(self, KillStore | PauseStore | IsolateStore | KillNodeAndStore | PauseNodeAndStore);
-        let our_store =
-            one_store || matches!(self, RestartStore | KillStoreMajority | KillEverything | EmptiedBucket);
-        (!cuts || rig.network.is_some()) && (!our_store || !rig.on_minio() && rig.stores.len() >= 3)
-    }
-
-    /// Whether it takes a minute or more.
-    pub fn is_long(self) -> bool {
-        matches!(self, Self::Stale | Self::StaleCoordinator | Self::StoreGone | Self::StoreUnreachable)
-    }
-
-    fn strikes_coordinator(self) -> bool {
-        use Fault::*;
-        matches!(
-            self,
-            KillCoordinator | PauseCoordinator | IsolateCoordinator | CutCoordinatorPeers | StaleCoordinator
-        )
-    }
-}
 
 /// Inflicts faults and watches the cluster get over them.
 pub struct Driver {
@@ -141,24 +60,53 @@ impl Driver {
         if fault.strikes_coordinator() {
             nodes.sort_by_key(|node| Some(node) != before.coordinator.as_ref());
         }
-        let store = self.rng.pick(&self.rig.stores).clone();
-        let victims = match (fault, catalog::aim(fault, &self.rig, &nodes, &mut self.rng)) {
-            (_, Some(blow)) => self.deal(fault, blow).await?,
-            (Fault::Restart, _) => return self.restart(&nodes[0]).await,
-            (Fault::RestartStore, _) => return self.restart(&store).await,
-            (Fault::Stale | Fault::StaleCoordinator, _) => self.stale(&nodes[0], async |_| Ok(())).await?,
-            (Fault::Chain, _) => self.chain(&nodes[1..]).await?,
-            (Fault::WrongBucket, _) => self.wrong_bucket(&nodes[0]).await?,
-            (Fault::EmptiedBucket, _) => self.emptied_bucket().await?,
-            (_, None) => unreachable!("{fault:?} has neither a blow nor a script"),
+        let victims = match catalog::aim(fault, &self.rig, &nodes, &mut self.rng) {
+            Some(blow) => self.deal(fault, blow).await?,
+            None => self.play(fault, &nodes).await?,
         };
-        self.recover().await?;
+        if !fault.is_planned() {
+            self.recover().await?;
+        }
         let after = self.view().await?;
         let bystanders = before.nodes.iter().filter(|member| !victims.contains(&member.name));
         for member in bystanders.filter(|member| self.timely && !after.nodes.contains(member)) {
             self.workload.history.broken(Promise::Bystanders, format!("{} was evicted", member.name));
         }
         Ok(())
+    }
+
+    /// Runs the script of a fault that has no blow. Returns the nodes that may lose their place by it.
+    async fn play(&mut self, fault: Fault, nodes: &[String]) -> Result<Vec<String>> {
+        let mut stores = self.rig.stores.clone();
+        self.rng.shuffle(&mut stores);
+        let mut victims = 0;
+        match fault {
+            Fault::Stale | Fault::StaleCoordinator => return self.stale(&nodes[0], async |_| Ok(())).await,
+            Fault::Chain => return self.chain(&nodes[1..]).await,
+            Fault::WrongBucket => return self.wrong_bucket(&nodes[0]).await,
+            Fault::EmptiedBucket => return self.emptied_bucket().await,
+            Fault::Restart => victims = self.restart(&nodes[0]).await.map(|()| 1)?,
+            Fault::BlockedLog => {
+                victims = self.block_log(&nodes[0], &nodes[1..]).await.map(|()| nodes.len())?
+            }
+            Fault::WrongClock => {
+                victims = 1 + self.rng.below(nodes.len());
+                self.wrong_clock(&nodes[..victims]).await?;
+            }
+            Fault::AllClocksWrong => {
+                victims = nodes.len();
+                self.wrong_clock(&[nodes, &stores].concat()).await?;
+            }
+            Fault::RestartStore => self.restart(&stores[0]).await?,
+            Fault::BlockedStoreLog => self.block_log(&stores[0], &stores[1..2]).await?,
+            Fault::FullDisk => self.fill_disks(&stores[..1]).await?,
+            Fault::AllDisksFull => self.fill_disks(&stores).await?,
+            Fault::DamagedCache => self.damage_caches().await?,
+            Fault::Backup => self.backup_and_restore().await?,
+            _ if fault.spoils_replica() => self.spoil_replica(fault, &stores).await?,
+            _ => unreachable!("{fault:?} has neither a blow nor a script"),
+        }
+        Ok(nodes[..victims].into())
     }
 
     /// The mix calls a request wrong if it still fails two minutes after it was due. That must be the cluster's
@@ -174,8 +122,15 @@ impl Driver {
 
     /// A planned restart. It is no fault: no request to a ready node may fail.
     pub async fn restart(&self, name: &str) -> Result<()> {
+        self.restart_around(name, async { Ok(()) }).await
+    }
+
+    /// A planned restart, with `work` done while the process is down.
+    async fn restart_around(&self, name: &str, work: impl Future<Output = Result<()>>) -> Result<()> {
         self.workload.history.note(format!("restart {name}"));
-        self.rig.cluster.restart(name).await
+        self.rig.cluster.drain(name).await?;
+        work.await?;
+        self.rig.cluster.launch(name).await
     }
 
     /// Returns the victims.

@@ -65,9 +65,9 @@ impl Answers {
                 format!("write {id} to node{} at {} {what}: {answer:?}", call.node + 1, clock(call.start)),
             ));
         };
-        let silenced = self.silenced_until.get(&call.node).is_some_and(|&until| call.start < until);
-        if self.timely && !silenced && now - call.start > ANSWER_WITHIN {
-            breach(Promise::P5, &format!("took {} ms", (now - call.start) / 1000));
+        if self.timely && !self.was_silenced(call) && now - call.start > ANSWER_WITHIN {
+            let token = if call.scoped { "a scoped" } else { "the operator's" };
+            breach(Promise::P5, &format!("took {} ms with {token} token", (now - call.start) / 1000));
         }
         if self.must_succeed(call) && !matches!(answer, Answer::Status { code: 204 | 400, .. }) {
             breach(Promise::P7, "failed at a ready node");
@@ -111,6 +111,10 @@ impl Answers {
         } else if self.must_succeed(call) {
             breaches.push((Promise::P7, what("failed at a ready node")));
         }
+    }
+
+    pub fn was_silenced(&self, call: &Call) -> bool {
+        self.silenced_until.get(&call.node).is_some_and(|&until| call.start < until)
     }
 
     fn must_succeed(&self, call: &Call) -> bool {

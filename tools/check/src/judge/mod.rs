@@ -120,6 +120,12 @@ impl Judge {
             Event::Answered { request: id, answer } => {
                 let Some(request) = self.open.remove(id) else { return breaches };
                 self.count(format!("writes answered {}", answers::label(answer)), 1);
+                if !self.answers.was_silenced(&request.call) {
+                    self.longest(
+                        "ms, the slowest answer to a write".into(),
+                        (now - request.call.start) / 1000,
+                    );
+                }
                 let fate = self.answers.write(now, *id, &request, answer, &mut breaches);
                 for line in &request.lines {
                     let fate = if line.bad { Fate::Refused(Promise::Status400) } else { fate };
@@ -136,7 +142,14 @@ impl Judge {
                 }
                 self.count("queries".into(), 1);
                 self.answers.read(call, outcome, &mut breaches);
-                self.points.read(now, call, *table, slots.clone(), outcome, &mut breaches);
+                let shown = self.points.read(call, *table, slots.clone(), outcome, &mut breaches);
+                self.points.learn(now, call, shown);
+            }
+            // Nothing is learnt from a copy: it may hold an unacknowledged write that the original fenced off.
+            Event::Restored { call, table, outcome } => {
+                let shown = self.points.read(call, *table, table.slots(), outcome, &mut breaches);
+                self.count("rows checked in restored backups".into(), shown.len() as u64);
+                breaches.iter_mut().for_each(|(promise, _)| *promise = Promise::Backup);
             }
             Event::Viewed { node, view } => {
                 let compared = self.catalog.viewed(*node, view, &mut breaches);
@@ -162,10 +175,21 @@ impl Judge {
                 self.latest_step = what.clone();
             }
             Event::Calm => self.answers.calm(now),
+            Event::Stalled { who, millis, .. } => {
+                self.longest(
+                    format!("ms, the longest stall of {}", who.trim_end_matches(char::is_numeric)),
+                    *millis,
+                );
+            }
             Event::Note(_) => {}
             Event::Broken { promise, what } => breaches.push((*promise, what.clone())),
         }
         breaches
+    }
+
+    fn longest(&mut self, what: String, millis: u64) {
+        let longest = self.findings.counts.entry(what).or_default();
+        *longest = millis.max(*longest);
     }
 
     fn count(&mut self, what: String, amount: u64) {

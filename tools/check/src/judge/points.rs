@@ -131,15 +131,22 @@ impl Points {
         });
     }
 
+    /// Notes what follows from the lines that a query has shown.
+    pub fn learn(&mut self, now: Time, call: &Call, shown: Vec<LineId>) {
+        for id in shown {
+            self.establish(now, id, call.start.max(self.lines[&id].sent));
+        }
+    }
+
+    /// Checks a query's answer, and returns the lines that it rightly shows.
     pub fn read(
-        &mut self,
-        now: Time,
+        &self,
         call: &Call,
         table: Table,
         slots: Range<u32>,
         outcome: &Outcome,
         out: &mut Breaches,
-    ) {
+    ) -> Vec<LineId> {
         let mut breach = |(promise, what): (Promise, String)| {
             let (node, database, start) = (call.node + 1, table.database, clock(call.start));
             out.push((
@@ -151,13 +158,15 @@ impl Points {
             Outcome::Rows(rows) => rows.as_slice(),
             Outcome::Unknown(_) => &[],
             Outcome::Garbled(what) => {
-                return breach((Promise::P1, format!("has a row that nobody wrote: {what}")));
+                breach((Promise::P1, format!("has a row that nobody wrote: {what}")));
+                return Vec::new();
             }
-            Outcome::Failed(_) => return,
+            Outcome::Failed(_) => return Vec::new(),
         };
         let shown: HashMap<u32, &Row> = rows.iter().map(|row| (row.0, row)).collect();
         if shown.len() < rows.len() || rows.iter().any(|row| !slots.contains(&row.0)) {
-            return breach((Promise::P1, format!("has a point twice, or one outside the slots {slots:?}")));
+            breach((Promise::P1, format!("has a point twice, or one outside the slots {slots:?}")));
+            return Vec::new();
         }
         let absent = self
             .slots
@@ -177,14 +186,15 @@ impl Points {
                 _ => (Promise::Durable, format!("{what}, which an earlier query had shown")),
             });
         }
-        let mut first_breach = None;
+        let (mut sound, mut first_breach) = (Vec::new(), None);
         for row in rows {
             match self.check_row(call.start, table, row) {
-                Ok(id) => self.establish(now, id, call.start.max(self.lines[&id].sent)),
+                Ok(id) => sound.push(id),
                 Err(breach) => first_breach = first_breach.or(Some(breach)),
             }
         }
         first_breach.into_iter().for_each(breach);
+        sound
     }
 
     fn certain_at(&self, id: LineId, time: Time) -> bool {

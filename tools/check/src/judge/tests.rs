@@ -51,7 +51,7 @@ impl Script {
     }
 
     fn call(&self) -> Call {
-        Call { node: 0, ready: true, start: self.now + 1 }
+        Call { node: 0, ready: true, scoped: false, start: self.now + 1 }
     }
 
     fn send_as(&mut self, request: RequestId, lines: &[Line], all_or_nothing: bool) -> &mut Self {
@@ -247,6 +247,30 @@ fn a_line_must_be_whole() {
 #[test]
 fn what_was_shown_must_stay() {
     doctored(Durable, |s, d| s.write(1, 504).read(pick(d, nothing(), shows(1))).read(nothing()));
+}
+
+#[test]
+fn a_backup_must_hold_what_was_acknowledged_before_it_began() {
+    let restored = |call, outcome| Event::Restored { call, table: Table::of(0, SLOT), outcome };
+    doctored(Backup, |s, d| {
+        let early = s.send(1).call();
+        let late = s.answer(1, status(204)).call();
+        s.event(restored(pick(d, early, late), nothing()))
+    });
+    doctored(Backup, |s, d| {
+        let call = s.write(1, 204).write(2, 204).call();
+        s.event(restored(call, shows(pick(d, 2, 1))))
+    });
+    doctored(Backup, |s, d| {
+        let call = s.write(1, pick(d, 504, 503)).call();
+        s.event(restored(call, shows(1))).read(nothing())
+    });
+}
+
+#[test]
+fn a_stall_excuses_no_late_answer() {
+    let stall = || Event::Stalled { who: "the machine".into(), millis: 3000, seen: String::new() };
+    doctored(P5, |s, d| s.send(1).wait(pick(d, 4, 6)).event(stall()).answer(1, status(503)));
 }
 
 #[test]

@@ -261,8 +261,7 @@ impl Upgrade<'_> {
 
     async fn faults(&mut self) -> Result<()> {
         let mut faults = self.args.check.possible_faults(self.driver);
-        faults
-            .retain(|fault| !fault.is_long() && !matches!(fault, Fault::WrongBucket | Fault::EmptiedBucket));
+        faults.retain(|fault| fault.suits_upgrades());
         for _ in 0..self.args.faults_per_stage {
             let fault = *self.driver.rng.pick(&faults);
             self.driver.strike(fault).await?;

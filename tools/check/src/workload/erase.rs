@@ -11,10 +11,10 @@ use reqwest::Method;
 use serde_json::{Value as Json, json};
 use tokio::time::sleep;
 use windlass_load::answer::time_text;
-use windlass_load::client::{Body, Failure, Nodes, QUERY_TIMEOUT, Row, send};
+use windlass_load::client::{Body, Failure, QUERY_TIMEOUT, Row, send};
 use windlass_load::data::SECOND;
 
-use super::Workload;
+use super::{TOKEN_PATH, Workload};
 use crate::event::Event;
 
 const SERIES: usize = 4;
@@ -186,15 +186,9 @@ impl Workload {
 
     /// A token works on any node once it is issued, only for what it allows, and nowhere once it is revoked.
     async fn issue_and_revoke(&self, round: &Round) -> Result<(), Failure> {
-        let (path, name) = ("/api/v3/configure/token", &round.table);
+        let name = &round.table;
         let permissions = json!([{ "resource_names": [round.database], "actions": ["read"] }]);
-        let request = self
-            .nodes
-            .post(round.operator, path)
-            .json(&json!({ "token_name": name, "permissions": permissions }));
-        let issued: Json =
-            serde_json::from_slice(&send(request.timeout(QUERY_TIMEOUT), 201).await?).unwrap_or_default();
-        let holder = Nodes::new(self.nodes.urls.clone(), issued["token"].as_str().unwrap_or_default());
+        let holder = self.issue_token(round.operator, name, permissions).await?;
         let expect = |status: u16, outcome: Result<(), Failure>| match outcome {
             Err(failure) if !failure.is_final() => {}
             outcome => self.record_comparison(
@@ -207,7 +201,8 @@ impl Workload {
         let read = async || holder.query(self.nodes.pick(), &round.database, &sql).await.map(drop);
         expect(200, read().await);
         expect(403, holder.write(self.nodes.pick(), &round.database, &line, QUERY_TIMEOUT).await);
-        let revoke = self.nodes.request(round.operator, Method::DELETE, &format!("{path}?token_name={name}"));
+        let revoke =
+            self.nodes.request(round.operator, Method::DELETE, &format!("{TOKEN_PATH}?token_name={name}"));
         send(revoke.timeout(QUERY_TIMEOUT), 200).await?;
         expect(401, read().await);
         Ok(())

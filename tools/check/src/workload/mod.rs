@@ -5,24 +5,23 @@ mod erase;
 mod wire;
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::TaskTracker;
-use windlass_load::answer::time_text;
-use windlass_load::client::{Nodes, rows, send};
-use windlass_load::data::Rng;
+use windlass_load::client::{Failure, Nodes, QUERY_TIMEOUT, rows, send};
+use windlass_load::data::{Rng, hash};
 
 pub use self::erase::Erasure;
-use self::wire::{exchange, line_text, parse_rows};
-use crate::event::{Answer, Call, Event, Line, LineId, Outcome, View};
+use self::wire::{exchange, line_text, select};
+use crate::event::{Answer, Call, Event, Line, LineId, Outcome, Time, View};
 use crate::history::History;
-use crate::keys::{HOT_SLOTS, Table, database_name, time_of};
+use crate::keys::{HOT_SLOTS, Table, database_name};
 
 /// The newest databases take nearly all requests.
 const DATABASES_IN_USE: u8 = 4;
@@ -31,6 +30,7 @@ const VIEW_INTERVAL: Duration = Duration::from_millis(100);
 const VIEW_TIMEOUT: Duration = Duration::from_secs(2);
 /// The share of requests that ignore readiness. A node that is cut off must not answer wrongly either.
 const BLIND_SHARE: f64 = 0.15;
+const TOKEN_PATH: &str = "/api/v3/configure/token";
 const MOST_LINES: usize = 8;
 const RECENT_SLOTS: u32 = 400;
 
@@ -47,6 +47,8 @@ pub struct Workload {
     pub history: Arc<History>,
     /// The requests in flight.
     pub tasks: TaskTracker,
+    /// The same nodes, reached with a scoped token.
+    scoped: OnceLock<Nodes>,
     rng: Mutex<Rng>,
     next_id: AtomicU64,
     rounds: Mutex<erase::Rounds>,
@@ -62,6 +64,7 @@ impl Workload {
             nodes,
             history,
             tasks: TaskTracker::new(),
+            scoped: OnceLock::new(),
             rng,
             next_id: 1.into(),
             rounds: Mutex::default(),
@@ -97,6 +100,31 @@ impl Workload {
             every(period * 2, &read),
             every(VIEW_INTERVAL, &view)
         );
+    }
+
+    /// From now on half of the recorded requests carry a scoped token, which nodes must look up in the store.
+    /// Release 0.1.0 has none, and goes on without.
+    pub async fn adopt_scoped_token(&self) -> Result<()> {
+        let permissions = json!([{ "resource_names": ["*"], "actions": ["read", "write"] }]);
+        match self.issue_token(self.nodes.pick(), "recorded", permissions).await {
+            Ok(holder) => _ = self.scoped.set(holder),
+            Err(refusal) if refusal.status == Some(404) => {
+                self.history.note("this release has no scoped tokens")
+            }
+            Err(failure) => return Err(failure).context("cannot create a token"),
+        }
+        Ok(())
+    }
+
+    async fn issue_token(&self, node: usize, name: &str, permissions: Json) -> Result<Nodes, Failure> {
+        let body = json!({ "token_name": name, "permissions": permissions });
+        let issued = send(self.nodes.post(node, TOKEN_PATH).json(&body).timeout(QUERY_TIMEOUT), 201).await?;
+        let issued: Json = serde_json::from_slice(&issued).unwrap_or_default();
+        Ok(Nodes::new(self.nodes.urls.clone(), issued["token"].as_str().unwrap_or_default()))
+    }
+
+    fn client(&self, call: Call) -> &Nodes {
+        self.scoped.get().filter(|_| call.scoped).unwrap_or(&self.nodes)
     }
 
     /// Puts writes, new columns and queries in flight at one node, for a fault to land among.
@@ -141,6 +169,24 @@ impl Workload {
         answered
     }
 
+    /// Every table that has been written so far.
+    pub fn tables(&self) -> Vec<Table> {
+        let of = |database| Table::below(database, self.newest_slot(database) + 1);
+        (0..self.databases.load(Relaxed)).flat_map(of).collect()
+    }
+
+    /// Reads a table from the one node of a `copy`, restored from a backup that `began` then.
+    pub async fn read_restored(&self, copy: &Nodes, table: Table, began: Time) -> Result<()> {
+        let outcome = select(copy, 0, table, &table.slots()).await;
+        ensure!(!matches!(outcome, Outcome::Failed(_)), "the restored cluster does not answer: {outcome:?}");
+        self.history.record(Event::Restored {
+            call: Call { node: 0, ready: true, scoped: false, start: began },
+            table,
+            outcome,
+        });
+        Ok(())
+    }
+
     /// Asks a node for its view of the cluster, and records it.
     pub async fn view(&self, node: usize) -> Option<View> {
         let body = send(self.nodes.get(node, "/api/cluster").timeout(VIEW_TIMEOUT), 200).await.ok()?;
@@ -171,7 +217,8 @@ impl Workload {
     }
 
     fn call(&self, node: usize, ready: bool) -> Call {
-        Call { node, ready, start: self.history.now() }
+        let start = self.history.now();
+        Call { node, ready, scoped: self.scoped.get().is_some() && hash(3, start).is_multiple_of(2), start }
     }
 
     fn newest_slot(&self, database: u8) -> u32 {
@@ -257,7 +304,7 @@ impl Workload {
         );
         let request = self.new_id();
         self.history.record(Event::Sent { request, call, database, lines, all_or_nothing });
-        let answer = exchange(self.nodes.post(call.node, &path).body(body))
+        let answer = exchange(self.client(call).post(call.node, &path).body(body))
             .await
             .map_or_else(|answer| answer, |(answer, _)| answer);
         self.history.record(Event::Answered { request, answer: answer.clone() });
@@ -266,16 +313,7 @@ impl Workload {
 
     /// Returns whether the query was answered.
     async fn read(&self, call: Call, table: Table, slots: Range<u32>) -> bool {
-        let [from, to] = [slots.start, slots.end].map(|slot| time_text(time_of(slot)));
-        let sql = format!("SELECT * FROM {} WHERE time >= '{from}Z' AND time < '{to}Z'", table.name());
-        let request = json!({ "db": database_name(table.database), "q": sql, "format": "json" });
-        let outcome = match exchange(self.nodes.post(call.node, "/api/v3/query_sql").json(&request)).await {
-            Ok((Answer::Status { code: 200, .. }, body)) => {
-                parse_rows(&body).map_or_else(|error| Outcome::Garbled(format!("{error:#}")), Outcome::Rows)
-            }
-            Ok((Answer::Status { code: 400 | 404, text, .. }, _)) => Outcome::Unknown(text),
-            Ok((answer, _)) | Err(answer) => Outcome::Failed(answer),
-        };
+        let outcome = select(self.client(call), call.node, table, &slots).await;
         let answered = !matches!(outcome, Outcome::Failed(_));
         self.history.record(Event::Read { call, table, slots, outcome });
         answered

@@ -1,14 +1,15 @@
 //! From the history's lines to requests, and from answers to the history's terms.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use serde_json::Value as Json;
-use windlass_load::answer::parse_time;
-use windlass_load::client::rows;
+use serde_json::{Value as Json, json};
+use windlass_load::answer::{parse_time, time_text};
+use windlass_load::client::{Nodes, rows};
 
-use crate::event::{Answer, Line, Row};
-use crate::keys::{Table, series_of, slot_at, time_of};
+use crate::event::{Answer, Line, Outcome, Row};
+use crate::keys::{Table, database_name, series_of, slot_at, time_of};
 
 /// Longer than any pause, so that what a node answers on waking is heard.
 const PATIENCE: Duration = Duration::from_secs(150);
@@ -46,7 +47,20 @@ pub(super) async fn exchange(request: reqwest::RequestBuilder) -> Result<(Answer
     Ok((Answer::Status { code, retry_after, bad_lines, text }, body))
 }
 
-pub(super) fn parse_rows(body: &[u8]) -> Result<Vec<Row>> {
+pub(super) async fn select(nodes: &Nodes, node: usize, table: Table, slots: &Range<u32>) -> Outcome {
+    let [from, to] = [slots.start, slots.end].map(|slot| time_text(time_of(slot)));
+    let sql = format!("SELECT * FROM {} WHERE time >= '{from}Z' AND time < '{to}Z'", table.name());
+    let request = json!({ "db": database_name(table.database), "q": sql, "format": "json" });
+    match exchange(nodes.post(node, "/api/v3/query_sql").json(&request)).await {
+        Ok((Answer::Status { code: 200, .. }, body)) => {
+            parse_rows(&body).map_or_else(|error| Outcome::Garbled(format!("{error:#}")), Outcome::Rows)
+        }
+        Ok((Answer::Status { code: 400 | 404, text, .. }, _)) => Outcome::Unknown(text),
+        Ok((answer, _)) | Err(answer) => Outcome::Failed(answer),
+    }
+}
+
+fn parse_rows(body: &[u8]) -> Result<Vec<Row>> {
     let parse = |cells: &windlass_load::client::Row| {
         let slot = slot_at(parse_time(cells.get("time")?)?)?;
         let mut row = Row(slot, None, None, Vec::new());

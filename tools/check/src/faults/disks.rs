@@ -1,0 +1,188 @@
+//! Disks that come back empty, old or damaged, and disks that fill up.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, symlink};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use tokio::process::Command;
+use tokio::time::{Instant, sleep};
+use windlass_load::data::Rng;
+use windlass_load::local::disk_usage;
+
+use super::{Driver, Fault};
+use crate::rig::{Harm, run};
+
+/// How long writes go on between two steps of a fault, at most.
+const STEP: Duration = Duration::from_secs(3);
+const FLIPS_PER_FILE: usize = 3;
+/// A torn write takes up to this much from the end of a file.
+const LONGEST_TEAR: usize = 200_000;
+/// The store's default for `--min-free`.
+const MIN_FREE: u64 = 256 << 20;
+const HEADROOM: u64 = 1 << 30;
+const FULL_FOR: Duration = Duration::from_secs(15);
+const REFILL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Driver {
+    /// Kills a store process and spoils its disk. Half the time it was one of only two to hold the latest puts,
+    /// and comes back with the process that never saw them, before the other that did.
+    pub(super) async fn spoil_replica(&mut self, fault: Fault, stores: &[String]) -> Result<()> {
+        let (victim, laggard, witness) = (&stores[0], &stores[1], &stores[2]);
+        let dir = self.rig.cluster.process(victim)?.dir;
+        let old = dir.with_extension("old");
+        if fault == Fault::OldReplica {
+            self.restart_around(victim, copy(&dir, &old)).await?;
+            self.step().await;
+        }
+        let (mut kills, worst) = (vec![Harm::Kill(victim.clone())], self.rng.chance(0.5));
+        if worst {
+            self.inflict(&format!("{fault:?}, leaving one behind"), &[Harm::Kill(laggard.clone())]).await?;
+            self.expect_survivors(&[]).await;
+            kills.push(Harm::Kill(witness.clone()));
+        }
+        self.inflict(&format!("{fault:?} on {victim}"), &kills).await?;
+        match fault {
+            Fault::EmptyReplica => fs::remove_dir_all(&dir)?,
+            Fault::OldReplica => fs::remove_dir_all(&dir).and_then(|()| fs::rename(&old, &dir))?,
+            Fault::TornReplica => damage(&dir, &mut self.rng, tear)?,
+            _ => damage(&dir, &mut self.rng, flip_bits)?,
+        }
+        if worst {
+            self.rig.cluster.spawn(victim)?;
+            self.rig.cluster.spawn(laggard)?;
+            self.step().await;
+        }
+        Ok(())
+    }
+
+    /// Damages the cache of every running node. That is no fault: no request may fail for it.
+    pub(super) async fn damage_caches(&mut self) -> Result<()> {
+        self.workload.history.note("damage every node's cache");
+        for node in &self.rig.nodes {
+            let cache = self.rig.cluster.process(node)?.dir.join("cache");
+            let how = *self.rng.pick(&[tear as Damage, flip_bits]);
+            damage(&cache, &mut self.rng, how)?;
+        }
+        sleep(STEP).await;
+        Ok(())
+    }
+
+    /// Moves store processes to small file systems, which a stranger's file then fills and later frees.
+    pub(super) async fn fill_disks(&mut self, stores: &[String]) -> Result<()> {
+        let mut disks = Vec::new();
+        for store in stores {
+            let disk = SmallDisk { dir: self.rig.cluster.process(store)?.dir, store: store.clone() };
+            self.restart_around(&disk.store, disk.move_in()).await?;
+            disks.push(disk);
+        }
+        // Where the store stops leading, where it stops taking bodies, and where even a vote cannot be written.
+        let left = *self.rng.pick(&[MIN_FREE - 1, MIN_FREE / 2 - 1, 0, 0]);
+        self.inflict(&format!("FullDisk on {stores:?}, with {left} bytes left"), &[]).await?;
+        let hold = async {
+            let end = Instant::now() + FULL_FOR;
+            if stores.len() == 1 {
+                self.expect_survivors(&[]).await;
+            }
+            tokio::time::sleep_until(end).await;
+        };
+        let fill = async {
+            loop {
+                disks.iter().try_for_each(|disk| disk.fill(left))?;
+                sleep(REFILL_INTERVAL).await;
+            }
+        };
+        tokio::select! { () = hold => {}, failed = fill => return failed }
+        disks.iter().try_for_each(|disk| fs::remove_file(disk.filler()))?;
+        self.recover().await?;
+        for disk in &disks {
+            self.restart_around(&disk.store, disk.move_out()).await?;
+        }
+        Ok(())
+    }
+
+    async fn step(&mut self) {
+        sleep(STEP.mul_f64(self.rng.unit())).await;
+    }
+}
+
+/// A file system in memory that stands in for the folder of one store process.
+struct SmallDisk {
+    store: String,
+    dir: PathBuf,
+}
+
+impl SmallDisk {
+    fn mount_point(&self) -> PathBuf {
+        self.dir.with_extension("disk")
+    }
+
+    fn filler(&self) -> PathBuf {
+        self.mount_point().join("filler")
+    }
+
+    async fn move_in(&self) -> Result<()> {
+        let (disk, size) = (self.mount_point(), format!("size={}", disk_usage(&self.dir) + HEADROOM));
+        fs::create_dir(&disk)?;
+        run(Command::new("mount").args(["-t", "tmpfs", "-o", &size, "tmpfs"]).arg(&disk)).await?;
+        copy(&self.dir, &disk.join("data")).await?;
+        fs::remove_dir_all(&self.dir)?;
+        Ok(symlink(disk.join("data"), &self.dir)?)
+    }
+
+    async fn move_out(&self) -> Result<()> {
+        fs::remove_file(&self.dir)?;
+        copy(&self.mount_point().join("data"), &self.dir).await?;
+        run(Command::new("umount").arg(self.mount_point())).await?;
+        Ok(fs::remove_dir(self.mount_point())?)
+    }
+
+    /// Takes all free space but `left` bytes.
+    fn fill(&self, left: u64) -> Result<()> {
+        let filler = File::options().create(true).append(true).open(self.filler())?;
+        let disk = statvfs(self.mount_point())?;
+        let surplus = (disk.f_bavail * disk.f_frsize).saturating_sub(left);
+        // In halves, because the store writes too, and an allocation that no longer fits is undone whole.
+        for amount in [surplus / 2, surplus / 4, surplus - surplus / 2 - surplus / 4] {
+            _ = fallocate(&filler, FallocateFlags::empty(), filler.metadata()?.len(), amount);
+        }
+        Ok(())
+    }
+}
+
+async fn copy(from: &Path, to: &Path) -> Result<()> {
+    run(Command::new("cp").arg("-a").args([from, to])).await
+}
+
+type Damage = fn(&File, u64, &mut Rng) -> std::io::Result<()>;
+
+/// Damages about half of the files under `path`. One that vanishes meanwhile is passed over.
+fn damage(path: &Path, rng: &mut Rng, how: Damage) -> Result<()> {
+    if let Ok(entries) = fs::read_dir(path) {
+        return entries.flatten().try_for_each(|entry| damage(&entry.path(), rng, how));
+    }
+    let Ok(file) = File::options().read(true).write(true).open(path) else { return Ok(()) };
+    let length = file.metadata()?.len();
+    if length > 0 && rng.chance(0.5) {
+        how(&file, length, rng).with_context(|| format!("cannot damage {}", path.display()))?;
+    }
+    Ok(())
+}
+
+/// Cuts the end off, and leaves zeros for some of it.
+fn tear(file: &File, length: u64, rng: &mut Rng) -> std::io::Result<()> {
+    let lost = 1 + rng.below(LONGEST_TEAR.min(length as usize));
+    file.set_len(length - lost as u64)?;
+    file.set_len(length - rng.below(lost + 1) as u64)
+}
+
+fn flip_bits(file: &File, length: u64, rng: &mut Rng) -> std::io::Result<()> {
+    for _ in 0..FLIPS_PER_FILE {
+        let (at, mut byte) = (rng.below(length as usize) as u64, [0]);
+        file.read_at(&mut byte, at)?;
+        file.write_all_at(&[byte[0] ^ (1 << rng.below(8))], at)?;
+    }
+    Ok(())
+}

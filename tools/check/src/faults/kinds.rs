@@ -1,0 +1,153 @@
+//! The faults by name, and what each needs.
+
+use windlass_load::data::Rng;
+
+use super::{catalog, clock};
+use crate::rig::{Harm, Rig};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    /// A planned restart of a node
+    Restart,
+    /// A planned restart of a store process
+    RestartStore,
+    /// SIGKILL to a node, which half the time loses its disk
+    Kill,
+    /// SIGSTOP to a node
+    Pause,
+    KillCoordinator,
+    PauseCoordinator,
+    /// Half the nodes, rounded up, lose their disks at once
+    KillHalf,
+    PauseHalf,
+    KillAll,
+    /// Nodes are killed or paused one after another, faster than takeovers finish
+    Chain,
+    /// A node reaches neither its peers nor the store
+    Isolate,
+    IsolateCoordinator,
+    /// A node reaches the store but not its peers
+    CutPeers,
+    CutCoordinatorPeers,
+    /// A node reaches its peers but not the store
+    CutStore,
+    /// A node cannot call its peers, but they can call it
+    OneWayOut,
+    /// Its peers cannot call a node, but it can call them
+    OneWayIn,
+    /// A node's calls to its peers are carried out, but the replies are lost
+    LosePeerReplies,
+    /// A node's requests to the store are carried out, but the replies are lost
+    LoseStoreReplies,
+    /// Two nodes cannot reach each other
+    CutLink,
+    /// Two halves, both of which reach the store
+    Split,
+    KillStore,
+    PauseStore,
+    /// A store process is cut from the others, and nodes still reach it
+    IsolateStore,
+    KillNodeAndStore,
+    PauseNodeAndStore,
+    PauseAllStores,
+    KillStoreMajority,
+    KillEverything,
+    /// A node is paused for 90 s amid writes, commits, a flush and queries, while the others compact
+    Stale,
+    StaleCoordinator,
+    /// The whole store is down for a minute
+    StoreGone,
+    /// No packet reaches the store for a minute
+    StoreUnreachable,
+    /// A node is restarted on another cluster's bucket
+    WrongBucket,
+    /// The store comes back empty under running nodes, and later with its data
+    EmptiedBucket,
+    /// A store process comes back with an empty disk
+    EmptyReplica,
+    /// A store process comes back with its disk as it was some seconds before
+    OldReplica,
+    /// A store process comes back with the ends of its files missing
+    TornReplica,
+    /// A store process comes back with bits flipped in its files
+    FlippedReplica,
+    /// The file system of one store process fills up, and is freed
+    FullDisk,
+    /// The same for every store process at once
+    AllDisksFull,
+    /// The cache files of running nodes are torn or have bits flipped
+    DamagedCache,
+    /// A node cannot write its log while all the others are paused
+    BlockedLog,
+    /// A store process cannot write its log while another is paused
+    BlockedStoreLog,
+    /// Some nodes, or all, start with their clocks 14 minutes off while retention is set
+    WrongClock,
+    /// The nodes and the store start with their clocks over a year off
+    AllClocksWrong,
+    /// A backup is taken, restored into a second cluster, and read there
+    Backup,
+}
+
+impl Fault {
+    /// Whether the rig has what the fault needs.
+    pub fn is_possible(self, rig: &Rig) -> bool {
+        use Fault::*;
+        let blow = catalog::aim(self, rig, &rig.nodes, &mut Rng::new(0, 0)).unwrap_or_default();
+        let cuts = blow.harms.iter().any(|harm| matches!(harm, Harm::Cut(..)));
+        let one_store =
+            matches!(self, KillStore | PauseStore | IsolateStore | KillNodeAndStore | PauseNodeAndStore);
+        let mounts = matches!(self, FullDisk | AllDisksFull);
+        let our_store = one_store
+            || mounts
+            || self.spoils_replica()
+            || matches!(
+                self,
+                RestartStore
+                    | KillStoreMajority
+                    | KillEverything
+                    | EmptiedBucket
+                    | BlockedStoreLog
+                    | AllClocksWrong
+                    | Backup
+            );
+        (!self.fakes_clocks() || clock::library().is_some())
+            && (!cuts && !mounts || rig.network.is_some())
+            && (!our_store || !rig.on_minio() && rig.stores.len() >= 3)
+    }
+
+    /// Whether it takes a minute or more.
+    pub fn is_long(self) -> bool {
+        matches!(self, Self::Stale | Self::StaleCoordinator | Self::StoreGone | Self::StoreUnreachable)
+    }
+
+    /// Whether it can strike amid an upgrade. The others take long, start a second cluster, or test what the
+    /// earlier releases did not yet do.
+    pub fn suits_upgrades(self) -> bool {
+        use Fault::*;
+        let later =
+            matches!(self, FullDisk | AllDisksFull | BlockedLog | BlockedStoreLog) || self.fakes_clocks();
+        !(self.is_long() || later || matches!(self, WrongBucket | EmptiedBucket | Backup))
+    }
+
+    /// Whether clients may notice nothing of it.
+    pub(super) fn is_planned(self) -> bool {
+        matches!(self, Self::Restart | Self::RestartStore | Self::DamagedCache | Self::Backup)
+    }
+
+    fn fakes_clocks(self) -> bool {
+        matches!(self, Self::WrongClock | Self::AllClocksWrong)
+    }
+
+    pub(super) fn spoils_replica(self) -> bool {
+        matches!(self, Self::EmptyReplica | Self::OldReplica | Self::TornReplica | Self::FlippedReplica)
+    }
+
+    pub(super) fn strikes_coordinator(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            KillCoordinator | PauseCoordinator | IsolateCoordinator | CutCoordinatorPeers | StaleCoordinator
+        )
+    }
+}
