@@ -6,7 +6,7 @@ really give the space back, on shards that nobody writes to as well.
 **No answer depends on the rewrite.** Scans mask by the catalog, and an owner first catches up with the query's catalog. The
 scan message carried that sequence from the first release, before anything used it, because adding it later would have
 needed a second form. The rewrite is only housekeeping, so it needs no record of its progress: a segment's stamp says which
-deletes it has had, and a new owner simply looks again.
+deletes it has had, and a new owner simply looks again. [Retiring a deletion](retiring-deletes.md) is the one thing that waits for it.
 
 **Expiry is not monotonic by itself.** A merge drops an expired overwrite, while the value under it still sits in an older
 segment. If the cut-off then moves back, the old value shows. It can move back in two ways.
@@ -14,7 +14,7 @@ segment. If the cut-off then moves back, the old value shows. It can move back i
 | Cause | Options | Choice |
 |---|---|---|
 | The retention is lengthened | A floor that never falls would hide later backfill, acknowledged, for ever. Destroying strictly oldest first never proceeds in a segment that also holds a table without retention | Lengthening is recorded as a delete of what had expired, ordered by stamp like any other |
-| The next owner's clock is behind | Clocks cannot be trusted, and retention is defined by one | Rows are destroyed a minute after they are hidden, by a clock that cannot jump ahead |
+| The next owner's clock is behind | Clocks cannot be trusted, and retention is defined by one | Rows are destroyed a minute after they are hidden, by [a time that the next owner reads](retention-clock.md) |
 
 **A dropped field must not read as NULL.** A query planned just before the drop would have got the column with every value
 missing, which is true of no moment. The owner reports the table's last erasure as the snapshot's stamp, so the query plans again.

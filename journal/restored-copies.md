@@ -18,5 +18,11 @@ That check comes after the join is committed, so a live node of the same name wo
 back a node whose namesake is running until it sees a heartbeat in its own bucket. Giving the copy a new cluster ID would
 cure both, but means sealing every object again.
 
-**What remains.** Under a new name, the node is a member of the original for a moment, and is then evicted and listed as
-absent. With a peer secret of its own, the copy starts after 6 s and leaves the original alone.
+**Under a new name** nothing held the node back. Its join landed in the original. If the copy was too old for the missing
+entries to come with the answer, it waited for an entry that its bucket would never hold, gave up, and joined again, for ever.
+Waiting for a heartbeat would have slowed every first start, and silence proves nothing, so the node could not have stopped.
+Instead it asks the member that would commit its join how far the log goes, and then reads its own bucket. An entry that a
+member has and the bucket lacks is proof. The node exits with the remedy, and the original never hears of it.
+
+**What remains.** If the original has committed nothing since the backup, the node is a member of it for a moment before it
+exits. With a peer secret of its own, the copy starts after 6 s and leaves the original alone.

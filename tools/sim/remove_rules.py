@@ -13,7 +13,7 @@ from collections import Counter
 from pathlib import Path
 
 CARGO = os.environ.get("CARGO", "cargo")
-SEEDS = 2000
+SEEDS = int(os.environ.get("SEEDS", "2000"))
 
 # A file under crates/, the text to find and its replacement. White space matches any white space.
 Edit = tuple[str, str, str]
@@ -202,6 +202,38 @@ RULES: dict[str, list[Edit]] = {
             "for heir in heirs.into_iter().take(1) {",
         )
     ],
+    "Expiry needs the store's clock too": [
+        (
+            "shard/src/clock/witnesses.rs",
+            "(store.min(wall), store.max(wall))",
+            "(store.min(wall).max(wall), wall)",
+        ),
+        # The count would stand in for it.
+        ("shard/src/clock/witnesses.rs", "Steady::raise(&mut self.count, nanos);", ""),
+    ],
+    "Expiry never goes back before the recorded time": [
+        (
+            "shard/src/clock/witnesses.rs",
+            "self.count.map_or(early, |count| count.now().min(late))",
+            "early.min(late)",
+        )
+    ],
+    "A jump of both clocks must stand": [
+        ("shard/src/clock/witnesses.rs", "if since.elapsed() <", "if false && since.elapsed() <")
+    ],
+    "The tail is read before rows are destroyed": [
+        ("shard/src/clock/mod.rs", "self.log.fresh().await?;", "")
+    ],
+    "A deletion is retired only after a purge": [
+        ("shard/src/retire.rs", "query.purge(database).await?;", "")
+    ],
+    "A purge waits for earlier batches": [
+        ("shard/src/retire.rs", "while admitted", "while false && admitted")
+    ],
+    "A snapshot is not scanned past a retirement": [
+        ("shard/src/scan/run.rs", "<= self.purged_at", "<= self.purged_at.max(Sequence(u64::MAX))"),
+        ("shard/src/scan/run.rs", "> help.sequence", "> Sequence(u64::MAX)"),
+    ],
     "A join must support the level": [
         (
             "catalog/src/draft/cluster.rs",
@@ -239,9 +271,9 @@ def try_without(rule: str) -> bool:
     try:
         for edit in RULES[rule]:
             apply(edit)
-        tests = cargo(
-            "test", "-p", "windlass-sim", "--test", "sim", "--", "--skip", "seeds::"
-        )
+        packages = ["-p", "windlass-sim", "-p", "windlass-shard"]
+        targets = ["--test", "sim", "--test", "shard", "--no-fail-fast"]
+        tests = cargo("test", *packages, *targets, "--", "--skip", "seeds::")
         seeds = cargo(
             "run",
             "-p",

@@ -49,6 +49,7 @@ async fn retire(owner: &Owner, database: DatabaseId) -> Result<(), Box<dyn std::
     let query = owner.reader.begin().await?;
     query.purge(database).await?;
     owner.log.commit(Change::RetireDeletes { database, through: query.catalog().sequence() }).await?;
+    owner.env.metrics().counter("delete_retirements", "Times that this node retired row deletions").inc();
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use tokio::sync::RwLock;
 use tokio::time::sleep;
 use windlass_base::{Env, Level};
 use windlass_blob::Bucket;
-use windlass_catalog::{Catalog, SUPPORTED_LEVEL};
+use windlass_catalog::{BASE_LEVEL, Catalog, SUPPORTED_LEVEL, records};
 use windlass_node::{Node, NodeConfig, Session};
 use windlass_peer::Service;
 
@@ -18,6 +18,8 @@ use crate::history::History;
 use crate::world::{Moment, NodeId, Process, Step, Trap, World};
 
 const NODE_MEMORY_BYTES: usize = 64 << 20;
+/// Those of the earlier releases.
+pub(crate) const OLD_LEVELS: [Level; 2] = [BASE_LEVEL, records::BLOCK_KEEPERS.level()];
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One run's world, nodes and history. Clones share them.

@@ -6,10 +6,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use windlass_base::TableId;
-use windlass_catalog::{BASE_LEVEL, Change, Position, SUPPORTED_LEVEL, Shard};
+use windlass_catalog::{Change, Position, SUPPORTED_LEVEL, Shard};
 use windlass_peer::Service;
 
 use crate::Sim;
+use crate::cluster::OLD_LEVELS;
 use crate::workload::tables;
 use crate::world::{Moment, NodeId, Outage, Step, Trap};
 
@@ -270,7 +271,7 @@ async fn restart_after(sim: &Sim, nodes: &[NodeId], wait: Duration) {
     sleep(wait).await;
     for &node in nodes.iter().filter(|&&node| sim.instance(node).process.is_dead()) {
         let old = sim.world.chance(if sim.catalog().level() < SUPPORTED_LEVEL { 0.25 } else { 0.05 });
-        sim.start_at(node, if old { BASE_LEVEL } else { SUPPORTED_LEVEL });
+        sim.start_at(node, if old { sim.world.pick(&OLD_LEVELS) } else { SUPPORTED_LEVEL });
     }
 }
 

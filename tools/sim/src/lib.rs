@@ -29,13 +29,14 @@ use tokio::runtime::{Builder, RngSeed};
 const LONGEST_RUN: Duration = Duration::from_secs(1_200);
 
 /// Metrics that show whether the rare paths were taken at all.
-pub const COUNTERS: [&str; 6] = [
+pub const COUNTERS: [&str; 7] = [
     "evictions",
     "write_retries",
     "shard_fenced_batches",
     "wal_replayed_bytes",
     "compacted_bytes",
     "shared_scans",
+    "delete_retirements",
 ];
 
 /// How a run went.

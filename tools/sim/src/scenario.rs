@@ -13,10 +13,11 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Level;
-use windlass_catalog::{BASE_LEVEL, Change, SUPPORTED_LEVEL};
+use windlass_catalog::{Change, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
 
 use crate::Sim;
+use crate::cluster::OLD_LEVELS;
 use crate::faults::{Fault, LONG_PAUSE};
 use crate::history::Place;
 use crate::workload::{Workload, tables};
@@ -75,7 +76,7 @@ async fn storm(sim: &Sim) {
     // Past a dozen nodes, log entries reach some of them through others.
     sim.start_cluster(
         if world.chance(0.01) { 15 } else { world.pick(&[1, 2, 3, 3, 3, 4, 5]) },
-        world.pick(&[BASE_LEVEL, SUPPORTED_LEVEL, SUPPORTED_LEVEL]),
+        if world.chance(0.35) { world.pick(&OLD_LEVELS) } else { SUPPORTED_LEVEL },
     )
     .await;
 
@@ -163,7 +164,8 @@ async fn one_failure(sim: &Sim) {
 /// Rolls forward, perhaps back and forward again, and raises the level, all under load.
 async fn upgrade(sim: &Sim) {
     let world = &sim.world;
-    sim.start_cluster(world.range(2..=5), BASE_LEVEL).await;
+    let old = world.pick(&OLD_LEVELS);
+    sim.start_cluster(world.range(2..=5), old).await;
     let done = Arc::new(AtomicBool::new(false));
     let mut clients = JoinSet::new();
     for done in [(); 3].map(|()| done.clone()) {
@@ -172,7 +174,7 @@ async fn upgrade(sim: &Sim) {
     }
     if world.chance(0.5) {
         roll(sim, SUPPORTED_LEVEL, 0.7).await;
-        roll(sim, BASE_LEVEL, 1.0).await;
+        roll(sim, old, 1.0).await;
     }
     roll(sim, SUPPORTED_LEVEL, 1.0).await;
     if let Err(error) = sim.commit(0, Change::Raise { level: SUPPORTED_LEVEL, despite_hold: false }).await {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use windlass_base::ColumnId;
+use windlass_base::{ColumnId, ColumnKind};
 use windlass_batch::{Cause, Verdict};
 use windlass_catalog::{Change, RowFilter};
 use windlass_gather::Error;
+use windlass_shard::Config;
 
-use crate::harness::{Cluster, Node, Table, fleet, pass, scan, settle};
+use crate::harness::{Cluster, Node, Table, fleet, pass, points, scan, settle};
 
 pub const SECOND: i64 = 1_000_000_000;
 
@@ -198,4 +199,30 @@ async fn a_delete_is_not_retired_while_an_earlier_write_is_on_its_way() {
     verdict.await.unwrap();
     pass(400).await;
     assert_eq!((deletes_in_force(&cluster, table), cluster.read(table).await), (0, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_was_kept_for_a_replan_is_not_scanned_after_a_retirement() {
+    let config = Config { flush_interval: Duration::from_millis(400), ..Config::default() };
+    let cluster = Cluster::with_config(config).await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &[(1, 1, 1)]).await;
+    cluster.commit(delete_device(table, 1)).await;
+    let query = cluster.reader().begin().await.unwrap();
+    query.table(table.database, "t").await.unwrap();
+    let columns = vec![("more".into(), ColumnKind::Float)];
+    cluster.commit(Change::EnsureTable { database: "db".into(), table: "t".into(), columns }).await;
+    cluster.write(table, &[(2, 1, 1)]).await;
+    assert_eq!(query.scan(table.database, scan(table)).await.err(), Some(Error::Replan));
+    pass(3).await;
+    assert_eq!(deletes_in_force(&cluster, table), 0);
+    let frames = loop {
+        query.table(table.database, "t").await.unwrap();
+        match query.scan(table.database, scan(table)).await {
+            Err(Error::Replan) => {}
+            frames => break frames.unwrap(),
+        }
+    };
+    assert_eq!(points(frames).await.unwrap(), [(2, 1, 1)]);
 }

@@ -1,5 +1,6 @@
 //! Staged races, and a few hundred random runs.
 
+mod erasing;
 mod known_bugs;
 mod rules;
 mod seeds;
