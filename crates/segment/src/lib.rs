@@ -32,6 +32,6 @@ pub use compact::{Compaction, Effort, Plan, plan_compaction};
 pub use engine::{Engine, Keep, Sizes};
 pub use erase::{Delete, Erase, Erasures, Waste};
 pub use memtable::{Memtable, Snapshot, WriteOrder};
-pub use scan::{Execution, Size};
+pub use scan::{Execution, SCAN_BYTES, Size};
 pub use source::{RangeReader, Segment, SegmentError};
 pub use summary::{Built, SegmentId, Summary};

@@ -120,6 +120,11 @@ impl Batches {
 }
 
 impl Memtable {
+    /// Whether any snapshot or clone of it exists.
+    pub fn is_read(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     /// Adds a batch that was resolved under the catalog `stamp`.
     ///
     /// Batches may come in any order and go to any of a shard's memtables, since `order` decides

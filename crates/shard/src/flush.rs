@@ -41,7 +41,7 @@ pub(crate) fn spawn(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Task<Result<(),
 
 /// Moves the watermark to the end of the settled WAL, even if the shard has had no writes: its next
 /// owner then has nothing to look through. Must run to its end, or until the tenure's.
-async fn flush(owner: &Owner, tenure: &Tenure) -> Result<(), Fenced> {
+async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
     tenure.reached(Phase::Serving).await?;
     let _alone = tenure.flushing.lock().await;
     let _turn = owner.flushes.acquire().await;
@@ -72,9 +72,8 @@ async fn flush(owner: &Owner, tenure: &Tenure) -> Result<(), Fenced> {
     owner.holds.lock().flushed(tenure.id(), watermark);
     owner.metrics.flushed_bytes.inc_by(bytes);
     tenure.flushed.send_modify(|total| *total += bytes);
-    // Freeing a hundred megabytes in small pieces would hold up acknowledgements.
-    if flushed.is_some() {
-        owner.env.compute(move || drop(flushed)).await;
+    if let Some(flushed) = flushed {
+        crate::scan::release(owner, tenure.shard.id, flushed).await;
     }
     Ok(())
 }

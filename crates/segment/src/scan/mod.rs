@@ -45,10 +45,23 @@ pub(crate) const SLICE_COST: usize = 256 << 10;
 const INLINE_SHARE: usize = 2;
 /// The slices of one scan that are fetched and run at once. It bounds the scan's memory.
 const MAX_SLICES_IN_FLIGHT: usize = 8;
-/// Partial aggregates are passed on when there are this many groups.
-const MAX_GROUPS: usize = 64 << 10;
+/// About what a scan with slices of that cost holds: frames being made, one waiting, and one kept for a resend.
+pub const SCAN_BYTES: usize = 20 << 20;
+/// Smaller slices would spend their time on starting.
+const MIN_SLICE_COST: usize = 32 << 10;
+/// Partial aggregates are passed on when they have a group for this many values of a slice.
+const COST_PER_GROUP: usize = 4;
 /// With fewer groups than this, a frame costs more to send than to merge.
 const MANY_GROUPS: usize = 512;
+
+impl Engine {
+    /// An engine whose scans hold about `bytes` each, up to [`SCAN_BYTES`].
+    #[must_use]
+    pub fn with_scans_of(mut self, bytes: usize) -> Self {
+        self.sizes.slice_cost = (bytes / (SCAN_BYTES / SLICE_COST)).clamp(MIN_SLICE_COST, SLICE_COST);
+        self
+    }
+}
 
 /// What a scan will ask of its node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,7 +162,8 @@ impl Execution {
             // Slices that share no groups, as when each series is one, gain nothing from being merged.
             self.passes_through =
                 groups_before >= MANY_GROUPS && merger.groups() == groups_before + frame.len();
-            if self.passes_through || merger.groups() >= MAX_GROUPS {
+            if self.passes_through || merger.groups() >= self.planner.engine.sizes.slice_cost / COST_PER_GROUP
+            {
                 break;
             }
         }

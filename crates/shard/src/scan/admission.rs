@@ -13,9 +13,8 @@ use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use windlass_base::HashMap;
 use windlass_gather::message::{QueryId, Reply};
+use windlass_segment::SCAN_BYTES;
 
-/// About what a large scan holds: frames being made, one waiting, and one kept for a resend.
-const SCAN_BYTES: usize = 20 << 20;
 const MIN_SEATS: usize = 4;
 /// How long a scan waits in line before it is refused.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -31,7 +30,15 @@ pub(super) type Seat = OnceCell<OwnedSemaphorePermit>;
 
 impl Seats {
     pub fn new(bytes: usize) -> Self {
-        Self { free: Arc::new(Semaphore::new(MIN_SEATS.max(bytes / SCAN_BYTES))), by_query: Mutex::default() }
+        Self {
+            free: Arc::new(Semaphore::new(bytes.max(MIN_SEATS) / Self::bytes_each(bytes))),
+            by_query: Mutex::default(),
+        }
+    }
+
+    /// A node with too little memory for the fewest seats makes its scans smaller.
+    pub fn bytes_each(bytes: usize) -> usize {
+        (bytes / MIN_SEATS).clamp(1, SCAN_BYTES)
     }
 
     pub async fn take(&self, query: QueryId) -> Result<Arc<Seat>, Reply> {

@@ -1,6 +1,7 @@
 //! The owner's half of a scan. The protocol is described in [`windlass_gather::message`].
 
 mod admission;
+mod linger;
 mod run;
 mod share;
 
@@ -11,10 +12,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{Env, Epoch, HashMap, Incarnation, ShardId, TableId};
+use windlass_base::{Budget, Env, Epoch, HashMap, Incarnation, ShardId, TableId};
 use windlass_gather::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request};
 
 use self::admission::Seats;
+pub(crate) use self::linger::release;
+use crate::Config;
 use crate::owner::Owner;
 
 const MAX_CURSORS: usize = 512;
@@ -31,6 +34,8 @@ pub(crate) struct Scans {
     /// They are apart so that stalled exports cannot keep dashboards out.
     paging: Seats,
     merging: Seats,
+    /// The bytes of flushed memtables that scans keep alive.
+    lingering: Budget,
     /// Held while this node shares a scan, and while it helps with another's.
     sharing: tokio::sync::Mutex<()>,
     helping: tokio::sync::Mutex<()>,
@@ -45,6 +50,9 @@ fn pin_key(open: &Open) -> PinKey {
 /// A running scan.
 struct Cursor {
     asker: Incarnation,
+    /// Whose memtables it may read.
+    shard: Option<ShardId>,
+    opened: Instant,
     /// The scope of the task that makes its replies.
     env: Env,
     asked_at: Mutex<Instant>,
@@ -75,15 +83,21 @@ impl Drop for Cursor {
 }
 
 impl Scans {
-    pub fn new(working_bytes: usize) -> Self {
+    pub fn new(config: &Config) -> Self {
         Self {
             cursors: Mutex::default(),
             pins: Mutex::default(),
-            paging: Seats::new(working_bytes / 2),
-            merging: Seats::new(working_bytes / 2),
+            paging: Seats::new(config.working_bytes / 2),
+            merging: Seats::new(config.working_bytes / 2),
+            lingering: Budget::new(config.unflushed_bytes / linger::SHARE_OF_UNFLUSHED),
             sharing: Default::default(),
             helping: Default::default(),
         }
+    }
+
+    /// What each large scan may hold.
+    pub fn bytes_each(config: &Config) -> usize {
+        Seats::bytes_each(config.working_bytes / 2)
     }
 
     pub fn open_count(&self) -> usize {
@@ -110,10 +124,12 @@ pub(crate) async fn expire(owner: Arc<Owner>) {
 
 pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
     let started = match Request::decode(&message) {
-        Ok(Request::Open(open)) => start(owner, open.cursor, open.asker, |owner, outlet| async move {
-            run::open(&owner, open, &outlet).await
-        }),
-        Ok(Request::Help(help)) => start(owner, help.cursor, help.asker, |owner, outlet| async move {
+        Ok(Request::Open(open)) => {
+            start(owner, open.cursor, open.asker, Some(open.shard), |owner, outlet| async move {
+                run::open(&owner, open, &outlet).await
+            })
+        }
+        Ok(Request::Help(help)) => start(owner, help.cursor, help.asker, None, |owner, outlet| async move {
             run::help(&owner, help, &outlet).await
         }),
         Ok(Request::Next { cursor, page }) => return turn_to(owner, cursor, page).await,
@@ -168,6 +184,7 @@ fn start<F>(
     owner: &Arc<Owner>,
     id: CursorId,
     asker: Incarnation,
+    shard: Option<ShardId>,
     produce: impl FnOnce(Arc<Owner>, Outlet) -> F,
 ) -> Result<CursorId, Reply>
 where
@@ -190,6 +207,10 @@ where
         }
     });
     let pages = tokio::sync::Mutex::new(Pages { replies, last: None, given: false });
-    cursors.insert(id, Arc::new(Cursor { asker, env, asked_at: Mutex::new(Instant::now()), pulled, pages }));
+    let opened = Instant::now();
+    cursors.insert(
+        id,
+        Arc::new(Cursor { asker, shard, opened, env, asked_at: Mutex::new(opened), pulled, pages }),
+    );
     Ok(id)
 }

@@ -97,6 +97,23 @@ async fn a_long_scan_keeps_its_snapshot_through_a_compaction_and_a_move() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_unread_scan_keeps_a_flushed_memtable_only_while_writes_can_spare_the_memory() {
+    for (unflushed_bytes, is_spared) in [(512 << 20, true), (48 << 20, false)] {
+        let cluster = Cluster::with_config(Config { unflushed_bytes, ..Config::default() }).await;
+        let a = cluster.node("a").await;
+        let table = cluster.table("db", &a).await;
+        cluster.write(table, &many_points()).await;
+        let frames = cluster.reader().begin().await.unwrap().scan(table.database, scan(table)).await.unwrap();
+        a.shards.flush_all().await;
+        pass(10).await;
+        match points(frames).await {
+            Ok(points) => assert!(is_spared && points == many_points()),
+            Err(error) => assert!(!is_spared && matches!(error, Error::Unavailable(_))),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_scan_is_cancelled_by_a_drop_and_fails_if_its_owner_dies() {
     let cluster = Cluster::new().await;
     let a = cluster.node("a").await;

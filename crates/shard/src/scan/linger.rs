@@ -1,0 +1,54 @@
+//! Memtables that have been flushed, and that slow scans are still reading.
+//!
+//! Such a memtable stays charged to the memory for unflushed rows, so the bound holds whatever readers do. Writes
+//! come first, though: when these take a third of it, the scans that hold them are broken off.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use windlass_base::ShardId;
+
+use super::Scans;
+use crate::owner::Owner;
+use crate::tenure::Buffer;
+
+/// Most scans end within this, and none is broken off sooner.
+const GRACE: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(20);
+pub(super) const SHARE_OF_UNFLUSHED: usize = 3;
+
+/// Frees a buffer that has left its shard, now or once no scan reads it.
+pub(crate) async fn release(owner: &Arc<Owner>, shard: ShardId, buffer: Buffer) {
+    let (is_read, freeing) = (buffer.memtable.is_read(), free(owner.clone(), shard, buffer));
+    if is_read { drop(owner.env.spawn(freeing)) } else { freeing.await }
+}
+
+async fn free(owner: Arc<Owner>, shard: ShardId, buffer: Buffer) {
+    let (left, lingering) = (Instant::now(), &owner.scans.lingering);
+    let _counted = lingering.reserve_anyway(buffer.memory.bytes());
+    while buffer.memtable.is_read() {
+        if left.elapsed() >= GRACE && lingering.used() > lingering.limit() {
+            owner.scans.break_off_one(shard, left);
+        }
+        sleep(POLL).await;
+    }
+    // Freeing a hundred megabytes in small pieces would hold up acknowledgements.
+    owner.env.compute(move || drop(buffer)).await;
+}
+
+impl Scans {
+    /// Of the scans that can hold what left `shard` at `left`, ends the one whose asker has been away longest.
+    fn break_off_one(&self, shard: ShardId, left: Instant) {
+        self.pins.lock().retain(|key, (_, since)| key.1 != shard || *since > left);
+        let cursors = self.cursors.lock();
+        let holders =
+            cursors.iter().filter(|(_, cursor)| cursor.shard == Some(shard) && cursor.opened <= left);
+        let idlest = holders.min_by_key(|(id, cursor)| (*cursor.asked_at.lock(), id.0)).map(|(id, _)| *id);
+        drop(cursors);
+        if let Some(id) = idlest {
+            tracing::warn!(%shard, "breaking off a slow scan, because writes need the memory that it holds");
+            self.close(id);
+        }
+    }
+}
