@@ -2,9 +2,10 @@
 """Upgrades from every earlier release in releases.toml to this checkout, under the history checker.
 
 Usage: tools/check/upgrades.py BINARY_FOLDER [FLAGS FOR windlass-check upgrade]
+       tools/check/upgrades.py --build
 
 BINARY_FOLDER holds this checkout's windlass and windlass-check. Each release is built once from its
-commit and kept as target/releases/COMMIT/windlass.
+commit and kept as target/releases/COMMIT/windlass; --build does only that.
 """
 
 import os
@@ -13,64 +14,96 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
-RELEASES = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "releases"
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
+RELEASES = TARGET / "releases"
+# A story is a cluster under load. It mostly waits, but needs this much to answer in time.
+CORES_PER_STORY = 4
+
+Release = dict[str, Any]
 
 
-def build(commit: str) -> Path:
-    binary = RELEASES / commit / "windlass"
+def copy_dependencies(target: Path) -> None:
+    """Cargo reuses those that a release asks for in the same version and with the same features."""
+    for part in (".fingerprint", "build", "deps"):
+        if (TARGET / "debug" / part).exists():
+            shutil.copytree(
+                TARGET / "debug" / part, target / "debug" / part, ignore=not_reusable
+            )
+
+
+def not_reusable(folder: str, names: list[str]) -> list[str]:
+    """Our own crates, which Cargo would judge by their times alone, and test programs."""
+    is_deps = Path(folder).name == "deps"
+    return [n for n in names if "windlass" in n or (is_deps and "." not in n)]
+
+
+def build(release: Release) -> Path:
+    commit = release["commit"]
+    binary: Path = RELEASES / commit / "windlass"
     if binary.exists():
         return binary
-    # Cargo judges sources by their times and not their folder, so this must not be the checkout's target,
-    # and the files must be newer than the last release built here.
-    target = RELEASES / "target"
-    with tempfile.TemporaryDirectory() as source:
-        archive = subprocess.run(
-            ["git", "archive", commit], cwd=ROOT, stdout=subprocess.PIPE, check=True
-        )
-        subprocess.run(
-            ["tar", "--extract", "--touch"],
-            cwd=source,
-            input=archive.stdout,
-            check=True,
-        )
-        command = [
-            "cargo",
-            "build",
-            "--locked",
-            "--bin",
-            "windlass",
-            "--target-dir",
-            str(target),
-        ]
-        subprocess.run(command, cwd=source, check=True)
     binary.parent.mkdir(parents=True, exist_ok=True)
-    return Path(shutil.move(target / "debug" / "windlass", binary))
+    archive = subprocess.check_output(["git", "archive", commit], cwd=ROOT)
+    # Inside the checkout, the release would take on today's .cargo/config.toml too.
+    with (
+        tempfile.TemporaryDirectory() as source,
+        tempfile.TemporaryDirectory(dir=RELEASES) as target,
+    ):
+        subprocess.run(["tar", "--extract"], cwd=source, input=archive, check=True)
+        copy_dependencies(Path(target))
+        # Naming an example gives the dependencies the features that they have in a build of the tests.
+        selection = ["--workspace", "--bin", "windlass", "--example", "parse_speed"]
+        command = ["cargo", "build", "--locked", "--quiet", "--target-dir", target]
+        subprocess.run([*command, *selection], cwd=source, check=True)
+        shutil.move(Path(target) / "debug" / "windlass", binary)
+    return binary
 
 
-def main(folder: Path, flags: list[str]) -> int:
+def upgrade(folder: Path, flags: list[str], release: Release) -> list[str]:
+    checker = str(folder / "windlass-check")
+    return [checker, "upgrade", "--from", str(build(release)), *flags]
+
+
+def tell(folder: Path, flags: list[str], release: Release, story: str) -> bool:
+    """Runs one story, and prints its output whole."""
+    ran = subprocess.run(
+        [*upgrade(folder, flags, release), "--stories", story],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        check=False,
+    )
+    print(f"== {story} from {release['version']}\n{ran.stdout}", flush=True)
+    return ran.returncode == 0
+
+
+def main(arguments: list[str]) -> int:
     releases = tomllib.loads((ROOT / "releases.toml").read_text())["release"]
     workspace = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]
-    failed = False
-    for release in releases:
-        if release["version"] == workspace["package"]["version"]:
-            continue
-        print(f"== from {release['version']}", flush=True)
-        old = build(release["commit"])
-        command = [
-            str(folder / "windlass-check"),
-            "upgrade",
-            "--from",
-            str(old),
-            *flags,
-        ]
-        failed |= subprocess.run(command, check=False).returncode != 0
-    return int(failed)
+    earlier = [r for r in releases if r["version"] != workspace["package"]["version"]]
+    with ThreadPoolExecutor() as builders:
+        list(builders.map(build, earlier))
+    if arguments == ["--build"]:
+        return 0
+    folder, flags = Path(arguments[0]), arguments[1:]
+    runs = []
+    for release in earlier:
+        command = upgrade(folder, flags, release)
+        stories = subprocess.check_output([*command, "--list"], text=True).split()
+        assert stories, f"no story suits {release['version']}"
+        runs += [(release, story) for story in stories]
+    cores = len(os.sched_getaffinity(0))
+    with ThreadPoolExecutor(max(1, cores // CORES_PER_STORY)) as tellers:
+        passed = list(tellers.map(lambda run: tell(folder, flags, *run), runs))
+    return int(not all(passed))
 
 
 if __name__ == "__main__":
     if len(sys.argv) < 2:
         sys.exit(__doc__)
-    sys.exit(main(Path(sys.argv[1]), sys.argv[2:]))
+    sys.exit(main(sys.argv[1:]))

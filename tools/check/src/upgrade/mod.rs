@@ -45,6 +45,9 @@ pub struct UpgradeArgs {
     /// [default: all that suit the two binaries' levels]
     #[arg(long, value_delimiter = ',')]
     pub stories: Vec<Story>,
+    /// Print the names of the stories, and run none
+    #[arg(long)]
+    pub list: bool,
     /// Random faults at each stage of the roll
     #[arg(long, default_value_t = 3)]
     pub faults_per_stage: usize,
