@@ -149,7 +149,10 @@ impl Client {
     }
 
     fn unreachable(&self, error: reqwest::Error) -> anyhow::Error {
-        anyhow::anyhow!("no answer from {}: {}", self.url, anyhow::Error::from(error).root_cause())
+        let cause = anyhow::Error::from(error).root_cause().to_string();
+        let advice =
+            if cause.contains("UnknownIssuer") { "; name its issuer's certificate with --ca" } else { "" };
+        anyhow::anyhow!("no answer from {}: {cause}{advice}", self.url)
     }
 }
 

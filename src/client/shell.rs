@@ -56,6 +56,7 @@ fn read_statement(editor: &mut DefaultEditor, database: &str) -> Result<Option<S
         }
         match text.trim() {
             r"\q" | "exit" | "quit" => return Ok(None),
+            "help" => return Ok(Some(r"\help".into())),
             statement if statement.starts_with('\\') || is_complete(statement) => {
                 return Ok(Some(statement.into()));
             }
@@ -98,6 +99,7 @@ async fn execute(session: &mut Session, statement: &str) -> Result<()> {
         ("d", "") => table::list(&session.client, session.database()?).await?,
         ("d", name) => table::show(&session.client, session.database()?, name.trim_matches('"')).await?,
         ("format", format) if FORMATS.contains(&format) => session.format = format.into(),
+        ("format", _) => bail!("the formats are pretty, json, jsonl and csv"),
         ("?" | "h" | "help", _) => println!("{HELP}"),
         _ => bail!("unknown command {statement}\n{HELP}"),
     }
