@@ -83,12 +83,23 @@ pub(crate) fn inputs(segments: &[Arc<StoredSegment>], plan: &Plan) -> Vec<Arc<St
 }
 
 /// The bytes that a plan reads.
-pub(crate) fn cost(segments: &[Arc<StoredSegment>], plan: &Plan) -> u64 {
+fn cost(segments: &[Arc<StoredSegment>], plan: &Plan) -> u64 {
     plan.inputs.iter().map(|&index| segments[index].listing.summary.bytes).sum()
 }
 
-pub(crate) fn plan(segments: &[Arc<StoredSegment>], effort: Effort) -> Option<Plan> {
+fn plan(segments: &[Arc<StoredSegment>], effort: Effort) -> Option<Plan> {
     plan_compaction(&segments.iter().map(|segment| &segment.listing.summary).collect::<Vec<_>>(), effort)
+}
+
+/// The bytes of all the routine merges that are due. The next one alone is bounded, so it would stop growing
+/// however far compaction fell behind.
+pub(crate) fn backlog(segments: &[Arc<StoredSegment>]) -> u64 {
+    let mut left: Vec<_> = segments.iter().map(|segment| &segment.listing.summary).collect();
+    let mut bytes = 0;
+    while let Some(due) = plan_compaction(&left, Effort::Routine) {
+        bytes += due.inputs.iter().rev().map(|&index| left.remove(index).bytes).sum::<u64>();
+    }
+    bytes
 }
 
 /// Merges until there is no more to do within `allowance` bytes, and returns how many it read. Only the

@@ -12,7 +12,7 @@ use windlass_catalog::Catalog;
 use windlass_gather::Reader;
 use windlass_log::{Log, LogError};
 use windlass_peer::Network;
-use windlass_segment::{Effort, Engine};
+use windlass_segment::Engine;
 
 use crate::cache::Cache;
 use crate::claim::Manifests;
@@ -172,11 +172,11 @@ impl Owner {
     pub fn refresh_gauges(&self) {
         let tenures = self.tenures();
         let (mut count, mut bytes, mut backlog) = (0, 0, 0);
-        for segments in tenures.iter().map(|tenure| tenure.segments()) {
+        for tenure in &tenures {
+            let segments = tenure.segments();
             count += segments.len();
-            bytes += segments.iter().map(|segment| segment.listing.summary.bytes).sum::<u64>();
-            backlog +=
-                compact::plan(&segments, Effort::Routine).map_or(0, |due| compact::cost(&segments, &due));
+            bytes += segments.iter().map(|segment| tenure.share_of(&segment.listing)).sum::<u64>();
+            backlog += compact::backlog(&segments);
         }
         self.metrics.shards.set(tenures.len() as i64);
         self.metrics.segments.set(count as i64);

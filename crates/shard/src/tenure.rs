@@ -183,6 +183,13 @@ impl Tenure {
         self.contents.lock().segments.clone()
     }
 
+    /// The bytes of a segment that count as this shard's. Each split since it was written halves them, so
+    /// that a sum over its heirs counts it once.
+    pub fn share_of(&self, listing: &Listing) -> u64 {
+        let splits = self.shard.ancestors.iter().rev().position(|&ancestor| ancestor == listing.shard);
+        listing.summary.bytes.unbounded_shr(splits.map_or(0, |before_last| before_last as u32 + 1))
+    }
+
     pub fn segment_infos(&self) -> Vec<SegmentInfo> {
         let info = |segment: &Arc<StoredSegment>| {
             let Summary { bytes, series, points, time, .. } = segment.listing.summary;

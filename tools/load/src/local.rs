@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use tokio::time::{Instant, sleep};
 use windlass_harness::{Cluster, Minio, Options, Role};
 
 use crate::client::{Nodes, send};
@@ -88,6 +89,19 @@ pub async fn settle(nodes: &Nodes) -> Result<()> {
         (0..nodes.urls.len()).map(|node| send(nodes.post(node, COMPACT_PATH).timeout(SETTLE_TIMEOUT), 200));
     futures::future::try_join_all(requests).await.context("cannot flush and compact")?;
     Ok(())
+}
+
+/// A size, once it has not fallen by a hundredth for `pause`.
+pub async fn shrunk(pause: Duration, size: impl Fn() -> Option<f64>) -> Option<f64> {
+    let (mut least, mut since) = (size()?, Instant::now());
+    while since.elapsed() < pause {
+        sleep(Duration::from_secs(1)).await;
+        let now = size()?;
+        if now < least * 0.99 {
+            (least, since) = (now, Instant::now());
+        }
+    }
+    size()
 }
 
 /// Disk space that one replica of everything takes in the bundled store.

@@ -9,13 +9,15 @@ use tokio::time::{Instant, sleep, sleep_until};
 use windlass_harness::{Cluster, Role};
 
 use crate::client::Nodes;
-use crate::local::ClusterArgs;
-use crate::mix::{MixArgs, Phase, Report, Run};
+use crate::local::{ClusterArgs, bytes_per_replica, settle, shrunk};
+use crate::mix::{BytesPerPoint, MixArgs, Phase, Report, Run, segment_bytes};
 
 /// A killed node stays away long enough to be evicted.
 const DOWN_TIME: Duration = Duration::from_secs(5);
 /// Shards move back for a moment after a node is ready; that still belongs to its restart.
 const AFTERMATH: Duration = Duration::from_secs(2);
+/// Replaced files may be kept for 90 s.
+const SHRINK_PAUSE: Duration = Duration::from_secs(100);
 
 #[derive(clap::Args, Clone, Debug, Default)]
 #[command(next_help_heading = "What happens during the run")]
@@ -38,6 +40,9 @@ pub struct Plan {
     /// After the audit, stop everything, run `up` again and repeat the audit
     #[arg(long)]
     pub reopen: bool,
+    /// At the end, compact everything, wait for replaced files to go, and measure the bytes a point again
+    #[arg(long)]
+    pub compact: bool,
 }
 
 enum Step {
@@ -58,6 +63,13 @@ pub async fn run(cluster_args: &ClusterArgs, mix: MixArgs, plan: &Plan) -> Resul
     let steps = plan.steps(&cluster, first_binary, run.fleet.shape.seed)?;
     let mut report = run.offer(Some(cluster.clone()), operate(&cluster, &run, steps)).await?;
     report.audits.push(run.audit().await);
+    if plan.compact {
+        settle(&run.nodes).await?;
+        let disk = shrunk(SHRINK_PAUSE, || Some(bytes_per_replica(&cluster)? as f64)).await;
+        report.compacted_bytes_per_point =
+            Some(BytesPerPoint::of(&run, segment_bytes(&run.nodes).await, disk));
+        report.audits.push(run.audit().await);
+    }
     if plan.reopen {
         cluster.stop().await?;
         cluster.reopen().await?;

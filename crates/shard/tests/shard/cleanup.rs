@@ -2,6 +2,7 @@
 
 use windlass_blob::{Backend, Condition};
 use windlass_catalog::Change;
+use windlass_shard::Config;
 
 use crate::harness::{Cluster, fleet, pass};
 
@@ -104,4 +105,23 @@ async fn a_missing_segment_or_a_damaged_wal_gives_an_error_and_never_less() {
         cluster.hand(table, &b).await;
         assert!(cluster.try_read(table).await.unwrap().is_err());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_backlog_grows_for_as_long_as_compaction_is_stuck() {
+    let cluster = Cluster::with_config(Config { memory_cache_bytes: 0, ..Config::default() }).await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    a.link.hold("get shard/");
+    let mut backlogs = Vec::new();
+    for round in 0..64 {
+        cluster.write(table, &fleet(round, 1)).await;
+        a.shards.flush_all().await;
+        backlogs.push(a.gauge("compaction_backlog"));
+    }
+    assert!(backlogs[63] > backlogs[31] * 3 / 2, "{backlogs:?}");
+    a.link.release("get shard/");
+    pass(30).await;
+    a.shards.flush_all().await;
+    assert_eq!(a.gauge("compaction_backlog"), 0);
 }

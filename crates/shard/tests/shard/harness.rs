@@ -75,6 +75,10 @@ impl Node {
         Self { env, name: name.into(), link, network, log, shards }
     }
 
+    pub fn gauge(&self, name: &'static str) -> i64 {
+        self.env.metrics().gauge(name, "").get()
+    }
+
     pub fn id(&self) -> Incarnation {
         self.log.incarnation()
     }

@@ -86,3 +86,23 @@ async fn the_reported_split_point_halves_the_load() {
     let below = cluster.batch(table, &cluster.shard(table), &devices).rows.len();
     assert!((2000..3000).contains(&below), "{below}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_inherited_segment_is_counted_once_among_its_heirs() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &fleet(1, 1)).await;
+    a.shards.flush_all().await;
+    let before = a.gauge("segment_bytes");
+    cluster.split(&cluster.shard(table), Position::new(table.id, 1 << 63), [&a, &b]).await;
+    cluster.split(&cluster.shard(table), Position::new(table.id, 1 << 62), [&a, &b]).await;
+    pass(5).await;
+    // The nodes report to one registry, so each is asked in turn.
+    let mut after = 0;
+    for node in [&a, &b] {
+        node.shards.flush_all().await;
+        after += node.gauge("segment_bytes");
+    }
+    assert!((before - 3..=before).contains(&after), "{before} became {after}");
+}

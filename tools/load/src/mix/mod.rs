@@ -10,12 +10,14 @@
 mod audit;
 mod background;
 mod backlog;
+mod growth;
 mod monitor;
 mod preload;
 mod queries;
 mod recorder;
 mod report;
 mod storm;
+mod table_wide;
 mod writes;
 
 use std::collections::{BTreeSet, HashSet};
@@ -35,7 +37,7 @@ use self::backlog::Backlog;
 pub(crate) use self::monitor::segment_bytes;
 use self::recorder::Recorder;
 pub use self::recorder::{Class, Latency, Phase, PhaseKind, Tally};
-pub use self::report::Report;
+pub use self::report::{BytesPerPoint, Report};
 use crate::client::{Failure, Nodes};
 use crate::data::{Fleet, Rng, Shape};
 
@@ -259,6 +261,7 @@ impl Run {
     async fn request<T, F>(
         &self,
         class: Class,
+        database: &str,
         due: Instant,
         attempt: impl Fn(usize) -> F,
     ) -> Result<T, Failure>
@@ -283,7 +286,7 @@ impl Run {
                     pause = LONGEST_RETRY_PAUSE.min(pause * 2);
                 }
                 outcome => {
-                    self.recorder.finish(ticket);
+                    self.recorder.finish(ticket, node, database);
                     return outcome;
                 }
             }

@@ -11,6 +11,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 use windlass_harness::{Cluster, Role, Usage};
 
+use super::recorder::Slow;
 use super::{Phase, Run, Tally, unix_now};
 use crate::client::{Nodes, send};
 
@@ -19,6 +20,18 @@ const STORE_OPERATIONS: [&str; 4] = ["get", "put", "list", "delete"];
 pub(super) const UNFLUSHED: &str = "windlass_unflushed_bytes";
 pub(super) const BACKLOG: &str = "windlass_compaction_backlog";
 pub(super) const SEGMENT_BYTES: &str = "windlass_segment_bytes";
+/// The work that moves and cold caches cause, and that competes with requests.
+const ACTIVITY: [&str; 9] = [
+    "windlass_takeover_seconds_count",
+    "windlass_takeover_seconds_sum",
+    "windlass_wal_seconds_count",
+    "windlass_wal_seconds_sum",
+    "windlass_wal_replayed_bytes_total",
+    "windlass_flushed_bytes_total",
+    "windlass_compacted_bytes_total",
+    "windlass_segment_fetched_bytes_total",
+    "windlass_catalog_schema_loads_total",
+];
 
 #[derive(Serialize)]
 pub(super) struct Second {
@@ -27,12 +40,15 @@ pub(super) struct Second {
     pub phase: Phase,
     #[serde(flatten)]
     pub tally: Tally,
+    slow: Vec<Slow>,
     /// CPU seconds since the line before, by process. This tool's own are under `load`.
     pub cpu: BTreeMap<String, f64>,
     /// Resident bytes of each database node.
     pub memory: BTreeMap<String, u64>,
     /// Requests to the store since the line before, by operation.
     pub store_requests: BTreeMap<String, f64>,
+    /// How much the nodes' counters of background work rose since the line before.
+    activity: BTreeMap<&'static str, f64>,
     /// Sums over the nodes.
     pub gauges: BTreeMap<&'static str, f64>,
 }
@@ -51,10 +67,11 @@ pub(super) async fn watch(
         if run.stopped.is_cancelled() {
             break;
         }
-        let (phase, tally) = run.recorder.take_second();
-        let (cpu, memory, store_requests, gauges) = Default::default();
+        let (phase, tally, slow) = run.recorder.take_second();
+        let (cpu, memory, store_requests, activity, gauges) = Default::default();
         let unix_time = unix_now().as_secs_f64();
-        let mut line = Second { second, unix_time, phase, tally, cpu, memory, store_requests, gauges };
+        let mut line =
+            Second { second, unix_time, phase, tally, slow, cpu, memory, store_requests, activity, gauges };
         line.read_usage(cluster.as_deref(), &mut counters);
         line.read_metrics(&run.nodes, &mut counters).await;
         // The first reading only sets the counters' starting points.
@@ -96,6 +113,9 @@ impl Second {
                     [UNFLUSHED, BACKLOG, SEGMENT_BYTES].into_iter().find(|gauge| *gauge == name)
                 {
                     *self.gauges.entry(gauge).or_default() += value;
+                } else if let Some(counter) = ACTIVITY.into_iter().find(|counter| *counter == name) {
+                    *self.activity.entry(counter).or_default() +=
+                        counters.increase(format!("{node} {series}"), value);
                 } else if let Some(operation) = store_operation(name) {
                     let increase = counters.increase(format!("{node} {series}"), value);
                     *self.store_requests.entry(operation.into()).or_default() += increase;

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
+use super::table_wide::{Source, check_threshold, check_top_ten};
 use super::{Class, Run};
 use crate::answer::{Total, compare, parse_time, row, time_text};
 use crate::client::{Row, rows};
@@ -23,8 +24,6 @@ const HOUR: i64 = 3600;
 const LONG_SHARE: f64 = 0.25;
 const TABLE_WIDE_SECONDS: i64 = 600;
 const LARGE_TABLES: usize = 10;
-/// A part cannot see the other parts' acknowledgements, so its table-wide queries end this far back.
-const OTHER_PARTS_LAG: i64 = 40;
 /// Further queries wait for one of these to end.
 const MAX_OPEN_QUERIES: usize = 512;
 
@@ -103,19 +102,17 @@ impl Run {
                 let (tag, fields) = (format!("site = '{}'", site.site), vec![HEADLINE_FIELD]);
                 (Class::Site, about.table, Query::Averages { tag, devices, fields, seconds, bucket: 60 })
             }
-            _ => self.draw_table_wide(acknowledged, rng),
+            _ => self.draw_table_wide(rng),
         }
     }
 
-    fn draw_table_wide(&self, acknowledged: i64, rng: &mut Rng) -> (Class, usize, Query) {
+    fn draw_table_wide(&self, rng: &mut Rng) -> (Class, usize, Query) {
         let fleet = &self.fleet;
         let large = (0..fleet.tables.len()).filter(|&table| !fleet.tables[table].devices.is_empty());
         let table = *rng.pick(&large.take(LARGE_TABLES).collect::<Vec<_>>());
-        let progress = |&device: &usize| match fleet.devices[device].sender {
-            sender if self.owns(sender) => self.acknowledged(sender),
-            _ => (acknowledged - OTHER_PARTS_LAG).max(0),
-        };
-        let end = fleet.second_of(fleet.tables[table].devices.iter().map(progress).min().unwrap_or(0));
+        let senders = fleet.tables[table].devices.iter().map(|&device| fleet.devices[device].sender);
+        let progress = senders.filter(|&sender| self.owns(sender)).map(|sender| self.acknowledged(sender));
+        let end = fleet.second_of(progress.min().unwrap_or(0));
         let seconds = self.span_before(end, TABLE_WIDE_SECONDS);
         if rng.chance(0.5) {
             return (Class::TableWide, table, Query::TopTen { seconds });
@@ -136,7 +133,7 @@ impl Run {
     async fn ask(self: Arc<Self>, class: Class, table: usize, query: Query, due: Instant) {
         let sql = self.sql(table, &query);
         let database = &self.fleet.databases[self.fleet.tables[table].database];
-        let result = self.request(class, due, |node| self.nodes.query(node, database, &sql)).await;
+        let result = self.request(class, database, due, |node| self.nodes.query(node, database, &sql)).await;
         let run = self.clone();
         let check = move || run.check(table, &query, &rows(&result?)?);
         let verdict = match class {
@@ -186,40 +183,34 @@ impl Run {
     }
 
     fn check(&self, table: usize, query: &Query, actual: &[Row]) -> Result<()> {
-        let devices = self.fleet.tables[table].devices.iter();
-        let name = |device: usize| ("device", self.fleet.devices[device].name.as_str().into());
-        let headline = |device, seconds| {
-            self.lines_during(device, seconds).filter_map(|line| line.value(HEADLINE_FIELD)?.number())
+        let sources = |seconds: &Range<i64>| {
+            let source = |&device: &usize| {
+                let lines = self.lines_during(device, seconds);
+                Source {
+                    device: &self.fleet.devices[device].name,
+                    is_complete: self.owns(self.fleet.devices[device].sender),
+                    readings: lines.filter_map(|line| line.value(HEADLINE_FIELD)?.number()),
+                }
+            };
+            self.fleet.tables[table].devices.iter().map(source).collect::<Vec<_>>()
         };
-        let expected: Vec<Row> = match query {
-            Query::Latest { device, acknowledged } => {
-                return self.check_latest(*device, *acknowledged, actual);
-            }
+        match query {
+            Query::Latest { device, acknowledged } => self.check_latest(*device, *acknowledged, actual),
             Query::Averages { devices, fields, seconds, bucket, .. } => {
-                self.averages(table, devices, fields, seconds, *bucket)
+                compare(actual, &self.averages(table, devices, fields, seconds, *bucket))
             }
-            Query::TopTen { seconds } => {
-                let mut peaks: Vec<_> =
-                    devices.filter_map(|&d| Some((d, headline(d, seconds).reduce(f64::max)?))).collect();
-                peaks.sort_by(|a, b| b.1.total_cmp(&a.1));
-                peaks
-                    .iter()
-                    .take(10)
-                    .map(|&(device, peak)| row([name(device), ("peak", peak.into())]))
-                    .collect()
-            }
-            Query::Threshold { seconds, above } => devices
-                .map(|&device| (device, headline(device, seconds).filter(|value| value > above).count()))
-                .filter(|&(_, readings)| readings > 0)
-                .map(|(device, readings)| row([name(device), ("readings", readings.into())]))
-                .collect(),
-        };
-        compare(actual, &expected)
+            Query::TopTen { seconds } => check_top_ten(&sources(seconds), actual),
+            Query::Threshold { seconds, above } => check_threshold(&sources(seconds), *above, actual),
+        }
     }
 
     /// The lines of a device in a range of seconds. Late lines are stamped just before the history, so a
     /// range that starts earlier than the history could meet them; [`Self::span_before`] makes none such.
-    fn lines_during(&self, device: usize, seconds: &Range<i64>) -> impl Iterator<Item = Line<'_>> + use<'_> {
+    fn lines_during(
+        &self,
+        device: usize,
+        seconds: &Range<i64>,
+    ) -> impl Iterator<Item = Line<'_>> + Clone + use<'_> {
         let samples = self.fleet.first_sample_from(seconds.start)..self.fleet.first_sample_from(seconds.end);
         samples.map(move |sample| self.fleet.line(device, sample)).filter(|line| !line.is_late())
     }

@@ -1,6 +1,7 @@
 //! Latencies, failures and wrong answers, by phase of the run and by second.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
@@ -9,6 +10,8 @@ use tokio::time::Instant;
 
 /// Only this many failures, and as many wrong answers, are printed.
 const EXAMPLES: u64 = 20;
+/// The timeline names this many of each second's slow requests.
+const SLOW_PER_SECOND: usize = 200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -23,6 +26,14 @@ pub enum Class {
     StormQuery,
     /// Any request that was sent to a node while the node was being killed, paused or cut off.
     AtFaultyNode,
+}
+
+impl Class {
+    /// The tightest of the gates for its kind of request.
+    fn slow_after(self) -> Duration {
+        let is_write = matches!(self, Self::Write | Self::SchemaWrite | Self::StormWrite);
+        Duration::from_millis(if is_write { 100 } else { 50 })
+    }
 }
 
 /// In the order in which a request that spans two phases is counted under the later kind.
@@ -70,7 +81,7 @@ impl Default for Latency {
 }
 
 impl Latency {
-    pub fn record(&mut self, latency: std::time::Duration) {
+    pub fn record(&mut self, latency: Duration) {
         self.0 += latency.as_micros() as u64;
     }
 
@@ -105,6 +116,8 @@ pub struct Tally {
     pub failures: u64,
     pub wrong: u64,
     pub latency: BTreeMap<Class, Latency>,
+    /// How long after it was due each request was first sent: this tool's own share of the latencies.
+    pub lateness: Latency,
 }
 
 impl Tally {
@@ -120,6 +133,7 @@ impl Tally {
         self.new_columns += other.new_columns;
         self.failures += other.failures;
         self.wrong += other.wrong;
+        self.lateness.merge(&other.lateness);
         other
             .latency
             .iter()
@@ -131,8 +145,22 @@ impl Tally {
 pub(super) struct Ticket {
     class: Class,
     due: Instant,
+    lateness: Duration,
     phase: Phase,
     faulty: Option<usize>,
+}
+
+/// A request that took longer than its gate, for finding out what such requests have in common.
+#[derive(Serialize)]
+pub(super) struct Slow {
+    class: Class,
+    /// The Unix time at which it was due.
+    due: f64,
+    millis: u128,
+    late_millis: u128,
+    /// The position in the list of nodes of the one that answered.
+    node: usize,
+    database: String,
 }
 
 #[derive(Default)]
@@ -143,14 +171,15 @@ struct State {
     faulty: Option<usize>,
     phases: BTreeMap<Phase, Tally>,
     second: Tally,
+    slow: Vec<Slow>,
     printed: [u64; 2],
     preloaded: u64,
 }
 
 impl Default for State {
     fn default() -> Self {
-        let (phases, second) = Default::default();
-        Self { phase: Phase::WARM_UP, faulty: None, phases, second, printed: [0; 2], preloaded: 0 }
+        let (phases, second, slow) = Default::default();
+        Self { phase: Phase::WARM_UP, faulty: None, phases, second, slow, printed: [0; 2], preloaded: 0 }
     }
 }
 
@@ -180,7 +209,7 @@ impl Recorder {
 
     pub fn begin(&self, class: Class, due: Instant) -> Ticket {
         let state = self.0.lock();
-        Ticket { class, due, phase: state.phase, faulty: state.faulty }
+        Ticket { class, due, lateness: due.elapsed(), phase: state.phase, faulty: state.faulty }
     }
 
     /// Notes that an attempt at `node` has ended, one way or the other.
@@ -203,11 +232,17 @@ impl Recorder {
         }
     }
 
-    pub fn finish(&self, ticket: Ticket) {
-        let latency = ticket.due.elapsed();
-        self.0
-            .lock()
-            .count(ticket.phase, |tally| tally.latency.entry(ticket.class).or_default().record(latency));
+    pub fn finish(&self, Ticket { class, due, lateness, phase, .. }: Ticket, node: usize, database: &str) {
+        let (latency, mut state) = (due.elapsed(), self.0.lock());
+        state.count(phase, |tally| {
+            tally.latency.entry(class).or_default().record(latency);
+            tally.lateness.record(lateness);
+        });
+        if latency > class.slow_after() && state.slow.len() < SLOW_PER_SECOND {
+            let due = super::unix_now().saturating_sub(latency).as_secs_f64();
+            let (millis, late_millis) = (latency.as_millis(), lateness.as_millis());
+            state.slow.push(Slow { class, due, millis, late_millis, node, database: database.into() });
+        }
     }
 
     pub fn saved(&self, points: u64, new_columns: u64) {
@@ -228,9 +263,9 @@ impl Recorder {
     }
 
     /// What has ended since the last call.
-    pub fn take_second(&self) -> (Phase, Tally) {
+    pub fn take_second(&self) -> (Phase, Tally, Vec<Slow>) {
         let mut state = self.0.lock();
-        (state.phase, std::mem::take(&mut state.second))
+        (state.phase, std::mem::take(&mut state.second), std::mem::take(&mut state.slow))
     }
 
     pub fn preloaded(&self, points: u64) {

@@ -7,6 +7,7 @@ use serde::Serialize;
 use windlass_harness::Cluster;
 
 use super::audit::Audit;
+use super::growth::growths;
 use super::monitor::{BACKLOG, SEGMENT_BYTES, Second, UNFLUSHED};
 use super::{Class, Phase, PhaseKind, Run, Tally};
 use crate::data::Shape;
@@ -29,6 +30,28 @@ pub struct Gate {
 }
 
 #[derive(Serialize)]
+pub struct BytesPerPoint {
+    pub segments: Option<f64>,
+    /// One replica's disk space, with WAL, catalog and files that wait to be deleted.
+    pub disk: Option<f64>,
+}
+
+impl BytesPerPoint {
+    pub fn of(run: &Run, segments: Option<f64>, disk: Option<f64>) -> Self {
+        // Only then does this process know how many points the cluster holds.
+        let points = (run.args.parts == 1 && !run.args.skip_preload).then(|| run.recorder.points() as f64);
+        let share = |bytes: Option<f64>| Some(bytes? / points?);
+        Self { segments: share(segments), disk: share(disk) }
+    }
+}
+
+impl fmt::Display for BytesPerPoint {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} in segments, {} on one replica's disk", number(self.segments), number(self.disk))
+    }
+}
+
+#[derive(Serialize)]
 pub struct Report {
     pub shape: Shape,
     pub seconds: usize,
@@ -36,9 +59,9 @@ pub struct Report {
     /// Average cores by kind of process: `node`, `store`, and `load` for this tool.
     pub cores: BTreeMap<String, f64>,
     pub peak_node_memory_mib: Option<f64>,
-    pub segment_bytes_per_point: Option<f64>,
-    /// One replica's disk space, with WAL, catalog and files that wait to be deleted.
-    pub disk_bytes_per_point: Option<f64>,
+    /// When the load ended.
+    pub bytes_per_point: BytesPerPoint,
+    pub compacted_bytes_per_point: Option<BytesPerPoint>,
     pub store_requests_per_second: BTreeMap<String, f64>,
     pub dollars_per_month: f64,
     /// Assumes that each of 150 nodes would make as many requests as each of these did.
@@ -63,9 +86,8 @@ impl Report {
         }
         let dollars =
             requests.iter().map(|(op, rate)| rate * price(op)).fold(0.0, |a, b| a + b) * SECONDS_PER_MONTH;
-        // Only then does this process know how many points the cluster holds.
-        let points = (run.args.parts == 1 && !run.args.skip_preload).then(|| run.recorder.points() as f64);
-        let segment_bytes = seconds.last().and_then(|second| second.gauges.get(SEGMENT_BYTES));
+        let segment_bytes = seconds.last().and_then(|second| second.gauges.get(SEGMENT_BYTES)).copied();
+        let disk_bytes = cluster.and_then(bytes_per_replica).map(|bytes| bytes as f64);
         let memory = seconds.iter().flat_map(|second| second.memory.values()).max();
         Self {
             shape: run.fleet.shape.clone(),
@@ -73,11 +95,8 @@ impl Report {
             points_per_second: seconds.iter().map(|second| second.tally.points).sum::<u64>() as f64 / length,
             cores,
             peak_node_memory_mib: memory.map(|&bytes| bytes as f64 / MIB),
-            segment_bytes_per_point: segment_bytes.zip(points).map(|(bytes, points)| bytes / points),
-            disk_bytes_per_point: cluster
-                .and_then(bytes_per_replica)
-                .zip(points)
-                .map(|(b, points)| b as f64 / points),
+            bytes_per_point: BytesPerPoint::of(run, segment_bytes, disk_bytes),
+            compacted_bytes_per_point: None,
             store_requests_per_second: requests,
             dollars_per_month: dollars,
             dollars_per_month_at_150_nodes: dollars * BILLED_NODES / run.nodes.urls.len() as f64,
@@ -153,28 +172,12 @@ fn price(operation: &str) -> f64 {
     }
 }
 
-fn growths(seconds: &[Second]) -> BTreeMap<&'static str, f64> {
-    // Below its floor a quantity is too small for its ratio to mean anything.
-    let growth = |floor: f64, read: &dyn Fn(&Second) -> Option<f64>| {
-        let peak = |third: usize| {
-            let span = &seconds[seconds.len() * third / 3..seconds.len() * (third + 1) / 3];
-            span.iter().filter_map(read).reduce(f64::max).map(|peak| peak.max(floor))
-        };
-        Some(peak(2)? / peak(1)?)
-    };
-    let memory =
-        |second: &Second| second.memory.values().copied().reduce(|a, b| a + b).map(|bytes| bytes as f64);
-    let all = [
-        ("memory", growth(0.0, &memory)),
-        (UNFLUSHED, growth(MIB, &|second| second.gauges.get(UNFLUSHED).copied())),
-        (BACKLOG, growth(16.0, &|second| second.gauges.get(BACKLOG).copied())),
-    ];
-    all.into_iter().filter_map(|(name, growth)| Some((name, growth?))).collect()
+fn number(value: Option<f64>) -> String {
+    value.map_or("-".into(), |value| format!("{value:.2}"))
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let number = |value: Option<f64>| value.map_or("-".into(), |value| format!("{value:.2}"));
         writeln!(
             f,
             "{:<16}{:<14}{:>9}{:>10}{:>10}{:>10}",
@@ -213,8 +216,13 @@ impl fmt::Display for Report {
             "{:.0} points/s for {} s; points audited: {audited:?}",
             self.points_per_second, self.seconds
         )?;
-        let (segments, disk) = (number(self.segment_bytes_per_point), number(self.disk_bytes_per_point));
-        writeln!(f, "bytes a point: {segments} in segments, {disk} on one replica's disk")?;
+        writeln!(f, "bytes a point: {}", self.bytes_per_point)?;
+        if let Some(compacted) = &self.compacted_bytes_per_point {
+            writeln!(f, "after a full compaction: {compacted}")?;
+        }
+        let late = self.during(&[PhaseKind::Steady, PhaseKind::Planned]).lateness;
+        let [p99, max] = [0.99, 1.0].map(|quantile| late.millis(quantile));
+        writeln!(f, "this tool sent requests late by {p99:.1} ms at p99 and {max:.1} ms at most")?;
         writeln!(f, "store requests a second: {:.1?}", self.store_requests_per_second)?;
         let (here, large) = (self.dollars_per_month, self.dollars_per_month_at_150_nodes);
         writeln!(f, "S3 requests a month: ${here:.0}; ${large:.0} for 150 nodes that each make as many")?;

@@ -81,7 +81,7 @@ impl Run {
             let time = self.fleet.time_before_all() - number as i64 * 1_000_000;
             let body = Body::plain(format!("{series} {} {time}", fields.join(",")));
             let attempt = |node| self.nodes.write(node, database, &body, WRITE_TIMEOUT);
-            match self.request(Class::StormWrite, due, attempt).await {
+            match self.request(Class::StormWrite, database, due, attempt).await {
                 Err(failure) if failure.status != Some(400) => Err(failure),
                 outcome => Ok((integers, outcome.is_ok())),
             }
@@ -96,7 +96,7 @@ impl Run {
         if race.read_back {
             let sql = format!("SELECT count(\"WSTM_{number}_0\") AS n FROM \"{}\"", table.name);
             let ask = |node| self.nodes.query(node, database, &sql);
-            let result = self.request(Class::StormQuery, Instant::now(), ask).await?;
+            let result = self.request(Class::StormQuery, database, Instant::now(), ask).await?;
             compare(&rows(&result)?, &[row([("n", winners.into())])])?;
         }
         Ok(())

@@ -89,7 +89,7 @@ impl Run {
             *attempts.lock() += 1;
             self.nodes.write(node, database, body, WRITE_TIMEOUT)
         };
-        let outcome = self.request(class, due, attempt).await;
+        let outcome = self.request(class, database, due, attempt).await;
         outcome
             .map_err(|failure| self.recorder.wrong(format!("a write to {database} ended in {failure}")))
             .ok()?;
