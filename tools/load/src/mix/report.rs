@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use serde::Serialize;
 use windlass_harness::Cluster;
@@ -15,11 +16,13 @@ use crate::local::bytes_per_replica;
 
 const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
 const BILLED_NODES: f64 = 150.0;
+/// A run stands for [`BILLED_NODES`] if each of its nodes has this many times the load of one of those.
+const BILLED_LOAD: RangeInclusive<f64> = 0.99..=1.25;
 const MIB: f64 = (1 << 20) as f64;
 /// Whether something is level can only be told over several flush cycles.
 const SECONDS_TO_JUDGE_GROWTH: usize = 240;
-/// The last third's peak may be this many times the middle third's.
-const GROWTH_LIMIT: f64 = 1.25;
+/// The last third's level may be this many times the middle third's.
+pub(super) const GROWTH_LIMIT: f64 = 1.25;
 
 #[derive(Serialize)]
 pub struct Gate {
@@ -64,9 +67,10 @@ pub struct Report {
     pub compacted_bytes_per_point: Option<BytesPerPoint>,
     pub store_requests_per_second: BTreeMap<String, f64>,
     pub dollars_per_month: f64,
-    /// Assumes that each of 150 nodes would make as many requests as each of these did.
-    pub dollars_per_month_at_150_nodes: f64,
-    /// The last third's peak over the middle third's.
+    /// If each of 150 nodes made as many requests as each of these did. Absent unless these had as much of
+    /// the mix to carry: flushes and queries follow the load, and only WAL puts the number of nodes.
+    pub dollars_per_month_at_150_nodes: Option<f64>,
+    /// The last third's level over the middle third's.
     pub growth: BTreeMap<&'static str, f64>,
     pub phases: BTreeMap<Phase, Tally>,
     pub audits: Vec<Audit>,
@@ -99,7 +103,7 @@ impl Report {
             compacted_bytes_per_point: None,
             store_requests_per_second: requests,
             dollars_per_month: dollars,
-            dollars_per_month_at_150_nodes: dollars * BILLED_NODES / run.nodes.urls.len() as f64,
+            dollars_per_month_at_150_nodes: bill_at_150_nodes(dollars, run.args.scale, run.nodes.urls.len()),
             growth: growths(seconds),
             phases: run.recorder.phases(),
             audits: Vec::new(),
@@ -136,7 +140,7 @@ impl Report {
         };
         let growth =
             |name| self.growth.get(name).copied().filter(|_| self.seconds >= SECONDS_TO_JUDGE_GROWTH);
-        let bill = Some(self.dollars_per_month_at_150_nodes).filter(|dollars| s3_like && *dollars > 0.0);
+        let bill = |dollars: Option<f64>| dollars.filter(|dollars| s3_like && *dollars > 0.0);
         let gates = [
             ("wrong, lost or misfiled answers", Some(self.wrong() as f64), 0.0),
             ("failed requests at ready nodes", Some(calm.failures as f64), 0.0),
@@ -150,7 +154,8 @@ impl Report {
             ),
             ("device query p99, ms", at(&calm, &[Latest, Buckets], 0.99), limit(50.0, 150.0)),
             ("site or table-wide query p99, ms", at(&calm, &[Site, TableWide], 0.99), limit(500.0, 1e3)),
-            ("S3 requests at 150 nodes, $ a month", bill, 5000.0),
+            ("S3 requests of this cluster, $ a month", bill(Some(self.dollars_per_month)), 5000.0),
+            ("S3 requests at 150 nodes, $ a month", bill(self.dollars_per_month_at_150_nodes), 5000.0),
             ("growth of memory", growth("memory"), GROWTH_LIMIT),
             ("growth of unflushed WAL", growth(UNFLUSHED), GROWTH_LIMIT),
             ("growth of compaction backlog", growth(BACKLOG), GROWTH_LIMIT),
@@ -161,6 +166,11 @@ impl Report {
     pub fn passed(&self) -> bool {
         self.gates.iter().all(|gate| gate.value.is_none_or(|value| value <= gate.limit))
     }
+}
+
+fn bill_at_150_nodes(dollars: f64, scale: f64, nodes: usize) -> Option<f64> {
+    let factor = BILLED_NODES / nodes as f64;
+    BILLED_LOAD.contains(&(scale * factor)).then_some(dollars * factor)
 }
 
 /// Dollars for one request to S3 Standard in US East.
@@ -224,8 +234,7 @@ impl fmt::Display for Report {
         let [p99, max] = [0.99, 1.0].map(|quantile| late.millis(quantile));
         writeln!(f, "this tool sent requests late by {p99:.1} ms at p99 and {max:.1} ms at most")?;
         writeln!(f, "store requests a second: {:.1?}", self.store_requests_per_second)?;
-        let (here, large) = (self.dollars_per_month, self.dollars_per_month_at_150_nodes);
-        writeln!(f, "S3 requests a month: ${here:.0}; ${large:.0} for 150 nodes that each make as many")?;
+        writeln!(f, "S3 requests a month: ${:.0}", self.dollars_per_month)?;
         writeln!(f, "peak memory of a node: {} MiB", number(self.peak_node_memory_mib))?;
         let cores = self
             .cores
@@ -235,5 +244,18 @@ impl fmt::Display for Report {
             .reduce(|a, b| a + b);
         writeln!(f, "{:.2?}\ncluster cores: {}", self.cores, number(cores))?;
         write!(f, "{}", if self.passed() { "gates passed" } else { "GATES FAILED" })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_nodes_with_a_150th_of_the_mix_each_stand_for_150() {
+        assert_eq!(bill_at_150_nodes(4000.0, 1.0, 150), Some(4000.0));
+        assert_eq!(bill_at_150_nodes(160.0, 0.04, 6), Some(4000.0));
+        assert_eq!(bill_at_150_nodes(1900.0, 1.0, 6), None, "it would price 25 times the mix");
+        assert_eq!(bill_at_150_nodes(40.0, 0.001, 6), None, "idle nodes would pass for nothing");
     }
 }
