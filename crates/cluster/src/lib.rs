@@ -14,6 +14,7 @@ mod steward;
 mod survey;
 mod upgrade;
 mod watched;
+mod waves;
 
 pub use admission::Arrival;
 pub use config::ClusterConfig;

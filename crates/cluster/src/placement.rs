@@ -60,10 +60,20 @@ impl<'a> Planner<'a> {
         planner
     }
 
-    /// Owners for the shards that have none, or a draining one: the home, or else the lightest member.
-    pub fn rescue(mut self) -> Vec<Change> {
+    /// Owners for the shards that have none.
+    pub fn rescue(self) -> Vec<Change> {
+        self.lodge(|shard| shard.owner.is_none())
+    }
+
+    /// New owners for the shards of draining members.
+    pub fn evacuation(self) -> Vec<Change> {
+        self.lodge(|shard| shard.owner.is_some())
+    }
+
+    /// Gives those `wanted` of the shards without an active owner to their home, or else the lightest member.
+    fn lodge(mut self, wanted: impl Fn(&Shard) -> bool) -> Vec<Change> {
         let mut stranded: Vec<_> =
-            self.catalog.shards().filter(|shard| !self.has_active_owner(shard)).collect();
+            self.catalog.shards().filter(|shard| !self.has_active_owner(shard) && wanted(shard)).collect();
         stranded.sort_by_key(|shard| Reverse(self.weight(shard)));
         let place = |shard: &Arc<Shard>| {
             let owner = self.home(shard).map(|home| home.incarnation).or_else(|| self.lightest())?;

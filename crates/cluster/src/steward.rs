@@ -17,6 +17,7 @@ use windlass_log::Log;
 use windlass_shard::Shards;
 
 use crate::placement::{Loads, Planner, inherit};
+use crate::waves::waves;
 use crate::{Membership, Outlook, UpgradeStatus, survey};
 
 /// The pause before a move that could not be committed is planned again.
@@ -50,7 +51,14 @@ impl Steward {
         let is_oldest =
             |catalog: &Arc<Catalog>| catalog.members().next().is_some_and(|m| m.incarnation == self.me);
         if catalogs.wait_for(is_oldest).await.is_ok() {
-            futures::join!(self.beat(), self.poll(), self.rescue(), self.tidy(), self.raise(&shards));
+            futures::join!(
+                self.beat(),
+                self.poll(),
+                self.rescue(),
+                self.evacuate(),
+                self.tidy(),
+                self.raise(&shards)
+            );
         }
     }
 
@@ -85,6 +93,20 @@ impl Steward {
         }
     }
 
+    /// Moves the shards of draining members, which serve them meanwhile.
+    async fn evacuate(&self) {
+        let mut catalogs = self.log.subscribe_topology();
+        loop {
+            let catalog = self.log.current();
+            let moves = Planner::new(&catalog, &self.loads.lock()).evacuation();
+            if self.move_in_waves(&catalog, moves, "moving shards off a draining node").await {
+                topology_change(&mut catalogs, &catalog).await;
+            } else {
+                sleep(self.env.jitter(RETRY_PAUSE)).await;
+            }
+        }
+    }
+
     /// Takes shards home, splits hot ones and evens out load.
     async fn tidy(&self) {
         let interval = self.node.config.balance_interval;
@@ -95,7 +117,7 @@ impl Steward {
         loop {
             let catalog = self.log.current();
             let homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
-            self.flush_and_commit(&catalog, homecoming, "taking shards home").await;
+            self.move_in_waves(&catalog, homecoming, "taking shards home").await;
 
             let now: Vec<_> = catalog.members().map(|member| member.incarnation).collect();
             if now != members {
@@ -157,7 +179,8 @@ impl Steward {
         let catalog = self.log.current();
         let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.node.config.split_above);
         let any = !splits.is_empty();
-        self.flush_and_commit(&catalog, splits, "splitting hot shards").await;
+        self.flush(&catalog, &splits).await;
+        self.commit(splits, "splitting hot shards").await;
         any
     }
 
@@ -166,13 +189,36 @@ impl Steward {
         let is_home = |name| catalog.member_named(name).is_some_and(|home| home.state == MemberState::Active);
         if absences_are_lasting || catalog.shards().all(|shard| is_home(&shard.home)) {
             let moves = Planner::new(&catalog, &self.loads.lock()).balance(self.node.config.split_above);
-            self.flush_and_commit(&catalog, moves, "moving shards to even out load").await;
+            self.move_in_waves(&catalog, moves, "moving shards to even out load").await;
         }
     }
 
-    async fn flush_and_commit(&self, catalog: &Catalog, changes: Vec<Change>, purpose: &str) {
+    /// Returns whether all the moves were made.
+    async fn move_in_waves(&self, catalog: &Catalog, moves: Vec<Change>, purpose: &str) -> bool {
+        let mut waves = waves(catalog, moves).into_iter();
+        while let Some(mut wave) = waves.next() {
+            if !self.flush(catalog, &wave).await {
+                // Waiting as long again for each further wave would outlast a drain.
+                let rest: Vec<_> = waves.by_ref().flatten().collect();
+                self.flush(catalog, &rest).await;
+                wave.extend(rest);
+            }
+            // The plan may be seconds old, and its new owners may have begun to drain.
+            let now = self.log.current();
+            let is_active = |owner| now.member(owner).is_some_and(|it| it.state == MemberState::Active);
+            let outdated =
+                |change: &Change| matches!(*change, Change::Assign { owner, .. } if !is_active(owner));
+            if wave.iter().any(outdated) || !self.commit(wave, purpose).await {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Has the shards that `changes` take from their owners flushed. Returns whether every owner answered.
+    async fn flush(&self, catalog: &Catalog, changes: &[Change]) -> bool {
         let mut leaving: BTreeMap<Incarnation, Vec<ShardId>> = BTreeMap::new();
-        for change in &changes {
+        for change in changes {
             if let Change::Assign { shard, .. } | Change::Split { shard, .. } = change
                 && let Some(owner) = catalog.shard(*shard).and_then(|shard| shard.owner)
             {
@@ -180,8 +226,8 @@ impl Steward {
             }
         }
         let owners = leaving.iter().filter_map(|(owner, shards)| Some((catalog.member(*owner)?, shards)));
-        join_all(owners.map(|(owner, shards)| survey::flush(&*self.node.network, owner, shards))).await;
-        self.commit(changes, purpose).await;
+        let flushes = owners.map(|(owner, shards)| survey::flush(&*self.node.network, owner, shards));
+        !join_all(flushes).await.contains(&false)
     }
 
     async fn raise(&self, shards: &Shards) {

@@ -16,6 +16,8 @@ const LOADS: u8 = 0;
 const FLUSH: u8 = 1;
 /// Neither request is needed for correctness, so the steward goes on without an answer after this.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The flushes of one wave of moves begin over this long at most.
+const FLUSH_SPREAD: Duration = Duration::from_millis(400);
 
 pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards) {
     let handler = move |request: Bytes| {
@@ -38,7 +40,7 @@ async fn answer(shards: &Shards, request: &[u8]) -> Result<Bytes, DecodeError> {
             Ok(encode_loads(&loads.collect::<Vec<_>>()))
         }
         FLUSH => {
-            shards.flush(&reader.list(Reader::varint)?).await;
+            shards.flush(&reader.list(Reader::varint)?, FLUSH_SPREAD).await;
             Ok(Bytes::new())
         }
         _ => Err(DecodeError("unknown placement request")),
@@ -51,11 +53,11 @@ pub(crate) async fn loads(network: &dyn Network, member: &Member) -> Vec<(ShardI
     reply.and_then(|reply| decode_loads(&reply).ok()).unwrap_or_default()
 }
 
-/// Has a member flush, so that the next owner has little to replay.
-pub(crate) async fn flush(network: &dyn Network, member: &Member, shards: &[ShardId]) {
+/// Has a member flush, so that the next owner has little to replay. Returns whether it answered.
+pub(crate) async fn flush(network: &dyn Network, member: &Member, shards: &[ShardId]) -> bool {
     let mut request = vec![FLUSH];
     request.put_list(shards, |out, shard| out.put_varint(*shard));
-    call(network, member, request).await;
+    call(network, member, request).await.is_some()
 }
 
 async fn call(network: &dyn Network, member: &Member, request: Vec<u8>) -> Option<Bytes> {

@@ -1,10 +1,11 @@
 //! One stay in the cluster.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
 use windlass_base::Incarnation;
-use windlass_catalog::{Catalog, Change, MemberState};
+use windlass_catalog::{Catalog, Change, Member, MemberState};
 use windlass_gather::Reader;
 use windlass_ingest::Receiver;
 use windlass_log::Log;
@@ -12,6 +13,8 @@ use windlass_shard::Shards;
 
 /// How long each step of a drain may take. Giving up loses nothing: it makes the drain a crash.
 const DRAIN_STEP: Duration = Duration::from_secs(10);
+/// When all shards are flushed before any moves, their flushes begin over this long at most.
+const FLUSH_SPREAD: Duration = Duration::from_millis(1500);
 
 /// The working parts of one incarnation. They all stop when it is evicted.
 pub struct Session {
@@ -25,10 +28,16 @@ pub struct Session {
 }
 
 impl Session {
-    /// Flushes, so that the next owners have little to replay, and has the steward move the shards away.
+    /// Has the steward move the shards away, which asks for each to be flushed just before it goes.
     pub(crate) async fn hand_over(&self) {
         let me = self.incarnation;
-        let _ = timeout(DRAIN_STEP, self.shards.flush_all()).await;
+        let catalog = self.log.current();
+        let version = |member: &Arc<Member>| member.version.clone();
+        // The steward of another release may move them all unflushed, and queries would wait for the replay.
+        if catalog.members().next().map(version) != catalog.member(me).map(version) {
+            let shards: Vec<_> = catalog.shards_of(me).map(|shard| shard.id).collect();
+            let _ = timeout(DRAIN_STEP, self.shards.flush(&shards, FLUSH_SPREAD)).await;
+        }
         let moved = async {
             self.log.commit(Change::Drain { member: me }).await.ok()?;
             let is_done = |catalog: &Catalog| {

@@ -3,24 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use windlass_base::Task;
 
 use crate::error::Fenced;
 use crate::manifest::{Manifest, Unflushed};
 use crate::owner::Owner;
+use crate::takeover::Legacy;
 use crate::tenure::{Phase, Tenure};
 
 /// About how soon after a takeover the earlier tenures are flushed, which frees their WALs.
 const AFTER_TAKEOVER: Duration = Duration::from_secs(10);
 
 /// Flushes a serving tenure whenever it has had writes for long enough. An idle one sleeps here.
-pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>, inherited: bool) -> Result<(), Fenced> {
+pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>, legacy: Legacy) -> Result<(), Fenced> {
     let interval = owner.config.flush_interval;
-    if inherited {
+    if legacy != Legacy::Nothing {
         let delay = owner.env.jitter(AFTER_TAKEOVER.min(interval));
-        let _ = timeout(delay, tenure.urged.notified()).await;
-        flush(&owner, &tenure).await?;
+        let urged = timeout(delay, tenure.urged.notified()).await.is_ok();
+        // A shard that takes writes flushes in its own time. Doing so now as well would cost it a thin
+        // segment at every planned move, for its queries to open and its compactions to merge.
+        let is_written = tenure.contents.lock().meter.points_per_second(Instant::now()) > 0.0;
+        if urged || legacy == Legacy::Large || !is_written || tenure.live_bytes() == 0 {
+            flush(&owner, &tenure).await?;
+        }
     }
     loop {
         tenure.written.notified().await;

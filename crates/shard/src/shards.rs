@@ -1,10 +1,11 @@
 //! The handle that the rest of a node holds.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{Env, Epoch, HashSet, ShardId};
 use windlass_blob::Bucket;
 use windlass_catalog::Position;
@@ -16,6 +17,11 @@ use windlass_segment::Effort;
 use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
 use crate::{Config, clock, compact, flush, janitor, reclaim, scan, wal, write};
+
+/// Flushing this many bytes of rows a second takes about a third of a core.
+const GENTLE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
+/// A flush's two puts, and the claim that follows, cost about as much as this many bytes of rows.
+const FLUSH_OVERHEAD_BYTES: usize = 512 << 10;
 
 /// The shards of one incarnation. Clones share them.
 #[derive(Clone)]
@@ -103,16 +109,17 @@ impl Shards {
     }
 
     /// Flushes whichever of these shards this node owns, so that their next owner has next to nothing to
-    /// replay. Waits out a store outage. Dropping the call does not stop the flushes.
-    pub async fn flush(&self, shards: &[ShardId]) {
+    /// replay. The flushes begin one after another, over `spread` at most, so as to leave the cores and the
+    /// store to requests. Waits out a store outage. Dropping the call does not stop those that have begun.
+    pub async fn flush(&self, shards: &[ShardId], spread: Duration) {
         let mut tenures = self.tenures();
         tenures.retain(|tenure| shards.contains(&tenure.shard.id));
-        self.flush_tenures(tenures).await;
+        self.flush_tenures(tenures, spread).await;
     }
 
-    /// [`Self::flush`] for every shard.
+    /// [`Self::flush`] for every shard, all at once.
     pub async fn flush_all(&self) {
-        self.flush_tenures(self.tenures()).await;
+        self.flush_tenures(self.tenures(), Duration::ZERO).await;
     }
 
     /// Flushes every shard, merges its segments as far as they go, and frees erased rows.
@@ -152,14 +159,32 @@ impl Shards {
 
     /// A hot shard takes many writes while it flushes, and queries would wait for their replay. So it is
     /// flushed again, and each round is shorter than the last.
-    async fn flush_tenures(&self, mut tenures: Vec<Arc<Tenure>>) {
+    async fn flush_tenures(&self, mut tenures: Vec<Arc<Tenure>>, spread: Duration) {
         const MAX_ROUNDS: usize = 3;
         const QUICK_REPLAY_BYTES: usize = 4 << 20;
-        for _ in 0..MAX_ROUNDS {
-            join_all(tenures.iter().map(|tenure| flush::spawn(&self.0, tenure))).await;
+        for round in 0..MAX_ROUNDS {
+            self.flush_in_turn(&tenures, if round == 0 { spread } else { Duration::ZERO }).await;
             tenures.retain(|tenure| !tenure.has_ended() && tenure.live_bytes() > QUICK_REPLAY_BYTES);
         }
         self.0.refresh_gauges();
+    }
+
+    /// The largest go first, since they take longest. None waits for another's puts, which S3 makes slow.
+    async fn flush_in_turn(&self, tenures: &[Arc<Tenure>], spread: Duration) {
+        let mut costs: Vec<_> =
+            tenures.iter().map(|it| (it.live_bytes() + FLUSH_OVERHEAD_BYTES, it)).collect();
+        costs.sort_by_key(|&(bytes, _)| Reverse(bytes));
+        let total = costs.iter().map(|&(bytes, _)| bytes as f64).sum::<f64>();
+        let seconds_a_byte = (spread.as_secs_f64() / total).min(1.0 / GENTLE_BYTES_PER_SECOND);
+        let (mut due, mut flushes) = (Instant::now(), Vec::new());
+        for (bytes, tenure) in costs {
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            flushes.push(flush::spawn(&self.0, tenure));
+            due += Duration::from_secs_f64(bytes as f64 * seconds_a_byte);
+        }
+        join_all(flushes).await;
     }
 }
 

@@ -26,7 +26,28 @@ use crate::{compact, flush, reclaim, sweep};
 const GATHER_CLAIMS: Duration = Duration::from_millis(300);
 /// The same after a planned move, which leaves so few slots that reading them again costs little.
 const GATHER_CLAIMS_BRIEFLY: Duration = Duration::from_millis(30);
-const FEW_SLOTS: u64 = 32;
+/// About two seconds of a busy node's WAL.
+const FEW_SLOTS: u64 = 64;
+
+/// How much WAL the earlier tenures left to replay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Legacy {
+    Nothing,
+    /// As after a planned move.
+    Slight,
+    Large,
+}
+
+impl Legacy {
+    fn of(earlier: &[Unflushed]) -> Self {
+        let slots = |it: &Unflushed| it.until.map_or(0, |until| until.0.saturating_sub(it.from.0));
+        match earlier.iter().map(slots).reduce(|a, b| a + b) {
+            None => Self::Nothing,
+            Some(..=FEW_SLOTS) => Self::Slight,
+            Some(_) => Self::Large,
+        }
+    }
+}
 
 /// Takes over shards that were assigned together, and so mostly come from one earlier owner.
 pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
@@ -36,10 +57,10 @@ pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
     let claims: FuturesUnordered<_> = tenures.into_iter().map(spawn_claim).collect();
     let mut claims = claims.filter_map(|claimed| std::future::ready(claimed.ok().and_then(Result::ok)));
     while let Some(first) = claims.next().await {
-        let slots =
-            |earlier: &Unflushed| earlier.until.map_or(0, |until| until.0.saturating_sub(earlier.from.0));
-        let planned = first.1.iter().map(slots).sum::<u64>() <= FEW_SLOTS;
-        let patience = if planned { GATHER_CLAIMS_BRIEFLY } else { GATHER_CLAIMS };
+        let patience = match Legacy::of(&first.1) {
+            Legacy::Nothing | Legacy::Slight => GATHER_CLAIMS_BRIEFLY,
+            Legacy::Large => GATHER_CLAIMS,
+        };
         let (mut group, deadline) = (vec![first], Instant::now() + patience);
         while let Ok(Some(next)) = timeout_at(deadline, claims.next()).await {
             group.push(next);
@@ -84,7 +105,7 @@ async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>, w
         if owner.holds_in(&catalog, tenure.id()) {
             tenure.advance(Phase::Serving);
             owner.metrics.takeover_seconds.observe(tenure.began.elapsed().as_secs_f64());
-            tenure.env.spawn(flush::run(owner.clone(), tenure.clone(), !earlier.is_empty()));
+            tenure.env.spawn(flush::run(owner.clone(), tenure.clone(), Legacy::of(&earlier)));
             tenure.env.spawn(compact::run(owner.clone(), tenure.clone()));
             tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));
             if !earlier.is_empty() {

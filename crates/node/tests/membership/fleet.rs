@@ -136,6 +136,10 @@ impl Fleet {
         self.kill(number);
     }
 
+    pub fn counter(&self, number: u64, name: &'static str) -> u64 {
+        self.processes[&number].env.metrics().counter(name, "").get()
+    }
+
     pub fn set_store(&self, number: u64, open: bool) {
         self.processes[&number].link.1.send_replace(open);
     }

@@ -85,3 +85,48 @@ async fn uneven_traffic_is_spread_within_25_seconds() {
     let (most, all) = (late.iter().max().unwrap(), late.iter().sum::<u64>());
     assert!(most * NODES * 10 < all * 13, "a node has over 1.3 times its share: {late:?}");
 }
+
+/// Stops node 1 of 4, and returns how many shards it had at each step and the bytes that the others replayed.
+async fn drain(version: &str) -> (Vec<usize>, u64) {
+    let mut fleet = Fleet::default();
+    for node in 0..4 {
+        let version = if node == 1 { version } else { "test" };
+        fleet.start(node, |config| config.version = version.into()).joined().await.unwrap();
+    }
+    for database in 0..120 {
+        assert_eq!(fleet.write(0, database, "t v=1 1".into()).await, Outcome::Saved);
+    }
+    seconds(1.0).await;
+    let node = fleet.processes[&1].node.clone();
+    let draining = tokio::spawn(async move { node.hand_over().await });
+    let mut owned = Vec::new();
+    while !draining.is_finished() {
+        owned.push(fleet.owners().into_iter().filter(|owner| *owner == 1).count());
+        seconds(0.001).await;
+    }
+    owned.dedup();
+    seconds(1.0).await;
+    assert!(!fleet.owners().contains(&1));
+    (owned, (0..4).map(|node| fleet.counter(node, "wal_replayed_bytes")).sum())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_moves_flushed_shards_to_one_member_at_a_time() {
+    for version in ["test", "another"] {
+        let (owned, replayed) = drain(version).await;
+        assert_eq!((&owned[..3], replayed), (&[30, 20, 10][..], 0), "{version}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_dies_while_it_drains_has_the_rest_of_its_shards_rescued() {
+    let mut fleet = Fleet::of(4, 120).await;
+    let node = fleet.processes[&1].node.clone();
+    tokio::spawn(async move { node.hand_over().await });
+    while fleet.owners().into_iter().filter(|owner| *owner == 1).count() > 20 {
+        seconds(0.001).await;
+    }
+    fleet.kill(1);
+    seconds(3.0).await;
+    fleet.assert_settled(&[0, 2, 3]).await;
+}

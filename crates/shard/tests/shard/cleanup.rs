@@ -1,5 +1,7 @@
 //! What is deleted, and what is not.
 
+use std::time::Duration;
+
 use windlass_blob::{Backend, Condition};
 use windlass_catalog::Change;
 use windlass_shard::Config;
@@ -94,7 +96,7 @@ async fn a_missing_segment_or_a_damaged_wal_gives_an_error_and_never_less() {
     let (flushed, unflushed) = (cluster.table("flushed", &a).await, cluster.table("unflushed", &a).await);
     cluster.write(flushed, &[(1, 1, 1)]).await;
     cluster.write(unflushed, &[(1, 1, 1)]).await;
-    a.shards.flush(&[cluster.shard(flushed).id]).await;
+    a.shards.flush(&[cluster.shard(flushed).id], Duration::ZERO).await;
     cluster.kill(&a).await;
     cluster.store.delete(&cluster.segment_keys().await[0]).await.unwrap();
     let key = cluster.keys("wal/").await.pop().unwrap();
@@ -124,4 +126,44 @@ async fn the_backlog_grows_for_as_long_as_compaction_is_stuck() {
     pass(30).await;
     a.shards.flush_all().await;
     assert_eq!(a.gauge("compaction_backlog"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flushes_before_a_move_begin_in_turn_and_within_the_time_given() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let mut shards = Vec::new();
+    for number in 0..40 {
+        let table = cluster.table(&format!("db{number}"), &a).await;
+        cluster.write(table, &[(1, 1, 1)]).await;
+        shards.push(cluster.shard(table).id);
+    }
+    let spread = Duration::from_millis(200);
+    let flushed_after = async |time| {
+        tokio::time::sleep(time).await;
+        cluster.segment_keys().await.len()
+    };
+    let ((), half, all) = tokio::join!(
+        a.shards.flush(&shards, spread),
+        flushed_after(spread / 2),
+        flushed_after(spread * 11 / 10)
+    );
+    assert!((15..=25).contains(&half) && all == 40, "{half}, then {all}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_planned_move_costs_a_busy_shard_one_segment() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &fleet(0, 1)).await;
+    a.shards.flush_all().await;
+    cluster.hand(table, &b).await;
+    for second in 1..30 {
+        cluster.write(table, &fleet(second, 1)).await;
+        pass(1).await;
+    }
+    assert_eq!(cluster.segment_keys().await.len(), 1);
+    pass(120).await;
+    assert_eq!(cluster.keys("wal/").await, [""; 0]);
 }

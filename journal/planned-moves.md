@@ -1,0 +1,46 @@
+# Making a planned move invisible
+
+**Problem.** On 8 cores the mix missed its latency gates in every rolling restart, and the worst seconds were those of a
+restart. We had eight suspects and no evidence, since a second is too coarse: a drain's steps all fall within one.
+
+## Finding it
+
+The load tool now lists every request that is over its gate, with its due time, node and database (`slow` in
+`--seconds`). Set beside the nodes' logs, one drain of 0.2.0 on 8 idle cores looked like this:
+
+| Time, s | Event | Slow writes | Slow queries |
+|---|---|---|---|
+| 16.43 | SIGTERM; 65 flushes begin | | |
+| 16.40–16.70 | | 135, to over 30 databases on every node | 65 |
+| 16.76 | The shards are reassigned | 0 | 0 |
+| 16.8–19.4 | The lenders read through cold caches | 0 | 0 |
+| 19.51 | The node starts; 65 small flushes on five lenders | 14 | 11 |
+| 19.67 | The shards go home | 0 | 1 |
+
+So the move itself was innocent. The slow requests came *before* any shard had moved, and most were for shards that
+never did.
+
+| Suspect | Verdict |
+|---|---|
+| The flush burst | **Guilty.** It takes every core, and sends 30 to 45 MB to the store at once |
+| The store's request thread | **Guilty, and the reason that everybody suffers.** Every acknowledgement and query reads the catalog's tail from one thread. Its `schedstat` showed it running 27% of the time and waiting for a core for 25 to 35% in calm seconds, and the two added up to 100% in each blip, those without a restart too |
+| Claim and replay | 30 to 80 ms, for a sixth of the requests, and up to 200 when 65 came at once on a starting node |
+| Receivers' back-off | Innocent: news of the move ends it |
+| Cold schemas and segments | 2,000 loads and 10 to 20 MB a second for a few seconds, with p99 of queries up from 12 to about 20 ms |
+| The 40 ms linger | Leaves a calm p99 of 53 ms, so half the budget is free |
+| The load tool | Sent requests 5.8 ms late at p99, against a miss of 30 to 80 |
+| Needless moves | A restarted node's meters began at zero, so it looked light and drew the hottest shards. One roll made 12 such moves and 2 splits |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| No flush: replay as after a crash | Five nodes each read a minute of WAL, 130 MB, while queries wait |
+| A lower priority for flushes | Spares the cores, but not the store's thread, and means nothing between containers |
+| One flush at a time | On S3 two puts take 110 ms, so 65 shards take 7 s. And 65 claims still come at once |
+| Begin the flushes in turn, then move everything | Every new owner then reads all the WAL since the first flush. Kept for a steward of another release |
+| Send the memtable to the new owner | A new wire format, so useless in the upgrade that brings it |
+| **Waves: for each pair of nodes, begin the flushes in turn, then move those** | Chosen. It needs no new message, and each WAL object is replayed by one node |
+
+A shard used to get three thin segments from each restart: at the drain, at the homecoming, and 10 s after each takeover. A
+busy shard now skips the last.
