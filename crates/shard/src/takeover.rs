@@ -15,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
+use crate::cache::warm;
 use crate::error::{Fenced, insist};
 use crate::manifest::Unflushed;
 use crate::owner::Owner;
@@ -110,6 +111,7 @@ async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>, w
             tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));
             if !earlier.is_empty() {
                 tenure.env.spawn(sweep::after_takeover(owner.clone(), tenure.clone()));
+                tenure.env.spawn(warm::inherited(owner.clone(), tenure.clone()));
             }
         }
     }
