@@ -22,7 +22,7 @@ pub(crate) async fn report(query: &Query, analyze: bool) -> Result<RecordBatch> 
         while batches.try_next().await?.is_some() {}
         ("general", DisplayableExecutionPlan::with_metrics(&*physical.plan).indent(false).to_string())
     } else if let Some(direct) = query.bind().await? {
-        ("direct", format!("Scan: {}", direct.fetch))
+        ("direct", direct.fetches().map(|fetch| format!("Scan: {fetch}\n")).collect())
     } else {
         let physical = query.plan_general().await?;
         ("general", DisplayableExecutionPlan::new(&*physical.plan).indent(false).to_string())

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::Statement;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use windlass_catalog::TableSchema;
 
@@ -16,6 +17,8 @@ use crate::{Answer, Frames, Result, explain};
 
 /// A direct query whose scan returns no more than this is finished on the caller's thread.
 const INLINE_FRAME_BYTES: usize = 256 << 10;
+/// A union's query is bound again for each further table, on the caller's thread, up to this much text.
+const MAX_REBOUND_BYTES: usize = 32 << 10;
 /// A scan can call for a new plan only the first time that it reads a table, so few are ever needed.
 const MAX_PLANS: usize = 16;
 
@@ -57,8 +60,12 @@ impl Query {
                 let memory = self.session.admitted.memory.clone();
                 return engine.pool.run(&memory, Box::pin(self.run_general())).await;
             };
-            if let Some(frames) = self.session.view.scan(&direct.fetch.scan).await? {
+            let scans =
+                try_join_all(direct.fetches().map(|fetch| self.session.view.scan(&fetch.scan))).await?;
+            if let Some(mut scans) = scans.into_iter().collect::<Option<Vec<_>>>() {
                 engine.direct_queries.inc();
+                let frames =
+                    if scans.len() == 1 { scans.remove(0) } else { stream::select_all(scans).boxed() };
                 return self.run_direct(direct, frames).await;
             }
         }
@@ -70,8 +77,12 @@ impl Query {
         let Some(query) = Simple::of(statement).filter(|_| session.route == Route::Best) else {
             return Ok(None);
         };
-        let table = session.view.table(&query.table).await?;
-        Ok(table.and_then(|table| direct::bind(&query, survey, &table, &Names::new(session))))
+        if (query.tables.len() - 1) * session.admitted.request.sql.len() > MAX_REBOUND_BYTES {
+            return Ok(None);
+        }
+        let tables = try_join_all(query.tables.iter().map(|table| session.view.table(&table.name))).await?;
+        let tables: Option<Vec<_>> = tables.into_iter().collect();
+        Ok(tables.and_then(|tables| direct::bind(&query, survey, &tables, &Names::new(session))))
     }
 
     /// Handing a result to other threads costs more than finishing a small one, so this looks at the size first.
@@ -86,7 +97,8 @@ impl Query {
             }
         };
         let (schemas, head, session) = (direct.schemas(), stream::iter(head), self.session.clone());
-        let (schema, tables) = (schemas.0.clone(), vec![direct.fetch.table.clone()]);
+        let (schema, tables) =
+            (schemas.0.clone(), direct.fetches().map(|fetch| fetch.table.clone()).collect());
         let batches = if is_small {
             let batches = direct.run(schemas, head.boxed(), session).try_collect();
             let batches: Vec<_> = self.session.admitted.memory.future(batches).await??;

@@ -6,24 +6,25 @@
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
+use arrow::datatypes::Metadata;
+use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, TableReference};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast::{
-    self, GroupByExpr, LimitClause, OrderBy, OrderByExpr, OrderByKind, OrderBySort, Query, Select,
-    SelectFlavor, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins, Value,
-    WildcardAdditionalOptions,
+    self, OrderByExpr, OrderBySort, SelectItem, WildcardAdditionalOptions,
 };
 use windlass_base::HashSet;
 use windlass_catalog::TableSchema;
+use windlass_scan::Output;
 
 use super::Direct;
+use super::shape::{Simple, Union, number};
 use crate::fetch::Fetch;
 use crate::general::Names;
 use crate::parse::{Survey, fold_case};
 use crate::push::{Constants, Order, Pick, Pusher, Stored, Wanted};
-use crate::table::{SCHEMA, TIME, all_columns, named_schema};
+use crate::table::{all_columns, named_schema};
 
 /// Constants are evaluated on the thread that also serves writes, and other functions can take any time.
 const CHEAP_FUNCTIONS: [&str; 8] = [
@@ -37,106 +38,56 @@ const CHEAP_FUNCTIONS: [&str; 8] = [
     "to_timestamp_nanos",
 ];
 
-/// A `SELECT` from one table, with no clause that this route lacks.
-pub(crate) struct Simple<'a> {
-    pub table: String,
-    /// What its columns are qualified by.
-    qualifier: TableReference,
-    select: &'a Select,
-    group_by: &'a [ast::Expr],
-    order_by: &'a [OrderByExpr],
-    skip: usize,
-    limit: Option<usize>,
-}
-
-impl<'a> Simple<'a> {
-    // The patterns name every field, so that a clause added to the parser cannot be silently ignored.
-    pub fn of(statement: &'a Statement) -> Option<Self> {
-        let Statement::Query(query) = statement else { return None };
-        #[rustfmt::skip]
-        let Query {
-            with: None, body, order_by, limit_clause, fetch: None, locks, for_clause: None, settings: None,
-            format_clause: None, pipe_operators,
-        } = &**query else { return None };
-        let SetExpr::Select(select) = &**body else { return None };
-        #[rustfmt::skip]
-        let Select {
-            select_token: _, optimizer_hints, distinct: None, select_modifiers: None, top: None,
-            top_before_distinct: _, projection: _, exclude: None, into: None, from, lateral_views, prewhere: None,
-            selection: _, connect_by, group_by: GroupByExpr::Expressions(group_by, modifiers), cluster_by,
-            distribute_by, sort_by, having: None, named_window, qualify: None, window_before_qualify: _,
-            value_table_mode: None, flavor: SelectFlavor::Standard,
-        } = &**select else { return None };
-        #[rustfmt::skip]
-        let rare = [
-            locks.len(), pipe_operators.len(), optimizer_hints.len(), lateral_views.len(), connect_by.len(),
-            modifiers.len(), cluster_by.len(), distribute_by.len(), sort_by.len(), named_window.len(),
-        ];
-        let order_by = match order_by {
-            _ if rare.iter().any(|&count| count > 0) => return None,
-            None => &[][..],
-            Some(OrderBy { kind: OrderByKind::Expressions(keys), interpolate: None }) => keys,
-            Some(_) => return None,
-        };
-        let ((table, qualifier), (skip, limit)) = (only_table(from)?, window(limit_clause.as_ref())?);
-        Some(Self { table, qualifier, select, group_by, order_by, skip, limit })
-    }
-}
-
-fn only_table(from: &[TableWithJoins]) -> Option<(String, TableReference)> {
-    let [TableWithJoins { relation, joins }] = from else { return None };
-    #[rustfmt::skip]
-    let TableFactor::Table {
-        name, alias, args: None, with_hints, version: None, with_ordinality: false, partitions, json_path: None,
-        sample: None, index_hints,
-    } = relation else { return None };
-    let parts: Vec<String> =
-        name.0.iter().map(|part| part.as_ident().map(fold_case)).collect::<Option<_>>()?;
-    let qualifier = match (&parts[..], alias) {
-        _ if joins.len() + with_hints.len() + partitions.len() + index_hints.len() > 0 => return None,
-        ([schema, _], _) if schema != SCHEMA => return None,
-        ([_] | [_, _], Some(alias)) if alias.columns.is_empty() && alias.at.is_none() => {
-            TableReference::bare(fold_case(&alias.name))
-        }
-        ([table], None) => TableReference::bare(table.as_str()),
-        ([_, table], None) => TableReference::partial(SCHEMA, table.as_str()),
-        _ => return None,
-    };
-    Some((parts.into_iter().next_back()?, qualifier))
-}
-
-/// The offset and the limit.
-fn window(clause: Option<&LimitClause>) -> Option<(usize, Option<usize>)> {
-    match clause {
-        None => Some((0, None)),
-        Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-            let skip = offset.as_ref().map_or(Some(0), |offset| number(&offset.value))?;
-            Some((skip, limit.as_ref().map_or(Some(None), |limit| number(limit).map(Some))?))
-        }
-        Some(_) => None,
-    }
-}
-
-fn number(expr: &ast::Expr) -> Option<usize> {
-    let ast::Expr::Value(value) = expr else { return None };
-    let Value::Number(digits, false) = &value.value else { return None };
-    digits.parse::<u32>().ok().map(|number| number as usize)
-}
-
-/// Works out the scan for `query`, if one can answer it.
+/// Works out the scans for `query`, if one of each of its `tables` can answer it.
 pub(crate) fn bind(
     query: &Simple,
     survey: &Survey,
-    table: &Arc<TableSchema>,
+    tables: &[Arc<TableSchema>],
     names: &Names,
 ) -> Option<Direct> {
-    let schema =
-        DFSchema::try_from_qualified_schema(query.qualifier.clone(), &named_schema(table, survey)).ok()?;
-    let pusher = Pusher { table, constants: Constants { now: names.now } };
-    let mut binder = Binder { pusher, planner: SqlToRel::new(names), schema, context: PlannerContext::new() };
-    let filter =
-        query.select.selection.as_ref().map_or(Some(None), |filter| binder.expr(filter).map(Some))?;
-    let scan = pusher.filtered(&filter)?;
+    let mut each = query.tables.iter().zip(tables).map(|(named, table)| {
+        let pusher = Pusher { table, constants: Constants { now: names.now } };
+        let schema =
+            DFSchema::try_from_qualified_schema(named.qualifier.clone(), &named_schema(table, survey));
+        let (planner, context) = (SqlToRel::new(names), PlannerContext::new());
+        let mut binder = Binder { pusher, planner, schema: schema.ok()?, context };
+        let own_filter = binder.filter(named.filter)?;
+        if let Some(union) = &query.union {
+            binder.schema = union_schema(union, &binder.schema)?;
+        }
+        let schema = binder.schema.inner().clone();
+        Some((bind_table(query, table, binder, own_filter)?, schema))
+    });
+    let (mut direct, schema) = each.next()??;
+    for other in each {
+        let (Direct { fetch, .. }, other_schema) = other?;
+        // Frames name no columns, so those of like scans merge as those of one table's shards do.
+        let alike = other_schema == schema
+            && fetch.picks == direct.fetch.picks
+            && fetch.scan.output.kinds() == direct.fetch.scan.output.kinds()
+            && matches!(fetch.scan.output, Output::Aggregate { .. });
+        direct.others.push(alike.then_some(fetch)?);
+    }
+    Some(direct)
+}
+
+/// The columns of a branch, as the query above the union sees them.
+fn union_schema(union: &Union, table: &DFSchema) -> Option<DFSchema> {
+    let field = |name: &String| {
+        Some((union.alias.clone(), Arc::new(table.inner().field_with_name(name).ok()?.clone())))
+    };
+    DFSchema::new_with_metadata(union.columns.iter().map(field).collect::<Option<_>>()?, Metadata::default())
+        .ok()
+}
+
+fn bind_table(
+    query: &Simple,
+    table: &Arc<TableSchema>,
+    mut binder: Binder,
+    own_filter: Option<Expr>,
+) -> Option<Direct> {
+    let filter = binder.filter(query.select.selection.as_ref())?;
+    let scan = binder.pusher.filtered(own_filter.iter().chain(&filter))?;
     let mut columns = match &query.select.projection[..] {
         [SelectItem::Wildcard(options)] if query.group_by.is_empty() => binder.star(options)?,
         items => binder.list(items, query.group_by)?,
@@ -153,7 +104,14 @@ pub(crate) fn bind(
             query.skip + limit,
         );
     }
-    Some(Direct { fetch, names: columns.names, order, skip: query.skip, limit: query.limit })
+    Some(Direct {
+        fetch,
+        others: Vec::new(),
+        names: columns.names,
+        order,
+        skip: query.skip,
+        limit: query.limit,
+    })
 }
 
 struct Binder<'a> {
@@ -180,6 +138,10 @@ impl<'a> Binder<'a> {
             other => Ok(matches!(other, Expr::HigherOrderFunction(_))),
         };
         (!expr.exists(is_dear).ok()?).then_some(expr)
+    }
+
+    fn filter(&mut self, sql: Option<&ast::Expr>) -> Option<Option<Expr>> {
+        sql.map_or(Some(None), |sql| self.expr(sql).map(Some))
     }
 
     fn star(&self, options: &WildcardAdditionalOptions) -> Option<Columns<'a>> {
@@ -226,7 +188,7 @@ impl<'a> Binder<'a> {
 
     /// In `GROUP BY`, a column of the table hides a result column of the same name.
     fn group_key(&mut self, key: &ast::Expr, names: &[String], exprs: &[Expr]) -> Option<Expr> {
-        let is_stored = |name: &str| name == TIME || self.pusher.table.column(name).is_some();
+        let is_stored = |name: &str| self.schema.has_column_with_unqualified_name(name);
         match position(key, names) {
             Some(index) if number(key).is_some() || !is_stored(&names[index]) => Some(exprs[index].clone()),
             _ => self.expr(key),

@@ -9,16 +9,20 @@
 //! For these, building and optimising plans costs many times more than the scan. So [`bind`] goes from the
 //! syntax tree straight to a scan, and all that is left to do here is to sort and cut its result. Whatever
 //! `bind` is unsure of, mistakes included, takes the general route.
+//!
+//! An aggregate may also read a `UNION ALL` of the same columns of several tables. That is one scan of each.
 
 mod bind;
+mod shape;
 
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{SortColumn, SortOptions, concat_batches, lexsort_to_indices, take_record_batch};
 use arrow::datatypes::{Field, Schema, SchemaRef};
-pub(crate) use bind::{Simple, bind};
+pub(crate) use bind::bind;
 use futures::{StreamExt, TryStreamExt, future, stream};
+pub(crate) use shape::Simple;
 use windlass_scan::Output;
 
 use crate::Frames;
@@ -34,6 +38,8 @@ const BATCH_ROWS: usize = 16_384;
 #[derive(Debug)]
 pub(crate) struct Direct {
     pub fetch: Fetch,
+    /// The same aggregate over the further tables of a union. Their frames join those of `fetch`.
+    pub others: Vec<Fetch>,
     /// The names of the result's columns. Further picks of `fetch` are only there to be sorted by.
     names: Vec<String>,
     /// Positions among the picks.
@@ -43,6 +49,10 @@ pub(crate) struct Direct {
 }
 
 impl Direct {
+    pub fn fetches(&self) -> impl Iterator<Item = &Fetch> {
+        std::iter::once(&self.fetch).chain(&self.others)
+    }
+
     /// The result's columns, and those together with the extra sort keys.
     pub fn schemas(&mut self) -> (SchemaRef, SchemaRef) {
         let (kinds, shown) = (self.fetch.scan.output.kinds(), self.names.len());

@@ -91,11 +91,13 @@ impl Random {
     }
 
     fn query(&mut self) -> String {
-        let from = self.pick(&["t", "t", "t", "iox.t", "t AS x", "(SELECT * FROM t) AS x", UNION]);
+        let from =
+            self.pick(&["t", "t", "t", "iox.t", "t AS x", "(SELECT * FROM t) AS x", UNION, FILTERED_UNION]);
+        let is_union = from.contains("UNION");
         let filter =
             if self.0.random_ratio(1, 5) { String::new() } else { format!(" WHERE {}", self.condition(2)) };
         match self.0.random_range(0..10) {
-            0 if from != UNION => {
+            0 if !is_union => {
                 let keys = [self.pick(&["n", "ok", "note"]), "time", "id"].map(String::from);
                 format!("SELECT * FROM {from}{filter}{}", self.order(keys.into()))
             }
@@ -104,7 +106,7 @@ impl Random {
                 let order = self.order(columns.iter().rev().map(|column| column.to_string()).collect());
                 format!("SELECT {} FROM {from}{filter}{order}", columns.join(", "))
             }
-            3 if from != UNION => self.latest(&format!("{from}{filter}")),
+            3 if !is_union => self.latest(&format!("{from}{filter}")),
             _ => {
                 let (keys, values) = (self.some(KEYS, 0..3), self.some(AGGREGATES, 1..4));
                 let by_number: Vec<_> = (1..=keys.len()).map(|number| number.to_string()).collect();
@@ -144,6 +146,9 @@ impl Random {
 }
 
 const UNION: &str = "(SELECT id, site, time, kw, n, u, ok, note FROM t UNION ALL SELECT id, site, time, kw, n, u, ok, note FROM other)";
+const FILTERED_UNION: &str = "(SELECT id, site, time, kw, n, u, ok, note FROM t AS a WHERE a.n > 0 UNION ALL \
+    SELECT id, site, time, kw, n, u, ok, note FROM other UNION ALL \
+    SELECT id, site, time, kw, n, u, ok, note FROM iox.t WHERE id = 'd1') AS x";
 
 /// `WINDLASS_SQL_QUERIES` sets how many to try.
 #[tokio::test]
@@ -181,4 +186,40 @@ async fn every_route_gives_the_same_answer() {
     }
     assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong[..wrong.len().min(6)].join("\n\n"));
     assert!(direct * 10 >= count, "only {direct} took the direct route");
+}
+
+#[tokio::test]
+async fn a_union_is_direct_only_if_its_branches_are_alike() {
+    let database = Database::new("a,id=x v=1,w=2 0\nb,id=y w=4,v=3 0\nc,id=z v=5i 0\nd id=\"x\",v=7 0\n");
+    let union = |left: &str, right: &str| format!("(SELECT {left} UNION ALL SELECT {right})");
+    let cases = [
+        (format!("SELECT avg(v) FROM {}", union("v FROM a", "v FROM b")), true),
+        (
+            format!(
+                "SELECT id AS w, sum(v) FROM {} GROUP BY w ORDER BY 1",
+                union("id, v FROM a", "id, v FROM b")
+            ),
+            true,
+        ),
+        (format!("SELECT avg(v) FROM {}", union("v, w FROM a", "w, v FROM b")), false),
+        (format!("SELECT avg(v) FROM {}", union("v FROM a", "v FROM c")), false),
+        (
+            format!("SELECT id, sum(v) FROM {} GROUP BY 1 ORDER BY 1", union("id, v FROM a", "id, v FROM d")),
+            false,
+        ),
+        (format!("SELECT v FROM {} ORDER BY 1", union("v FROM a", "v FROM b")), false),
+        ("SELECT count(v) FROM (SELECT v FROM a UNION SELECT v FROM a)".into(), false),
+        ("SELECT count(v) FROM (SELECT v FROM a UNION ALL SELECT v FROM b LIMIT 1)".into(), false),
+    ];
+    for (sql, direct) in cases {
+        assert_eq!(database.rows(&format!("EXPLAIN {sql}")).await[0].starts_with("direct"), direct, "{sql}");
+        let mut answers = Vec::new();
+        for route in [Route::Unassisted, Route::Best] {
+            let answer = database.engine.with_route(route).query(&database, request(&sql)).await.unwrap();
+            answers.push(answer.collect().await.unwrap());
+        }
+        assert_eq!(answers[0], answers[1], "{sql}");
+    }
+    let hidden = format!("SELECT avg(w) FROM {}", union("v FROM a", "v FROM b"));
+    assert!(database.engine.query(&database, request(&hidden)).await.is_err());
 }

@@ -125,7 +125,7 @@ async fn measure(
 
     let with_queries = tables == queries::TABLES;
     if with_queries && args.fresh_queries {
-        for (name, millis) in queries::time_all(&target, data, args.samples).await? {
+        for (name, millis) in queries::time_all(&target, data, args.samples, 0).await? {
             note(&format!("query p50 ms, fresh: {name}"), Some(millis));
         }
     }
@@ -133,7 +133,7 @@ async fn measure(
     let settled_cpu = target.cpu_seconds().zip(cpu_before).map(|(now, before)| now - before);
     note("million points per CPU-second, flushed and compacted", millions_per_cpu(points));
     if with_queries {
-        for (name, millis) in queries::time_all(&target, data, args.samples).await? {
+        for (name, millis) in queries::time_all(&target, data, args.samples, 1).await? {
             note(&format!("query p50 ms, settled: {name}"), Some(millis));
         }
     }

@@ -3,7 +3,10 @@
 //! SQL answers are checked value by value. PromQL aligns its windows differently, so its answers only have
 //! to hold the right number of series.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, ensure};
+use reqwest::RequestBuilder;
 use tokio::time::Instant;
 
 use super::target::{Dialect, Target};
@@ -15,6 +18,12 @@ use crate::mix::Latency;
 /// The queries run on the data set of this many tables.
 pub(super) const TABLES: usize = 10;
 const REPEATS: usize = 21;
+const KINDS: [(&str, Kind); 4] = [
+    ("latest reading of a device", Kind::Latest),
+    ("one field of one device", Kind::OneField),
+    ("average per minute, one table", Kind::Average(1)),
+    ("average per minute, all tables", Kind::Average(TABLES)),
+];
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -32,40 +41,67 @@ struct Query<'a> {
     field: usize,
 }
 
-/// The median time of each kind, in milliseconds. Every query is about another device or field.
+/// The median time of each kind, in milliseconds. Every query is about another device or field. Every database
+/// gets the same queries of the same data, and each `round` has new ones, which no cache has seen.
 pub(super) async fn time_all(
+    target: &Arc<Target>,
+    data: &Arc<PeerData>,
+    samples: usize,
+    round: u64,
+) -> Result<Vec<(&'static str, f64)>> {
+    let (target, data) = (target.clone(), data.clone());
+    // On the main thread, each request would also wait for two hand-overs to the thread with its connection.
+    tokio::spawn(async move { ask_and_check(&target, &data, samples, round).await }).await?
+}
+
+/// Answers are checked only at the end. That takes seconds, in which fresh data would settle.
+async fn ask_and_check(
     target: &Target,
     data: &PeerData,
     samples: usize,
+    round: u64,
 ) -> Result<Vec<(&'static str, f64)>> {
-    let kinds = [
-        ("latest reading of a device", Kind::Latest),
-        ("one field of one device", Kind::OneField),
-        ("average per minute, one table", Kind::Average(1)),
-        ("average per minute, all tables", Kind::Average(TABLES)),
-    ];
-    let (mut medians, mut rng) = (Vec::new(), Rng::new(crate::mix::unix_now().as_secs(), 0));
-    for (name, kind) in kinds {
+    let (mut medians, mut answers, mut rng) = (Vec::new(), Vec::new(), Rng::new(data.origin as u64, round));
+    for (name, kind) in KINDS {
         let mut latency = Latency::default();
         for _ in 0..REPEATS {
             let (device, field) = (rng.below(data.tables.len()), rng.below(PEER_FIELDS));
             let query = Query { data, samples, kind, device, field };
-            let timed = match target.dialect {
-                Dialect::Sql => query.ask_sql(target, &mut latency).await,
-                Dialect::PromQl => query.ask_promql(target, &mut latency).await,
-            };
-            timed.context(name)?;
+            let (request, start) = (query.request(target), Instant::now());
+            answers.push((query, send(request.timeout(QUERY_TIMEOUT), 200).await.context(name)?));
+            latency.record(start.elapsed());
         }
         medians.push((name, latency.millis(0.5)));
+    }
+    for (query, answer) in answers {
+        match target.dialect {
+            Dialect::Sql => query.check_sql(&answer).with_context(|| query.sql())?,
+            Dialect::PromQl => query.check_promql(&answer).with_context(|| query.promql().0)?,
+        }
     }
     Ok(medians)
 }
 
 impl Query<'_> {
-    async fn ask_sql(&self, target: &Target, latency: &mut Latency) -> Result<()> {
+    fn request(&self, target: &Target) -> RequestBuilder {
+        let node = target.nodes.pick();
+        match target.dialect {
+            Dialect::Sql => {
+                let body = serde_json::json!({ "db": target.database, "q": self.sql(), "format": "json" });
+                target.nodes.post(node, "/api/v3/query_sql").json(&body)
+            }
+            Dialect::PromQl => {
+                let ((query, start, step), end) = (self.promql(), self.second(self.samples - 1));
+                let request = target.nodes.get(node, "/api/v1/query_range").query(&[("query", &query)]);
+                request.query(&[("start", start), ("end", end), ("step", step), ("nocache", 1)])
+            }
+        }
+    }
+
+    fn sql(&self) -> String {
         let (device, table, field) =
             (self.device, self.data.tables[self.device], &self.data.field_names[self.field]);
-        let sql = match self.kind {
+        match self.kind {
             Kind::Latest => {
                 format!("SELECT * FROM t{table} WHERE device = 'd{device}' ORDER BY time DESC LIMIT 1")
             }
@@ -80,15 +116,15 @@ impl Query<'_> {
                     "SELECT date_bin(interval '1 minute', time) AS time, avg({field}) AS mean FROM {from} GROUP BY 1 ORDER BY 1"
                 )
             }
-        };
-        let start = Instant::now();
-        let result = target.nodes.query(target.nodes.pick(), &target.database, &sql).await?;
-        latency.record(start.elapsed());
-        let mut actual = rows(&result)?;
+        }
+    }
+
+    fn check_sql(&self, answer: &[u8]) -> Result<()> {
+        let mut actual = rows(answer)?;
         for tag in ["device", "model", "region", "site"] {
             actual.iter_mut().for_each(|row| drop(row.remove(tag)));
         }
-        compare(&actual, &self.expected()).context(sql)
+        compare(&actual, &self.expected())
     }
 
     fn expected(&self) -> Vec<Row> {
@@ -122,29 +158,28 @@ impl Query<'_> {
         }
     }
 
-    async fn ask_promql(&self, target: &Target, latency: &mut Latency) -> Result<()> {
+    /// The expression, its first second and its step.
+    fn promql(&self) -> (String, i64, i64) {
         let (device, table, field) =
             (self.device, self.data.tables[self.device], &self.data.field_names[self.field]);
         let (first, last) = (self.second(0), self.second(self.samples - 1));
-        let (query, from, step, series) = match self.kind {
-            Kind::Latest => (format!("{{device=\"d{device}\"}}"), last, PEER_INTERVAL_SECONDS, PEER_FIELDS),
+        match self.kind {
+            Kind::Latest => (format!("{{device=\"d{device}\"}}"), last, PEER_INTERVAL_SECONDS),
             Kind::OneField => {
-                (format!("t{table}_{field}{{device=\"d{device}\"}}"), first, PEER_INTERVAL_SECONDS, 1)
+                (format!("t{table}_{field}{{device=\"d{device}\"}}"), first, PEER_INTERVAL_SECONDS)
             }
-            Kind::Average(1) => (format!("avg(avg_over_time(t0_{field}[1m]))"), first, 60, 1),
+            Kind::Average(1) => (format!("avg(avg_over_time(t0_{field}[1m]))"), first, 60),
             Kind::Average(_) => {
-                (format!("avg(avg_over_time({{__name__=~\"t[0-9]_{field}\"}}[1m]))"), first, 60, 1)
+                (format!("avg(avg_over_time({{__name__=~\"t[0-9]_{field}\"}}[1m]))"), first, 60)
             }
-        };
-        let request =
-            target.nodes.get(0, "/api/v1/query_range").query(&[("query", &query)]).timeout(QUERY_TIMEOUT);
-        let request = request.query(&[("start", from), ("end", last), ("step", step), ("nocache", 1)]);
-        let start = Instant::now();
-        let result = send(request, 200).await?;
-        latency.record(start.elapsed());
-        let result: serde_json::Value = serde_json::from_slice(&result)?;
-        let found = result["data"]["result"].as_array().map_or(0, Vec::len);
-        ensure!(found == series, "{query} gave {found} series, not {series}");
+        }
+    }
+
+    fn check_promql(&self, answer: &[u8]) -> Result<()> {
+        let answer: serde_json::Value = serde_json::from_slice(answer)?;
+        let found = answer["data"]["result"].as_array().map_or(0, Vec::len);
+        let series = if matches!(self.kind, Kind::Latest) { PEER_FIELDS } else { 1 };
+        ensure!(found == series, "{found} series came, not {series}");
         Ok(())
     }
 
