@@ -2,11 +2,13 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use windlass_load::client::Nodes;
@@ -28,6 +30,12 @@ pub(crate) const RESTLESS_FLAGS: &str = "--flush-interval 3s --split-above 40 --
 /// Among random faults, those that take a minute or more are drawn this much less often.
 const LONG_FAULT_WEIGHT: f64 = 0.4;
 const LONGEST_CALM: Duration = Duration::from_secs(2);
+
+/// After an outage the mix works off its backlog in a burst. On the threads of the recorded clients, that kept
+/// them from reading their answers for over half a second.
+static MIX_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(4).enable_all().build().expect("threads can be started")
+});
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct CheckArgs {
@@ -224,13 +232,16 @@ async fn drive(
         driver.rig.cluster.clone(),
         workload.history.clone(),
     )));
-    let operator = async {
-        driver.recover().await?;
-        script(driver).await?;
-        mix.stop();
-        Ok(())
-    };
-    let mut report = mix.offer(None, operator).await?;
+    let (started, warm) = oneshot::channel();
+    let offering = mix.clone();
+    let offered = MIX_THREADS.spawn(async move {
+        offering.offer(None, async { started.send(()).ok().context("the check has ended") }).await
+    });
+    warm.await.context("the mix did not start")?;
+    driver.recover().await?;
+    script(driver).await?;
+    mix.stop();
+    let mut report = offered.await??;
     drop(clients);
     workload.tasks.close();
     workload.tasks.wait().await;

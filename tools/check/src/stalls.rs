@@ -51,12 +51,15 @@ async fn probe(cluster: &Cluster, process: &Process, history: &History) {
         sleep(2 * TICK).await;
         let request = cluster.client().get(format!("{}/health", process.url)).timeout(PROBE_TIMEOUT).send();
         let (start, mut answer, mut threads) = (Instant::now(), Box::pin(request), Threads::default());
+        // The checker's own copy of the ID: the pid file's lock must be left to a process that is starting.
+        let pid = || cluster.process(&process.name).map_or(0, |process| process.pid);
         while timeout(NOTICEABLE, &mut answer).await.is_err() {
-            // The checker's own copy of the ID: the pid file's lock must be left to a process that is starting.
-            threads.sample(cluster.process(&process.name).map_or(0, |process| process.pid));
+            threads.sample(pid());
         }
         if !threads.times.is_empty() && !threads.paused {
             let (who, millis) = (process.name.clone(), millis(start.elapsed()));
+            // The kernel counts a wait for a core only once it is over.
+            threads.sample(pid());
             history.record(Event::Stalled { who, millis, seen: threads.describe() });
         }
     }
