@@ -55,15 +55,17 @@ struct State {
 }
 
 impl Progress {
-    pub fn new(patience: Duration) -> Self {
+    pub fn new(patience: Duration, waited: Duration) -> Self {
         let state = State {
             exposed: 0,
             added_schema: false,
             obstacle: Obstacle::ReceiverOverloaded,
             pause: FIRST_PAUSE,
         };
-        let began = Instant::now();
-        Self { deadline: began + patience, began, state: Mutex::new(state) }
+        let now = Instant::now();
+        let (deadline, began) =
+            (now + patience.saturating_sub(waited), now.checked_sub(waited).unwrap_or(now));
+        Self { deadline, began, state: Mutex::new(state) }
     }
 
     pub fn deadline(&self) -> Instant {

@@ -96,6 +96,17 @@ impl Receiver {
     ///
     /// Dropping the future is safe, and means the same as [`Outcome::Unknown`].
     pub async fn write(&self, database: &str, body: Bytes, options: WriteOptions) -> Outcome {
+        self.write_after(Duration::ZERO, database, body, options).await
+    }
+
+    /// [`Self::write`], for a request that has `waited` in this node already and has that much less time.
+    pub async fn write_after(
+        &self,
+        waited: Duration,
+        database: &str,
+        body: Bytes,
+        options: WriteOptions,
+    ) -> Outcome {
         let shared = &*self.0;
         if let Err(refusal) = check_database_name(database) {
             return Outcome::Invalid(refusal.to_string());
@@ -103,7 +114,7 @@ impl Receiver {
         if first_line(&body).is_none() {
             return Outcome::Invalid("the body holds no points".into());
         }
-        let progress = Progress::new(shared.patience);
+        let progress = Progress::new(shared.patience, waited);
         // No line is shorter than `m f=1` and its newline.
         let lines = (memchr::memchr_iter(b'\n', &body).count() + 1).min(body.len().div_ceil(6));
         // Capped, so that the largest request can still run when it is alone.

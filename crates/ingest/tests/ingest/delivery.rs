@@ -3,11 +3,11 @@
 use std::iter::repeat_n;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use windlass_base::TableId;
 use windlass_batch::{Cause, Verdict};
 use windlass_catalog::{Change, Position};
-use windlass_ingest::Outcome;
+use windlass_ingest::{Outcome, Precision, WriteOptions};
 
 use crate::{Act, Fixture};
 
@@ -99,4 +99,18 @@ async fn a_large_request_goes_in_slices_that_keep_its_order() {
     assert_eq!(it.write(&body).await, Outcome::Saved);
     assert_eq!(it.owners.lock().received.len(), 4);
     assert!(it.times().into_iter().eq((0..16).chain(8..20)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_spent_before_the_receiver_counts_against_a_write() {
+    let it = Fixture::new().await;
+    let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
+    for (waited, left) in [(3, 1), (5, 0)] {
+        it.script(repeat_n(BUSY, 1_000));
+        let began = Instant::now();
+        let outcome =
+            it.receiver.write_after(Duration::from_secs(waited), "db", "m a=1".into(), options).await;
+        assert!(matches!(outcome, Outcome::Unavailable(_)));
+        assert_eq!(began.elapsed().as_secs(), left);
+    }
 }

@@ -12,6 +12,7 @@ mod upgrade;
 mod write;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::Router;
 use axum::extract::{Request, State};
@@ -69,7 +70,7 @@ pub(crate) fn all(server: Arc<Server>) -> Router {
 }
 
 async fn admit(State((server, need)): State<(Arc<Server>, Need)>, request: Request, next: Next) -> Response {
-    let (mut head, body) = request.into_parts();
+    let (arrived, (mut head, body)) = (Instant::now(), request.into_parts());
     let caller = match need {
         Need::AnyToken(confirm) => Caller::identify(&server, &head, confirm).await,
         Need::Operator => {
@@ -80,6 +81,7 @@ async fn admit(State((server, need)): State<(Arc<Server>, Need)>, request: Reque
     match caller {
         Ok(caller) => {
             head.extensions.insert(caller);
+            head.extensions.insert(write::Admission(arrived.elapsed()));
             next.run(Request::from_parts(head, body)).await
         }
         Err(refusal) => {

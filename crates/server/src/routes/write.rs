@@ -1,6 +1,6 @@
 //! The three write endpoints. They differ only in their parameters and in how they word a refusal.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -9,6 +9,7 @@ use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use windlass_ingest::{Outcome, Precision, RefusedLine, WriteOptions};
 
 use super::input::parameters;
@@ -16,9 +17,13 @@ use super::{Shared, with_retention_policy};
 use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::traffic::Kind;
-use crate::{Server, body};
+use crate::{CATALOG_PATIENCE, Server, body};
 
 pub(super) const V2_PATH: &str = "/api/v2/write";
+
+/// How long the check of a request's token took. A write has one time limit, and that counts against it.
+#[derive(Clone, Copy)]
+pub(super) struct Admission(pub Duration);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Api {
@@ -66,7 +71,12 @@ async fn write(server: &Server, api: Api, head: &Parts, body: &mut Body) -> ApiR
     let (database, options) = target(api, &head.uri)?;
     head.extensions.get::<Caller>().expect("the route is guarded").check_write(&database)?;
     let body = server.bodies.read(&head.headers, body).await?;
-    match server.session().await?.receiver.write(&database, body, options).await {
+    let &Admission(admission) = head.extensions.get().expect("the route is guarded");
+    let read = Instant::now();
+    let session = timeout(CATALOG_PATIENCE.saturating_sub(admission), server.session()).await;
+    let session =
+        session.map_err(|_| ApiError::unavailable("this node could not take the write in time"))??;
+    match session.receiver.write_after(admission + read.elapsed(), &database, body, options).await {
         Outcome::Saved => Ok(()),
         Outcome::Refused { lines, count } => Err(refusal(api, options, &lines, count)),
         Outcome::Invalid(message) => Err(ApiError::invalid(message)),
