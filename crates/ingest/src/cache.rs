@@ -8,13 +8,14 @@
 //! named here, or each new column would cost a copy of all the rest.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
+use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
+use smallvec::SmallVec;
 use windlass_base::{ColumnId, DatabaseId, HashMap, Hasher, Sequence};
 use windlass_catalog::{Catalog, Database, TableSchema};
-use windlass_line::{Layout, Layouts};
+use windlass_line::{Layout, Layouts, Twins};
 
 /// Fixed, so that what is evicted does not depend on the machine. Few, because a layout must fit in one.
 const LOCK_SHARDS: usize = 4;
@@ -24,7 +25,8 @@ const ENTRY_OVERHEAD_BYTES: usize = 200;
 pub(crate) const WIDE: ColumnId = ColumnId(4096);
 
 pub(crate) struct LayoutCache {
-    entries: Cache<Key, Arc<Entry>, ByBytes, Hasher>,
+    entries: Cache<Key, Entry, ByBytes, Hasher>,
+    twins: Mutex<Twins>,
     seed: u64,
 }
 
@@ -35,9 +37,10 @@ pub(crate) struct Scope<'a> {
     pub database: &'a Database,
 }
 
+/// Held in the cache itself, like a short name: each pointer to follow would be a cache miss a line.
+#[derive(Clone)]
 pub(crate) struct Entry {
     pub layout: Layout,
-    table: Arc<str>,
     /// It has every column below this.
     next_column: ColumnId,
     /// Its database's last invalidation when it was built, or an earlier one.
@@ -45,23 +48,25 @@ pub(crate) struct Entry {
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct Key(DatabaseId, Box<[u8]>);
+struct Key(DatabaseId, Name);
+
+type Name = SmallVec<[u8; 24]>;
 
 #[derive(Hash)]
 struct BorrowedKey<'a>(DatabaseId, &'a [u8]);
 
 impl Equivalent<Key> for BorrowedKey<'_> {
     fn equivalent(&self, key: &Key) -> bool {
-        (self.0, self.1) == (key.0, &key.1)
+        (self.0, self.1) == (key.0, &key.1[..])
     }
 }
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<Key, Arc<Entry>> for ByBytes {
-    fn weight(&self, key: &Key, entry: &Arc<Entry>) -> u64 {
-        (ENTRY_OVERHEAD_BYTES + 2 * key.1.len() + entry.layout.heap_bytes()) as u64
+impl Weighter<Key, Entry> for ByBytes {
+    fn weight(&self, key: &Key, entry: &Entry) -> u64 {
+        (ENTRY_OVERHEAD_BYTES + key.1.len() + entry.layout.heap_bytes()) as u64
     }
 }
 
@@ -80,11 +85,12 @@ impl LayoutCache {
                 Hasher::with_seed(seed),
                 DefaultLifecycle::default(),
             ),
+            twins: Mutex::default(),
             seed,
         }
     }
 
-    fn get(&self, Scope { catalog, database }: Scope<'_>, table: &[u8]) -> Option<Arc<Entry>> {
+    fn get(&self, Scope { catalog, database }: Scope<'_>, table: &[u8]) -> Option<Entry> {
         self.entries.get(&BorrowedKey(database.id, table)).filter(|entry| {
             entry.era >= database.invalidated
                 || !catalog.tables_invalidated_since(database.id, entry.era, [entry.layout.table()])
@@ -98,7 +104,7 @@ impl LayoutCache {
         scope: Scope<'_>,
         schema: &TableSchema,
         named: Option<BTreeSet<ColumnId>>,
-    ) -> Arc<Entry> {
+    ) -> Entry {
         let (database, name) = (scope.database, schema.name.as_bytes());
         // Any change but the adding of columns would have made the entry void.
         let cached = self.get(scope, name).filter(|entry| entry.layout.table() == schema.id);
@@ -109,13 +115,13 @@ impl LayoutCache {
         };
         columns.retain(|column| cached.as_ref().is_none_or(|entry| entry.layout.kind(column.name).is_none()));
         let columns = columns.iter().map(|column| (column.name, column.id, column.kind));
-        let layout = match cached {
+        let mut layout = match cached {
             Some(entry) if columns.len() == 0 => return entry,
             Some(entry) => entry.layout.with(columns),
             None => Layout::new(schema.id, self.seed).with(columns),
         };
-        let table = schema.name.clone();
-        let entry = Arc::new(Entry { layout, table, next_column, era: database.invalidated });
+        self.twins.lock().share(&mut layout);
+        let entry = Entry { layout, next_column, era: database.invalidated };
         self.entries.insert(Key(database.id, name.into()), entry.clone());
         entry
     }
@@ -126,19 +132,20 @@ pub(crate) struct Cached<'a> {
     cache: &'a LayoutCache,
     scope: Option<Scope<'a>>,
     /// Lines of one table tend to come together.
-    last: Option<Arc<Entry>>,
+    last: Option<Entry>,
+    last_name: Name,
 }
 
 impl<'a> Cached<'a> {
     pub fn new(cache: &'a LayoutCache, scope: Option<Scope<'a>>) -> Self {
-        Self { cache, scope, last: None }
+        Self { cache, scope, last: None, last_name: Name::new() }
     }
 }
 
 impl Layouts for Cached<'_> {
     fn get(&mut self, table: &[u8]) -> Option<&Layout> {
-        if self.last.as_ref().is_none_or(|last| last.table.as_bytes() != table) {
-            self.last = self.cache.get(self.scope?, table);
+        if self.last.is_none() || *self.last_name != *table {
+            (self.last, self.last_name) = (self.cache.get(self.scope?, table), table.into());
         }
         self.last.as_ref().map(|entry| &entry.layout)
     }
@@ -146,11 +153,11 @@ impl Layouts for Cached<'_> {
 
 /// Layouts that one request loaded and holds on to, so that it finishes however small the cache is.
 #[derive(Default)]
-pub(crate) struct Pinned(HashMap<Box<[u8]>, Arc<Entry>>);
+pub(crate) struct Pinned(HashMap<Box<[u8]>, Entry>);
 
 impl Pinned {
-    pub fn insert(&mut self, entry: Arc<Entry>) {
-        self.0.insert(entry.table.as_bytes().into(), entry);
+    pub fn insert(&mut self, table: &str, entry: Entry) {
+        self.0.insert(table.as_bytes().into(), entry);
     }
 }
 
@@ -188,6 +195,9 @@ mod tests {
         let has =
             |entry: &Entry| ["c7", "c5000", "c6000", "c8"].map(|name| entry.layout.kind(name).is_some());
         assert_eq!((has(&first), has(&second)), ([true, true, false, false], [true, true, true, false]));
-        assert!(second.layout.heap_bytes() < 200 && Arc::ptr_eq(&second, &arrange([5000, 6000])));
+        assert!(
+            second.layout.heap_bytes() < 200
+                && arrange([5000, 6000]).layout.heap_bytes() == second.layout.heap_bytes()
+        );
     }
 }

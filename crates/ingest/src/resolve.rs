@@ -208,7 +208,7 @@ impl<'a> Resolution<'a> {
                 let named =
                     if schema.next_column() > WIDE { Some(self.named(&schema, starts).await) } else { None };
                 let scope = Scope { catalog: &self.catalog, database };
-                layouts.insert(self.shared.layouts.arrange(scope, &schema, named));
+                layouts.insert(&schema.name, self.shared.layouts.arrange(scope, &schema, named));
             }
             yield_now().await;
         }

@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use windlass_base::{ColumnId, ColumnKind, HashMap, TableId};
 use windlass_batch::RowsBuilder;
-use windlass_line::{Clock, Encoder, Layout, Layouts, Line, Precision, first_line, next_line};
+use windlass_line::{Clock, Encoder, Layout, Layouts, Line, Precision, Twins, first_line, next_line};
 use windlass_load::data::{Fleet, PeerData, Sender, Shape};
 
 const CLOCK: Clock = Clock { precision: Precision::Nanoseconds, now: 0 };
@@ -95,15 +95,14 @@ fn learn_schemas(requests: &Requests) -> BTreeMap<usize, Tables> {
         }
     }
     let mut databases: BTreeMap<usize, Tables> = BTreeMap::new();
+    let mut twins = Twins::default();
     for ((database, table), columns) in schemas {
         let mut columns: Vec<_> =
             columns.iter().map(|(name, &(id, kind))| (&**name, ColumnId(id as u32), kind)).collect();
         columns.sort_by_key(|column| column.1);
-        databases
-            .entry(database)
-            .or_default()
-            .0
-            .insert(table.as_bytes().into(), Layout::new(TableId(1), 0).with(columns));
+        let mut layout = Layout::new(TableId(1), 0).with(columns);
+        twins.share(&mut layout);
+        databases.entry(database).or_default().0.insert(table.as_bytes().into(), layout);
     }
     databases
 }

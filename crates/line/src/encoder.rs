@@ -5,10 +5,11 @@ use std::ops::Range;
 use windlass_base::{ColumnId, ColumnKind};
 use windlass_batch::{Fields, RowsBuilder, SeriesKey, Value};
 
-use crate::layout::Slot;
+use crate::layout::{Columns, Slot};
 use crate::line::field_value;
 use crate::number;
 use crate::text::{Token, byte, ends_value, skip_spaces};
+use crate::window::{self, WINDOW};
 use crate::{Clock, Layout, MAX_LINE_BYTES, MAX_LINE_COLUMNS, MAX_TAG_BYTES, TAG_OVERHEAD_BYTES};
 
 /// How many wrong guesses of one line correct the layout. A client that shuffles its fields has no
@@ -50,8 +51,8 @@ impl Encoder {
         let (table, at) = Token::Table.read(body, start, &mut self.text).ok()?;
         let layout = layouts.get(table)?;
         self.lessons = LESSONS_PER_LINE;
-        let (last_tag, at) = self.tags(layout, body, at)?;
-        let at = self.fields(layout, last_tag, body, at)?;
+        let (last_tag, at) = self.tags(&layout.columns, body, at)?;
+        let at = self.fields(&layout.columns, last_tag, body, at)?;
         let (time, end) = clock.finish_line(body, at).ok()?;
         if end - start > MAX_LINE_BYTES || self.tags.len() + self.fields.len() > MAX_LINE_COLUMNS {
             return None;
@@ -67,7 +68,7 @@ impl Encoder {
     }
 
     /// Builds the series key. Returns the last tag's slot and where the fields start.
-    fn tags<'a>(&mut self, layout: &'a Layout, body: &[u8], mut at: usize) -> Option<(&'a Slot, usize)> {
+    fn tags<'a>(&mut self, layout: &'a Columns, body: &[u8], mut at: usize) -> Option<(&'a Slot, usize)> {
         self.key.clear();
         self.tags.clear();
         let (mut slot, mut size) = (layout.slot(0), 0);
@@ -104,7 +105,7 @@ impl Encoder {
     /// Fills `self.fields`. Returns the offset after the last value.
     fn fields<'a>(
         &mut self,
-        layout: &'a Layout,
+        layout: &'a Columns,
         mut slot: &'a Slot,
         body: &[u8],
         mut at: usize,
@@ -132,7 +133,7 @@ impl Encoder {
     #[inline(always)]
     fn column<'a>(
         &mut self,
-        layout: &'a Layout,
+        layout: &'a Columns,
         previous: &Slot,
         body: &[u8],
         at: usize,
@@ -143,22 +144,28 @@ impl Encoder {
     #[inline(never)]
     fn look_up<'a>(
         &mut self,
-        layout: &'a Layout,
+        layout: &'a Columns,
         previous: &Slot,
         body: &[u8],
         at: usize,
     ) -> Option<(&'a Slot, usize)> {
-        let (name, end) = Token::ColumnName.read(body, at, &mut self.text).ok()?;
-        if byte(body, end) != b'=' {
-            return None;
-        }
-        let number =
-            layout.find_spelling(&body[at..=end]).or_else(|| layout.find_name(name, &mut self.spelling))?;
+        // Nearly always the first `=` ends the name. Whatever matches a spelling is a whole name.
+        let length = window::at(body, at).map(|text| window::find(text, b'=').trailing_zeros() as usize + 1);
+        let found = |length| Some((layout.find_spelling(&body[at..], length)?, at + length));
+        let plain = length.filter(|&length| length <= WINDOW).and_then(found);
+        let (number, start) = plain.or_else(|| self.look_up_by_name(layout, body, at))?;
         if self.lessons > 0 {
             self.lessons -= 1;
             layout.learn(previous, number);
         }
-        Some((layout.slot(number), end + 1))
+        Some((layout.slot(number), start))
+    }
+
+    #[inline(never)]
+    fn look_up_by_name(&mut self, layout: &Columns, body: &[u8], at: usize) -> Option<(u32, usize)> {
+        let (name, end) = Token::ColumnName.read(body, at, &mut self.text).ok()?;
+        let number = (byte(body, end) == b'=').then(|| layout.find_name(name, &mut self.spelling))??;
+        Some((number, end + 1))
     }
 }
 

@@ -5,24 +5,29 @@
 //! hash table.
 //!
 //! With tens of thousands of tables a layout is rarely in cache when its line arrives, so it is
-//! three flat arrays, two of them read front to back.
+//! three flat arrays, two of them read front to back. Tables with the same columns can share those,
+//! as when each device has a table of its own: see [`Twins`].
 
 use std::hash::Hasher;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use foldhash::SharedSeed;
 use foldhash::fast::FoldHasher;
 use windlass_base::{ColumnId, ColumnKind, TableId};
 
 use crate::text::Token;
-
-/// Names up to this long, with their `=`, are compared without a loop or a call.
-const WINDOW: usize = 32;
+use crate::window::{self, WINDOW};
 
 /// What the [`Encoder`](crate::Encoder) needs to know about one table. Threads may share it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Layout {
     table: TableId,
+    pub(crate) columns: Arc<Columns>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Columns {
     /// The first stands for the start of a line and matches no name.
     slots: Box<[Slot]>,
     /// Each name as a line would spell it, then `=`. [`WINDOW`] bytes of padding end it.
@@ -47,13 +52,63 @@ impl Layout {
     /// A layout without columns. `seed` keys its hash table, so that names cannot be chosen to collide.
     pub fn new(table: TableId, seed: u64) -> Self {
         let start = Slot { column: ColumnId(0), kind: ColumnKind::Tag, offset: 0, length: 1, next: 0.into() };
-        Self { table, slots: [start].into(), spellings: [b'\n'; 1 + WINDOW].into(), index: [0].into(), seed }
+        let columns =
+            Columns { slots: [start].into(), spellings: [b'\n'; 1 + WINDOW].into(), index: [0].into(), seed };
+        Self { table, columns: Arc::new(columns) }
     }
 
     /// A copy with more columns, best given in the order that lines use. It keeps what has been
     /// learnt, and the old columns are only copied, which matters when a wide table keeps growing.
     #[must_use]
     pub fn with<'a>(&self, columns: impl IntoIterator<Item = (&'a str, ColumnId, ColumnKind)>) -> Self {
+        Self { table: self.table, columns: Arc::new(self.columns.with(columns)) }
+    }
+
+    pub fn table(&self) -> TableId {
+        self.table
+    }
+
+    /// The kind of the column called `name`, if there is one.
+    pub fn kind(&self, name: &str) -> Option<ColumnKind> {
+        self.columns.find_name(name.as_bytes(), &mut Vec::new()).map(|number| self.columns.slot(number).kind)
+    }
+
+    /// The memory held, for caches to count.
+    pub fn heap_bytes(&self) -> usize {
+        let Columns { slots, spellings, index, .. } = &*self.columns;
+        size_of_val(&**slots) + spellings.len() + size_of_val(&**index)
+    }
+}
+
+/// Finds an earlier layout with the same columns as a new one. It remembers one for each of a fixed number
+/// of hashes, and keeps none alive.
+pub struct Twins(Box<[Weak<Columns>]>);
+
+impl Default for Twins {
+    fn default() -> Self {
+        const PLACES: usize = 1024;
+        Self(std::iter::repeat_with(Weak::new).take(PLACES).collect())
+    }
+}
+
+impl Twins {
+    /// Gives `layout` the columns of its twin, which are likelier to be in the processor's cache.
+    pub fn share(&mut self, layout: &mut Layout) {
+        let new = &layout.columns;
+        let place = &mut self.0[new.hash(&new.spellings) % self.0.len()];
+        let meaning = |slot: &Slot| (slot.column, slot.kind, slot.length);
+        let is_twin = |old: &Arc<Columns>| {
+            old.spellings == new.spellings && old.slots.iter().map(meaning).eq(new.slots.iter().map(meaning))
+        };
+        match place.upgrade().filter(is_twin) {
+            Some(twin) => layout.columns = twin,
+            None => *place = Arc::downgrade(new),
+        }
+    }
+}
+
+impl Columns {
+    fn with<'a>(&self, columns: impl IntoIterator<Item = (&'a str, ColumnId, ColumnKind)>) -> Self {
         let (old_spellings, padding) = self.spellings.split_at(self.spellings.len() - WINDOW);
         let (mut slots, mut spellings) = (Vec::new(), Vec::new());
         for (name, column, kind) in columns {
@@ -87,24 +142,11 @@ impl Layout {
         let spellings = [old_spellings, &spellings, padding].concat().into();
         let mut layout = Self { slots, spellings, index, ..*self };
         for number in indexed..layout.slots.len() {
-            let vacant = layout.probe(layout.spelling(&layout.slots[number]));
+            let spelling = layout.spelling(&layout.slots[number]);
+            let vacant = layout.probe(spelling, spelling.len());
             layout.index[vacant] = number as u32;
         }
         layout
-    }
-
-    pub fn table(&self) -> TableId {
-        self.table
-    }
-
-    /// The kind of the column called `name`, if there is one.
-    pub fn kind(&self, name: &str) -> Option<ColumnKind> {
-        self.find_name(name.as_bytes(), &mut Vec::new()).map(|number| self.slot(number).kind)
-    }
-
-    /// The memory held, for caches to count.
-    pub fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.slots) + self.spellings.len() + size_of_val(&*self.index)
     }
 
     #[inline(always)]
@@ -117,13 +159,19 @@ impl Layout {
     pub(crate) fn guess(&self, previous: &Slot, body: &[u8], at: usize) -> Option<(&Slot, usize)> {
         let number = previous.next.load(Relaxed);
         let slot = self.slot(number);
-        let length = usize::from(slot.length);
-        let matches =
-            match (body.get(at..)?.first_chunk(), self.spellings[slot.offset as usize..].first_chunk()) {
-                (Some(text), Some(spelling)) if length <= WINDOW => common_prefix(text, spelling) >= length,
-                _ => body[at..].starts_with(self.spelling(slot)),
-            };
-        (matches && number != 0).then_some((slot, at + length))
+        (self.is_named(slot, body, at) && number != 0).then(|| (slot, at + usize::from(slot.length)))
+    }
+
+    /// Whether a slot's spelling stands at `at`. For all but long names that takes no loop and no call.
+    #[inline(always)]
+    fn is_named(&self, slot: &Slot, text: &[u8], at: usize) -> bool {
+        let length = u32::from(slot.length);
+        match (window::at(text, at), window::at(&self.spellings, slot.offset as usize)) {
+            (Some(text), Some(spelling)) if length <= WINDOW as u32 => {
+                window::equal(text, spelling).trailing_ones() >= length
+            }
+            _ => text.get(at..).is_some_and(|text| text.starts_with(self.spelling(slot))),
+        }
     }
 
     /// Makes `number` the guess after `previous`.
@@ -131,29 +179,27 @@ impl Layout {
         previous.next.store(number, Relaxed);
     }
 
-    /// Finds a column by text that ends in `=`, if it is spelt the usual way.
-    #[inline]
-    pub(crate) fn find_spelling(&self, spelling: &[u8]) -> Option<u32> {
-        Some(self.index[self.probe(spelling)]).filter(|&number| number != 0)
+    /// Finds a column by the first `length` bytes of `text`, which end in `=`, if it is spelt the usual way.
+    #[inline(always)]
+    pub(crate) fn find_spelling(&self, text: &[u8], length: usize) -> Option<u32> {
+        Some(self.index[self.probe(text, length)]).filter(|&number| number != 0)
     }
 
     /// Finds a column by its unescaped name.
     pub(crate) fn find_name(&self, name: &[u8], scratch: &mut Vec<u8>) -> Option<u32> {
         scratch.clear();
         spell(name, scratch);
-        self.find_spelling(scratch)
+        self.find_spelling(scratch, scratch.len())
     }
 
-    /// The place in the index that holds `spelling`, or else the vacant one where it belongs.
-    #[inline]
-    fn probe(&self, spelling: &[u8]) -> usize {
-        let mut hasher = FoldHasher::with_seed(self.seed, SharedSeed::global_fixed());
-        hasher.write(spelling);
-        let mut place = hasher.finish() as usize;
+    /// The place in the index that holds a spelling, or else the vacant one where it belongs.
+    #[inline(always)]
+    fn probe(&self, text: &[u8], length: usize) -> usize {
+        let mut place = self.hash(&text[..length]);
         loop {
             place &= self.index.len() - 1;
-            let number = self.index[place];
-            if number == 0 || self.spelling(self.slot(number)) == spelling {
+            let (number, slot) = (self.index[place], self.slot(self.index[place]));
+            if number == 0 || (usize::from(slot.length) == length && self.is_named(slot, text, 0)) {
                 return place;
             }
             place += 1;
@@ -161,33 +207,16 @@ impl Layout {
     }
 
     #[inline(always)]
+    fn hash(&self, text: &[u8]) -> usize {
+        let mut hasher = FoldHasher::with_seed(self.seed, SharedSeed::global_fixed());
+        hasher.write(text);
+        hasher.finish() as usize
+    }
+
+    #[inline(always)]
     fn spelling(&self, slot: &Slot) -> &[u8] {
         &self.spellings[slot.offset as usize..][..usize::from(slot.length)]
     }
-}
-
-/// How many leading bytes are equal.
-#[cfg(target_arch = "x86_64")]
-#[inline(always)]
-fn common_prefix(a: &[u8; WINDOW], b: &[u8; WINDOW]) -> usize {
-    use std::arch::x86_64::{_mm_cmpeq_epi8, _mm_loadu_si128, _mm_movemask_epi8};
-    let equal = |at: usize| {
-        // SAFETY: every x86-64 processor has SSE2, and `at` is 0 or 16, which leaves 16 bytes to load.
-        unsafe {
-            let (a, b) = (_mm_loadu_si128(a[at..].as_ptr().cast()), _mm_loadu_si128(b[at..].as_ptr().cast()));
-            _mm_movemask_epi8(_mm_cmpeq_epi8(a, b)) as u32
-        }
-    };
-    (equal(0) | equal(16) << 16).trailing_ones() as usize
-}
-
-/// How many leading bytes are equal.
-#[cfg(not(target_arch = "x86_64"))]
-#[inline(always)]
-fn common_prefix(a: &[u8; WINDOW], b: &[u8; WINDOW]) -> usize {
-    let half = |bytes: &[u8; WINDOW], index: usize| u128::from_le_bytes(bytes.as_chunks().0[index]);
-    let [low, high] = [0, 1].map(|index| (half(a, index) ^ half(b, index)).trailing_zeros() as usize / 8);
-    low + if low == 16 { high } else { 0 }
 }
 
 /// Appends `name` as clients write it, and `=`.
@@ -207,4 +236,28 @@ fn reads_back(spelling: &[u8], name: &str) -> bool {
     let nameable = !name.is_empty() && name != "time" && name.len() <= crate::MAX_NAME_BYTES;
     nameable
         && Token::ColumnName.read(spelling, 0, &mut Vec::new()) == Ok((name.as_bytes(), spelling.len() - 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_tables_with_the_same_names_ids_and_kinds_are_twins() {
+        let mut twins = Twins::default();
+        let mut layout = |table, name, id, kind| {
+            let mut layout = Layout::new(TableId(table), 1).with([(name, ColumnId(id), kind)]);
+            twins.share(&mut layout);
+            layout
+        };
+        for (name, id, kind, twin) in [
+            ("a", 0, ColumnKind::Float, true),
+            ("b", 0, ColumnKind::Float, false),
+            ("a", 1, ColumnKind::Float, false),
+            ("a", 0, ColumnKind::Integer, false),
+        ] {
+            let (first, second) = (layout(1, "a", 0, ColumnKind::Float), layout(2, name, id, kind));
+            assert_eq!((Arc::ptr_eq(&first.columns, &second.columns), second.table()), (twin, TableId(2)));
+        }
+    }
 }

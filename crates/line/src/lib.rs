@@ -27,10 +27,11 @@ mod line;
 mod number;
 mod text;
 mod time;
+mod window;
 
 pub use encoder::{Encoder, Layouts};
 pub use error::SyntaxError;
-pub use layout::Layout;
+pub use layout::{Layout, Twins};
 pub use line::{Column, Line};
 pub use text::{first_line, next_line, skip_line};
 pub use time::{Clock, Precision};

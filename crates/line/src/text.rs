@@ -6,7 +6,7 @@ use memchr::{memchr, memchr2};
 
 use crate::number::BadValue;
 use crate::time::line_break;
-use crate::{MAX_STRING_BYTES, SyntaxError};
+use crate::{MAX_STRING_BYTES, SyntaxError, window};
 
 pub(crate) const EACH_BYTE: u64 = 0x0101_0101_0101_0101;
 
@@ -172,12 +172,28 @@ fn closing_quote(body: &[u8], mut at: usize) -> Option<(usize, bool)> {
 }
 
 /// Reads the string whose opening quote is at `at`, unescaping it into `scratch` if need be.
-#[inline]
+#[inline(always)]
 pub(crate) fn quoted<'a>(
     body: &'a [u8],
     at: usize,
     scratch: &'a mut Vec<u8>,
 ) -> Result<(&'a str, usize), BadValue> {
+    if let Some(text) = window::at(body, at + 1) {
+        let quote = window::find(text, b'"').trailing_zeros();
+        if quote < (window::find(text, b'\\') | window::non_ascii(text)).trailing_zeros() {
+            // SAFETY: every byte before the quote has just been found to be ASCII.
+            return Ok((
+                unsafe { str::from_utf8_unchecked(&text[..quote as usize]) },
+                at + quote as usize + 2,
+            ));
+        }
+    }
+    any_quoted(body, at, scratch)
+}
+
+/// [`quoted`], for a string that is long, has escapes or is not ASCII.
+#[inline(never)]
+fn any_quoted<'a>(body: &'a [u8], at: usize, scratch: &'a mut Vec<u8>) -> Result<(&'a str, usize), BadValue> {
     let (quote, escapes) = closing_quote(body, at + 1).ok_or(BadValue::Unclosed)?;
     let mut text = &body[at + 1..quote];
     if escapes {
