@@ -8,7 +8,7 @@
 //!   answer before it sends again. Once as many have come back, the linger is skipped.
 //! - Whatever the above allow, puts stay within the budget, apart from a short burst.
 //!   A write that was already held up elsewhere, by a catalog commit or a move, counts that time towards
-//!   its wait, and may so bring a put forward by up to half an interval.
+//!   its wait, and may so bring a put forward by up to three quarters of an interval.
 //! - Enough bytes are worth a put at any time.
 
 use std::time::Duration;
@@ -62,7 +62,7 @@ impl Pace {
         // A debt dies with the budget, should the store turn out to be nearby after all.
         let debt = self.paid_until.saturating_duration_since(now).min(price * (BURST_PUTS + 1));
         let after = |wait: Duration, interval: Duration| {
-            (began + interval).clamp(now + wait.saturating_sub(interval / 2), now + wait)
+            (began + interval).clamp(now + wait.saturating_sub(interval * 3 / 4), now + wait)
         };
         let affordable = after(debt.saturating_sub(price * BURST_PUTS), price);
         let lingered = after(self.linger_until.saturating_duration_since(now), self.linger);
@@ -118,13 +118,13 @@ mod tests {
     }
 
     #[test]
-    fn time_lost_elsewhere_shortens_the_wait_by_half_at_most() {
+    fn time_lost_elsewhere_shortens_the_wait_by_three_quarters_at_most() {
         let now = Instant::now() + 1000 * MS;
         let mut pace = Pace::new(&Config { wal_budget: PutBudget::PerSecond(2.0), ..Config::default() }, now);
         (0..100).for_each(|_| pace.began(now));
         assert_eq!(pace.due(now, 1, 100, now), now + 500 * MS);
         assert_eq!(pace.due(now, 1, 100, now - 150 * MS), now + 350 * MS);
-        assert_eq!(pace.due(now, 1, 100, now - 900 * MS), now + 250 * MS);
+        assert_eq!(pace.due(now, 1, 100, now - 900 * MS), now + 125 * MS);
     }
 
     #[test]
