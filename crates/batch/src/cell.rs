@@ -11,6 +11,7 @@ use windlass_base::ColumnKind;
 pub const MAX_SCALE: u8 = 7;
 
 const TYPE_BITS: u32 = 4;
+const TYPE_MASK: u32 = (1 << TYPE_BITS) - 1;
 const PAYLOAD_BITS: u32 = u32::BITS - TYPE_BITS;
 const POWERS_OF_TEN: [f64; MAX_SCALE as usize + 1] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
 
@@ -90,6 +91,49 @@ impl Cell {
         (self.0 & DECIMAL != 0).then(|| (self.signed(), (self.0 & u32::from(MAX_SCALE)) as u8))
     }
 
+    /// Whether this is a signed integer that needs no tail.
+    #[inline]
+    pub fn is_short_integer(self) -> bool {
+        self.0 & TYPE_MASK == INTEGER
+    }
+
+    /// The kind of column that holds this cell; `None` if it is absent.
+    #[inline]
+    pub fn kind(self) -> Option<ColumnKind> {
+        match self.0 & TYPE_MASK {
+            ABSENT => None,
+            BOOLEAN => Some(ColumnKind::Boolean),
+            INTEGER | TAIL_INTEGER => Some(ColumnKind::Integer),
+            UNSIGNED | TAIL_UNSIGNED => Some(ColumnKind::Unsigned),
+            TAIL_STRING => Some(ColumnKind::String),
+            _ => Some(ColumnKind::Float),
+        }
+    }
+
+    /// By how much the payload exceeds `earlier`'s, wrapping, and whether the two have one type.
+    #[inline(always)]
+    pub fn step_from(self, earlier: Self) -> (i32, bool) {
+        let difference = Self(self.0.wrapping_sub(earlier.0));
+        (difference.signed(), difference.0 & TYPE_MASK == 0)
+    }
+
+    /// Undoes [`Self::step_from`], for cells of one type.
+    #[inline(always)]
+    #[must_use]
+    pub fn step_back(self, step: i32) -> Self {
+        Self(self.0.wrapping_sub((step as u32) << TYPE_BITS))
+    }
+
+    #[inline(always)]
+    pub fn from_bytes(bytes: [u8; 4]) -> Self {
+        Self(u32::from_le_bytes(bytes))
+    }
+
+    #[inline(always)]
+    pub fn bits(self) -> u32 {
+        self.0
+    }
+
     /// Encodes `value`, appending to `tail` if it does not fit.
     #[inline(always)]
     pub(crate) fn encode(value: Value<'_>, tail: &mut Vec<u8>) -> Self {
@@ -118,7 +162,7 @@ impl Cell {
 
     /// Gives `None` for an absent value, and for one that `tail` does not hold.
     #[inline(always)]
-    pub(crate) fn decode(self, tail: &[u8]) -> Option<Value<'_>> {
+    pub fn decode(self, tail: &[u8]) -> Option<Value<'_>> {
         if let Some((mantissa, scale)) = self.decimal() {
             return Some(Value::Decimal { mantissa, scale });
         }
@@ -142,8 +186,8 @@ impl Cell {
     /// Whether all `cells` are absent or decode. One pass without branches settles every type but
     /// strings, so that checking a batch costs the owner a fraction of a nanosecond a point.
     pub(crate) fn all_valid(cells: &[[u8; 4]], tail: &[u8]) -> bool {
-        let cells = cells.iter().map(|bytes| Self(u32::from_le_bytes(*bytes)));
-        let kind = |cell: Self| cell.0 & ((1 << TYPE_BITS) - 1);
+        let cells = cells.iter().copied().map(Self::from_bytes);
+        let kind = |cell: Self| cell.0 & TYPE_MASK;
         let tail_length = tail.len().min(u32::MAX as usize) as u32;
         let (mut bad, mut strings) = (false, false);
         for cell in cells.clone() {
@@ -169,8 +213,9 @@ impl Cell {
         cell
     }
 
+    /// The payload of a short decimal or a short signed integer.
     #[inline(always)]
-    fn signed(self) -> i32 {
+    pub fn signed(self) -> i32 {
         self.0 as i32 >> TYPE_BITS
     }
 

@@ -1,8 +1,8 @@
 //! The binary form of written points, and the messages that carry them to a shard's owner.
 //!
-//! The parser turns each line into one self-contained [`Row`]. From then until the flush a row is
-//! only copied: over the network, into the WAL and into a memtable. Nothing on that path looks at
-//! a name or converts a number.
+//! The parser turns each line into one self-contained [`Row`]. From then until it reaches a memtable
+//! a row is only copied: over the network and into the WAL. Nothing on that path looks at a name or
+//! converts a number.
 //!
 //! ```text
 //! row    length u32 | table u32 | time i64 | key length u16 | run count u16
@@ -40,4 +40,4 @@ pub use builder::{Fields, RowsBuilder};
 pub use cell::{Cell, MAX_SCALE, Value};
 pub use key::{MAX_KEY_BYTES, SeriesKey, series_hash};
 pub use message::{Batch, BatchId, Cause, Verdict, WriteReply, WriteRequest};
-pub use row::{Row, Rows, Run};
+pub use row::{Row, Rows, Run, run_columns};

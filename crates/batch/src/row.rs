@@ -160,7 +160,7 @@ impl<'a> Row<'a> {
     #[inline]
     pub fn cell(&self, column: ColumnId) -> Cell {
         let find = |run: Run<'_>| run.cells.get(column.0.wrapping_sub(run.first.0) as usize).copied();
-        self.runs().find_map(find).map_or(Cell::ABSENT, |bytes| Cell(u32::from_le_bytes(bytes)))
+        self.runs().find_map(find).map_or(Cell::ABSENT, Cell::from_bytes)
     }
 
     /// Decodes one of this row's cells; `None` if it is absent.
@@ -184,6 +184,24 @@ impl<'a> Row<'a> {
             (cells, rest) = rest.split_at(count);
             Run { first: ColumnId(first), cells }
         })
+    }
+
+    /// The runs as they are encoded, for [`run_columns`]. Rows with the same have their cells in the same places.
+    #[inline]
+    pub fn run_bytes(&self) -> &'a [u8] {
+        self.runs.as_flattened()
+    }
+
+    /// The cells of all runs.
+    #[inline]
+    pub fn cell_bytes(&self) -> &'a [u8] {
+        self.cells.as_flattened()
+    }
+
+    /// The values that are too large for their cells, for [`Cell::decode`].
+    #[inline]
+    pub fn tail(&self) -> &'a [u8] {
+        self.tail
     }
 
     /// The number of fields that are present.
@@ -211,15 +229,23 @@ impl<'a> Run<'a> {
         self.first.0..self.first.0 + self.cells.len() as u32
     }
 
+    /// The cells.
     #[inline]
-    pub fn cells(&self) -> impl ExactSizeIterator<Item = Cell> + use<'a> {
-        self.cells.iter().map(|bytes| Cell(u32::from_le_bytes(*bytes)))
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.cells.as_flattened()
     }
 
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = (ColumnId, Cell)> + use<'a> {
-        self.columns().map(ColumnId).zip(self.cells())
+        self.columns().map(ColumnId).zip(self.cells.iter().copied().map(Cell::from_bytes))
     }
+}
+
+/// The column IDs of one of [`Row::run_bytes`].
+#[inline]
+pub fn run_columns(run: &[u8; 8]) -> std::ops::Range<u32> {
+    let (first, count) = decode_run(run);
+    first..first + count as u32
 }
 
 #[inline]

@@ -5,8 +5,10 @@
 //! in write order, and [`Cells::settle`] keeps the last for each row.
 
 use windlass_base::{ColumnId, ColumnKind, HashMap};
-use windlass_batch::{Cell, Row, Value};
+use windlass_batch::{Cell, Value};
 use windlass_scan::{Datum, Texts};
+
+use crate::codec::decimal;
 
 /// In a renumbering, a row that is left out.
 pub const DROPPED: u32 = u32::MAX;
@@ -19,11 +21,22 @@ pub struct Cells {
     pub rows: Vec<u32>,
     pub words: Vec<u64>,
     pub texts: Texts,
+    /// If set, the words are not floats but their mantissas at this scale. Only a [`Sheet`] allows that,
+    /// which spares a flush or a compaction two divisions a point.
+    pub scale: Option<u8>,
+    may_be_scaled: bool,
 }
 
 impl Cells {
     pub fn new(kind: ColumnKind) -> Self {
-        Self { kind, rows: Vec::new(), words: Vec::new(), texts: Texts::default() }
+        Self {
+            kind,
+            rows: Vec::new(),
+            words: Vec::new(),
+            texts: Texts::default(),
+            scale: None,
+            may_be_scaled: false,
+        }
     }
 
     #[inline]
@@ -35,35 +48,64 @@ impl Cells {
         self.rows.clear();
         self.words.clear();
         self.texts.clear();
+        self.scale = None;
     }
 
-    /// Appends what `rows` hold in some of their cells, each given with the position of its row.
-    /// A value of another kind is left out: the catalog never grants that.
+    /// Brings the words from position `start` on, which are mantissas if they have a `scale`, into one
+    /// form with those before.
     #[inline]
-    pub fn extend(&mut self, cells: &[(u32, Cell)], rows: &[Row<'_>]) {
-        let start = self.rows.len();
-        self.rows.resize(start + cells.len(), 0);
-        self.words.resize(start + cells.len(), 0);
-        let (new_rows, new_words, mut count) = (&mut self.rows[start..], &mut self.words[start..], 0);
-        for &(row, cell) in cells {
-            let word = match (cell.decimal(), self.kind) {
-                (Some((mantissa, scale)), ColumnKind::Float) => {
+    pub fn join(&mut self, start: usize, scale: Option<u8>) {
+        if start == 0 && self.may_be_scaled {
+            self.scale = scale;
+        } else if scale != self.scale && start < self.words.len() {
+            self.scale.take().inspect(|&scale| decimal::restore(&mut self.words[..start], scale));
+            scale.inspect(|&scale| decimal::restore(&mut self.words[start..], scale));
+        }
+    }
+
+    /// Leaves out the words from position `start` on that are zero, and their rows.
+    pub fn remove_zeros(&mut self, start: usize) {
+        let (rows, words, mut kept) = (&mut self.rows[start..], &mut self.words[start..], 0);
+        for index in 0..rows.len().min(words.len()) {
+            (rows[kept], words[kept]) = (rows[index], words[index]);
+            kept += usize::from(words[kept] != 0);
+        }
+        self.rows.truncate(start + kept);
+        self.words.truncate(start + kept);
+    }
+
+    /// Turns the words from position `start` on, which hold the bits of a row's cells, into their values.
+    /// All have the type of `common`, if there is one. `tail` gives a row's.
+    #[inline]
+    pub fn open<'a>(&mut self, start: usize, common: Option<Cell>, tail: impl Fn(u32) -> &'a [u8]) {
+        let cell = |word: u64| Cell::from_bytes((word as u32).to_le_bytes());
+        let common = common.filter(|common| common.kind() == Some(self.kind));
+        if let Some(common) = common.filter(|common| common.decimal().is_some() || common.is_short_integer())
+        {
+            self.words[start..].iter_mut().for_each(|word| *word = i64::from(cell(*word).signed()) as u64);
+            return self.join(start, common.decimal().map(|(_, scale)| scale));
+        }
+        let mut kept = start;
+        for index in start..self.words.len() {
+            let (row, cell) = (self.rows[index], cell(self.words[index]));
+            // A value of another kind is left out: the catalog never grants that.
+            let word = match (cell.decode(tail(row)), self.kind) {
+                (Some(Value::Decimal { mantissa, scale }), ColumnKind::Float) => {
                     Value::decimal_to_f64(mantissa, scale).to_bits()
                 }
-                _ => match (rows[row as usize].value(cell), self.kind) {
-                    (Some(Value::Float(float)), ColumnKind::Float) => float.to_bits(),
-                    (Some(Value::Integer(integer)), ColumnKind::Integer) => integer as u64,
-                    (Some(Value::Unsigned(unsigned)), ColumnKind::Unsigned) => unsigned,
-                    (Some(Value::Boolean(boolean)), ColumnKind::Boolean) => boolean.into(),
-                    (Some(Value::String(text)), ColumnKind::String) => self.texts.push(text),
-                    _ => continue,
-                },
+                (Some(Value::Float(float)), ColumnKind::Float) => float.to_bits(),
+                (Some(Value::Integer(integer)), ColumnKind::Integer) => integer as u64,
+                (Some(Value::Unsigned(unsigned)), ColumnKind::Unsigned) => unsigned,
+                (Some(Value::Boolean(boolean)), ColumnKind::Boolean) => boolean.into(),
+                (Some(Value::String(text)), ColumnKind::String) => self.texts.push(text),
+                _ => continue,
             };
-            (new_rows[count], new_words[count]) = (row, word);
-            count += 1;
+            (self.rows[kept], self.words[kept]) = (row, word);
+            kept += 1;
         }
-        self.rows.truncate(start + count);
-        self.words.truncate(start + count);
+        self.rows.truncate(kept);
+        self.words.truncate(kept);
+        self.join(start, None);
     }
 
     /// The value at a position in `words`.
@@ -119,7 +161,10 @@ pub struct Sheet {
     columns: Vec<(ColumnId, Cells)>,
     /// How many of `columns` are in use; the rest only keep their buffers.
     used: usize,
+    /// Of the first so many of the columns in use. The others are entered when a guess fails.
     positions: HashMap<ColumnId, usize>,
+    /// The highest ID in use.
+    highest: ColumnId,
     /// The position after the last one asked for.
     guess: usize,
 }
@@ -127,7 +172,7 @@ pub struct Sheet {
 impl Sheet {
     pub fn clear(&mut self) {
         self.positions.clear();
-        self.used = 0;
+        (self.used, self.guess) = (0, 0);
     }
 
     /// The cells of a column, created with `kind` if this is the first of them.
@@ -141,17 +186,28 @@ impl Sheet {
         &mut self.columns[self.guess - 1].1
     }
 
+    #[inline]
     fn look_up(&mut self, id: ColumnId, kind: ColumnKind) -> usize {
-        *self.positions.entry(id).or_insert_with(|| {
-            if self.used == self.columns.len() {
-                self.columns.push((id, Cells::new(kind)));
+        if self.used > 0 && id <= self.highest {
+            if self.columns[0].0 == id {
+                return 0;
             }
-            let (held, cells) = &mut self.columns[self.used];
-            (*held, cells.kind) = (id, kind);
-            cells.clear();
-            self.used += 1;
-            self.used - 1
-        })
+            let unlisted = self.positions.len()..self.used;
+            self.positions.extend(unlisted.map(|position| (self.columns[position].0, position)));
+            if let Some(&position) = self.positions.get(&id) {
+                return position;
+            }
+        } else {
+            self.highest = id;
+        }
+        if self.used == self.columns.len() {
+            self.columns.push((id, Cells { may_be_scaled: true, ..Cells::new(kind) }));
+        }
+        let (held, cells) = &mut self.columns[self.used];
+        (*held, cells.kind) = (id, kind);
+        cells.clear();
+        self.used += 1;
+        self.used - 1
     }
 
     pub fn cells_mut(&mut self) -> impl Iterator<Item = &mut Cells> {

@@ -8,10 +8,10 @@ use quick_cache::{OptionsBuilder, Weighter};
 use windlass_base::{ClusterId, Env, Hasher, Sequence, TableId};
 use windlass_scan::{Scan, TimeRange};
 
-use crate::compact::SEGMENT_BYTES;
 use crate::format::{Root, TableIndex};
+use crate::rewrite::SEGMENT_BYTES;
 use crate::scan::SLICE_COST;
-use crate::{Built, Compaction, Erase, Execution, Segment, SegmentError, SegmentId, Snapshot, Waste, flush};
+use crate::{Compaction, Erase, Execution, Flush, Segment, SegmentError, SegmentId, Snapshot, Waste};
 
 /// An index larger than this is decoded on a compute thread.
 const INLINE_INDEX_BYTES: usize = 64 << 10;
@@ -42,7 +42,7 @@ pub struct Engine {
 /// How work is divided. No answer depends on these; tests shrink them to reach every seam.
 #[derive(Clone, Copy, Debug)]
 pub struct Sizes {
-    /// The size at which a compaction starts another segment.
+    /// The size at which a flush or a compaction starts another segment.
     pub segment_bytes: usize,
     /// The number of values, roughly, that a scan decodes as one job.
     pub slice_cost: usize,
@@ -108,14 +108,9 @@ impl Engine {
         Ok(Waste::of(&segment.summary, &*self.root(segment).await?, keep, self.erase.as_ref()))
     }
 
-    /// Writes `memtables` as one segment; `None` if nothing of them is kept.
-    pub async fn flush(&self, memtables: Vec<Snapshot>, keep: Keep) -> Option<Built> {
-        let (cluster, id) = (self.cluster, SegmentId { set: self.env.random(), part: 0 });
-        let stamp = self.output_stamp(memtables.iter().map(Snapshot::stamp).max()?);
-        let (stamp, erase) = (stamp.expect("a flush knows the catalog of its batches"), self.erase.clone());
-        self.env
-            .compute(move || flush::write(&memtables, &keep, erase.as_ref()).finish(cluster, id, stamp))
-            .await
+    /// Writes `memtables`, which are oldest first, as one set of segments.
+    pub fn flush(&self, memtables: Vec<Snapshot>, keep: Keep) -> Flush {
+        Flush::new(self, memtables, keep)
     }
 
     /// Runs `scan`, which passes [`Scan::validate`], over the series whose hashes lie in `hashes`.

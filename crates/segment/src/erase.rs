@@ -14,7 +14,6 @@ use windlass_batch::SeriesKey;
 use windlass_scan::TimeRange;
 
 use crate::format::Root;
-use crate::memtable::Written;
 use crate::{Keep, Summary};
 
 /// The erasures of one catalog.
@@ -87,25 +86,21 @@ impl Erasures {
         };
         Holes(self.deletes.iter().filter(names).map(|delete| (delete.sequence, delete.time)).collect())
     }
-
-    /// Removes those of a series' rows that are deleted, or have only dropped fields.
-    #[inline]
-    pub(crate) fn remove_from(&self, holes: &Holes, rows: &mut Vec<Written<'_>>) {
-        if !holes.0.is_empty() {
-            rows.retain(|row| {
-                !holes.0.iter().any(|&(sequence, time)| row.stamp() < sequence && time.contains(row.time))
-            });
-        }
-        if !self.dropped_columns.is_empty() {
-            rows.retain(|row| row.row().fields().any(|(column, _)| !self.is_dropped(column)));
-        }
-    }
 }
 
 /// The deletes of one series, by rising start.
 pub(crate) struct Holes(Vec<(Sequence, TimeRange)>);
 
 impl Holes {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether a row that was stamped `stamp` is deleted.
+    pub fn removes(&self, stamp: Sequence, time: i64) -> bool {
+        self.0.iter().any(|&(sequence, hole)| stamp < sequence && hole.contains(time))
+    }
+
     /// Calls `visit` with each part of `time` that is left of a segment stamped `stamp`.
     #[inline]
     pub fn for_each_remnant(&self, stamp: Sequence, mut time: TimeRange, mut visit: impl FnMut(TimeRange)) {

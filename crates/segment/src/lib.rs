@@ -1,7 +1,7 @@
 //! The storage engine of one shard: memtables, segments, and the scans and merges over them.
 //!
-//! Batches go into a [`Memtable`] as they are. [`Engine::flush`] turns memtables into one immutable
-//! segment that holds all their tables. [`plan_compaction`] and [`Engine::compact`] merge segments
+//! Batches are packed into a [`Memtable`]. [`Engine::flush`] turns memtables into immutable
+//! segments, each of which holds many tables. [`plan_compaction`] and [`Engine::compact`] merge segments
 //! into fewer, and [`Engine::scan`] reads any mix of both.
 //!
 //! One rule decides every answer: for a series, time and field, the later write wins. Among
@@ -22,6 +22,7 @@ mod erase;
 mod flush;
 mod format;
 mod memtable;
+mod rewrite;
 mod scan;
 mod source;
 mod summary;
@@ -31,6 +32,7 @@ mod timeline;
 pub use compact::{Compaction, Effort, Plan, plan_compaction};
 pub use engine::{Engine, Keep, Sizes};
 pub use erase::{Delete, Erase, Erasures, Waste};
+pub use flush::Flush;
 pub use memtable::{Memtable, Snapshot, WriteOrder};
 pub use scan::{Execution, SCAN_BYTES, Size};
 pub use source::{RangeReader, Segment, SegmentError};

@@ -1,6 +1,6 @@
 //! Lining up the pieces of one series.
 //!
-//! A series lies in *pieces*: chunks of segments and rows of memtables. Mostly they follow one
+//! A series lies in *pieces*: chunks of segments and blocks of memtables. Mostly they follow one
 //! another in time, and are simply joined. Where they overlap, a row of one may be a row of another,
 //! so their times are merged and each piece's rows are mapped to the merged ones.
 
@@ -113,12 +113,11 @@ impl Timeline {
         self.rising = true;
     }
 
-    /// Adds a piece. `append` appends its times, which are sorted; and `distinct`, or not known to be.
+    /// Adds a piece. `append` appends its times, which rise strictly.
     #[inline]
     pub fn add(
         &mut self,
         stretch: TimeRange,
-        distinct: bool,
         append: impl FnOnce(&mut Vec<i64>) -> Result<(), DecodeError>,
     ) -> Result<(), DecodeError> {
         let start = self.times.len();
@@ -135,9 +134,7 @@ impl Timeline {
         if inside.start > 0 {
             self.times.drain(start..start + inside.start);
         }
-        let unchecked =
-            self.times[start.saturating_sub(1)..].iter().take(if distinct { 2 } else { usize::MAX });
-        self.rising &= unchecked.is_sorted_by(|a, b| a < b);
+        self.rising &= self.times[start.saturating_sub(1)..].iter().take(2).is_sorted_by(|a, b| a < b);
         self.pieces.push(Placement {
             inside: inside.start as u32..inside.end as u32,
             start: start as u32,

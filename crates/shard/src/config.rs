@@ -6,7 +6,7 @@ use std::time::Duration;
 /// The settings of one node's shards. No promise depends on any of them.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Bytes of rows that are not yet in a segment. Flushes start early at half of this, and writes are
+    /// Memory for rows that are not yet in a segment. Flushes start early at half of this, and writes are
     /// refused at all of it.
     pub unflushed_bytes: usize,
     /// Bytes of decoded segment indexes.
@@ -25,7 +25,7 @@ pub struct Config {
     pub wal_budget: PutBudget,
     /// About how long a write stays unflushed. Each flush comes up to a quarter sooner or later.
     pub flush_interval: Duration,
-    /// A shard that holds this many bytes of rows flushes early.
+    /// A shard with this many bytes of rows in the WAL flushes early, which bounds its replay after a crash.
     pub flush_bytes: usize,
     /// How long a replaced segment stays in the store, for scans that run on a former owner.
     pub deletion_delay: Duration,
@@ -61,7 +61,7 @@ impl Config {
             wal_linger: Duration::from_millis(40),
             wal_budget: PutBudget::Automatic,
             flush_interval: Duration::from_secs(60),
-            flush_bytes: 96 << 20,
+            flush_bytes: 512 << 20,
             deletion_delay: Duration::from_secs(30),
             shared_scan_points: 1 << 30,
         }

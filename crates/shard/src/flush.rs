@@ -1,4 +1,4 @@
-//! Turning a memtable into a segment, so that its memory and its WAL can go.
+//! Turning a memtable into segments, so that its memory and its WAL can go.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,17 +61,21 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
     // An urge that came while this flush waited for its turn was about the memtable just frozen.
     let _ = futures::FutureExt::now_or_never(tenure.urged.notified());
     let (engine, keep) = tenure.rewriter(owner);
-    let (mut listing, mut bytes) = (None, 0);
-    if let Some(memtable) = memtable
-        && let Some(built) = engine.flush(vec![memtable], keep).await
-    {
-        bytes = built.summary.bytes;
-        listing = Some(tenure.store(owner, built).await);
+    let mut listings = Vec::new();
+    if let Some(memtable) = memtable {
+        let mut flush = engine.flush(vec![memtable], keep);
+        let mut next = flush.next().await;
+        while let Some(built) = next {
+            let listing;
+            (listing, next) = futures::join!(tenure.store(owner, built), flush.next());
+            listings.push(listing);
+        }
     }
+    let bytes = listings.iter().map(|listing| listing.summary.bytes).sum();
     let change = |manifest: &mut Manifest| {
         let mine = *manifest.tenures.last().expect("a claimed manifest ends with its owner's tenure");
         manifest.tenures = vec![Unflushed { from: mine.from.max(watermark), ..mine }];
-        manifest.segments.extend(listing);
+        manifest.segments.extend(listings);
     };
     let mut flushed = None;
     tenure.commit(owner, change, |contents| flushed = contents.frozen.take()).await?;

@@ -121,7 +121,12 @@ type ReadBatch = (ShardId, Epoch, Sequence, Vec<u8>);
 
 fn read_wal(object: &[u8]) -> Option<Vec<ReadBatch>> {
     let read = |entry: format::Entry| {
-        Some((entry.shard, entry.epoch, entry.stamp, entry.rows(object).ok()?.as_bytes().to_vec()))
+        Some((
+            entry.shard,
+            entry.epoch,
+            entry.stamp,
+            entry.rows(&object.to_vec().into()).ok()?.as_bytes().to_vec(),
+        ))
     };
     format::decode_index(WAL_ID, object).ok()?.into_iter().map(read).collect()
 }

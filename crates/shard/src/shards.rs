@@ -164,7 +164,7 @@ impl Shards {
         const QUICK_REPLAY_BYTES: usize = 4 << 20;
         for round in 0..MAX_ROUNDS {
             self.flush_in_turn(&tenures, if round == 0 { spread } else { Duration::ZERO }).await;
-            tenures.retain(|tenure| !tenure.has_ended() && tenure.live_bytes() > QUICK_REPLAY_BYTES);
+            tenures.retain(|tenure| !tenure.has_ended() && tenure.live_wal_bytes() > QUICK_REPLAY_BYTES);
         }
         self.0.refresh_gauges();
     }
@@ -172,7 +172,7 @@ impl Shards {
     /// The largest go first, since they take longest. None waits for another's puts, which S3 makes slow.
     async fn flush_in_turn(&self, tenures: &[Arc<Tenure>], spread: Duration) {
         let mut costs: Vec<_> =
-            tenures.iter().map(|it| (it.live_bytes() + FLUSH_OVERHEAD_BYTES, it)).collect();
+            tenures.iter().map(|it| (it.live_wal_bytes() + FLUSH_OVERHEAD_BYTES, it)).collect();
         costs.sort_by_key(|&(bytes, _)| Reverse(bytes));
         let total = costs.iter().map(|&(bytes, _)| bytes as f64).sum::<f64>();
         let seconds_a_byte = (spread.as_secs_f64() / total).min(1.0 / GENTLE_BYTES_PER_SECOND);

@@ -31,13 +31,6 @@ pub(crate) enum Phase {
     Ended,
 }
 
-/// What a batch counts against the bound on unflushed bytes: its rows, and the memtable's index of them.
-pub(crate) fn memory_cost(rows: &Rows) -> usize {
-    const PER_BATCH: usize = 192;
-    const PER_ROW: usize = 24;
-    rows.as_bytes().len() + PER_BATCH + PER_ROW * rows.len()
-}
-
 pub(crate) struct Tenure {
     pub shard: Arc<Shard>,
     /// The scope of its background work, which ends with it.
@@ -139,44 +132,37 @@ impl Tenure {
     }
 
     /// Makes a durable batch of this tenure visible.
-    pub fn apply(&self, owner: &Owner, order: WriteOrder, batch: Batch, memory: Reservation) {
+    pub fn apply(&self, owner: &Owner, order: WriteOrder, batch: &Batch) {
         let points = self.contents.lock().meter.record(&owner.env, Instant::now(), &batch.rows);
         owner.metrics.points.inc_by(points as u64);
-        if self.restore(owner, order, batch.stamp, batch.rows, memory) >= owner.config.flush_bytes {
+        if self.restore(owner, order, batch.stamp, &batch.rows) >= owner.config.flush_bytes {
             self.urged.notify_one();
         }
     }
 
-    /// Adds a batch of any tenure to the live memtable, and returns that memtable's size.
-    pub fn restore(
-        &self,
-        owner: &Owner,
-        order: WriteOrder,
-        stamp: Sequence,
-        rows: Rows,
-        memory: Reservation,
-    ) -> usize {
+    /// Adds a batch of any tenure to the live memtable, and returns what that memtable takes in the WAL.
+    pub fn restore(&self, owner: &Owner, order: WriteOrder, stamp: Sequence, rows: &Rows) -> usize {
         let mut contents = self.contents.lock();
         contents.stamp = contents.stamp.max(stamp);
-        let live = match &mut contents.live {
-            Some(live) => {
-                live.memory.absorb(memory);
-                live
-            }
-            empty => {
-                self.written.notify_one();
-                empty.insert(Buffer { memtable: Memtable::default(), memory })
-            }
-        };
+        let live = contents.live.get_or_insert_with(|| {
+            self.written.notify_one();
+            Buffer { memtable: Memtable::default(), memory: owner.unflushed.reserve_anyway(0) }
+        });
         live.memtable.append(order, stamp, rows);
-        // What a batch's new series will take is not known when it is admitted.
-        let beyond = live.memtable.bytes().saturating_sub(live.memory.bytes());
-        live.memory.absorb(owner.unflushed.reserve_anyway(beyond));
-        live.memory.bytes()
+        // Mostly far less than the batch was admitted with, but new series may take more.
+        let added = live.memtable.bytes().saturating_sub(live.memory.bytes());
+        live.memory.absorb(owner.unflushed.reserve_anyway(added));
+        live.memtable.row_bytes()
     }
 
+    /// The memory of the live memtable.
     pub fn live_bytes(&self) -> usize {
         self.contents.lock().live.as_ref().map_or(0, |live| live.memory.bytes())
+    }
+
+    /// What a successor would have to replay for the live memtable.
+    pub fn live_wal_bytes(&self) -> usize {
+        self.contents.lock().live.as_ref().map_or(0, |live| live.memtable.row_bytes())
     }
 
     pub fn segments(&self) -> Arc<[Arc<StoredSegment>]> {
@@ -220,11 +206,16 @@ impl Tenure {
     }
 
     /// Puts a segment in the store and the cache. It is garbage until a manifest lists it.
-    pub async fn store(&self, owner: &Owner, Built { bytes, summary }: Built) -> Listing {
+    pub async fn store(&self, owner: &Owner, built: Built) -> Listing {
+        let Built { bytes, summary } = built.clone();
         let listing = Listing { shard: self.shard.id, epoch: self.shard.epoch, summary };
         let key = listing.file().key(self.shard.database);
         let put = insist(&self.env, "store a segment", || owner.bucket.put(&key, bytes.clone()));
-        futures::join!(put, owner.cache.insert(&key, 0, bytes.clone()));
+        futures::join!(
+            put,
+            owner.cache.insert(&key, 0, bytes.clone()),
+            crate::cache::warm::written(owner, self, built)
+        );
         listing
     }
 

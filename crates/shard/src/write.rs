@@ -10,11 +10,13 @@ use windlass_catalog::Catalog;
 
 use crate::ledger::{Awaited, Judge, Sighting};
 use crate::owner::Owner;
-use crate::tenure::{Phase, memory_cost};
+use crate::tenure::Phase;
 use crate::wal::Waiting;
 
 /// How long a request waits for this node to learn of an assignment and claim the shard.
 const ADMISSION_PATIENCE: Duration = Duration::from_secs(1);
+/// What a waiting batch takes besides its rows.
+const BATCH_OVERHEAD_BYTES: usize = 192;
 
 /// Answers a [`WriteRequest`]. A malformed one gets an empty reply, which no receiver takes for a verdict.
 ///
@@ -80,7 +82,7 @@ pub(crate) fn is_stale(catalog: &Catalog, batch: &Batch) -> bool {
 async fn admit(owner: &Arc<Owner>, batch: Batch, judge: Judge, deadline: Instant) -> Option<Waiting> {
     let checks = async {
         // A batch that was larger than the whole bound could otherwise never be saved.
-        let cost = memory_cost(&batch.rows).min(owner.unflushed.limit() / 2);
+        let cost = (batch.rows.as_bytes().len() + BATCH_OVERHEAD_BYTES).min(owner.unflushed.limit() / 2);
         let Some(memory) = owner.unflushed.try_reserve(cost) else {
             owner.relieve_memory();
             return Err(Cause::Overloaded);

@@ -9,7 +9,7 @@ use windlass_load::data::Value as Generated;
 use windlass_scan::{
     Aggregate, Column, Frame, Function, Literal, Output, Predicate, Scan, SortKey, Test, TimeRange, Top,
 };
-use windlass_segment::{Engine, Memtable, Segment, WriteOrder};
+use windlass_segment::{Engine, Memtable, Segment, Sizes, WriteOrder};
 
 use crate::Stored;
 use crate::data::{Table, example};
@@ -51,13 +51,14 @@ pub fn memtable(tables: &[Table]) -> Memtable {
         }
     }
     let memtable = Memtable::default();
-    memtable.append(WriteOrder::default(), Sequence(1), builder.finish());
+    memtable.append(WriteOrder::default(), Sequence(1), &builder.finish());
     memtable
 }
 
 pub fn write<'a>(tables: &'a [Table], memtable: &Memtable) -> Flushed<'a> {
-    let engine = Engine::new(Env::seeded(1), ClusterId(1), 1 << 28);
-    let built = block_on(engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(0..=u64::MAX))));
+    let engine = Engine::new(Env::seeded(1), ClusterId(1), 1 << 28)
+        .with_sizes(Sizes { segment_bytes: 1 << 30, slice_cost: 256 << 10 });
+    let built = block_on(engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(0..=u64::MAX))).next());
     Flushed { tables, engine, segment: built.expect("there are rows").into() }
 }
 

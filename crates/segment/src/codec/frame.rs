@@ -22,12 +22,14 @@ pub struct Frame {
 
 impl Frame {
     /// The frame without patches for `count` numbers from `low` to `high`.
+    #[inline(always)]
     pub fn spanning((low, high): (i64, i64), count: usize) -> Self {
         let width = width_for(high.wrapping_sub(low) as u64);
         Self { base: low, width, patches: 0, bytes: packed_bytes(count, width) }
     }
 
     /// A cheap frame for `numbers`. Narrower than their span if a few outliers make that wide.
+    #[inline(always)]
     pub fn fitted(numbers: &[u64], (low, high): (i64, i64)) -> Self {
         let whole = Self::spanning((low, high), numbers.len());
         if whole.bytes <= MIN_PATCHED_BYTES {
@@ -38,8 +40,13 @@ impl Frame {
         if spread(1) > high.saturating_sub(low) / 2 {
             return whole;
         }
+        whole.narrowed(numbers, samples[SAMPLES / 2], spread(2).saturating_mul(REACH))
+    }
 
-        let (median, reach) = (samples[SAMPLES / 2], spread(2).saturating_mul(REACH));
+    /// This frame, or a cheaper one for the numbers within `reach` of `median`.
+    #[inline(never)]
+    fn narrowed(self, numbers: &[u64], median: i64, reach: i64) -> Self {
+        let whole = self;
         let patch_bytes = 1 + (whole.width as usize).div_ceil(7).min(2);
         let with_patches = |base: i64, width: u32| {
             let frame = Self { base, width, patches: 0, bytes: 0 };
@@ -71,6 +78,7 @@ impl Frame {
 }
 
 /// Sorted by a fixed network, since branches on noise would all be guessed wrong.
+#[inline(always)]
 fn sorted_samples(numbers: &[u64]) -> [i64; SAMPLES] {
     let mut samples: [i64; SAMPLES] =
         std::array::from_fn(|index| numbers[index * (numbers.len() - 1) / (SAMPLES - 1)] as i64);

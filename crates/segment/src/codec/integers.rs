@@ -75,7 +75,9 @@ impl Encoder {
             out.put_signed(first);
             out.put_signed(stepped.base);
             bits::pack(steps, stepped.base as u64, stepped.width, out);
-            put_patches(out, steps, stepped);
+            if stepped.patches > 0 {
+                put_patches(out, steps, stepped);
+            }
         }
     }
 }
@@ -97,6 +99,7 @@ fn survey(values: &[u64], steps: &mut [u64]) -> Survey {
     })
 }
 
+#[inline(always)]
 fn put_header(out: &mut Vec<u8>, frame: Frame, form: u8, factor: u64) {
     let extras = (frame.patches as u64) << 1 | u64::from(factor != 1);
     out.put_u8((frame.width as u8).min(WIDTH_MASK) | form | if extras != 0 { EXTRAS } else { 0 });
@@ -109,9 +112,6 @@ fn put_header(out: &mut Vec<u8>, frame: Frame, form: u8, factor: u64) {
 }
 
 fn put_patches(out: &mut Vec<u8>, numbers: &[u64], frame: Frame) {
-    if frame.patches == 0 {
-        return;
-    }
     let mut next = 0;
     for (start, block) in (0..).step_by(64).zip(numbers.chunks(64)) {
         let mark = |marks, (bit, &number): (usize, &u64)| marks | u64::from(!frame.holds(number)) << bit;

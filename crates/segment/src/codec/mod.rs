@@ -4,7 +4,7 @@
 //! the rows that have a value by their gaps), and one integer codec does the rest.
 
 mod bits;
-mod decimal;
+pub(crate) mod decimal;
 mod factor;
 mod frame;
 pub(crate) mod integers;

@@ -58,9 +58,11 @@ impl Encoder {
         let words = &cells.words[part.clone()];
         self.body.clear();
         let presence = self.put_presence(&cells.rows[part], &rows);
-        let scale = if cells.kind == ColumnKind::Float { self.decimals.convert(words) } else { None };
-        let patched = scale.is_some() && !self.decimals.patches.is_empty();
-        match scale {
+        let converts = cells.kind == ColumnKind::Float && cells.scale.is_none();
+        let converted = if converts { self.decimals.convert(words) } else { None };
+        let scale = cells.scale.or(converted);
+        let patched = converted.is_some() && !self.decimals.patches.is_empty();
+        match converted {
             Some(_) => self.integers.encode(&self.decimals.mantissas, &mut self.body),
             None if cells.is_text() => {
                 self.strings.encode(words, &cells.texts, &mut self.integers, &mut self.body)
@@ -82,7 +84,7 @@ impl Encoder {
         if presence != ALL_ROWS {
             out.put_count(words.len());
         }
-        if !cells.is_text() && self.put_statistics(cells.kind, words, scale.is_some() && !patched, out) {
+        if !cells.is_text() && self.put_statistics(cells, words, converted.is_some() && !patched, out) {
             out[header] |= STATISTICS;
         }
         out.put_raw(&self.body);
@@ -119,20 +121,25 @@ impl Encoder {
     }
 
     /// Appends statistics if they are worth their space.
-    fn put_statistics(&self, kind: ColumnKind, words: &[u64], of_mantissas: bool, out: &mut Vec<u8>) -> bool {
+    fn put_statistics(&mut self, cells: &Cells, words: &[u64], converted: bool, out: &mut Vec<u8>) -> bool {
         let (start, long) = (out.len(), words.len() >= LONG_RUN);
         if !long && self.body.len() < 3 * STATISTICS_SHARE {
             return false;
         }
-        let (least, greatest) = if of_mantissas {
-            bounds(ColumnKind::Integer, &self.decimals.mantissas)
-        } else {
-            bounds(kind, words)
+        let (least, greatest) = match cells.scale {
+            Some(_) => bounds(ColumnKind::Integer, words),
+            None if converted => bounds(ColumnKind::Integer, &self.decimals.mantissas),
+            None => bounds(cells.kind, words),
         };
         out.put_signed(least as i64);
         out.put_varint(greatest.wrapping_sub(least));
         if long {
-            out.put_u64(sum(kind, words));
+            let floats = cells.scale.map(|scale| {
+                words.clone_into(&mut self.listed);
+                decimal::restore(&mut self.listed, scale);
+                &self.listed[..]
+            });
+            out.put_u64(sum(cells.kind, floats.unwrap_or(words)));
         } else if (out.len() - start) * STATISTICS_SHARE > self.body.len() {
             out.truncate(start);
         }
@@ -256,15 +263,15 @@ impl<'a> Run<'a> {
         } else {
             integers::decode(&mut reader, count, &mut cells.words)?;
         }
-        let words = &mut cells.words[start..];
-        if header & UNSCALED != UNSCALED && cells.kind == ColumnKind::Float {
-            decimal::restore(&mut words[kept.clone()], header & UNSCALED);
-            if header & PATCHED != 0 {
-                let patches = reader.varint()?;
-                integers::patch(&mut reader, patches, words, |reader| reader.u64())?;
-            }
+        let mut scale =
+            Some(header & UNSCALED).filter(|&scale| scale != UNSCALED && cells.kind == ColumnKind::Float);
+        if let Some(scale) = scale.take_if(|_| header & PATCHED != 0) {
+            let (words, patches) = (&mut cells.words[start..], reader.varint()?);
+            decimal::restore(&mut words[kept.clone()], scale);
+            integers::patch(&mut reader, patches, words, |reader| reader.u64())?;
         }
         keep_only(&mut cells.words, start, &kept);
+        cells.join(start, scale);
         Ok(())
     }
 

@@ -16,14 +16,8 @@ use windlass_base::{ClusterId, DecodeError, Env, Sequence, TableId};
 use windlass_scan::TimeRange;
 
 use self::input::Input;
-use self::series::SeriesMerger;
+use crate::rewrite::{Rewriter, STEP_WEIGHT};
 use crate::{Built, Engine, Erase, Erasures, Keep, Segment, SegmentError, SegmentId};
-
-/// An output ends with the series that takes it past this size. The store moves an object this
-/// large without delaying the WAL's small ones much.
-pub(crate) const SEGMENT_BYTES: usize = 16 << 20;
-/// A compaction gives up its compute thread after this many rows: some ten milliseconds' work.
-const STEP_WEIGHT: usize = 32 << 10;
 
 /// A merge in progress. After an error, or if a call is dropped halfway, it only gives errors.
 pub struct Compaction {
@@ -43,10 +37,10 @@ struct State {
     expected_bytes: usize,
     /// Oldest first.
     sets: Vec<InputSet>,
-    /// The table whose erasures the merger has.
+    /// The table whose erasures the rewriter has.
     table: Option<TableId>,
-    merger: SeriesMerger,
-    /// What each of the merger's writers will be called.
+    rewriter: Rewriter,
+    /// What each of the rewriter's writers will be called.
     ids: [SegmentId; 2],
 }
 
@@ -70,7 +64,7 @@ impl Compaction {
             return Self { env, state: Err("the catalog is older than the segments") };
         };
         let sets = plan::sets(segments.iter().map(|segment| &segment.summary));
-        let merger = SeriesMerger::new(plan::late_cut(&sets.iter().collect::<Vec<_>>(), segment_bytes));
+        let rewriter = Rewriter::new(plan::late_cut(&sets.iter().collect::<Vec<_>>(), segment_bytes));
         let input_set = |set: &plan::Set| {
             let mut unread: Vec<_> =
                 set.positions.iter().map(|&position| segments[position].clone()).collect();
@@ -87,7 +81,7 @@ impl Compaction {
             expected_bytes: (input_bytes as usize).min(segment_bytes + segment_bytes / 8),
             sets: sets.iter().map(input_set).collect(),
             table: None,
-            merger,
+            rewriter,
             ids: [(); 2].map(|()| SegmentId { set: env.random(), part: 0 }),
         };
         Self { env, state: Ok(Box::new(state)) }
@@ -125,14 +119,14 @@ impl State {
             set.input = Some(Input::open(bytes, self.cluster, &segment.summary, &self.keep)?);
         }
         // The timely writer gets nearly all. Memory that is reserved and never touched costs nothing.
-        let timely = &mut self.merger.writers[1];
+        let timely = &mut self.rewriter.writers[1];
         if timely.bytes() == 0 {
             timely.reserve(self.expected_bytes);
         }
-        self.merger.weight = 0;
-        while self.merger.weight < STEP_WEIGHT {
+        self.rewriter.weight = 0;
+        while self.rewriter.weight < STEP_WEIGHT {
             if let Some(full) =
-                self.merger.writers.iter().position(|writer| writer.bytes() >= self.segment_bytes)
+                self.rewriter.writers.iter().position(|writer| writer.bytes() >= self.segment_bytes)
             {
                 return Ok(Step::Output(self.finish(full)));
             }
@@ -156,14 +150,14 @@ impl State {
         let Some(least) = tables().map(|(_, table)| table.position()).min() else { return Ok(false) };
         let (positions, tables): (Vec<_>, Vec<_>) =
             tables().filter(|(_, table)| table.position() == least).unzip();
-        if !self.merger.writers.iter().all(|writer| writer.precedes(least)) {
+        if !self.rewriter.writers.iter().all(|writer| writer.precedes(least)) {
             return Err(DecodeError("the segments of a set are out of order"));
         }
         if self.table.replace(least.0) != Some(least.0) {
-            self.merger.erasures =
+            self.rewriter.erasures =
                 Erasures::of(self.erase.as_ref(), least.0, TimeRange::ALL, *self.stamps.start());
         }
-        self.merger.merge(&tables)?;
+        series::merge(&mut self.rewriter, &tables)?;
         for position in positions {
             self.sets[position].input.as_mut().expect("it is at a table").advance(&self.keep)?;
         }
@@ -173,7 +167,7 @@ impl State {
     fn finish(&mut self, writer: usize) -> Option<Built> {
         let id = self.ids[writer];
         self.ids[writer].part += 1;
-        self.merger.writers[writer].finish(self.cluster, id, *self.stamps.end())
+        self.rewriter.writers[writer].finish(self.cluster, id, *self.stamps.end())
     }
 }
 

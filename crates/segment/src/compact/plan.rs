@@ -10,8 +10,8 @@
 
 use windlass_scan::TimeRange;
 
-use super::SEGMENT_BYTES;
 use crate::Summary;
+use crate::rewrite::SEGMENT_BYTES;
 
 /// A routine merge takes at least this many sets,
 const MIN_SETS: usize = 6;

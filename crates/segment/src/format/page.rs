@@ -10,6 +10,7 @@ use std::ops::Range;
 use windlass_base::{DecodeError, Reader, Writer};
 
 /// Appends a run that follows `skipped` chunks without one.
+#[inline]
 pub fn put_run(page: &mut Vec<u8>, skipped: usize, run: &[u8]) {
     put_sized(page, run.len(), skipped);
     page.put_raw(run);

@@ -5,6 +5,7 @@ use windlass_scan::TimeRange;
 
 use super::index::{HEAVY, IRREGULAR, ROWS_SHIFT};
 use super::{CHECKSUM_BYTES, Chunk, MAX_GROUP_CHUNKS, page, put_checksum};
+use crate::cpu::prefetch;
 
 /// A group ends at this weight, which makes a page about 4 kB: the least that a scan reads.
 const GROUP_WEIGHT: usize = 4096;
@@ -26,7 +27,10 @@ pub struct TableWriter {
     groups: Vec<u8>,
     group_weight: usize,
     times: Pages,
-    columns: HashMap<ColumnId, (ColumnKind, Pages)>,
+    columns: Vec<(ColumnId, ColumnKind, Pages)>,
+    positions: HashMap<ColumnId, usize>,
+    /// Where the next run's column probably is: each chunk lists its own in the same order.
+    guess: usize,
     spare: Vec<Pages>,
     page_bytes: usize,
     time: Option<TimeRange>,
@@ -68,6 +72,7 @@ impl TableWriter {
             }
         }
         self.group_weight += chunk.weight as usize;
+        self.guess = 0;
 
         let extra_weight = chunk.weight - u32::from(chunk.rows);
         let flags = if chunk.irregular { IRREGULAR } else { 0 } | if extra_weight > 0 { HEAVY } else { 0 };
@@ -108,9 +113,16 @@ impl TableWriter {
     }
 
     /// Adds one of the open chunk's runs.
+    #[inline]
     pub fn put_run(&mut self, column: ColumnId, kind: ColumnKind, run: &[u8]) {
-        let (held, pages) =
-            self.columns.entry(column).or_insert_with(|| (kind, self.spare.pop().unwrap_or_default()));
+        if self.columns.get(self.guess).is_none_or(|held| held.0 != column) {
+            self.guess = *self.positions.entry(column).or_insert_with(|| {
+                self.columns.push((column, kind, self.spare.pop().unwrap_or_default()));
+                self.columns.len() - 1
+            });
+        }
+        let (_, held, pages) = &mut self.columns[self.guess];
+        self.guess += 1;
         // The catalog gives a column one kind for good. A run of another could not be decoded.
         if *held == kind {
             self.page_bytes += pages.put(&self.groups, run);
@@ -122,12 +134,12 @@ impl TableWriter {
     pub fn finish(&mut self, out: &mut Vec<u8>) -> Option<(usize, TimeRange)> {
         let time = self.time.take()?;
         self.close_series();
-        let mut columns: Vec<_> = self.columns.drain().collect();
-        columns.sort_unstable_by_key(|(column, _)| *column);
+        self.positions.clear();
+        self.columns.sort_unstable_by_key(|column| column.0);
         let (start, small) = (out.len(), self.page_bytes <= SMALL_TABLE_BYTES);
         out.reserve(self.bytes());
         self.times.put_pages(out, small);
-        columns.iter().for_each(|(_, (_, pages))| pages.put_pages(out, small));
+        self.columns.iter().for_each(|(_, _, pages)| pages.put_pages(out, small));
         let page_bytes = out.len() - start;
 
         out.put_count(self.series_count);
@@ -135,7 +147,7 @@ impl TableWriter {
         out.put_bytes(&self.groups);
         self.times.put_directory(out, small);
         let mut previous = 0;
-        out.put_list(columns, |out, (column, (kind, mut pages))| {
+        out.put_list(self.columns.drain(..), |out, (column, kind, mut pages)| {
             out.put_varint(
                 u64::from(column.0 - std::mem::replace(&mut previous, column.0)) << 3
                     | u64::from(kind.code()),
@@ -158,6 +170,7 @@ impl TableWriter {
 
 impl Pages {
     /// Adds a run for the last chunk of the last of `groups`, and returns the bytes added.
+    #[inline]
     fn put(&mut self, groups: &[u8], run: &[u8]) -> usize {
         let (group, start) = (groups.len() - 1, self.bytes.len());
         if self.starts.last().is_none_or(|page| page.0 != group) {
@@ -167,6 +180,8 @@ impl Pages {
         let chunks = usize::from(groups[group]);
         page::put_run(&mut self.bytes, chunks - 1 - self.chunks, run);
         self.chunks = chunks;
+        // Too many columns grow in turn for the processor to foresee their next lines.
+        prefetch(&self.bytes, self.bytes.len() + 64);
         self.bytes.len() - start
     }
 

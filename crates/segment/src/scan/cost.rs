@@ -5,16 +5,11 @@ use windlass_scan::{Column, TimeRange};
 
 use super::source::{Source, chunks_in};
 use crate::format::TEXT_BYTES_PER_ROW;
-use crate::memtable::Series;
 
-/// Starting on a run costs about this many values,
+/// Starting on a run costs about this many values.
 const RUN_COST: usize = 16;
-/// and reaching a memtable's row, which is a cache miss, this many.
-const MEMORY_ROW_COST: usize = 8;
 /// A value takes this much of a frame.
 const VALUE_BYTES: usize = 8;
-/// A memtable's rows are described in lots of about this cost.
-const MEMORY_MARK_COST: usize = 1024;
 
 /// The costs of one scan.
 #[derive(Clone, Copy)]
@@ -34,15 +29,6 @@ impl Costs {
     /// Of one series of `source`, or more.
     #[inline]
     pub fn total(self, source: &Source, position: usize, time: TimeRange) -> usize {
-        if let Source::Memory { snapshot, series } = source {
-            let (series, times) = (&series[position], snapshot.times(&series[position]));
-            let rows = if time.covers(series.time) {
-                times.len()
-            } else {
-                times.filter(|&at| time.contains(at)).count()
-            };
-            return RUN_COST + rows * self.of_row(series);
-        }
         let mut total = 0;
         self.by_time(source, position, time, |_, cost| total += cost);
         total
@@ -57,30 +43,21 @@ impl Costs {
         time: TimeRange,
         mut mark: impl FnMut(i64, usize),
     ) {
+        let cost = |rows: usize, text_bytes: usize| {
+            (rows + RUN_COST) * self.columns + if self.has_strings { text_bytes / VALUE_BYTES } else { 0 }
+        };
         match source {
             Source::Stored { index, series, .. } => {
                 for (_, chunk) in chunks_in(index, series[position] as usize, time) {
-                    let text =
-                        if self.has_strings { (chunk.weight - u32::from(chunk.rows)) as usize } else { 0 };
-                    mark(
-                        chunk.time.min,
-                        (usize::from(chunk.rows) + RUN_COST) * self.columns
-                            + text * TEXT_BYTES_PER_ROW / VALUE_BYTES,
-                    );
+                    let text_rows = (chunk.weight - u32::from(chunk.rows)) as usize;
+                    mark(chunk.time.min, cost(chunk.rows.into(), text_rows * TEXT_BYTES_PER_ROW));
                 }
             }
             Source::Memory { snapshot, series } => {
-                let (of_row, times) = (self.of_row(&series[position]), snapshot.times(&series[position]));
-                let lot = MEMORY_MARK_COST.div_ceil(of_row);
-                times.filter(|&at| time.contains(at)).step_by(lot).for_each(|at| mark(at, lot * of_row));
+                for block in snapshot.blocks(&series[position]).filter(|block| block.time.overlaps(time)) {
+                    mark(block.time.min, cost(block.rows, block.text_bytes()));
+                }
             }
         }
-    }
-
-    #[inline]
-    fn of_row(self, series: &Series) -> usize {
-        MEMORY_ROW_COST
-            + self.columns
-            + if self.has_strings { series.longest_row as usize / VALUE_BYTES } else { 0 }
     }
 }

@@ -57,7 +57,8 @@ impl Horizon {
             Source::Memory { snapshot, series } => {
                 for series in series {
                     if series.time.overlaps(self.near()) {
-                        snapshot.times(series).rev().for_each(|time| _ = self.offer(time));
+                        let times = snapshot.blocks(series).flat_map(|block| block.times());
+                        times.rev().for_each(|time| _ = self.offer(time));
                     }
                 }
             }

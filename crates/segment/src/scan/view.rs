@@ -1,7 +1,6 @@
 //! A stretch of one series with overwrites applied, decoded a column at a time as it is asked for.
 
 use windlass_base::{ColumnKind, DecodeError};
-use windlass_batch::{Cell, Row};
 use windlass_scan::{Datum, TimeRange};
 
 use super::pages::Pages;
@@ -9,22 +8,16 @@ use super::query::Query;
 use crate::cells::{Cells, DROPPED};
 use crate::codec::run::{Run, Statistics};
 use crate::format::Chunk;
-use crate::memtable::Written;
+use crate::memtable::BlockView;
 use crate::tags::tag;
 use crate::timeline::{Piece, Timeline};
-
-/// How far ahead of their use the rows of memtables are fetched into the cache.
-pub const PREFETCH_ROWS: usize = 16;
 
 /// Where a piece is. Sorts in write order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
     Stored(StoredChunk),
-    /// A range of [`View::written`].
-    Memory {
-        start: u32,
-        end: u32,
-    },
+    /// The position in [`View::blocks`].
+    Memory(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,12 +37,8 @@ pub struct View<'a> {
     /// For each segment of the slice, oldest first.
     pub pages: Vec<Pages>,
     pub key: &'a [u8],
-    /// The series' rows in all memtables, sorted.
-    pub written: Vec<Written<'a>>,
-    /// The range of `written` that is in `rows`.
-    parsed: (u32, u32),
-    rows: Vec<Row<'a>>,
-    row_cells: Vec<(u32, Cell)>,
+    /// The series' blocks in all memtables, in write order.
+    pub blocks: Vec<BlockView<'a>>,
     places: Vec<Place>,
     timeline: Timeline,
     /// For each of the timeline's rows, its row now. Empty if all are kept.
@@ -64,10 +53,7 @@ impl<'a> View<'a> {
             query,
             pages,
             key: &[],
-            written: Vec::new(),
-            parsed: (0, 0),
-            rows: Vec::new(),
-            row_cells: Vec::new(),
+            blocks: Vec::new(),
             places: Vec::new(),
             timeline: Timeline::default(),
             kept_rows: Vec::new(),
@@ -92,25 +78,18 @@ impl<'a> View<'a> {
     /// Brings into view the rows in `stretch` of `pieces`, as [`crate::timeline::for_each_stretch`] gives them.
     pub fn show(&mut self, stretch: TimeRange, pieces: &[Piece<Place>]) -> Result<(), DecodeError> {
         self.places.clear();
-        self.parsed = (0, 0);
         self.kept_rows.clear();
         self.loaded.fill(false);
         self.timeline.clear();
         for piece in pieces {
             self.places.push(piece.place);
-            self.timeline.add(
-                stretch.intersect(piece.time),
-                matches!(piece.place, Place::Stored(_)),
-                |times| match piece.place {
-                    Place::Stored(at) => {
-                        self.pages[at.part as usize].times(at.slot, at.chunk as usize, times)
-                    }
-                    Place::Memory { start, end } => {
-                        times.extend(self.written[start as usize..end as usize].iter().map(|row| row.time));
-                        Ok(())
-                    }
-                },
-            )?;
+            self.timeline.add(stretch.intersect(piece.time), |times| match piece.place {
+                Place::Stored(at) => self.pages[at.part as usize].times(at.slot, at.chunk as usize, times),
+                Place::Memory(block) => {
+                    times.extend(self.blocks[block as usize].times());
+                    Ok(())
+                }
+            })?;
         }
         self.timeline.merge();
         if self.places.iter().any(|place| matches!(place, Place::Stored(at) if at.doubtful)) {
@@ -188,20 +167,7 @@ impl<'a> View<'a> {
                     let Some(bytes) = pages.run(column, at.slot, at.chunk as usize)? else { continue };
                     Run { bytes, rows }.decode(inside, cells)?;
                 }
-                Place::Memory { start, end } => {
-                    // Each step is a short loop of independent loads, so that cache misses overlap.
-                    if self.parsed != (start, end) {
-                        self.parsed = (start, end);
-                        self.rows.clear();
-                        self.rows.extend((start as usize..end as usize).map(|index| {
-                            self.written.get(index + PREFETCH_ROWS).inspect(|row| row.prefetch_start());
-                            self.written[index].row()
-                        }));
-                    }
-                    self.row_cells.clear();
-                    self.row_cells.extend(inside.map(|row| (row, self.rows[row as usize].cell(id))));
-                    cells.extend(&self.row_cells, &self.rows);
-                }
+                Place::Memory(block) => self.blocks[block as usize].decode(id, inside, cells),
             }
             self.timeline.place(piece, cells, from);
         }

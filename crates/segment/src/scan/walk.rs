@@ -13,9 +13,8 @@ use super::query::Query;
 use super::rows::{RowsSink, TopSink};
 use super::slice::Slice;
 use super::source::{Source, chunks_in};
-use super::view::{PREFETCH_ROWS, Place, StoredChunk, View};
-use crate::format::MAX_CHUNK_ROWS;
-use crate::memtable::Written;
+use super::view::{Place, StoredChunk, View};
+use crate::memtable::BlockView;
 use crate::timeline::{Piece, for_each_by_time, for_each_stretch};
 
 /// What makes a frame of the rows that pass.
@@ -112,15 +111,18 @@ impl<'a> Walk<'a> {
 
     /// Lists the pieces of the next series. False if the pages need more witnesses.
     fn gather(&mut self, holders: &[usize]) -> Result<bool, DecodeError> {
-        let View { query, pages, written, key, .. } = &mut self.view;
+        let View { query, pages, blocks, key, .. } = &mut self.view;
         let holes = query.erasures.holes(key);
         self.pieces.clear();
-        written.clear();
+        blocks.clear();
         for &part in holders {
             let (segment, index, series) = match &self.parts[part] {
                 (Source::Stored { segment, index, series }, next) => (segment, index, series[next.start]),
                 &(Source::Memory { snapshot, series }, ref next) => {
-                    snapshot.rows(&series[next.start], self.time, written);
+                    series.get(next.start + 1).inspect(|ahead| ahead.prefetch());
+                    blocks.extend(
+                        snapshot.blocks(&series[next.start]).filter(|it| it.time.overlaps(self.time)),
+                    );
                     continue;
                 }
             };
@@ -137,20 +139,13 @@ impl<'a> Walk<'a> {
                 });
             }
         }
-        query.erasures.remove_from(&holes, written);
-        self.add_written_pieces();
-        Ok(true)
-    }
-
-    fn add_written_pieces(&mut self) {
-        let written = &mut self.view.written;
-        Written::sort(written);
-        written.iter().take(PREFETCH_ROWS).for_each(|row| row.prefetch_start());
-        for (start, rows) in (0..).step_by(MAX_CHUNK_ROWS).zip(written.chunks(MAX_CHUNK_ROWS)) {
-            let (time, weight) =
-                (TimeRange { min: rows[0].time, max: rows[rows.len() - 1].time }, rows.len() as u32);
-            self.pieces.push(Piece { time, weight, place: Place::Memory { start, end: start + weight } });
+        BlockView::sort(blocks);
+        for (block, position) in blocks.iter().zip(0..) {
+            block.for_each_remnant((&query.erasures, &holes), self.time, |time| {
+                self.pieces.push(Piece { time, weight: block.weight(), place: Place::Memory(position) });
+            });
         }
+        Ok(true)
     }
 
     fn offer(&mut self, sink: &mut impl Sink) -> Result<(), DecodeError> {

@@ -4,6 +4,7 @@ mod cases;
 mod damage;
 mod generate;
 mod model;
+mod packing;
 mod pinned;
 mod planning;
 mod property;

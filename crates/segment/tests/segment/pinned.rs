@@ -90,7 +90,8 @@ async fn a_small_segment_has_these_bytes() {
         builder.push(TableId(5), &key, time, [(ColumnId(1), Value::Decimal { mantissa, scale: 1 })]);
     }
     shard.write(builder.finish());
-    let Built { bytes, summary } = shard.engine.flush(shard.snapshots(), shard.keep.clone()).await.unwrap();
+    let Built { bytes, summary } =
+        shard.engine.flush(shard.snapshots(), shard.keep.clone()).next().await.unwrap();
     let mut listed = Vec::new();
     summary.encode(&mut listed);
     let segment = [

@@ -36,18 +36,17 @@ impl History {
         Self { generator, shard, model: Model::default(), erasures: Erasures::default() }
     }
 
-    /// Batches reach the memtables out of order, as when a WAL is replayed beside new writes.
+    /// Epochs reach the memtables out of order, as when a WAL is replayed beside new writes.
     fn write(&mut self) {
-        let batches = [(); 2].map(|()| (self.shard.next_order(), self.generator.batch()));
+        let mut batches = [(); 2].map(|()| (self.shard.next_order(), self.generator.batch()));
         batches.iter().for_each(|(_, rows)| self.model.write(rows));
         self.forget_what_is_not_kept();
-        let first = self.generator.rng.random_range(0..2);
-        for (order, rows) in [batches[first].clone(), batches[1 - first].clone()] {
-            self.shard.memtables[self.generator.rng.random_range(0..2)].append(
-                order,
-                Sequence(self.shard.slot),
-                rows,
-            );
+        if batches[0].0.epoch != batches[1].0.epoch {
+            batches.reverse();
+        }
+        for (order, rows) in batches {
+            let newer = !self.shard.memtables[1].is_empty() || self.generator.rng.random_bool(0.2);
+            self.shard.memtables[usize::from(newer)].append(order, Sequence(self.shard.slot), &rows);
         }
         self.publish_erasures();
     }

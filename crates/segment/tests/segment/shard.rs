@@ -40,12 +40,13 @@ impl Shard {
 
     pub fn next_order(&mut self) -> WriteOrder {
         self.slot += 1;
-        WriteOrder { epoch: Epoch(self.slot / 16), slot: self.slot % 16 / 2, position: self.slot as u32 % 2 }
+        WriteOrder { epoch: Epoch(self.slot / 6), slot: self.slot % 6 / 2, position: self.slot as u32 % 2 }
     }
 
     pub fn write(&mut self, rows: Rows) {
-        let order = self.next_order();
-        self.memtables[0].append(order, Sequence(self.slot), rows);
+        let order = WriteOrder { epoch: Epoch(0), slot: self.slot, position: 0 };
+        self.slot += 1;
+        self.memtables[0].append(order, Sequence(self.slot), &rows);
     }
 
     pub fn snapshots(&self) -> Vec<Snapshot> {
@@ -53,7 +54,10 @@ impl Shard {
     }
 
     pub async fn flush(&mut self) {
-        self.segments.extend(self.engine.flush(self.snapshots(), self.keep.clone()).await.map(Segment::from));
+        let mut flush = self.engine.flush(self.snapshots(), self.keep.clone());
+        while let Some(built) = flush.next().await {
+            self.segments.push(built.into());
+        }
         self.memtables = Default::default();
     }
 

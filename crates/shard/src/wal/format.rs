@@ -91,10 +91,10 @@ pub(crate) fn decode_index(id: Identity, head: &[u8]) -> Result<Vec<Entry>, Erro
 }
 
 impl Entry {
-    /// Copies this batch out of its object, so that a memtable does not keep other shards' rows alive.
-    pub fn rows(&self, object: &[u8]) -> Result<Rows, DecodeError> {
+    /// This batch within its object.
+    pub fn rows(&self, object: &Bytes) -> Result<Rows, DecodeError> {
         let bytes = object.get(self.offset..self.offset + self.length);
         let intact = bytes.filter(|bytes| crc32fast::hash(bytes) == self.checksum);
-        Rows::decode(Bytes::copy_from_slice(intact.ok_or(DecodeError("a batch in the WAL is damaged"))?))
+        Rows::decode(object.slice_ref(intact.ok_or(DecodeError("a batch in the WAL is damaged"))?))
     }
 }

@@ -16,7 +16,7 @@ use crate::error::insist;
 use crate::layout::{Slot, wal_key};
 use crate::manifest::Unflushed;
 use crate::owner::Owner;
-use crate::tenure::{Tenure, memory_cost};
+use crate::tenure::Tenure;
 
 /// How many objects of one WAL are fetched at once.
 const GETS_AT_ONCE: usize = 32;
@@ -43,16 +43,19 @@ async fn replay(owner: &Owner, wals: &Survey, incarnation: Incarnation, wanted: 
     let Some(span) = ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) else { return };
     let mut slots = insist(&owner.env, "list a WAL", || wals.slots(incarnation, span.start)).await;
     slots.retain(|slot| span.contains(slot));
-    let replay_slot = |slot| async move {
+    let read_slot = |slot| async move {
         let id = Identity { cluster: owner.cluster, incarnation, slot };
         let what = format!("replay {}", wal_key(incarnation, slot));
-        for (heir, order, stamp, rows) in insist(&owner.env, &what, || read(owner, id, wanted)).await {
-            owner.metrics.replayed_bytes.inc_by(rows.as_bytes().len() as u64);
-            let memory = owner.unflushed.reserve_anyway(memory_cost(&rows));
-            heir.restore(owner, order, stamp, rows, memory);
-        }
+        insist(&owner.env, &what, || read(owner, id, wanted)).await
     };
-    stream::iter(slots).for_each_concurrent(GETS_AT_ONCE, replay_slot).await;
+    // In the order of the slots, which a memtable relies on.
+    let mut objects = stream::iter(slots).map(read_slot).buffered(GETS_AT_ONCE);
+    while let Some(batches) = objects.next().await {
+        for (heir, order, stamp, rows) in batches {
+            owner.metrics.replayed_bytes.inc_by(rows.as_bytes().len() as u64);
+            heir.restore(owner, order, stamp, &rows);
+        }
+    }
 }
 
 /// A missing slot is passed over. Either its put has not landed, and then nothing in it can be

@@ -132,7 +132,8 @@ fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {
         // A stale batch is applied all the same, as a replay would apply it.
         let stale = is_stale(&catalog, &batch);
         verdicts.push((judge, if stale { Verdict::Unknown(Cause::Stale) } else { Verdict::Saved }));
-        tenure.apply(owner, WriteOrder { epoch: batch.epoch, slot: slot.0, position }, batch, memory);
+        tenure.apply(owner, WriteOrder { epoch: batch.epoch, slot: slot.0, position }, &batch);
+        drop(memory);
     }
     holds.settle(slot);
     drop(holds);

@@ -1,0 +1,123 @@
+//! Memtables keep rows as steps. Whatever the values and their order, they must give back the same.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use windlass_base::{ColumnId, ColumnKind, TableId};
+use windlass_batch::{Rows, RowsBuilder, SeriesKey, Value};
+use windlass_scan::{Column, Scan, TimeRange};
+use windlass_segment::Sizes;
+
+use crate::model::Model;
+use crate::shard::Shard;
+
+const TABLE: TableId = TableId(1);
+const KINDS: [ColumnKind; 5] =
+    [ColumnKind::Float, ColumnKind::Float, ColumnKind::Integer, ColumnKind::Unsigned, ColumnKind::String];
+/// On both sides of what one byte, two bytes and a cell can hold.
+const STEPS: [i64; 12] = [0, 1, 126, 127, 128, 129, 32_766, 32_767, 32_768, 32_769, 1 << 27, 1 << 28];
+
+/// One device, whose habits the seed decides.
+struct Device {
+    rng: StdRng,
+    levels: Vec<i64>,
+    largest_step: usize,
+    /// How often a field is left out, and a row is late or has other columns.
+    omission: f64,
+    disorder: f64,
+    time: i64,
+}
+
+impl Device {
+    fn new(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        Self {
+            levels: vec![0; [1, 7, 8, 9, 40][rng.random_range(0..5)]],
+            largest_step: rng.random_range(1..STEPS.len()),
+            omission: [0.0, 0.05, 0.7][rng.random_range(0..3)],
+            disorder: [0.0, 0.02, 0.5][rng.random_range(0..3)],
+            time: 0,
+            rng,
+        }
+    }
+
+    fn rows(&mut self, count: usize) -> Rows {
+        let (rng, levels, mut builder) = (&mut self.rng, &mut self.levels, RowsBuilder::default());
+        for _ in 0..count {
+            self.time += 1;
+            let time =
+                if rng.random_bool(self.disorder) { rng.random_range(0..=self.time) } else { self.time };
+            let first = if rng.random_bool(self.disorder) { rng.random_range(0..levels.len()) } else { 0 };
+            let mut values = Vec::new();
+            for (field, level) in levels.iter_mut().enumerate().skip(first) {
+                *level += STEPS[rng.random_range(0..=self.largest_step)] * [1, -1][rng.random_range(0..2)];
+                let value = match field % KINDS.len() {
+                    0 => Value::Decimal { mantissa: *level as i32, scale: 2 },
+                    1 if *level % 11 == 0 => Value::Float(*level as f64 / 3.0),
+                    1 => Value::Decimal { mantissa: *level as i32, scale: (*level & 1) as u8 },
+                    2 => Value::Integer(*level),
+                    3 => Value::Unsigned(*level as u64),
+                    _ => Value::String(&"a string of any length"[..*level as usize % 22]),
+                };
+                if field == first || !rng.random_bool(self.omission) {
+                    values.push((ColumnId(field as u32), value));
+                }
+            }
+            builder.push(TABLE, &[], time, values);
+        }
+        builder.finish()
+    }
+}
+
+#[tokio::test]
+async fn steps_of_any_size_in_any_order_are_read_back() {
+    for seed in crate::seeds(60) {
+        let (mut device, mut shard, mut model) = (Device::new(seed), Shard::new(seed), Model::default());
+        let column = |field: usize| Column { id: ColumnId(field as u32), kind: KINDS[field % KINDS.len()] };
+        let all = Scan::rows(TABLE, (0..device.levels.len()).map(column).collect());
+        for count in [1, 1, 30, 600] {
+            let (pinned, before, rows) = (shard.snapshots(), model.clone(), device.rows(count));
+            model.write(&rows);
+            shard.write(rows);
+            before.check(&all, &shard.scan_at(&all, pinned).await.unwrap());
+            let min = device.rng.random_range(0..=device.time);
+            let some = Scan { time: TimeRange { min, max: min + 40 }, ..all.clone() };
+            model.check(&some, &shard.scan(&some).await.unwrap());
+        }
+        model.check(&all, &shard.scan(&all).await.unwrap());
+        shard.flush().await;
+        model.check(&all, &shard.scan(&all).await.unwrap());
+    }
+}
+
+fn walks(devices: usize, samples: i64) -> Rows {
+    let mut builder = RowsBuilder::default();
+    for time in 0..samples {
+        for device in 0..devices {
+            let reading =
+                |field| Value::Decimal { mantissa: (time * time * 7 % 90) as i32 + field, scale: 1 };
+            let key = SeriesKey::encode([(ColumnId(0), &*device.to_string())]);
+            builder.push(TABLE, &key, time, (1..50).map(|field| (ColumnId(field as u32), reading(field))));
+        }
+    }
+    builder.finish()
+}
+
+#[tokio::test]
+async fn a_memtable_of_slow_readings_takes_under_half_of_its_rows() {
+    let mut shard = Shard::new(1);
+    shard.write(walks(20, 60));
+    assert!(shard.memtables[0].bytes() * 2 < shard.memtables[0].row_bytes());
+}
+
+#[tokio::test]
+async fn a_large_flush_is_one_set_of_several_segments() {
+    let (mut shard, mut model, rows) = (Shard::new(1), Model::default(), walks(20, 60));
+    shard.engine = shard.engine.with_sizes(Sizes { segment_bytes: 8 << 10, slice_cost: 1 << 20 });
+    model.write(&rows);
+    shard.write(rows);
+    shard.flush().await;
+    let ids: Vec<_> = shard.segments.iter().map(|segment| segment.summary.id).collect();
+    assert!(ids.len() > 2 && ids.iter().zip(0..).all(|(id, part)| (id.set, id.part) == (ids[0].set, part)));
+    let scan = Scan::rows(TABLE, vec![Column::tag(ColumnId(0)), Column { id: ColumnId(7), kind: KINDS[0] }]);
+    model.check(&scan, &shard.scan(&scan).await.unwrap());
+}
