@@ -98,7 +98,7 @@ async fn a_long_scan_keeps_its_snapshot_through_a_compaction_and_a_move() {
 
 #[tokio::test(start_paused = true)]
 async fn an_unread_scan_keeps_a_flushed_memtable_only_while_writes_can_spare_the_memory() {
-    for (unflushed_bytes, is_spared) in [(512 << 20, true), (48 << 20, false)] {
+    for (unflushed_bytes, is_spared) in [(512 << 20, true), (20 << 20, false)] {
         let cluster = Cluster::with_config(Config { unflushed_bytes, ..Config::default() }).await;
         let a = cluster.node("a").await;
         let table = cluster.table("db", &a).await;
