@@ -50,13 +50,14 @@ impl Steward {
         let mut catalogs = self.log.subscribe_topology();
         let is_oldest =
             |catalog: &Arc<Catalog>| catalog.members().next().is_some_and(|m| m.incarnation == self.me);
+        let succeeds_another = !is_oldest(&self.log.current());
         if catalogs.wait_for(is_oldest).await.is_ok() {
             futures::join!(
                 self.beat(),
                 self.poll(),
                 self.rescue(),
                 self.evacuate(),
-                self.tidy(),
+                self.tidy(succeeds_another),
                 self.raise(&shards)
             );
         }
@@ -108,8 +109,12 @@ impl Steward {
     }
 
     /// Takes shards home, splits hot ones and evens out load.
-    async fn tidy(&self) {
+    async fn tidy(&self, succeeds_another: bool) {
         let interval = self.node.config.balance_interval;
+        // The last steward's shards have just moved, and this one has no earlier report to set against their
+        // new meters. Their node would look idle, and be given the hottest shards of the others.
+        let learning = if succeeds_another { SETTLING_INTERVALS + 1 } else { 0 };
+        let loads_known = Instant::now() + interval * learning;
         let mut catalogs = self.log.subscribe_topology();
         let mut moved_at = HashMap::default();
         let (mut members, mut members_since) = (Vec::new(), Instant::now());
@@ -135,7 +140,7 @@ impl Steward {
                 if self.split().await {
                     // The halves may be too hot as well.
                     survey_due = Instant::now() + interval / 3;
-                } else {
+                } else if loads_known <= Instant::now() {
                     self.even_out(members_since.elapsed() > interval * ABSENCE_INTERVALS).await;
                 }
             }

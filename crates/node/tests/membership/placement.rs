@@ -130,3 +130,24 @@ async fn a_node_that_dies_while_it_drains_has_the_rest_of_its_shards_rescued() {
     seconds(3.0).await;
     fleet.assert_settled(&[0, 2, 3]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn restarting_the_steward_under_load_gives_no_shard_a_new_home() {
+    let mut fleet = Fleet::of(4, 12).await;
+    let before = fleet.owners();
+    let fields: Vec<_> = (0..100).map(|field| format!("f{field}=1i")).collect();
+    for second in 0..45 {
+        let line = |device| format!("t,id={device} {} {second}\n", fields.join(","));
+        let write = |database| fleet.write(1, database, (0..50).map(line).collect());
+        for database in 0..12 {
+            assert_eq!(write(database).await, Outcome::Saved);
+        }
+        if second == 20 {
+            fleet.stop(0).await;
+        } else if second == 24 {
+            fleet.start(0, |_| {}).joined().await.unwrap();
+        }
+        seconds(1.0).await;
+    }
+    assert_eq!(fleet.owners(), before);
+}
