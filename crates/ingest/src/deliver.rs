@@ -88,6 +88,7 @@ async fn deliver_slice(shared: &Shared, parcel: Parcel, progress: &Progress) -> 
     let Parcel { database, stamp, rows } = parcel;
     let mut delivery =
         Delivery { shared, progress, database, stamp, unaddressed: vec![rows], addressed: Vec::new() };
+    let mut last_call = LAST_CALL;
     loop {
         let catalog = shared.log.current();
         let stale = !delivery.address(&catalog);
@@ -95,10 +96,15 @@ async fn deliver_slice(shared: &Shared, parcel: Parcel, progress: &Progress) -> 
             progress.note(Obstacle::Dropped);
             return Delivered::Stale;
         }
-        if !progress.is_exposed() && Instant::now() + LAST_CALL > progress.deadline() {
+        if !progress.is_exposed() && Instant::now() + last_call > progress.deadline() {
             std::future::pending::<()>().await;
         }
+        let began = Instant::now();
         let owners_sequence = delivery.send_all(&catalog).await;
+        // An owner that cannot reach the store takes a second to refuse, and would take as long again.
+        let refused_slowly =
+            !progress.is_exposed() && catalog.topology_sequence() == shared.log.current().topology_sequence();
+        last_call = LAST_CALL + if refused_slowly { began.elapsed() } else { Duration::ZERO };
         if delivery.addressed.is_empty() && delivery.unaddressed.is_empty() {
             return Delivered::Saved;
         }

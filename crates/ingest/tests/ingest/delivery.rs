@@ -114,3 +114,12 @@ async fn time_spent_before_the_receiver_counts_against_a_write() {
         assert_eq!(began.elapsed().as_secs(), left);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_copy_goes_to_an_owner_that_would_refuse_it_too_late() {
+    let it = Fixture::new().await;
+    it.script(repeat_n(Act::RefuseSlowly, 10));
+    assert!(matches!(it.write("m a=1").await, Outcome::Unavailable(_)));
+    it.script(repeat_n(Act::RefuseSlowly, 2));
+    assert_eq!(it.write("m a=1").await, Outcome::Saved);
+}

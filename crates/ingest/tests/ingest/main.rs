@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use windlass_base::{Env, Sequence};
-use windlass_batch::{Batch, Verdict, WriteReply, WriteRequest};
+use windlass_batch::{Batch, Cause, Verdict, WriteReply, WriteRequest};
 use windlass_blob::Bucket;
 use windlass_catalog::{Change, Limits};
 use windlass_ingest::{Outcome, Precision, Receiver, ReceiverConfig, WriteOptions};
@@ -22,6 +22,8 @@ const MAX_COLUMNS: usize = 8;
 #[derive(Clone, Copy)]
 enum Act {
     Answer(Verdict),
+    /// As an owner whose WAL is stalled.
+    RefuseSlowly,
     /// The reply is lost.
     Garble,
     Hang,
@@ -119,6 +121,11 @@ async fn answer(owners: Arc<Mutex<Owners>>, request: Bytes) -> Bytes {
     let act = owners.lock().script.pop_front();
     match act.unwrap_or(Act::Answer(Verdict::Saved)) {
         Act::Answer(verdict) => WriteReply { sequence: Sequence(0), verdicts: vec![verdict; count] }.encode(),
+        Act::RefuseSlowly => {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            WriteReply { sequence: Sequence(0), verdicts: vec![Verdict::Refused(Cause::Store); count] }
+                .encode()
+        }
         Act::Garble => Bytes::new(),
         Act::Hang => std::future::pending().await,
     }
