@@ -1,6 +1,7 @@
 //! Running compactions. Which segments to merge is [`plan_compaction`]'s choice.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
@@ -22,6 +23,10 @@ const IDLE_AMPLIFICATION: u64 = 8;
 const IDLE_MIN_BYTES: u64 = 4 << 20;
 /// With two, small shards do not wait behind one long merge.
 const MERGES_AT_ONCE: usize = 2;
+/// About how long a shard that has come home leaves its node to the rest of the takeover.
+const AFTER_TAKEOVER: Duration = Duration::from_secs(2);
+/// A shard that was flushed for a move has left by then, and the move would have cut its merge short.
+const MOVE_TIME: Duration = Duration::from_secs(5);
 /// How long a failed compaction rests.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(10);
 
@@ -37,10 +42,17 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
         sleep(owner.env.jitter(RETRY_AFTER)).await;
     };
     let mut flushes = tenure.flushed.subscribe();
-    // A shard that has only been lent, while its own node restarts, is gone again before this.
-    let _ = timeout(owner.config.flush_interval, flushes.changed()).await;
+    // A shard that has only been lent, while its own node restarts, is gone again within the interval.
+    let (catalog, interval) = (owner.log.current(), owner.config.flush_interval);
+    let is_home = catalog.member(owner.me).is_some_and(|me| me.name == tenure.shard.home);
+    drop(catalog);
+    let wait = if is_home { owner.env.jitter(AFTER_TAKEOVER).min(interval) } else { interval };
+    let _ = timeout(wait, flushes.changed()).await;
     let mut spent = 0;
     loop {
+        if tenure.leaving.swap(false, Relaxed) {
+            sleep(MOVE_TIME).await;
+        }
         compact(Effort::Routine, u64::MAX).await;
         if timeout(owner.config.flush_interval * IDLE_INTERVALS, flushes.changed()).await.is_err() {
             let earned = *tenure.flushed.borrow() * IDLE_AMPLIFICATION;

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -114,6 +115,7 @@ impl Shards {
     pub async fn flush(&self, shards: &[ShardId], spread: Duration) {
         let mut tenures = self.tenures();
         tenures.retain(|tenure| shards.contains(&tenure.shard.id));
+        tenures.iter().for_each(|tenure| tenure.leaving.store(true, Relaxed));
         self.flush_tenures(tenures, spread).await;
     }
 

@@ -1,6 +1,7 @@
 //! One shard under one epoch on this node.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -47,6 +48,8 @@ pub(crate) struct Tenure {
     pub written: Notify,
     /// The live memtable should be flushed now.
     pub urged: Notify,
+    /// Its latest flush is for a planned move.
+    pub leaving: AtomicBool,
     /// The bytes of segments that flushes have written. Each flush sends it.
     pub flushed: watch::Sender<u64>,
 }
@@ -92,6 +95,7 @@ impl Tenure {
             compacting: Default::default(),
             written: Notify::new(),
             urged: Notify::new(),
+            leaving: AtomicBool::new(false),
             flushed: watch::Sender::new(0),
         }
     }

@@ -167,3 +167,25 @@ async fn a_planned_move_costs_a_busy_shard_one_segment() {
     pass(120).await;
     assert_eq!(cluster.keys("wal/").await, [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_that_falls_due_with_a_move_is_left_to_the_shards_home() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    let shard = cluster.shard(table);
+    for round in 0..6 {
+        a.shards.flush_all().await;
+        cluster.write(table, &fleet(round, 1)).await;
+    }
+    a.shards.flush(&[shard.id], Duration::ZERO).await;
+    pass(1).await;
+    assert_eq!(a.shards.segment_infos().len(), 6);
+    let home = Some(b.name.clone());
+    cluster.commit(Change::Assign { shard: shard.id, expected: shard.epoch, owner: b.id(), home }).await;
+    for second in 10..14 {
+        cluster.write(table, &fleet(second, 1)).await;
+        pass(1).await;
+    }
+    assert_eq!(b.shards.segment_infos().len(), 1);
+}
