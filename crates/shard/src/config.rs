@@ -27,6 +27,9 @@ pub struct Config {
     pub flush_interval: Duration,
     /// A shard with this many bytes of rows in the WAL flushes early, which bounds its replay after a crash.
     pub flush_bytes: usize,
+    /// So does one that keeps this much of the node's WAL from being deleted. A minute of a bulk load would
+    /// otherwise take several times the space of all the segments that it makes.
+    pub wal_bytes: usize,
     /// How long a replaced segment stays in the store, for scans that run on a former owner.
     pub deletion_delay: Duration,
     /// A slow scan is shared with other nodes if the segments that it may read hold this many points.
@@ -62,6 +65,7 @@ impl Config {
             wal_budget: PutBudget::Automatic,
             flush_interval: Duration::from_secs(60),
             flush_bytes: 512 << 20,
+            wal_bytes: 1 << 30,
             deletion_delay: Duration::from_secs(30),
             shared_scan_points: 1 << 30,
         }

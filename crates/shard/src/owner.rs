@@ -128,13 +128,12 @@ impl Owner {
     /// The tenure that a peer names, or `None` if it is over or was never this node's. A peer may have
     /// heard of an assignment first.
     pub async fn tenure(self: &Arc<Self>, id: (ShardId, Epoch)) -> Result<Option<Arc<Tenure>>, LogError> {
-        let find = || self.tenures.read().by_shard.get(&id.0).filter(|tenure| tenure.id() == id).cloned();
-        if let Some(tenure) = find() {
+        if let Some(tenure) = self.find(id) {
             return Ok(Some(tenure));
         }
         self.log.catch_up(Sequence(id.1.0)).await?;
         self.reconcile();
-        Ok(find())
+        Ok(self.find(id))
     }
 
     pub fn tenures(&self) -> Vec<Arc<Tenure>> {
@@ -152,6 +151,17 @@ impl Owner {
             Verdict::Unknown(_) => drop(self.metrics.unknown.inc()),
         }
         let _ = judge.send(verdict);
+    }
+
+    /// Has those of these tenures flushed that still last.
+    pub fn urge(&self, ids: &[(ShardId, Epoch)]) {
+        for &id in ids {
+            self.find(id).inspect(|tenure| tenure.urged.notify_one());
+        }
+    }
+
+    fn find(&self, id: (ShardId, Epoch)) -> Option<Arc<Tenure>> {
+        self.tenures.read().by_shard.get(&id.0).filter(|tenure| tenure.id() == id).cloned()
     }
 
     /// Flushes the largest memtable if those that are not being flushed take half of what is allowed.

@@ -1,11 +1,14 @@
 //! Which slots of this node's own WAL somebody may still need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use windlass_base::{Epoch, ShardId};
 
 use crate::layout::Slot;
+
+/// In how many steps the bound on the WAL's length is measured.
+const MARKS: usize = 16;
 
 /// The progress of the WAL, and for each tenure the slots that have its unflushed batches.
 ///
@@ -15,11 +18,15 @@ pub(crate) struct Holds {
     next: Slot,
     settled: Slot,
     tenures: BTreeMap<(ShardId, Epoch), RangeInclusive<Slot>>,
+    /// The slots at which each of the last steps of bytes ended, and the bytes since.
+    marks: VecDeque<Slot>,
+    unmarked_bytes: usize,
 }
 
 impl Holds {
     pub fn new() -> Self {
-        Self { next: Slot::FIRST, settled: Slot::FIRST, tenures: BTreeMap::new() }
+        let (next, settled, marks) = (Slot::FIRST, Slot::FIRST, VecDeque::from([Slot::FIRST]));
+        Self { next, settled, tenures: BTreeMap::new(), marks, unmarked_bytes: 0 }
     }
 
     /// The slot that the next object gets.
@@ -46,6 +53,22 @@ impl Holds {
     pub fn settle(&mut self, slot: Slot) {
         assert_eq!(slot, self.settled, "WAL slots settle in order");
         self.settled = slot.next();
+    }
+
+    /// Counts the bytes of the slot just settled. Returns, each once, the tenures that have come to hold
+    /// more than `limit` bytes of the WAL, however few of those are their own.
+    pub fn grow(&mut self, bytes: usize, limit: usize) -> Vec<(ShardId, Epoch)> {
+        self.unmarked_bytes += bytes;
+        if self.unmarked_bytes < limit / MARKS {
+            return Vec::new();
+        }
+        self.unmarked_bytes = 0;
+        self.marks.push_back(self.settled);
+        if self.marks.len() <= MARKS {
+            return Vec::new();
+        }
+        let oldest = self.marks.pop_front().expect("there are marks")..self.marks[0];
+        self.tenures.iter().filter(|(_, held)| oldest.contains(held.start())).map(|(&id, _)| id).collect()
     }
 
     /// A manifest now says that the tenure needs nothing before `watermark`.

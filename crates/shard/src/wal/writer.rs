@@ -122,6 +122,7 @@ fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {
     // Held throughout, so that a flush never cuts a slot in two.
     let mut holds = owner.holds.lock();
     let mut verdicts = Vec::with_capacity(batches.len());
+    let bytes = batches.iter().map(|waiting| waiting.batch.rows.as_bytes().len()).sum();
     for (Waiting { batch, tenure, judge, memory }, position) in batches.into_iter().zip(0..) {
         // Owning the shard again under a later epoch is not enough: an owner in between may have
         // replayed this WAL before the put landed.
@@ -136,7 +137,9 @@ fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {
         drop(memory);
     }
     holds.settle(slot);
+    let overdue = holds.grow(bytes, owner.config.wal_bytes);
     drop(holds);
+    owner.urge(&overdue);
     verdicts.into_iter().for_each(|(judge, verdict)| owner.pronounce(judge, verdict));
     owner.relieve_memory();
 }

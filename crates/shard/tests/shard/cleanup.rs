@@ -189,3 +189,19 @@ async fn a_merge_that_falls_due_with_a_move_is_left_to_the_shards_home() {
     }
     assert_eq!(b.shards.segment_infos().len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_shard_does_not_keep_a_bulk_loads_wal_alive() {
+    let config = Config { flush_bytes: 50_000, wal_bytes: 100_000, ..Config::default() };
+    let cluster = Cluster::with_config(config).await;
+    let a = cluster.node("a").await;
+    let (quiet, loaded) = (cluster.table("quiet", &a).await, cluster.table("loaded", &a).await);
+    for round in 0..300 {
+        cluster.write(quiet, &[(1, round, 1)]).await;
+        cluster.write(loaded, &fleet(round, 1)).await;
+    }
+    pass(3).await;
+    let (kept, written) = (cluster.keys("wal/").await.len(), a.link.count("put wal/"));
+    assert!(kept < written / 4, "{kept} of {written}");
+    assert_eq!(cluster.read(quiet).await.len(), 300);
+}
