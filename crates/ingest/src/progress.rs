@@ -32,9 +32,11 @@ impl Obstacle {
             Self::Catalog => "the catalog could not be read or changed in time",
             Self::Dropped => "a table or database was dropped during the write",
             Self::NoOwner => "a shard is moving and has no owner yet",
-            Self::OwnerSilent => "a shard's owner did not answer in time",
+            Self::OwnerSilent => {
+                "a shard's owner did not answer in time, or the blob store did not take its write"
+            }
             Self::OwnerOverloaded => "a shard's owner is overloaded",
-            Self::Store => "a shard's owner cannot reach the blob store",
+            Self::Store => "the blob store is full, or a shard's owner cannot reach it",
         }
     }
 }

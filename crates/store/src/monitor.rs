@@ -24,8 +24,9 @@ const ADJUST_RESERVE_EVERY: Duration = Duration::from_secs(1);
 const SLOW_LOOKS: u32 = 4;
 const SLOW_WAIT: Duration = Duration::from_millis(40);
 
-/// A disk is hung while a log on it has been waiting this long for a sync.
-const HUNG_AFTER: Duration = Duration::from_secs(2);
+/// A disk is hung while a log on it has been waiting for one sync at this many looks. They are counted, and not
+/// timed, so that a pause of the whole process is not blamed on its disk.
+const HUNG_LOOKS: u32 = 20;
 
 /// How long a disk counts as slow. Only leading again can show that it has mended, at the price of some slow
 /// writes, so this doubles each time that it turns out not to have.
@@ -63,7 +64,7 @@ impl DiskJudge {
 pub async fn run(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
     let (peers, groups) = (&router.peers, &router.groups);
     let mut judge = DiskJudge { held_up: 0, slow_until: None, probation: FIRST_PROBATION };
-    let mut stuck_at: BTreeMap<GroupId, (Position, Instant)> = BTreeMap::new();
+    let mut stuck_at: BTreeMap<GroupId, (Position, u32)> = BTreeMap::new();
     let mut adjusting: Option<(JoinHandle<_>, Instant)> = None;
     loop {
         let now = Instant::now();
@@ -77,19 +78,19 @@ pub async fn run(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
                 Some((spawn_blocking(move || room::adjust_reserve(free, min_free, keys as u64)), now));
         }
 
+        let caught_up = groups.values().all(|group| group.is_caught_up());
         let behind = groups.values().filter_map(|group| {
             let synced = group.storage.syncing_from()?;
             let same = stuck_at.get(&group.id).filter(|(before, _)| *before == synced);
-            Some((group.id, same.copied().unwrap_or((synced, now))))
+            Some((group.id, (synced, same.map_or(0, |(_, looks)| looks + u32::from(caught_up)))))
         });
         stuck_at = behind.collect();
-        let hung = stuck_at.values().any(|(_, since)| now - *since >= HUNG_AFTER);
+        let hung = stuck_at.values().any(|(_, looks)| *looks >= HUNG_LOOKS);
         let held_up = (groups.values().filter(|group| group.leader() == Some(peers.me))).any(|group| {
             group.storage.apply_waits_since.lock().is_some_and(|since| now - since >= SLOW_WAIT)
         });
         peers.report_disk(judge.judge(now, held_up, hung));
 
-        let caught_up = groups.values().all(|group| group.is_caught_up());
         let snapshot_open = router.snapshots.any_in_use();
         peers.report(|health| (health.caught_up, health.snapshot_open) = (caught_up, snapshot_open));
         sleep(if caught_up { LOOK_EVERY } else { LOOK_WHILE_STARTING }).await;

@@ -3,6 +3,7 @@
 //! A fixed time-out would have to allow for the largest body on the slowest disk, so a waiting request has its
 //! endpoint probed instead. Giving up closes connections and resends bodies, which makes an overload worse. So
 //! any response counts as life, and each verdict of silence doubles the wait for the next, on every endpoint.
+//! That longer wait is for a store that is slow as a whole, and is cut short if another endpoint answers promptly.
 
 use std::time::Duration;
 
@@ -13,6 +14,9 @@ use tokio::time::{Instant, sleep, timeout};
 const PROBE_AFTER: Duration = Duration::from_millis(250);
 const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The most that an endpoint is given while another answers promptly.
+const SINGLED_OUT_AFTER: Duration = Duration::from_secs(1);
 
 /// The time-out returns to its first value after this long without a verdict.
 const CALM_AFTER: Duration = Duration::from_secs(3);
@@ -42,8 +46,8 @@ impl Liveness {
         *self.endpoints[endpoint].heard.lock() = Instant::now();
     }
 
-    /// Returns once the endpoint is found silent. `probe` says whether it got any response.
-    pub async fn silence<F: Future<Output = bool>>(&self, at: usize, probe: impl Fn() -> F) {
+    /// Returns once the endpoint is found silent. `probe` says whether it got any response from an endpoint.
+    pub async fn silence<F: Future<Output = bool>>(&self, at: usize, probe: impl Fn(usize) -> F) {
         let (endpoint, began) = (&self.endpoints[at], Instant::now());
         let quiet_for = |time| endpoint.heard.lock().elapsed() >= time;
         loop {
@@ -58,12 +62,31 @@ impl Liveness {
             let (raised, until) = *self.raised.lock();
             let (allowed, sent) =
                 (if Instant::now() < until { raised } else { FIRST_TIMEOUT }, Instant::now());
-            if timeout(allowed, Box::pin(probe())).await == Ok(true) {
+            let answers = async {
+                tokio::select! {
+                    biased;
+                    answered = probe(at) => answered,
+                    () = self.single_out(at, &probe) => false,
+                }
+            };
+            if timeout(allowed, Box::pin(answers)).await == Ok(true) {
                 self.heard(at);
             } else if *endpoint.heard.lock() < sent {
                 let doubled = LONGEST_TIMEOUT.min(2 * allowed);
                 *self.raised.lock() = (doubled, Instant::now() + doubled + CALM_AFTER);
                 *silent_at = Some(Instant::now());
+                return;
+            }
+        }
+    }
+
+    /// Returns once one of the other endpoints has shown that the trouble is not general.
+    async fn single_out<F: Future<Output = bool>>(&self, at: usize, probe: impl Fn(usize) -> F) {
+        sleep(SINGLED_OUT_AFTER - PROBE_AFTER).await;
+        for other in (0..self.endpoints.len()).filter(|other| *other != at).cycle() {
+            // Always waited out, so that endpoints which wake together all get to answer.
+            let (answer, ()) = tokio::join!(timeout(PROBE_AFTER, probe(other)), sleep(PROBE_AFTER));
+            if answer == Ok(true) {
                 return;
             }
         }
@@ -81,7 +104,7 @@ mod tests {
         let liveness = Liveness::new(2);
         let verdict_takes = async |endpoint| {
             let start = Instant::now();
-            liveness.silence(endpoint, pending).await;
+            liveness.silence(endpoint, |_| pending()).await;
             start.elapsed().as_millis()
         };
         let busy = async {
@@ -94,5 +117,16 @@ mod tests {
         assert_eq!((verdict_takes(1).await, verdict_takes(0).await), (1250, 2250));
         sleep(LONGEST_TIMEOUT + CALM_AFTER).await;
         assert_eq!(tokio::join!(verdict_takes(1), verdict_takes(1)), (750, 750));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_of_all_does_not_excuse_a_later_one_of_one() {
+        let liveness = Liveness::new(3);
+        for endpoint in [0, 1, 2, 0] {
+            liveness.silence(endpoint, |_| pending()).await;
+        }
+        let start = Instant::now();
+        liveness.silence(1, |endpoint| async move { endpoint != 1 || pending().await }).await;
+        assert_eq!(start.elapsed(), PROBE_AFTER + SINGLED_OUT_AFTER);
     }
 }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{
@@ -180,8 +180,9 @@ impl S3 {
             let _room = endpoint.lanes[lane(key)].acquire().await;
             request(&endpoint.store).await
         };
-        let probe =
-            || async { self.transport.0.head(format!("{}/health", endpoint.url)).send().await.is_ok() };
+        let probe = |at: usize| {
+            self.transport.0.head(format!("{}/health", self.endpoints[at].url)).send().map(|it| it.is_ok())
+        };
         let (result, seen) = tokio::select! {
             biased;
             (result, seen) = observe(send) => (result.map_err(|error| classify(&error, seen.status)), seen),

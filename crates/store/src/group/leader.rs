@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use windlass_blob::s3::lookup::wire::{Role, Standing};
 
+use super::pacing::HURRY_AFTER;
 use super::{Group, Raft};
 use crate::command::{Operation, Outcome, Proposal, Query, Refusal};
 use crate::layout::Slot;
@@ -97,6 +98,11 @@ impl Group {
             METRICS.full_refusals.inc();
             return Err(Refusal::Full);
         }
+        let overdue = async {
+            sleep(HURRY_AFTER).await;
+            self.hurry.notify_one();
+            sleep(WRITE_TIMEOUT).await;
+        };
         // openraft gives the same error for an entry it never took and one it took and later dropped,
         // which another replica may still commit. So every failure from here on is an unknown outcome.
         tokio::select! {
@@ -104,7 +110,7 @@ impl Group {
             written = raft.client_write(proposal) => written.map(|it| it.data).map_err(|_| Refusal::Unknown),
             () = self.peers.lose_majority(&self.storage.replicas) => Err(Refusal::Unknown),
             () = self.abandon_writes.notified() => Err(Refusal::Unknown),
-            () = sleep(WRITE_TIMEOUT) => Err(Refusal::Unknown),
+            () = overdue => Err(Refusal::Unknown),
         }
     }
 

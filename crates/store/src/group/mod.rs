@@ -40,6 +40,8 @@ pub struct Group {
     writing: Arc<tokio::sync::RwLock<()>>,
     /// Ends the writes that wait for a bad disk under a replica that no longer leads.
     abandon_writes: tokio::sync::Notify,
+    /// Ends the rest of the follower that is sent batches. It is remembered if that one is busy just now.
+    hurry: tokio::sync::Notify,
     paused: Mutex<Option<leader::Paused>>,
     rounds_begun: AtomicU64,
     last_round: tokio::sync::Mutex<leader::Round>,
@@ -75,6 +77,7 @@ impl Group {
             floor: Mutex::new(ORIGIN),
             writing: Arc::default(),
             abandon_writes: tokio::sync::Notify::new(),
+            hurry: tokio::sync::Notify::new(),
             paused: Mutex::default(),
             rounds_begun: AtomicU64::new(0),
             last_round: tokio::sync::Mutex::default(),

@@ -105,7 +105,7 @@ impl RaftNetworkV2<Types> for Follower {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let requests = self.pace.space_out(requests);
+        let requests = self.pace.space_out(&self.group, requests);
         openraft::network::stream_append_sequential(self, requests, option)
     }
 

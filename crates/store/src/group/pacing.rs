@@ -9,15 +9,18 @@ use std::time::{Duration, Instant};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use openraft::raft::AppendEntriesRequest;
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use super::Group;
 use crate::layout::Slot;
 use crate::raft::{self, LogId, Types, Vote};
 
-/// The gap between messages to the follower that commits do not wait for. If the other one stalls, this is
-/// what a write can lose.
-const THIRD_REPLICA_GAP: Duration = Duration::from_millis(25);
+/// The gap between messages to the follower that commits do not wait for. It is just short of a heartbeat's,
+/// which these messages then stand in for.
+const THIRD_REPLICA_GAP: Duration = Duration::from_millis(85);
+
+/// A write that has waited this long ends that gap. If the other follower stalls, this is what it loses.
+pub const HURRY_AFTER: Duration = Duration::from_millis(20);
 
 /// After a message this large there is no gap, so that the follower keeps up with any load.
 const HEAVY_ENTRIES: usize = 128;
@@ -62,13 +65,16 @@ impl Pace {
     }
 
     /// Rests before a request is taken, not after, so that it holds all the entries that came meanwhile.
-    pub fn space_out<S: Stream + Send + Unpin + 'static>(&self, requests: S) -> BoxStream<'static, S::Item> {
-        let next = |(mut requests, rest): (S, Arc<AtomicBool>)| async move {
+    pub fn space_out<S>(&self, group: &Arc<Group>, requests: S) -> BoxStream<'static, S::Item>
+    where
+        S: Stream + Send + Unpin + 'static,
+    {
+        let next = |(mut requests, group, rest): (S, Arc<Group>, Arc<AtomicBool>)| async move {
             if rest.swap(false, Ordering::Relaxed) {
-                sleep(THIRD_REPLICA_GAP).await;
+                _ = timeout(THIRD_REPLICA_GAP, group.hurry.notified()).await;
             }
-            Some((requests.next().await?, (requests, rest)))
+            Some((requests.next().await?, (requests, group, rest)))
         };
-        stream::unfold((requests, self.rest.clone()), next).boxed()
+        stream::unfold((requests, group.clone(), self.rest.clone()), next).boxed()
     }
 }

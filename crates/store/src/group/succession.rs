@@ -37,6 +37,7 @@ impl Group {
         let Some((raft, ballot)) = self.as_leader().filter(|_| no_writes.is_ok() || bad_disk) else { return };
         let handed = timeout(HAND_OVER_TIMEOUT, async {
             while self.matched(successor) < Some(self.storage.log.lock().last().index) {
+                self.hurry.notify_one();
                 sleep(POLL).await;
             }
             if raft.trigger().transfer_leader(successor).await.is_ok() {

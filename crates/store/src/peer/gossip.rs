@@ -204,6 +204,7 @@ impl Peers {
             halt(format_args!("{error}"));
         }
         *roster = new;
+        self.up.send_modify(|_| {});
         self.news.send_replace(());
     }
 

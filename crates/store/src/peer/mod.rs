@@ -142,17 +142,19 @@ impl Peers {
         2 * replicas.iter().filter(|slot| **slot == self.me || up.contains_key(slot)).count() > replicas.len()
     }
 
-    /// Calls a process that is up, and gives up as soon as it no longer is.
+    /// Calls a process that is up, and gives up as soon as it no longer is, or has been replaced.
     pub async fn call(&self, slot: Slot, request: Request) -> Result<Reply, CallError> {
         let down = || io::Error::other(format!("store process {slot} is down"));
         if !self.is_up(slot) {
             return Err(CallError::NotSent(down()));
         }
-        let mut up = self.up.subscribe();
+        // A replacement can answer greetings before the silence of the process that it replaces was noticed.
+        let called = self.roster.lock().generation(slot);
+        let gone = self.until(|| !self.is_up(slot) || self.roster.lock().generation(slot) != called);
         let (generation, reply) = tokio::select! {
             biased;
             reply = self.exchange(slot, request) => reply?,
-            () = async { _ = up.wait_for(|up| !up.contains_key(&slot)).await } => return Err(CallError::NoReply(down())),
+            () = gone => return Err(CallError::NoReply(down())),
             () = tokio::time::sleep(CALL_TIMEOUT) => return Err(CallError::NoReply(io::ErrorKind::TimedOut.into())),
         };
         if self.is_current(slot, generation) { Ok(reply) } else { Err(CallError::NoReply(down())) }

@@ -1,8 +1,11 @@
 //! Records what clients see while processes are killed, paused, cut off and emptied, and checks the record.
 //!
-//! `WINDLASS_STORE_FAULTS=N` sets the number of faults, and `WINDLASS_STORE_SEED` their order.
+//! `WINDLASS_STORE_FAULTS=N` sets the number of faults, and `WINDLASS_STORE_SEED` their order. With
+//! `WINDLASS_STORE_OLD_BINARY` set to a released `windlass`, each process restarts into that or this one at random.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -114,6 +117,7 @@ async fn act(store: &S3, key: &str, known: &mut Option<(u64, Version)>, rng: &mu
 
 async fn client(
     store: S3,
+    directories: [&str; 4],
     seed: u64,
     start: Instant,
     done: Arc<AtomicBool>,
@@ -125,7 +129,7 @@ async fn client(
         // Keys are retired, because each unknown outcome doubles the checker's work on its key. Two
         // generations overlap and last longer than a fault, so that every fault has keys that span it.
         let generation = start.elapsed().as_secs() / 4 + rng.random_range(0..2);
-        let key = format!("{}/{generation}-{}", DIRECTORIES[rng.random_range(0..4)], rng.random_range(0..4));
+        let key = format!("{}/{generation}-{}", directories[rng.random_range(0..4)], rng.random_range(0..4));
         let called = now();
         let step = act(&store, &key, known.entry(key.clone()).or_default(), &mut rng).await;
         let returned = if matches!(step, Some(Step::Write { won: None, .. })) { i64::MAX } else { now() };
@@ -169,6 +173,21 @@ async fn inject(cluster: &mut Cluster, cut: &watch::Sender<Option<usize>>, fault
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_key_is_linearizable_under_kills_pauses_and_partitions() {
+    // Most clients are tied to one process, so that a leader which wakes deposed has reads waiting for it.
+    check_history(DIRECTORIES, [0..1, 1..2, 2..3, 0..1, 1..2, 2..3, 0..3, 0..3], 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lookups_are_linearizable_while_the_catalogs_leader_fails() {
+    // A client needs two processes for lookups. The last two go on writing when the leader is cut off.
+    let lookups =
+        check_history(["catalog/log"; 4], [0..2, 0..2, 0..3, 0..3, 0..3, 0..1, 1..3, 1..3], 1).await;
+    assert!(lookups > 200.0, "only {lookups} gets were lookups");
+}
+
+/// Has a client for each range of processes, and faults among the first `victims`. Returns a lower bound on the
+/// number of lookups.
+async fn check_history(directories: [&'static str; 4], clients: [Range<usize>; 8], victims: usize) -> f64 {
     let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let (faults, seed): (u64, u64) =
         (setting("WINDLASS_STORE_FAULTS", 12), setting("WINDLASS_STORE_SEED", 1));
@@ -176,16 +195,24 @@ async fn every_key_is_linearizable_under_kills_pauses_and_partitions() {
     let cut = relay::interpose(&mut cluster).await;
     cluster.start_all().await;
     let (start, done) = (Instant::now(), Arc::new(AtomicBool::new(false)));
-    // Most clients are tied to one process, so that a leader which wakes deposed has reads waiting for it.
-    let clients = [0..1, 1..2, 2..3, 0..1, 1..2, 2..3, 0..3, 0..3].into_iter().zip(100 * seed..);
-    let clients: Vec<_> = clients
+    let clients: Vec<_> = (clients.into_iter().zip(100 * seed..))
         .map(|(to, seed)| {
-            tokio::spawn(client(S3::new(&cluster.args(to)).unwrap(), seed, start, done.clone()))
+            tokio::spawn(client(S3::new(&cluster.args(to)).unwrap(), directories, seed, start, done.clone()))
         })
         .collect();
     let mut rng = SmallRng::seed_from_u64(seed);
+    let (old, mut lookups) = (std::env::var_os("WINDLASS_STORE_OLD_BINARY").map(PathBuf::from), 0.0);
     for fault in 0..faults {
-        inject(&mut cluster, &cut, fault, rng.random_range(0..3)).await;
+        if old.is_some() {
+            cluster
+                .processes
+                .iter_mut()
+                .for_each(|it| it.binary = old.clone().filter(|_| rng.random_bool(0.4)));
+        }
+        inject(&mut cluster, &cut, fault, rng.random_range(0..victims)).await;
+        for at in 0..3 {
+            lookups = cluster.metric(at, "lookups").await.max(lookups);
+        }
     }
     done.store(true, Ordering::Relaxed);
 
@@ -209,6 +236,7 @@ async fn every_key_is_linearizable_under_kills_pauses_and_partitions() {
     let unknown = steps().filter(|step| matches!(step, Step::Write { won: None, .. })).count();
     eprintln!("{} operations on {} keys, {unknown} of them unknown", steps().count(), by_key.len());
     assert!(steps().count() - unknown > 200, "too little got through for the check to mean much");
+    lookups
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Processes that stop, restart, are replaced and are added.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use windlass_blob::s3::S3;
@@ -162,4 +163,21 @@ async fn a_store_whose_level_was_raised_keeps_this_binary_out() {
     assert!(!cluster.exited(0).await.success());
     let reason = format!("the store is at level {raised}, and this binary has only level {}", raised - 1);
     assert!(cluster.log(0).contains(&reason), "{}", cluster.log(0));
+}
+
+#[tokio::test]
+async fn a_replacement_that_comes_at_once_does_not_wait_for_calls_to_the_dead_to_time_out() {
+    let mut cluster = Cluster::running(3).await;
+    let bucket = cluster.bucket();
+    put_samples(&bucket, 0..8).await;
+    cluster.signal(0, Signal::SIGSTOP);
+    // Leaves the leader of one of these groups with a call to process 0 in flight.
+    let meanwhile = tokio::spawn(async move { put_samples(&bucket, 8..12).await });
+    tokio::time::sleep(Duration::from_millis(150)).await;
+    let new = cluster.add(0);
+    cluster.peers = cluster.peers.replace(&cluster.address(0), &cluster.address(new));
+    cluster.start(new);
+    let before_the_time_out = Duration::from_secs(55);
+    tokio::time::timeout(before_the_time_out, cluster.ready(new)).await.unwrap();
+    meanwhile.await.unwrap();
 }
