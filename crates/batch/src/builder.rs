@@ -56,6 +56,16 @@ impl Fields {
         std::mem::replace(place, cell) == ABSENT
     }
 
+    /// Sets a field, unless that needs more than its cell or the column is already set. It makes no call.
+    #[inline(always)]
+    pub fn try_set_short(&mut self, column: ColumnId, value: Value<'_>) -> Option<()> {
+        let (index, cell) = (column.0 as usize, Cell::short(value)?);
+        *self.near.get_mut(index).filter(|place| **place == ABSENT)? = cell.0.to_le_bytes();
+        (self.low, self.high, self.present) =
+            (self.low.min(index), self.high.max(index + 1), self.present + 1);
+        Some(())
+    }
+
     /// The number of fields set.
     pub fn len(&self) -> usize {
         self.present

@@ -134,24 +134,36 @@ impl Cell {
         self.0
     }
 
-    /// Encodes `value`, appending to `tail` if it does not fit.
+    /// Encodes `value` if it needs no tail.
     #[inline(always)]
-    pub(crate) fn encode(value: Value<'_>, tail: &mut Vec<u8>) -> Self {
+    pub(crate) fn short(value: Value<'_>) -> Option<Self> {
         const SIGNED: std::ops::Range<i64> = -(1 << (PAYLOAD_BITS - 1))..1 << (PAYLOAD_BITS - 1);
-        match value {
+        Some(match value {
             Value::Decimal { mantissa, scale } if SIGNED.contains(&mantissa.into()) => {
                 assert!(scale <= MAX_SCALE, "a decimal has {scale} places");
                 Self::new(DECIMAL + u32::from(scale), mantissa as u32)
             }
+            Value::Integer(integer) if SIGNED.contains(&integer) => Self::new(INTEGER, integer as u32),
+            Value::Unsigned(unsigned) if unsigned < 1 << PAYLOAD_BITS => Self::new(UNSIGNED, unsigned as u32),
+            Value::Boolean(boolean) => Self::new(BOOLEAN, boolean.into()),
+            _ => return None,
+        })
+    }
+
+    /// Encodes `value`, appending to `tail` if it does not fit.
+    #[inline(always)]
+    pub(crate) fn encode(value: Value<'_>, tail: &mut Vec<u8>) -> Self {
+        if let Some(cell) = Self::short(value) {
+            return cell;
+        }
+        match value {
             Value::Decimal { mantissa, scale } => {
                 Self::spill(TAIL_FLOAT, &Value::decimal_to_f64(mantissa, scale).to_le_bytes(), tail)
             }
             Value::Float(float) => Self::spill(TAIL_FLOAT, &float.to_le_bytes(), tail),
-            Value::Integer(integer) if SIGNED.contains(&integer) => Self::new(INTEGER, integer as u32),
             Value::Integer(integer) => Self::spill(TAIL_INTEGER, &integer.to_le_bytes(), tail),
-            Value::Unsigned(unsigned) if unsigned < 1 << PAYLOAD_BITS => Self::new(UNSIGNED, unsigned as u32),
             Value::Unsigned(unsigned) => Self::spill(TAIL_UNSIGNED, &unsigned.to_le_bytes(), tail),
-            Value::Boolean(boolean) => Self::new(BOOLEAN, boolean.into()),
+            Value::Boolean(_) => unreachable!("a boolean is short"),
             Value::String(text) => {
                 let cell = Self::spill(TAIL_STRING, &(text.len() as u32).to_le_bytes(), tail);
                 tail.extend_from_slice(text.as_bytes());

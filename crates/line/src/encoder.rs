@@ -114,11 +114,10 @@ impl Encoder {
         // Cutting the body bounds the row. A line that reaches the cut is too long anyway.
         let body = &body[..body.len().min(at + MAX_LINE_BYTES)];
         loop {
-            (slot, at) = self.column(layout, slot, body, at)?;
-            if let Some((value, next)) = number::short(body, at) {
-                set(&mut self.fields, slot, value)?;
-                at = next;
-                continue;
+            let named;
+            (slot, at, named) = short_fields(layout, slot, body, at, &mut self.fields, &mut self.lessons);
+            if !named {
+                (slot, at) = self.column(layout, slot, body, at)?;
             }
             let (value, end) = field_value(body, at, &mut self.text).ok()?;
             set(&mut self.fields, slot, value)?;
@@ -134,39 +133,62 @@ impl Encoder {
     fn column<'a>(
         &mut self,
         layout: &'a Columns,
-        previous: &Slot,
+        previous: &'a Slot,
         body: &[u8],
         at: usize,
     ) -> Option<(&'a Slot, usize)> {
-        layout.guess(previous, body, at).or_else(|| self.look_up(layout, previous, body, at))
+        match window::at(body, at).and_then(|text| layout.recognise(previous, text, &mut self.lessons)) {
+            Some((slot, length)) => Some((slot, at + length)),
+            None => self.any_column(layout, previous, body, at),
+        }
     }
 
+    /// [`Self::column`], for a name that is long, is spelt unusually or is near the end of the body.
     #[inline(never)]
-    fn look_up<'a>(
+    fn any_column<'a>(
         &mut self,
         layout: &'a Columns,
         previous: &Slot,
         body: &[u8],
         at: usize,
     ) -> Option<(&'a Slot, usize)> {
-        // Nearly always the first `=` ends the name. Whatever matches a spelling is a whole name.
-        let length = window::at(body, at).map(|text| window::find(text, b'=').trailing_zeros() as usize + 1);
-        let found = |length| Some((layout.find_spelling(&body[at..], length)?, at + length));
-        let plain = length.filter(|&length| length <= WINDOW).and_then(found);
-        let (number, start) = plain.or_else(|| self.look_up_by_name(layout, body, at))?;
-        if self.lessons > 0 {
-            self.lessons -= 1;
-            layout.learn(previous, number);
+        if let Some((slot, length)) = layout.guess(previous, body.get(at..)?) {
+            return Some((slot, at + length));
         }
-        Some((layout.slot(number), start))
-    }
-
-    #[inline(never)]
-    fn look_up_by_name(&mut self, layout: &Columns, body: &[u8], at: usize) -> Option<(u32, usize)> {
         let (name, end) = Token::ColumnName.read(body, at, &mut self.text).ok()?;
         let number = (byte(body, end) == b'=').then(|| layout.find_name(name, &mut self.spelling))??;
-        Some((number, end + 1))
+        previous.learn(number, &mut self.lessons);
+        Some((layout.slot(number), end + 1))
     }
+}
+
+/// Reads fields for as long as they have short names and short values, which is nearly all the parser's work.
+/// Returns the last column that it recognised, where it stopped, and whether that is at the column's value.
+///
+/// It is kept apart from everything that calls or allocates, so that a wrong guess costs no call either.
+#[inline(never)]
+fn short_fields<'a>(
+    layout: &'a Columns,
+    mut slot: &'a Slot,
+    body: &[u8],
+    mut at: usize,
+    fields: &mut Fields,
+    lessons: &mut u32,
+) -> (&'a Slot, usize, bool) {
+    while let Some(text) = body.get(at..).and_then(<[u8]>::first_chunk::<{ WINDOW + number::SHORT_BYTES }>) {
+        let Some(found) = layout.recognise(slot, text.first_chunk().expect("it is longer"), lessons) else {
+            break;
+        };
+        let length = found.1;
+        slot = found.0;
+        let value = number::short(text[length..].first_chunk().expect("a short name leaves room"));
+        let set = |&(value, _): &(Value<'_>, usize)| {
+            value.kind() == slot.kind && fields.try_set_short(slot.column, value).is_some()
+        };
+        let Some((_, size)) = value.filter(set) else { return (slot, at + length, true) };
+        at += length + size;
+    }
+    (slot, at, false)
 }
 
 /// Fails if the column has another kind, or was already set.

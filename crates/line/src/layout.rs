@@ -1,8 +1,8 @@
 //! A table's columns, arranged for recognising them in text.
 //!
 //! Each column remembers which one followed it last time. Checking that guess is one comparison
-//! of known length, with no search for the name's end and no hash. A wrong guess falls back on a
-//! hash table.
+//! of known length, with no search for the name's end and no hash. After a wrong guess the next
+//! few columns are tried, in case some were left out, and then a hash table.
 //!
 //! With tens of thousands of tables a layout is rarely in cache when its line arrives, so it is
 //! three flat arrays, two of them read front to back. Tables with the same columns can share those,
@@ -17,7 +17,10 @@ use foldhash::fast::FoldHasher;
 use windlass_base::{ColumnId, ColumnKind, TableId};
 
 use crate::text::Token;
-use crate::window::{self, WINDOW};
+use crate::window::{self, WINDOW, Window};
+
+/// How many expected columns a line may pass over before its next name is looked up.
+const MAX_OMITTED: usize = 4;
 
 /// What the [`Encoder`](crate::Encoder) needs to know about one table. Threads may share it.
 #[derive(Clone, Debug)]
@@ -48,12 +51,23 @@ pub(crate) struct Slot {
     next: AtomicU32,
 }
 
+impl Slot {
+    /// Makes `number` the guess after this, if the line has `lessons` left.
+    #[inline(always)]
+    pub(crate) fn learn(&self, number: u32, lessons: &mut u32) {
+        if *lessons > 0 {
+            *lessons -= 1;
+            self.next.store(number, Relaxed);
+        }
+    }
+}
+
 impl Layout {
     /// A layout without columns. `seed` keys its hash table, so that names cannot be chosen to collide.
     pub fn new(table: TableId, seed: u64) -> Self {
-        let start = Slot { column: ColumnId(0), kind: ColumnKind::Tag, offset: 0, length: 1, next: 0.into() };
+        let start = Slot { column: ColumnId(0), kind: ColumnKind::Tag, offset: 0, length: 0, next: 0.into() };
         let columns =
-            Columns { slots: [start].into(), spellings: [b'\n'; 1 + WINDOW].into(), index: [0].into(), seed };
+            Columns { slots: [start].into(), spellings: [b'\n'; WINDOW].into(), index: [0].into(), seed };
         Self { table, columns: Arc::new(columns) }
     }
 
@@ -143,7 +157,7 @@ impl Columns {
         let mut layout = Self { slots, spellings, index, ..*self };
         for number in indexed..layout.slots.len() {
             let spelling = layout.spelling(&layout.slots[number]);
-            let vacant = layout.probe(spelling, spelling.len());
+            let vacant = layout.probe(spelling, |_| false);
             layout.index[vacant] = number as u32;
         }
         layout
@@ -154,52 +168,71 @@ impl Columns {
         &self.slots[number as usize]
     }
 
-    /// If the column that last followed `previous` is named at `at`: its slot, and where its value starts.
+    /// The column whose spelling starts `text`, and the length of that, unless the window is too short for it.
+    /// It makes no call.
     #[inline(always)]
-    pub(crate) fn guess(&self, previous: &Slot, body: &[u8], at: usize) -> Option<(&Slot, usize)> {
-        let number = previous.next.load(Relaxed);
-        let slot = self.slot(number);
-        (self.is_named(slot, body, at) && number != 0).then(|| (slot, at + usize::from(slot.length)))
-    }
-
-    /// Whether a slot's spelling stands at `at`. For all but long names that takes no loop and no call.
-    #[inline(always)]
-    fn is_named(&self, slot: &Slot, text: &[u8], at: usize) -> bool {
-        let length = u32::from(slot.length);
-        match (window::at(text, at), window::at(&self.spellings, slot.offset as usize)) {
-            (Some(text), Some(spelling)) if length <= WINDOW as u32 => {
-                window::equal(text, spelling).trailing_ones() >= length
-            }
-            _ => text.get(at..).is_some_and(|text| text.starts_with(self.spelling(slot))),
+    pub(crate) fn recognise<'a>(
+        &'a self,
+        previous: &Slot,
+        text: &Window,
+        lessons: &mut u32,
+    ) -> Option<(&'a Slot, usize)> {
+        let mut slot = self.after(previous);
+        if let Some(length) = self.spelt_in(slot, text) {
+            return Some((slot, length));
         }
+        // Fields that are only left out teach nothing: the next line may have them again.
+        for _ in 0..if *lessons > 0 { MAX_OMITTED } else { 0 } {
+            slot = self.after(slot);
+            if let Some(length) = self.spelt_in(slot, text) {
+                return Some((slot, length));
+            }
+        }
+        // Nearly always the first `=` ends the name. Whatever matches a spelling is a whole name.
+        let spelling = text.get(..=window::find(text, b'=').trailing_zeros() as usize)?;
+        let number =
+            self.index[self.probe(spelling, |slot| self.spelt_in(slot, text) == Some(spelling.len()))];
+        (number != 0).then(|| {
+            previous.learn(number, lessons);
+            (self.slot(number), spelling.len())
+        })
     }
 
-    /// Makes `number` the guess after `previous`.
-    pub(crate) fn learn(&self, previous: &Slot, number: u32) {
-        previous.next.store(number, Relaxed);
+    /// The column that last followed `previous`, and the length of its spelling, if that starts `text`.
+    pub(crate) fn guess(&self, previous: &Slot, text: &[u8]) -> Option<(&Slot, usize)> {
+        let slot = self.after(previous);
+        (slot.length > 0 && text.starts_with(self.spelling(slot))).then_some((slot, slot.length.into()))
     }
 
-    /// Finds a column by the first `length` bytes of `text`, which end in `=`, if it is spelt the usual way.
     #[inline(always)]
-    pub(crate) fn find_spelling(&self, text: &[u8], length: usize) -> Option<u32> {
-        Some(self.index[self.probe(text, length)]).filter(|&number| number != 0)
+    fn after(&self, previous: &Slot) -> &Slot {
+        self.slot(previous.next.load(Relaxed))
+    }
+
+    /// The length of a slot's spelling, if it starts `text`.
+    #[inline(always)]
+    fn spelt_in(&self, slot: &Slot, text: &Window) -> Option<usize> {
+        let (spelling, length) =
+            (window::at(&self.spellings, slot.offset as usize)?, usize::from(slot.length));
+        let same = window::equal(text, spelling).trailing_ones() as usize;
+        (length.wrapping_sub(1) < same).then_some(length)
     }
 
     /// Finds a column by its unescaped name.
     pub(crate) fn find_name(&self, name: &[u8], scratch: &mut Vec<u8>) -> Option<u32> {
         scratch.clear();
         spell(name, scratch);
-        self.find_spelling(scratch, scratch.len())
+        Some(self.index[self.probe(scratch, |slot| self.spelling(slot) == scratch)])
+            .filter(|&number| number != 0)
     }
 
-    /// The place in the index that holds a spelling, or else the vacant one where it belongs.
+    /// The place in the index whose slot `has` this spelling, or else the vacant one where it belongs.
     #[inline(always)]
-    fn probe(&self, text: &[u8], length: usize) -> usize {
-        let mut place = self.hash(&text[..length]);
+    fn probe(&self, spelling: &[u8], has: impl Fn(&Slot) -> bool) -> usize {
+        let mut place = self.hash(spelling);
         loop {
             place &= self.index.len() - 1;
-            let (number, slot) = (self.index[place], self.slot(self.index[place]));
-            if number == 0 || (usize::from(slot.length) == length && self.is_named(slot, text, 0)) {
+            if self.index[place] == 0 || has(self.slot(self.index[place])) {
                 return place;
             }
             place += 1;

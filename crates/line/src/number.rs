@@ -10,6 +10,8 @@ use crate::text::{EACH_BYTE, byte, word};
 /// The most digits that cannot overflow a `u64`.
 const MAX_EXACT_DIGITS: usize = 19;
 const POWERS_OF_TEN: [u64; 9] = [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000];
+/// What [`short`] may look at.
+pub(crate) const SHORT_BYTES: usize = 11;
 
 /// Why some text is not a value.
 #[derive(Clone, Copy, Debug)]
@@ -52,12 +54,11 @@ fn digits(body: &[u8], mut at: usize, mut number: u64) -> (u64, usize) {
 }
 
 /// Reads the commonest values from a single word: a decimal or an integer of up to eight characters,
-/// not counting its sign, that a comma follows. Returns the offset after the comma.
+/// not counting its sign, that a comma follows. Returns its length with the comma.
 ///
 /// [`unquoted`] reads the same values, and all others, in about twice as many instructions.
 #[inline(always)]
-pub(crate) fn short(body: &[u8], at: usize) -> Option<(Value<'static>, usize)> {
-    let text: &[u8; 11] = body.get(at..)?.first_chunk()?;
+pub(crate) fn short(text: &[u8; SHORT_BYTES]) -> Option<(Value<'static>, usize)> {
     let negative = text[0] == b'-';
     let sign = usize::from(negative);
     let text: &[u8; 10] = text[sign..].first_chunk()?;
@@ -79,7 +80,7 @@ pub(crate) fn short(body: &[u8], at: usize) -> Option<(Value<'static>, usize)> {
         b'i' => (Value::Integer(signed(fold(values, whole)).into()), whole + 1),
         _ => return None,
     };
-    (text[end as usize] == b',').then_some((value, at + sign + end as usize + 1))
+    (text[end as usize] == b',').then_some((value, sign + end as usize + 1))
 }
 
 /// Digits with an optional minus sign.
