@@ -26,6 +26,7 @@ use self::identity::Identity;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const PEER_PORT_OFFSET: u16 = 400;
+const KEEP_FREED_PAGES: Duration = Duration::from_secs(10);
 const MIN_SECRET_BYTES: usize = 16;
 
 /// How `--memory` is shared out. The rest is for code, stacks, connections and the allocator's slack.
@@ -38,6 +39,7 @@ struct Memory {
 impl Memory {
     /// Below this, the 10 MiB body that clients rely on would not fit.
     const MIN: ByteSize = ByteSize::mib(320);
+    const ROOMY: ByteSize = ByteSize::gib(2);
 
     fn share(total: ByteSize) -> Result<Self> {
         ensure!(total >= Self::MIN, "--memory must be at least {}", Self::MIN);
@@ -47,6 +49,11 @@ impl Memory {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    // A flush frees what the next memtable needs over the following seconds. Near its limit a node gives all
+    // back at once, and a small one is never far from that.
+    if args.memory >= Memory::ROOMY {
+        windlass_quota::keep_freed_for(KEEP_FREED_PAGES);
+    }
     let threads = args.tuning.threads.map_or(default_threads(args.memory), NonZeroUsize::get);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     // On a worker, the accept loop hands a connection over without waking another thread.

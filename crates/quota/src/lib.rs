@@ -19,7 +19,7 @@ use std::pin::pin;
 use std::task::Poll;
 
 pub use account::{Exceeded, Pool, Quota};
-pub use allocator::{Allocator, release_freed};
+pub use allocator::{Allocator, keep_freed_for, release_freed};
 use futures::{Stream, StreamExt, future, stream};
 
 impl Quota {
