@@ -71,12 +71,12 @@ pub(crate) fn all(server: Arc<Server>) -> Router {
 
 async fn admit(State((server, need)): State<(Arc<Server>, Need)>, request: Request, next: Next) -> Response {
     let (arrived, (mut head, body)) = (Instant::now(), request.into_parts());
-    let caller = match need {
-        Need::AnyToken(confirm) => Caller::identify(&server, &head, confirm).await,
-        Need::Operator => {
-            let caller = Caller::identify(&server, &head, Confirm::Now).await;
-            caller.and_then(|caller| caller.check_operator().map(|()| caller))
-        }
+    let confirm = if let Need::AnyToken(confirm) = need { confirm } else { Confirm::Now };
+    let caller = match tokio::time::timeout(CATALOG_PATIENCE, Caller::identify(&server, &head, confirm)).await
+    {
+        Ok(Ok(caller)) if matches!(need, Need::Operator) => caller.check_operator().map(|()| caller),
+        Ok(identified) => identified,
+        Err(_) => Err(ApiError::unavailable("the catalog cannot be read: the store is not answering")),
     };
     match caller {
         Ok(caller) => {
