@@ -24,6 +24,8 @@ const LONE_WRITES: i64 = 200;
 /// A database that acknowledges once a second would otherwise take minutes.
 const LONE_WRITES_LIMIT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+/// InfluxDB 3 Core allows 2,000, and the lone writer needs one.
+const INFLUXDB3_TABLES: usize = 1999;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args, Clone, Debug)]
@@ -51,6 +53,12 @@ pub struct PeerArgs {
     /// Also start and measure this VictoriaMetrics binary
     #[arg(long)]
     pub victoria_metrics: Option<PathBuf>,
+    /// Also start and measure this InfluxDB 3 Core binary, on no more tables than it allows
+    #[arg(long)]
+    pub influxdb3: Option<PathBuf>,
+    /// Flags for `influxdb3 serve`, separated by spaces
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    pub influxdb3_flags: String,
     /// Also measure a running database: name=N,url=U,dialect=sql|promql[,token=T][,pid=P][,dir=D]
     #[arg(long)]
     pub peer: Vec<Peer>,
@@ -80,8 +88,8 @@ pub async fn run(cluster: &ClusterArgs, args: &PeerArgs) -> Result<Vec<Figures>>
     let origin = (unix_now().as_secs() as i64 - args.samples as i64 * PEER_INTERVAL_SECONDS) / 60 * 60 - 120;
     let mut all = Vec::new();
     for &tables in &args.tables {
-        let data = Arc::new(PeerData::new(seed, args.devices, tables, origin));
-        let mut add = async |target: Target| {
+        let mut add = async |target: Target, tables| {
+            let data = Arc::new(PeerData::new(seed, args.devices, tables, origin));
             let name = target.name.clone();
             let figures =
                 measure(Arc::new(target), &data, tables, args).await.with_context(|| name.clone())?;
@@ -91,13 +99,17 @@ pub async fn run(cluster: &ClusterArgs, args: &PeerArgs) -> Result<Vec<Figures>>
         };
         let database = format!("peers_{seed}_{tables}");
         if !args.without_windlass {
-            add(Target::windlass(cluster, &database).await?).await?;
+            add(Target::windlass(cluster, &database).await?, tables).await?;
         }
         if let Some(binary) = &args.victoria_metrics {
-            add(Target::victoria_metrics(binary, &database).await?).await?;
+            add(Target::victoria_metrics(binary, &database).await?, tables).await?;
+        }
+        if let Some(binary) = &args.influxdb3 {
+            let target = Target::influxdb3(binary, &args.influxdb3_flags, &database).await?;
+            add(target, tables.min(INFLUXDB3_TABLES)).await?;
         }
         for peer in &args.peer {
-            add(Target::running(peer, &database)).await?;
+            add(Target::running(peer, &database), tables).await?;
         }
     }
     Ok(all)

@@ -4,6 +4,7 @@
 //! to hold the right number of series.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use reqwest::RequestBuilder;
@@ -18,6 +19,8 @@ use crate::mix::Latency;
 /// The queries run on the data set of this many tables.
 pub(super) const TABLES: usize = 10;
 const REPEATS: usize = 21;
+/// A database that takes seconds for each is asked fewer times.
+const TIME_PER_KIND: Duration = Duration::from_secs(8);
 const KINDS: [(&str, Kind); 4] = [
     ("latest reading of a device", Kind::Latest),
     ("one field of one device", Kind::OneField),
@@ -63,9 +66,9 @@ async fn ask_and_check(
 ) -> Result<Vec<(&'static str, f64)>> {
     let (mut medians, mut answers, mut rng) = (Vec::new(), Vec::new(), Rng::new(data.origin as u64, round));
     for (name, kind) in KINDS {
-        let mut latency = Latency::default();
-        for _ in 0..REPEATS {
-            let (device, field) = (rng.below(data.tables.len()), rng.below(PEER_FIELDS));
+        let (mut latency, began) = (Latency::default(), Instant::now());
+        let picks = [(); REPEATS].map(|()| (rng.below(data.tables.len()), rng.below(PEER_FIELDS)));
+        for (device, field) in picks.into_iter().take_while(|_| began.elapsed() < TIME_PER_KIND) {
             let query = Query { data, samples, kind, device, field };
             let (request, start) = (query.request(target), Instant::now());
             answers.push((query, send(request.timeout(QUERY_TIMEOUT), 200).await.context(name)?));

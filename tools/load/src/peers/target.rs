@@ -87,18 +87,41 @@ impl Target {
     }
 
     pub async fn victoria_metrics(binary: &Path, database: &str) -> Result<Self> {
-        let dir = TempDir::with_prefix("victoria-metrics-")?;
+        let flags = |dir: &str, address: &str| {
+            vec![format!("-storageDataPath={dir}"), format!("-httpListenAddr={address}")]
+        };
+        Self::start("victoria-metrics", Dialect::PromQl, binary, flags, database).await
+    }
+
+    pub async fn influxdb3(binary: &Path, extra_flags: &str, database: &str) -> Result<Self> {
+        let flags = |dir: &str, address: &str| {
+            let fixed = "serve --node-id n --object-store file --without-auth --disable-telemetry-upload";
+            let words = fixed.split(' ').chain(["--data-dir", dir, "--http-bind", address]);
+            words.chain(extra_flags.split_whitespace()).map(String::from).collect()
+        };
+        Self::start("influxdb3", Dialect::Sql, binary, flags, database).await
+    }
+
+    /// Starts another database on an empty folder and a free port, which `flags` is given.
+    async fn start(
+        name: &str,
+        dialect: Dialect,
+        binary: &Path,
+        flags: impl FnOnce(&str, &str) -> Vec<String>,
+        database: &str,
+    ) -> Result<Self> {
+        let dir = TempDir::with_prefix(name)?;
         let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
         let child = tokio::process::Command::new(binary)
-            .arg(format!("-storageDataPath={}", dir.path().display()))
-            .arg(format!("-httpListenAddr={address}"))
+            .args(flags(&dir.path().to_string_lossy(), &address.to_string()))
+            .stdout(Stdio::null())
             .stderr(Stdio::null())
             .kill_on_drop(true)
             .spawn()
             .with_context(|| format!("cannot run {}", binary.display()))?;
-        let (nodes, start) = (Nodes::new(vec![format!("http://{address}")], ""), Instant::now());
+        let (nodes, start) = (Nodes::new(vec![format!("http://{address}")], "none"), Instant::now());
         while send(nodes.get(0, "/health"), 200).await.is_err() {
-            ensure!(start.elapsed() < Duration::from_secs(30), "VictoriaMetrics did not start");
+            ensure!(start.elapsed() < Duration::from_secs(30), "{name} did not start");
             sleep(Duration::from_millis(50)).await;
         }
         let processes = Processes::Other {
@@ -106,8 +129,7 @@ impl Target {
             dir: Some(dir.path().into()),
             _owned: Some(Box::new((child, dir))),
         };
-        let (name, database) = ("victoria-metrics".into(), database.into());
-        Ok(Self { name, nodes, dialect: Dialect::PromQl, database, processes })
+        Ok(Self { name: name.into(), nodes, dialect, database: database.into(), processes })
     }
 
     pub fn running(peer: &Peer, database: &str) -> Self {
