@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
+use windlass_base::Level;
 use windlass_batch::{Cause, Verdict};
 use windlass_catalog::Catalog;
 use windlass_segment::WriteOrder;
@@ -19,6 +20,7 @@ use super::pace::Pace;
 use crate::error::insist;
 use crate::layout::{Slot, wal_key};
 use crate::owner::Owner;
+use crate::tenure::Tenure;
 use crate::write::is_stale;
 
 /// How many objects may be between their put and their verdicts. During an outage these are the only
@@ -29,6 +31,8 @@ const MAX_IN_FLIGHT: usize = 8;
 const STALLED: Duration = Duration::from_millis(750);
 /// A batch that has waited this long behind a stalled WAL is refused.
 const MAX_QUEUED: Duration = Duration::from_secs(1);
+/// Release 0.2.0 and those before it keep rows in memory as they are in the WAL.
+const LAST_LEVEL_WITHOUT_PACKING: Level = Level(31);
 
 /// An object that has landed, and a catalog tail read since.
 struct Checked {
@@ -134,6 +138,9 @@ fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {
         let stale = is_stale(&catalog, &batch);
         verdicts.push((judge, if stale { Verdict::Unknown(Cause::Stale) } else { Verdict::Saved }));
         tenure.apply(owner, WriteOrder { epoch: batch.epoch, slot: slot.0, position }, &batch);
+        if catalog.level() <= LAST_LEVEL_WITHOUT_PACKING {
+            charge_as_unpacked(owner, &tenure);
+        }
         drop(memory);
     }
     holds.settle(slot);
@@ -142,4 +149,12 @@ fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {
     owner.urge(&overdue);
     verdicts.into_iter().for_each(|(judge, verdict)| owner.pronounce(judge, verdict));
     owner.relieve_memory();
+}
+
+/// While an older release may take over after a crash, no more is left unflushed than it could replay.
+fn charge_as_unpacked(owner: &Owner, tenure: &Tenure) {
+    if let Some(live) = &mut tenure.contents.lock().live {
+        let saved = live.memtable.row_bytes().saturating_sub(live.memory.bytes());
+        live.memory.absorb(owner.unflushed.reserve_anyway(saved));
+    }
 }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use windlass_base::Level;
 use windlass_blob::{Backend, Condition};
-use windlass_catalog::Change;
+use windlass_catalog::{Change, SUPPORTED_LEVEL};
 use windlass_shard::Config;
 
 use crate::harness::{Cluster, fleet, pass};
@@ -204,4 +205,17 @@ async fn a_quiet_shard_does_not_keep_a_bulk_loads_wal_alive() {
     let (kept, written) = (cluster.keys("wal/").await.len(), a.link.count("put wal/"));
     assert!(kept < written / 4, "{kept} of {written}");
     assert_eq!(cluster.read(quiet).await.len(), 300);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_count_at_their_full_size_while_an_older_release_could_take_over() {
+    for (level, packed) in [(Level(31), false), (SUPPORTED_LEVEL, true)] {
+        let cluster = Cluster::founded_at(level, Config::default()).await;
+        let a = cluster.node("a").await;
+        let table = cluster.table("db", &a).await;
+        let points: Vec<_> = (0..1000).map(|time| (1, time, time)).collect();
+        let row_bytes = cluster.batch(table, &cluster.shard(table), &points).rows.as_bytes().len() as u64;
+        cluster.write(table, &points).await;
+        assert_eq!(a.shards.loads()[0].unflushed_bytes < row_bytes, packed);
+    }
 }

@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, SeededHost, TableId, Task};
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, Level, SeededHost, TableId, Task};
 use windlass_batch::{Batch, BatchId, RowsBuilder, SeriesKey, Value, Verdict, WriteReply, WriteRequest};
 use windlass_blob::{Backend, Bucket, MemoryBackend};
-use windlass_catalog::{Change, Position, Shard};
+use windlass_catalog::{Change, Position, SUPPORTED_LEVEL, Shard};
 use windlass_gather::{Error, Frames, Query, Reader};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{MemoryHub, Network, Service};
@@ -65,11 +65,15 @@ impl Node {
         store: &Arc<MemoryBackend>,
         hub: &MemoryHub,
         config: &Config,
+        level: Level,
         name: &str,
     ) -> Self {
         let (env, link, network) = (env.child(), Arc::new(Link::new(store.clone())), hub.network(name));
         let bucket = Bucket::new(&env, link.clone());
-        let log = Log::open(&env, bucket.clone(), network.clone(), LogConfig::default()).await.unwrap();
+        let log =
+            Log::open(&env, bucket.clone(), network.clone(), LogConfig { level, ..LogConfig::default() })
+                .await
+                .unwrap();
         log.join(name, name, "test").await.unwrap();
         let shards = Shards::start(&env, bucket, network.clone(), log.clone(), config.clone());
         Self { env, name: name.into(), link, network, log, shards }
@@ -90,21 +94,26 @@ impl Cluster {
     }
 
     pub async fn with_config(config: Config) -> Self {
+        Self::founded_at(SUPPORTED_LEVEL, config).await
+    }
+
+    pub async fn founded_at(level: Level, config: Config) -> Self {
         let (env, hub, store_clock) = (Env::seeded(1), MemoryHub::default(), Arc::new(SeededHost::new(0)));
         let store = Arc::new(MemoryBackend::new(Env::new(store_clock.clone())));
-        let client = Node::start(&env, &store, &hub, &config, "client").await;
+        let client = Node::start(&env, &store, &hub, &config, level, "client").await;
         Self { env, config, store, store_clock, hub, client, next_batch: AtomicU64::new(1) }
     }
 
     pub async fn node(&self, name: &str) -> Node {
-        Node::start(&self.env, &self.store, &self.hub, &self.config, name).await
+        Node::start(&self.env, &self.store, &self.hub, &self.config, SUPPORTED_LEVEL, name).await
     }
 
     /// A node whose wall clock is wrong by this many nanoseconds from its start.
     pub async fn node_with_clock_error(&self, name: &str, nanos: i64) -> Node {
         let host = SeededHost::new(self.env.random());
         host.set_clock_error(self.env.wall_nanos() - windlass_base::Host::wall_nanos(&host) + nanos);
-        Node::start(&Env::new(Arc::new(host)), &self.store, &self.hub, &self.config, name).await
+        Node::start(&Env::new(Arc::new(host)), &self.store, &self.hub, &self.config, SUPPORTED_LEVEL, name)
+            .await
     }
 
     pub async fn commit(&self, change: Change) {
