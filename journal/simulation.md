@@ -80,6 +80,25 @@ listing of a WAL moved ahead of the claim, so a script that held the listing no 
 carry the query's sequence, which tells an owner all that the epoch does; that row now removes both. A third removal,
 not sealing a split's parent, was caught by nothing at first, and has had a script since.
 
+## Retention, and deletes that retire
+
+Retention had been left out because it depends on clocks, which is why [its bugs](retention-clock.md) were not found here.
+The checker now keeps the true time of every event, and from the changes of period that may be in force works out which rows
+may have expired and which must have. Expiry excuses a missing row, never an older value in its place. A rename used to count
+as a drop, so a rename that lost its values would have passed; they must now show under the new name.
+
+These rules were taken out in the same way, with 400 seeds each, at commit 8cd1747. The scripts include those of `crates/shard`.
+
+| Rule removed | Scripts that fail | Seeds of 400 that fail |
+|---|---|---|
+| Expiry needs the store's clock too | 5 | 16 (P1: 12, an expired line is visible: 4) |
+| Expiry never goes back before the recorded time | 5 | 9 (an expired line is visible) |
+| A jump of both clocks must stand | 2 | 0 |
+| The tail is read before rows are destroyed | 2 | 0 |
+| A deletion is retired only after a purge | 3 | 8 (a dropped line is visible) |
+| A purge waits for earlier batches | 2 | 0 |
+| A snapshot is not scanned past a retirement | 1 | 0 |
+
 ## The long run
 
 At commit f628f8e, seeds 0 to 99,999 all passed: 12.8 million writes and 6.0 million answered queries in 615 simulated

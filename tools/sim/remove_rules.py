@@ -62,8 +62,8 @@ RULES: dict[str, list[Edit]] = {
         ),
         (
             "ingest/src/progress.rs",
-            "Self { deadline:",
-            "Self { ids: Mutex::default(), deadline:",
+            "Self { deadline,",
+            "Self { ids: Mutex::default(), deadline,",
         ),
         (
             "ingest/src/deliver.rs",
@@ -88,8 +88,8 @@ RULES: dict[str, list[Edit]] = {
         ),
         (
             "ingest/src/progress.rs",
-            "Self { deadline:",
-            "Self { saved: Arc::default(), deadline:",
+            "Self { deadline,",
+            "Self { saved: Arc::default(), deadline,",
         ),
         (
             "ingest/src/progress.rs",
@@ -219,7 +219,11 @@ RULES: dict[str, list[Edit]] = {
         )
     ],
     "A jump of both clocks must stand": [
-        ("shard/src/clock/witnesses.rs", "if since.elapsed() <", "if false && since.elapsed() <")
+        (
+            "shard/src/clock/witnesses.rs",
+            "if since.elapsed() <",
+            "if false && since.elapsed() <",
+        )
     ],
     "The tail is read before rows are destroyed": [
         ("shard/src/clock/mod.rs", "self.log.fresh().await?;", "")
@@ -231,7 +235,11 @@ RULES: dict[str, list[Edit]] = {
         ("shard/src/retire.rs", "while admitted", "while false && admitted")
     ],
     "A snapshot is not scanned past a retirement": [
-        ("shard/src/scan/run.rs", "<= self.purged_at", "<= self.purged_at.max(Sequence(u64::MAX))"),
+        (
+            "shard/src/scan/run.rs",
+            "<= self.purged_at",
+            "<= self.purged_at.max(Sequence(u64::MAX))",
+        ),
         ("shard/src/scan/run.rs", "> help.sequence", "> Sequence(u64::MAX)"),
     ],
     "A join must support the level": [
