@@ -71,6 +71,36 @@ async fn overload_is_shed_with_503_inside_the_memory_limit() {
 }
 
 #[tokio::test]
+async fn heavy_and_unread_queries_stay_inside_the_memory_limit() {
+    let cluster = Fixture::start(1, &["--memory", "320MiB"]).await;
+    for device in 0..20 {
+        let body = Bytes::from(lines(device, 4 * MIB).0);
+        while cluster.write(0, "db", body.clone()).await.status != 204 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+    let ask = |sql: &str| {
+        let query = serde_json::json!({"db": "db", "q": sql}).to_string();
+        cluster.request(0, Method::POST, "/api/v3/query_sql").body(query).send()
+    };
+    let multiplied = (0..16)
+        .fold("SELECT note AS s FROM t".to_owned(), |sql, _| format!("SELECT s || s || s AS s FROM ({sql})"));
+    for (clients, sql) in [
+        (4, &*multiplied),
+        (8, "SELECT time, median(a), max(note) FROM t GROUP BY time, id"),
+        (4, "SELECT count(*) FROM t WHERE id ~ ('\\w{100}' || note)"),
+        (64, "SELECT * FROM t"),
+    ] {
+        // No body is read. A result that outgrows its memory may be broken off before its headers have left.
+        let answers = join_all((0..clients).map(|_| ask(sql))).await;
+        assert!(answers.iter().flatten().all(|answer| [200, 400, 503].contains(&answer.status().as_u16())));
+        let peak = cluster.usage("node1").peak_memory as usize / MIB;
+        assert!(peak <= 320, "the node used {peak} MiB for {sql:.80}");
+    }
+    cluster.write(0, "db", "t a=1 1").await.expect(204);
+}
+
+#[tokio::test]
 async fn a_crowd_of_clients_is_served_without_keeping_all_their_connections() {
     let cluster = Fixture::start(1, &["--memory", "320MiB"]).await;
     let mut idle = Vec::new();
