@@ -22,16 +22,20 @@ pub enum Exceeded {
 
 /// Memory that quotas share. Clones share it too.
 #[derive(Clone)]
-pub struct Pool {
+pub struct Pool(Arc<Shared>);
+
+struct Shared {
     limit: i64,
-    used: Arc<AtomicI64>,
+    used: AtomicI64,
+    /// By steps that are running, for what they are about to allocate.
+    claimed: AtomicI64,
 }
 
 /// One piece of work's claim on a [`Pool`]. Clones share it.
 pub struct Quota(NonNull<Account>);
 
 pub struct Account {
-    pool: Pool,
+    pool: Arc<Shared>,
     limit: i64,
     /// Bytes, plus [`HANDLE`] for each handle. The bytes can be negative for a moment, while a thread that holds a
     /// handle has yet to report a block that another has freed.
@@ -42,15 +46,15 @@ pub struct Account {
 impl Pool {
     pub fn new(limit: usize) -> Self {
         crate::allocator::prepare();
-        Self { limit: limit as i64, used: Arc::default() }
+        Self(Arc::new(Shared { limit: limit as i64, used: 0.into(), claimed: 0.into() }))
     }
 
     pub fn used(&self) -> usize {
-        self.used.load(Relaxed).max(0) as usize
+        self.0.used.load(Relaxed).max(0) as usize
     }
 
     pub fn quota(&self, limit: usize) -> Quota {
-        let (pool, held) = (self.clone(), AtomicI64::new(HANDLE));
+        let (pool, held) = (self.0.clone(), AtomicI64::new(HANDLE));
         let account = Account { pool, limit: limit as i64, held, exceeded: OnceLock::new() };
         Quota(NonNull::from(Box::leak(Box::new(account))))
     }
@@ -66,18 +70,20 @@ impl Account {
         self.exceeded.get().copied().map_or(Ok(()), Err)
     }
 
-    /// Whether `more` bytes would fit. If not, the account is exceeded for good.
-    pub(crate) fn judge(&self, more: i64) -> bool {
-        let own = (self.used() as i64).saturating_add(more);
-        let exceeded = if own > self.limit {
-            Exceeded::Quota(self.limit as usize)
-        } else if own > ALWAYS_ALLOWED_BYTES && self.pool.used.load(Relaxed) + more > self.pool.limit {
-            Exceeded::Pool
-        } else {
-            return true;
-        };
-        _ = self.exceeded.set(exceeded);
-        false
+    /// Whether it has room for `more` bytes, and the pool for all that is `claimed`. If not, it is exceeded for good.
+    pub(crate) fn judge(&self, more: i64, claimed: i64) -> Result<(), Exceeded> {
+        let own = self.used() as i64 + more;
+        if own > self.limit {
+            _ = self.exceeded.set(Exceeded::Quota(self.limit as usize));
+        } else if own > ALWAYS_ALLOWED_BYTES && self.pool.used.load(Relaxed) + claimed > self.pool.limit {
+            _ = self.exceeded.set(Exceeded::Pool);
+        }
+        self.verdict()
+    }
+
+    /// Changes the pool's claims, and returns their total.
+    pub(crate) fn set_aside(&self, bytes: i64) -> i64 {
+        self.pool.claimed.fetch_add(bytes, Relaxed) + bytes
     }
 
     /// Adds `bytes`, which may be negative.

@@ -41,15 +41,6 @@ pub fn prepare() {
         let heap = unsafe { mi::mi_heap_new() };
         assert!(!heap.is_null(), "there is no memory for a heap");
         CHARGED_HEAP.store(heap, Relaxed);
-        #[cfg(can_refuse)]
-        std::alloc::set_alloc_error_hook(thread::allocation_failed);
-        // Some code panics when it is refused memory, which is no bug to report.
-        let report = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            if !thread::is_exceeded() {
-                report(panic);
-            }
-        }));
     });
 }
 
@@ -57,7 +48,7 @@ fn with_trailer(size: usize) -> usize {
     size + size_of::<Trailer>()
 }
 
-/// Makes a block for the thread's `account`, or gives null.
+/// Makes a block for the thread's `account`.
 fn allocate_charged(account: Trailer, layout: Layout, zeroed: bool) -> *mut u8 {
     let (heap, size) = (CHARGED_HEAP.load(Relaxed), with_trailer(layout.size()));
     let allocate = if zeroed { mi::mi_heap_zalloc_aligned } else { mi::mi_heap_malloc_aligned };
@@ -88,10 +79,7 @@ unsafe impl GlobalAlloc for Allocator {
         match thread::payer() {
             // SAFETY: the contract is the same.
             None => unsafe { MiMalloc.alloc(layout) },
-            Some(account) if thread::may_allocate(layout.size(), 0) => {
-                allocate_charged(account, layout, false)
-            }
-            Some(_) => ptr::null_mut(),
+            Some(account) => allocate_charged(account, layout, false),
         }
     }
 
@@ -100,10 +88,7 @@ unsafe impl GlobalAlloc for Allocator {
         match thread::payer() {
             // SAFETY: the contract is the same.
             None => unsafe { MiMalloc.alloc_zeroed(layout) },
-            Some(account) if thread::may_allocate(layout.size(), 0) => {
-                allocate_charged(account, layout, true)
-            }
-            Some(_) => ptr::null_mut(),
+            Some(account) => allocate_charged(account, layout, true),
         }
     }
 
@@ -129,10 +114,7 @@ unsafe impl GlobalAlloc for Allocator {
             let moved = match thread::payer() {
                 None if !is_charged(block) => return MiMalloc.realloc(block, layout, size),
                 None => MiMalloc.alloc(resized),
-                Some(account) if thread::may_allocate(size, layout.size()) => {
-                    allocate_charged(account, resized, false)
-                }
-                Some(_) => ptr::null_mut(),
+                Some(account) => allocate_charged(account, resized, false),
             };
             if !moved.is_null() {
                 ptr::copy_nonoverlapping(block, moved, size.min(layout.size()));

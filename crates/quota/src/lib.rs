@@ -1,26 +1,23 @@
-//! Holds a piece of work to a limit on its memory, whatever code it runs.
+//! Holds a piece of work to a limit on its memory.
 //!
 //! While [`Quota::run`] is on a thread's stack, all that the thread allocates is charged to that quota, until it is
-//! freed, wherever that happens. A large allocation past the limit is refused, and the work unwinds as from a
-//! panic. So only work whose state can be thrown away may run under a quota, and it leaves through [`outside`] to
-//! touch anything shared.
+//! freed, wherever that happens. Stable Rust cannot refuse an allocation without aborting, so the limit is enforced
+//! between steps: when `run` returns, and at each [`claim`], which work makes before a step that may allocate much.
+//! Work leaves through [`outside`] to fill anything shared.
 //!
 //! None of this has any effect unless [`Allocator`] is the global allocator.
-
-#![cfg_attr(can_refuse, feature(alloc_error_hook))]
 
 mod account;
 mod allocator;
 mod thread;
 
-use std::any::Any;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::pin;
 use std::task::Poll;
 
 pub use account::{Exceeded, Pool, Quota};
 pub use allocator::{Allocator, keep_freed_for, release_freed};
 use futures::{Stream, StreamExt, future, stream};
+pub use thread::claim;
 
 impl Quota {
     /// The quota that this thread is running under.
@@ -32,13 +29,10 @@ impl Quota {
     /// Runs `work` on this quota. Once that has been exceeded, nothing more runs on it.
     pub fn run<T>(&self, work: impl FnOnce() -> T) -> Result<T, Exceeded> {
         self.verdict()?;
-        let outcome = thread::enter(Some(self), || catch_unwind(AssertUnwindSafe(work)));
-        if outcome.as_ref().is_err_and(|panic| is_capacity_overflow(&**panic)) {
-            self.judge(i64::MAX);
-        }
-        // Code that was refused memory may have turned that into an error of its own, or carried on without.
-        self.verdict()?;
-        Ok(outcome.unwrap_or_else(|panic| resume_unwind(panic)))
+        let before = self.used();
+        let outcome = thread::enter(Some(self), work);
+        // Work that is only giving memory back is not failed for what others have taken.
+        if self.used() > before { self.judge(0, 0) } else { self.verdict() }.map(|()| outcome)
     }
 
     /// Runs each poll of `work` on this quota.
@@ -58,7 +52,7 @@ impl Quota {
     }
 }
 
-/// Runs `work` on no quota, so that nothing it keeps is charged and nothing it does is cut short.
+/// Runs `work` on no quota, so that nothing it keeps is charged.
 pub async fn outside<F: Future>(work: F) -> F::Output {
     let mut work = pin!(work);
     future::poll_fn(|context| thread::enter(None, || work.as_mut().poll(context))).await
@@ -67,9 +61,4 @@ pub async fn outside<F: Future>(work: F) -> F::Output {
 /// As [`outside`], for a stream.
 pub fn stream_outside<S: Stream + Unpin>(mut items: S) -> impl Stream<Item = S::Item> {
     stream::poll_fn(move |context| thread::enter(None, || items.poll_next_unpin(context)))
-}
-
-/// A `Vec` that is asked for more than any allocator could give panics without asking.
-fn is_capacity_overflow(panic: &(dyn Any + Send)) -> bool {
-    panic.downcast_ref::<&str>() == Some(&"capacity overflow")
 }

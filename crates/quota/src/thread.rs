@@ -3,28 +3,22 @@
 use std::cell::Cell;
 use std::ptr::NonNull;
 
-use crate::Quota;
 use crate::account::Account;
+use crate::{Exceeded, Quota};
 
 /// Charges gather up to this much, so that a small allocation costs no atomic operation.
 const UNREPORTED_BYTES: i64 = 64 << 10;
-/// Only a block this large, or one that is growing, is ever refused. Those are the buffers of collections, which
-/// can panic there anyway; the allocation of a `Box` or a tree's node is where unsafe code may not expect it.
-const REFUSABLE_BYTES: usize = 64 << 10;
-/// Work that exceeds its quota by small blocks is stopped when it next yields. Only after this much more is it
-/// stopped at a small block that grows, which might be inside the initialiser of some static.
-const GRACE_BYTES: i64 = 4 << 20;
 
 #[derive(Clone, Copy)]
 struct State {
     account: Option<NonNull<Account>>,
     unreported: i64,
-    /// Bytes reported since the account was exceeded.
-    overdrawn: i64,
+    /// What the step in progress has set aside.
+    claimed: i64,
 }
 
 thread_local! {
-    static STATE: Cell<State> = const { Cell::new(State { account: None, unreported: 0, overdrawn: 0 }) };
+    static STATE: Cell<State> = const { Cell::new(State { account: None, unreported: 0, claimed: 0 }) };
 }
 
 /// This thread's account. The [`enter`] that set it keeps it alive.
@@ -33,8 +27,8 @@ pub fn account() -> Option<NonNull<Account>> {
     STATE.get().account
 }
 
-/// The account that pays for new blocks. None does during a panic: a refusal then would abort, and what printing a
-/// backtrace allocates is kept for good.
+/// The account that pays for new blocks. None does during a panic, because what printing a backtrace allocates is
+/// kept for good.
 #[inline]
 pub fn payer() -> Option<NonNull<Account>> {
     account().filter(|_| !std::thread::panicking())
@@ -42,28 +36,33 @@ pub fn payer() -> Option<NonNull<Account>> {
 
 /// Runs `work` with `quota` as the thread's.
 pub fn enter<T>(quota: Option<&Quota>, work: impl FnOnce() -> T) -> T {
-    struct Restore(State);
-    impl Drop for Restore {
+    struct Restore<'a>(State, Option<&'a Quota>);
+    impl Drop for Restore<'_> {
         fn drop(&mut self) {
-            report(STATE.replace(self.0));
+            let State { claimed, .. } = report(STATE.replace(self.0));
+            if let Some(quota) = self.1.filter(|_| claimed != 0) {
+                quota.set_aside(-claimed);
+            }
         }
     }
-    let _outer =
-        Restore(STATE.replace(State { account: quota.map(Quota::account), unreported: 0, overdrawn: 0 }));
+    let inner = State { account: quota.map(Quota::account), unreported: 0, claimed: 0 };
+    let _outer = Restore(STATE.replace(inner), quota);
     work()
 }
 
-/// Whether the thread may have a block of `size` bytes, in place of one of `replaced`.
-#[inline]
-pub fn may_allocate(size: usize, replaced: usize) -> bool {
-    let State { account, unreported, overdrawn } = STATE.get();
-    let refusable = size >= REFUSABLE_BYTES || (replaced > 0 && overdrawn > GRACE_BYTES);
-    let Some(account) = account.filter(|_| refusable && size > replaced) else { return true };
+/// Asks the thread's quota, if it has one, for a step that may allocate up to `bytes`. They are set aside until the
+/// thread's next claim, or until it leaves the quota, so that steps on other threads cannot count on the same room.
+pub fn claim(bytes: usize) -> Result<(), Exceeded> {
+    let state = report(STATE.get());
+    let Some(account) = state.account else { return Ok(()) };
     // SAFETY: the thread's account is alive.
     let account = unsafe { account.as_ref() };
-    let fits =
-        account.verdict().is_ok() && account.judge(unreported.saturating_add((size - replaced) as i64));
-    fits || !cfg!(can_refuse)
+    let claimed = bytes.min(isize::MAX as usize / 2) as i64;
+    STATE.set(state);
+    // A claim that can never be met must not fail other work, even for a moment.
+    account.judge(claimed, 0)?;
+    STATE.set(State { claimed, ..state });
+    account.judge(claimed, account.set_aside(claimed - state.claimed))
 }
 
 /// Adds `bytes`, which may be negative, to `account`.
@@ -82,26 +81,9 @@ pub unsafe fn charge(account: NonNull<Account>, bytes: i64) {
 }
 
 fn report(state: State) -> State {
-    let Some(account) = state.account.filter(|_| state.unreported != 0) else { return state };
-    // SAFETY: the thread's account is alive.
-    let fits = unsafe {
-        Account::charge(account, state.unreported);
-        // A large block was judged before it was made. Judging it again would count the one that it replaces.
-        !(1..2 * UNREPORTED_BYTES).contains(&state.unreported) || account.as_ref().judge(0)
-    };
-    State { unreported: 0, overdrawn: state.overdrawn + if fits { 0 } else { state.unreported }, ..state }
-}
-
-pub fn is_exceeded() -> bool {
-    // SAFETY: the thread's account is alive.
-    account().is_some_and(|account| unsafe { account.as_ref() }.verdict().is_err())
-}
-
-/// Called when an allocation has failed. If that was a refusal, unwinds, without the noise of a panic.
-#[cfg(can_refuse)]
-pub fn allocation_failed(layout: std::alloc::Layout) {
-    if is_exceeded() {
-        std::panic::resume_unwind(Box::new(()));
+    if let Some(account) = state.account.filter(|_| state.unreported != 0) {
+        // SAFETY: the thread's account is alive.
+        unsafe { Account::charge(account, state.unreported) };
     }
-    eprintln!("memory allocation of {} bytes failed", layout.size());
+    State { unreported: 0, ..state }
 }

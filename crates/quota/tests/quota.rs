@@ -4,7 +4,7 @@ use std::hint::black_box;
 
 use futures::executor::block_on;
 use futures::{StreamExt, stream};
-use windlass_quota::{Allocator, Exceeded, Pool, Quota, outside};
+use windlass_quota::{Allocator, Exceeded, Pool, Quota, claim, outside};
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -29,26 +29,28 @@ fn a_block_is_charged_until_it_is_freed_on_any_thread() {
 }
 
 #[test]
-fn work_is_stopped_in_the_middle_however_it_grows() {
-    let ways: [fn(); 5] = [
-        || drop(block(1 << 40)),
-        || drop(black_box(Vec::<u64>::with_capacity(black_box(usize::MAX)))),
-        || drop(black_box((0..u64::MAX).filter(|_| true).collect::<Vec<_>>())),
-        || drop((0..u64::MAX).filter(|_| true).map(|_| block(1000)).collect::<Vec<_>>()),
-        || {
-            let mut strings = std::collections::LinkedList::new();
-            loop {
-                strings.push_back(black_box(String::from("a")) + "longer than it has room for");
-            }
-        },
+fn work_is_stopped_when_it_returns_or_claims() {
+    let ways: [fn() -> Vec<Vec<u8>>; 3] = [
+        || vec![block(2 * MIB)],
+        || (0..).take_while(|_| claim(0).is_ok()).map(|_| block(1000)).collect(),
+        || claim(usize::MAX).map_or(Vec::new(), |()| unreachable!()),
     ];
     let pool = Pool::new(64 * MIB);
     for grow in ways {
         let quota = pool.quota(MIB);
         assert_eq!(quota.run(grow), Err(Exceeded::Quota(MIB)));
         assert_eq!(quota.run(|| ()), Err(Exceeded::Quota(MIB)));
-        assert!(quota.used() < 64 << 10);
+        assert_eq!(quota.used(), 0);
     }
+}
+
+#[test]
+fn a_claim_holds_its_room_until_the_next_or_until_the_step_ends() {
+    let pool = Pool::new(4 * MIB);
+    let rival = || pool.quota(4 * MIB).run(|| claim(3 * MIB)).flatten();
+    let steps = || [2 * MIB, 0, 2 * MIB].map(|bytes| claim(bytes).and_then(|()| rival()));
+    assert_eq!(pool.quota(4 * MIB).run(steps), Ok([Err(Exceeded::Pool), Ok(()), Err(Exceeded::Pool)]));
+    assert_eq!(rival(), Ok(()));
 }
 
 #[test]
@@ -73,7 +75,7 @@ fn a_block_that_grows_keeps_its_bytes_and_changes_hands() {
 }
 
 #[test]
-fn what_runs_outside_is_neither_charged_nor_refused() {
+fn what_runs_outside_is_not_charged() {
     let quota = Pool::new(MIB).quota(MIB);
     let work = async { (Quota::current().is_some(), outside(async { block(8 * MIB) }).await) };
     let (was_inside, _kept) = block_on(quota.future(work)).unwrap();
@@ -82,13 +84,7 @@ fn what_runs_outside_is_neither_charged_nor_refused() {
 
 #[test]
 fn a_stream_ends_with_its_refusal() {
-    let sizes = stream::iter([10, 2 * MIB, 10]).map(|size| block(size).len());
+    let sizes = stream::iter([10, 2 * MIB, 10]).map(block);
     let items: Vec<_> = block_on(Pool::new(MIB).quota(MIB).stream(sizes).collect());
-    assert_eq!(items, [Ok(10), Err(Exceeded::Quota(MIB))]);
-}
-
-#[test]
-#[should_panic(expected = "a bug")]
-fn other_panics_pass_through() {
-    _ = Pool::new(MIB).quota(MIB).run(|| panic!("a bug"));
+    assert_eq!(items, [Ok(block(10)), Err(Exceeded::Quota(MIB))]);
 }

@@ -8,6 +8,7 @@ use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use futures::TryStreamExt;
 
 use crate::Result;
+use crate::guard::without_guards;
 use crate::route::Query;
 
 pub(crate) fn schema() -> SchemaRef {
@@ -20,12 +21,17 @@ pub(crate) async fn report(query: &Query, analyze: bool) -> Result<RecordBatch> 
     let (route, plan) = if analyze {
         let (physical, mut batches) = query.start_general().await?;
         while batches.try_next().await?.is_some() {}
-        ("general", DisplayableExecutionPlan::with_metrics(&*physical.plan).indent(false).to_string())
+        (
+            "general",
+            without_guards(
+                &DisplayableExecutionPlan::with_metrics(&*physical.plan).indent(false).to_string(),
+            ),
+        )
     } else if let Some(direct) = query.bind().await? {
         ("direct", direct.fetches().map(|fetch| format!("Scan: {fetch}\n")).collect())
     } else {
         let physical = query.plan_general().await?;
-        ("general", DisplayableExecutionPlan::new(&*physical.plan).indent(false).to_string())
+        ("general", without_guards(&DisplayableExecutionPlan::new(&*physical.plan).indent(false).to_string()))
     };
     let columns = [route, plan.trim_end()].map(|text| Arc::new(StringArray::from(vec![text])) as _);
     Ok(RecordBatch::try_new(schema(), columns.into())?)

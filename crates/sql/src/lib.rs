@@ -22,6 +22,7 @@ mod fetch;
 mod functions;
 mod gapfill;
 mod general;
+mod guard;
 mod limits;
 mod operator;
 mod params;

@@ -30,10 +30,16 @@ pub(super) fn batches(
     schema: SchemaRef,
 ) -> impl Iterator<Item = Result<RecordBatch>> {
     let widest = |vector: &Vector| size_of::<u64>() + vector.texts.iter().map(str::len).max().unwrap_or(0);
-    let row_bytes = size_of::<i64>() + frame.vectors.iter().map(widest).sum::<usize>();
+    let widths: Vec<_> = frame.vectors.iter().map(widest).collect();
+    let width = |pick: &Pick| match *pick {
+        Pick::Vector(index) | Pick::Point(index) => widths[index],
+        _ => size_of::<u64>(),
+    };
+    let row_bytes = picks.iter().map(width).sum::<usize>().max(1);
     let step = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS);
     (0..frame.len()).step_by(step).map(move |start| {
         let rows = start..frame.len().min(start + step);
+        crate::guard::claim(rows.len() * row_bytes)?;
         let columns = picks.iter().map(|&pick| column(&frame, pick, rows.clone())).collect();
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)

@@ -79,6 +79,7 @@ impl Fetch {
         loop {
             let mut merger = Merger::new(&self.scan.output);
             while let Some(frame) = frames.try_next().await? {
+                crate::guard::claim(frame.bytes())?;
                 merger.push(&frame).map_err(|invalid| Error::Internal(invalid.to_string()))?;
                 tokio::task::coop::consume_budget().await;
             }

@@ -1,4 +1,4 @@
-//! The functions that Windlass adds to DataFusion's.
+//! The functions that Windlass adds to DataFusion's, or puts in their place.
 
 mod buckets;
 mod selector;
@@ -12,7 +12,11 @@ pub(crate) use selector::Selector;
 pub(crate) use time::{bin_argument_types, date_bin_wallclock};
 
 pub(crate) fn scalar() -> Vec<Arc<ScalarUDF>> {
-    [time::tz(), date_bin_wallclock()].into_iter().chain(crate::gapfill::markers()).collect()
+    [time::tz(), date_bin_wallclock()]
+        .into_iter()
+        .chain(crate::gapfill::markers())
+        .chain(crate::guard::guarded_functions())
+        .collect()
 }
 
 pub(crate) fn aggregate() -> Vec<Arc<AggregateUDF>> {

@@ -18,6 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::node::{Role, Spec};
 use crate::functions::Buckets;
+use crate::guard;
 use crate::operator::Batches;
 
 /// Most buckets in one series. Grafana reads no more rows than this in all.
@@ -35,8 +36,12 @@ pub(super) async fn run(
         return Ok(stream::empty().boxed());
     }
     let (filler, series) = Filler::new(spec, &rows)?;
+    let row_bytes: usize = rows.columns().iter().map(|column| guard::widest(column) + size_of::<u64>()).sum();
     let per_batch = BATCH_ROWS.div_ceil(filler.starts.len());
-    let batches = stream::iter(series).chunks(per_batch).map(move |series| filler.fill(&series));
+    let batches = stream::iter(series).chunks(per_batch).map(move |series| {
+        guard::claim(series.len() * filler.starts.len() * row_bytes)?;
+        filler.fill(&series)
+    });
     Ok(batches.boxed())
 }
 

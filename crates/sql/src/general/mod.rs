@@ -29,7 +29,7 @@ use crate::parse::{Parsed, read_only};
 use crate::push::Constants;
 use crate::session::Session;
 use crate::table::{CATALOG, SCHEMA, full_schema, named_schema};
-use crate::{Result, Route, gapfill};
+use crate::{Result, Route, gapfill, guard};
 
 /// The functions, rules and settings that all queries share.
 pub(crate) fn shared_state() -> SessionState {
@@ -87,7 +87,8 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
     check_bucket_widths(&plan, constants)?;
 
     let plan = gapfill::rewrite(plan, constants)?;
-    Ok(scans::rewrite(optimize::optimize(plan, &session.engine.state, constants.now)?)?)
+    let plan = optimize::optimize(plan, &session.engine.state, constants.now)?;
+    Ok(scans::rewrite(guard::guard_windows(plan)?)?)
 }
 
 /// Grafana sends a width of zero when zoomed far in. DataFusion objects only once there is a row to bin.

@@ -9,6 +9,7 @@ use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext
 use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
+use datafusion::prelude::SessionConfig;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -19,6 +20,7 @@ use crate::Frames;
 use crate::answer::Batches;
 use crate::fetch::Fetch;
 use crate::gapfill::GapFill;
+use crate::guard::{batch_rows, guard_operators};
 use crate::operator::Operator;
 use crate::session::Session;
 
@@ -37,7 +39,7 @@ impl Physical {
     pub async fn new(plan: &LogicalPlan, session: &Arc<Session>) -> Result<Self> {
         let ours = Arc::new(OurNodes { session: session.clone(), scans: Mutex::default() });
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![ours.clone()]);
-        let plan = planner.create_physical_plan(plan, &session.engine.state).await?;
+        let plan = guard_operators(planner.create_physical_plan(plan, &session.engine.state).await?)?;
         Ok(Self { plan, scans: std::mem::take(&mut ours.scans.lock()) })
     }
 
@@ -54,10 +56,12 @@ impl Physical {
             *scan.opened.lock() = Some(frames);
         }
         let state = &session.engine.state;
+        let config =
+            batch_rows(&self.plan)?.into_iter().fold(state.config().clone(), SessionConfig::with_batch_size);
         let context = TaskContext::new(
             None,
             String::new(),
-            state.config().clone(),
+            config,
             Default::default(),
             Default::default(),
             Default::default(),

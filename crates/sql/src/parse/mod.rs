@@ -14,12 +14,16 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use serde_json::Value;
 pub(crate) use survey::{Survey, fold_case};
 
+use crate::guard::claim;
 use crate::{Error, Params, Result};
 
 /// The longest query, in bytes.
 pub const MAX_SQL_BYTES: usize = 1 << 20;
 /// How deep parentheses, subqueries and function calls may nest.
 const MAX_NESTING: usize = 50;
+/// About what a byte of text takes as tokens, and a token in the syntax tree and the plan.
+const LEXED_BYTES: usize = 16;
+const PARSED_BYTES: usize = 256;
 
 /// A query's tokens, within the limits on size.
 pub(crate) struct Tokens {
@@ -39,8 +43,10 @@ impl Tokens {
                 sql.len()
             )));
         }
+        claim(sql.len() * LEXED_BYTES)?;
         let lexed =
             Tokenizer::new(&GenericDialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+        claim(lexed.len() * PARSED_BYTES)?;
         let (mut tokens, mut placeholders) = (Vec::with_capacity(lexed.len()), Vec::new());
         let mut bytes = sql.len();
         for token in lexed {

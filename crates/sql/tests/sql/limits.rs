@@ -129,7 +129,11 @@ async fn no_function_or_operator_gets_past_the_limit_on_memory() {
         format!("SELECT s, v FROM t CROSS JOIN {wide}"),
         format!("SELECT s, unnest(range(500)) FROM {wide}"),
         "SELECT id FROM t UNION ALL SELECT repeat(id, 100000) FROM t".into(),
-        format!("SELECT v, '{}' FROM t", "x".repeat(100_000)),
+        format!("SELECT {}id{} FROM t", "encode(".repeat(40), ", 'hex')".repeat(40)),
+        format!("SELECT s{} FROM {wide}", " || s".repeat(500)),
+        format!(
+            "SELECT first_value(s) OVER (ORDER BY v) FROM (SELECT s, 0 AS v FROM {wide} UNION ALL SELECT id, v FROM t)"
+        ),
     ] {
         let message = database.refusal(&sql).await;
         assert!(message.contains("its 24 MiB of memory"), "{sql:.80}: {message:.300}");
@@ -137,6 +141,22 @@ async fn no_function_or_operator_gets_past_the_limit_on_memory() {
         until_open(&database, 0).await;
         assert_eq!(database.rows("SELECT length(repeat(max(id), 1000000)) FROM t").await, ["4000000"]);
     }
+}
+
+#[tokio::test]
+async fn a_batch_that_would_grow_too_much_is_worked_on_in_pieces() {
+    let lines: String = (0..3_000).map(|n| format!("t,id=d{n} v={n} {n}\n")).collect();
+    let database = Database::with_limits(&lines, Limits::with_memory(32 << 20));
+    let long = "x".repeat(50_000);
+    for sql in [
+        format!("SELECT count(*) FROM t WHERE length(id || '{long}') > 9"),
+        "SELECT count(*) FROM t WHERE id ~ ('[a-z]{1,300}|' || id)".into(),
+    ] {
+        assert_eq!(database.rows(&sql).await, ["3000"], "{sql:.80}");
+    }
+    let sliding =
+        "SELECT (array_agg(v) OVER (ORDER BY v ROWS 1 PRECEDING))[1] FROM t ORDER BY v DESC LIMIT 1";
+    assert_eq!(database.rows(sliding).await, ["2998.0"]);
 }
 
 #[tokio::test]

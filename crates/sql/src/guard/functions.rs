@@ -1,0 +1,128 @@
+//! The guard around functions of text and lists.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, FieldRef, Float64Type};
+use datafusion::common::{Result, exec_err};
+use datafusion::functions::{datetime, encoding, regex, string, unicode};
+use datafusion::functions_nested::all_default_nested_functions;
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+};
+
+use super::claim;
+use super::size::{bytes, is_fixed, sizes};
+
+/// How much larger than its arguments any function's result is taken to be, as when text is written in hex.
+const GROWTH: usize = 2;
+
+/// To take the places of DataFusion's own.
+pub(crate) fn guarded_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
+    let families = [string::functions(), unicode::functions(), regex::functions(), encoding::functions()];
+    let all =
+        families.into_iter().flatten().chain(all_default_nested_functions()).chain([datetime::to_char()]);
+    all.map(|inner| Arc::new(Guarded(inner).into()))
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Guarded(Arc<ScalarUDF>);
+
+/// One figure for each row.
+type Figures = Vec<f64>;
+
+impl Guarded {
+    /// What the few functions whose result is not bounded by their arguments may add to it.
+    fn beyond_arguments(&self, args: &[ColumnarValue], rows: usize) -> Result<f64> {
+        let each = |index: usize, measure: fn(&ArrayRef) -> Result<Figures>| match args.get(index) {
+            Some(ColumnarValue::Array(values)) => measure(values),
+            Some(ColumnarValue::Scalar(value)) => Ok(measure(&value.to_array()?)?.repeat(rows)),
+            None => Ok(vec![1.0; rows]),
+        };
+        let (size, number) = (|index| each(index, lengths), |index| each(index, numbers));
+        let map =
+            |figures: Figures, change: fn(f64) -> f64| figures.into_iter().map(change).collect::<Figures>();
+        let all = |figure: f64| vec![figure; rows];
+        let factors = match self.name() {
+            "repeat" | "array_repeat" => vec![size(0)?, number(1)?],
+            "lpad" | "rpad" => vec![number(1)?, all(2.0)],
+            "array_resize" => vec![number(1)?, map(size(2)?, |bytes| bytes.max(8.0))],
+            "replace" => vec![size(0)?, map(size(1)?, |bytes| 1.0 / bytes.max(1.0)), size(2)?],
+            "regexp_replace" | "array_replace_all" | "array_replace_n" => vec![size(0)?, size(2)?, all(0.25)],
+            "array_to_string" => vec![size(0)?, size(1)?, all(0.25)],
+            "concat_ws" => vec![size(0)?, all(args.len() as f64)],
+            "string_to_array" | "to_char" => vec![size(0)?, all(5.0)],
+            "range" | "generate_series" if !args[0].data_type().is_integer() => {
+                return exec_err!("use {} of times in FROM, as a table", self.name());
+            }
+            "range" | "generate_series" if args.len() == 1 => vec![number(0)?, all(8.0)],
+            "range" | "generate_series" => {
+                let spans = number(1)?.into_iter().zip(number(0)?).map(|(end, start)| end - start);
+                vec![spans.collect(), map(number(2)?, |step| if step == 0.0 { 0.0 } else { 8.0 / step })]
+            }
+            _ => return Ok(0.0),
+        };
+        let product = |row| factors.iter().map(|figures| figures.get(row).unwrap_or(&1.0)).product::<f64>();
+        Ok((0..rows).map(|row| product(row).max(0.0)).sum())
+    }
+}
+
+fn numbers(values: &ArrayRef) -> Result<Figures> {
+    let floats = cast(values, &DataType::Float64)?;
+    Ok(floats.as_primitive::<Float64Type>().iter().map(|value| value.unwrap_or(0.0)).collect())
+}
+
+fn lengths(values: &ArrayRef) -> Result<Figures> {
+    Ok(sizes(values).into_iter().map(|bytes| bytes as f64).collect())
+}
+
+impl ScalarUDFImpl for Guarded {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.0.aliases()
+    }
+
+    fn schema_name(&self, args: &[Expr]) -> Result<String> {
+        self.0.schema_name(args)
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn coerce_types(&self, given: &[DataType]) -> Result<Vec<DataType>> {
+        self.0.coerce_types(given)
+    }
+
+    fn return_type(&self, given: &[DataType]) -> Result<DataType> {
+        self.0.return_type(given)
+    }
+
+    fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
+        self.0.return_field_from_args(args)
+    }
+
+    fn simplify(&self, args: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        self.0.simplify(args, context)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        if !is_fixed(call.return_type()) {
+            let size = |argument: &ColumnarValue| match argument {
+                ColumnarValue::Array(values) => Ok(bytes(values)),
+                ColumnarValue::Scalar(value) => {
+                    value.to_array().map(|value| bytes(&value) * call.number_rows)
+                }
+            };
+            let given = call.args.iter().map(size).sum::<Result<usize>>()?;
+            let beyond = self.beyond_arguments(&call.args, call.number_rows)? as usize;
+            claim(beyond.saturating_add(GROWTH * given))?;
+        }
+        self.0.invoke_with_args(call)
+    }
+}

@@ -1,0 +1,25 @@
+//! Keeps each step of a query within its memory.
+//!
+//! The allocator counts all that a query holds, but cannot stop it in the middle of a step, and one step of
+//! DataFusion can make a batch thousands of times larger. So steps are sized up beforehand, and claim what they may
+//! take from the query's quota:
+//!
+//! - [`steps`] stands before every operator. It cuts batches until what the operator makes of one is small.
+//! - [`functions`] stands before every function that makes text or lists, since those can be nested.
+//! - [`windows`] stands inside the window functions whose results grow with the square of their rows.
+
+mod functions;
+mod needs;
+mod size;
+mod steps;
+mod windows;
+
+pub(crate) use functions::guarded_functions;
+pub(crate) use size::widest;
+pub(crate) use steps::{batch_rows, guard_operators, without_guards};
+pub(crate) use windows::guard_windows;
+
+/// Sets `bytes` aside for the step that this thread is about to take.
+pub(crate) fn claim(bytes: usize) -> crate::Result<()> {
+    Ok(windlass_quota::claim(bytes)?)
+}

@@ -1,0 +1,146 @@
+//! An upper estimate of what an operator allocates for one batch of its input.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, InListExpr, Literal};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::unnest::UnnestExec;
+use parking_lot::Mutex;
+
+use super::size::{bytes, is_fixed, widest};
+
+/// The rows that a join puts out at once. Each of them can repeat the widest value of either side.
+pub(super) const JOIN_ROWS: usize = 2048;
+/// A pattern that comes from a column is compiled for each row, and all of a batch's are kept.
+const REGEX_BYTES: usize = 1 << 20;
+/// An expression's result, and the operands that it was made from.
+const COPIES: usize = 2;
+
+/// Operators and most functions give no more than they take. So an expression needs room for each mention of a
+/// column, and for each constant repeated over the rows.
+#[derive(Default)]
+pub(super) struct Needs {
+    /// For each column, by its index.
+    mentions: Vec<usize>,
+    per_row: usize,
+    repeats: Repeats,
+    /// For each input.
+    seen: Mutex<[Seen; 2]>,
+}
+
+/// How an operator can put one value in many rows.
+#[derive(Default)]
+enum Repeats {
+    #[default]
+    Never,
+    Join,
+    Window,
+    /// The columns whose elements become rows.
+    Unnest(Vec<usize>),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    rows: usize,
+    widest: usize,
+}
+
+pub(super) fn is_join(operator: &dyn ExecutionPlan) -> bool {
+    operator.name().contains("Join")
+}
+
+impl Needs {
+    pub fn of(operator: &dyn ExecutionPlan) -> Result<Self> {
+        let repeats = match operator.downcast_ref::<UnnestExec>() {
+            Some(unnest) => Repeats::Unnest(
+                unnest.list_column_indices().iter().map(|list| list.index_in_input_schema).collect(),
+            ),
+            None if is_join(operator) => Repeats::Join,
+            None if operator.name().contains("Window") => Repeats::Window,
+            None => Repeats::Never,
+        };
+        let mut needs = Self { repeats, ..Self::default() };
+        operator.apply_expressions(&mut |expr| needs.add(expr).map(|()| TreeNodeRecursion::Continue))?;
+        Ok(needs)
+    }
+
+    /// Of encoding a result with this many columns.
+    pub fn of_output(columns: usize) -> Self {
+        Self { mentions: vec![1; columns], ..Self::default() }
+    }
+
+    fn add(&mut self, expr: &Arc<dyn PhysicalExpr>) -> Result<()> {
+        let mut left = vec![expr];
+        while let Some(expr) = left.pop() {
+            if let Some(column) = expr.downcast_ref::<Column>() {
+                self.mentions.resize(self.mentions.len().max(column.index() + 1), 0);
+                self.mentions[column.index()] += 1;
+            } else if let Some(literal) = expr.downcast_ref::<Literal>() {
+                self.per_row += bytes(&literal.value().to_array()?);
+            } else if let Some(list) = expr.downcast_ref::<InListExpr>() {
+                left.push(list.expr());
+                left.extend(list.list().iter().filter(|item| !item.is::<Literal>()));
+            } else {
+                self.per_row +=
+                    if pattern(expr).is_some_and(|it| !it.is::<Literal>()) { REGEX_BYTES } else { 0 };
+                left.extend(expr.children());
+            }
+        }
+        Ok(())
+    }
+
+    /// What shrinks when `batch` is cut.
+    pub fn of_batch(&self, batch: &RecordBatch) -> usize {
+        let columns = batch.columns().iter().enumerate();
+        let mentioned = batch.columns().iter().zip(&self.mentions).filter(|(_, times)| **times > 0);
+        let own: usize = mentioned.map(|(column, times)| times * bytes(column)).sum();
+        let repeated = match &self.repeats {
+            Repeats::Join if batch.num_rows() > JOIN_ROWS => usize::MAX,
+            Repeats::Unnest(lists) => {
+                let (lists, others): (Vec<_>, Vec<_>) = columns.partition(|(index, _)| lists.contains(index));
+                let elements = lists.iter().map(|(_, list)| bytes(list)).sum::<usize>() / size_of::<u32>();
+                elements.saturating_mul(
+                    others.iter().map(|(_, other)| widest(other)).sum::<usize>() + size_of::<u64>(),
+                )
+            }
+            _ => 0,
+        };
+        repeated.saturating_add(COPIES * (own + self.per_row * batch.num_rows()))
+    }
+
+    /// What depends on all the rows that the operator has had, now that its `input` gives it `batch`.
+    pub fn of_history(&self, input: usize, batch: &RecordBatch) -> usize {
+        let times = |index: usize| match self.repeats {
+            Repeats::Window => self.mentions.get(index).copied().unwrap_or(0),
+            _ => 1,
+        };
+        if !matches!(self.repeats, Repeats::Join | Repeats::Window) {
+            return 0;
+        }
+        let varying = batch.columns().iter().enumerate().filter(|(_, column)| !is_fixed(column.data_type()));
+        let width = varying.map(|(index, column)| times(index) * widest(column)).sum();
+        let mut seen = self.seen.lock();
+        seen[input] =
+            Seen { rows: seen[input].rows + batch.num_rows(), widest: seen[input].widest.max(width) };
+        let [left, right] = *seen;
+        let rows = match self.repeats {
+            Repeats::Join => left.rows.saturating_mul(right.rows).min(JOIN_ROWS),
+            _ => left.rows,
+        };
+        rows.saturating_mul(left.widest + right.widest)
+    }
+}
+
+/// The regular expression that `expr` matches against, if it does.
+fn pattern(expr: &Arc<dyn PhysicalExpr>) -> Option<&Arc<dyn PhysicalExpr>> {
+    if let Some(binary) = expr.downcast_ref::<BinaryExpr>() {
+        return matches!(binary.op(), RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch)
+            .then(|| binary.right());
+    }
+    expr.downcast_ref::<ScalarFunctionExpr>().filter(|call| call.name().starts_with("regexp_"))?.args().get(1)
+}

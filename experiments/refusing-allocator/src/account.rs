@@ -1,0 +1,145 @@
+//! The counting. An account lives for as long as a handle or an allocated block refers to it.
+
+use std::ops::Deref;
+use std::ptr::NonNull;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::{Arc, OnceLock};
+
+/// What a handle adds to [`Account::held`]. It is more than any number of bytes.
+const HANDLE: i64 = 1 << 44;
+/// Work this small runs even when the pool is spent, so that heavy queries do not shut out light ones.
+const ALWAYS_ALLOWED_BYTES: i64 = 128 << 10;
+
+/// Which limit was passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exceeded {
+    /// The quota's own, of this many bytes.
+    Quota(usize),
+    /// That of all quotas together.
+    Pool,
+}
+
+/// Memory that quotas share. Clones share it too.
+#[derive(Clone)]
+pub struct Pool {
+    limit: i64,
+    used: Arc<AtomicI64>,
+}
+
+/// One piece of work's claim on a [`Pool`]. Clones share it.
+pub struct Quota(NonNull<Account>);
+
+pub struct Account {
+    pool: Pool,
+    limit: i64,
+    /// Bytes, plus [`HANDLE`] for each handle. The bytes can be negative for a moment, while a thread that holds a
+    /// handle has yet to report a block that another has freed.
+    held: AtomicI64,
+    exceeded: OnceLock<Exceeded>,
+}
+
+impl Pool {
+    pub fn new(limit: usize) -> Self {
+        crate::allocator::prepare();
+        Self { limit: limit as i64, used: Arc::default() }
+    }
+
+    pub fn used(&self) -> usize {
+        self.used.load(Relaxed).max(0) as usize
+    }
+
+    pub fn quota(&self, limit: usize) -> Quota {
+        let (pool, held) = (self.clone(), AtomicI64::new(HANDLE));
+        let account = Account { pool, limit: limit as i64, held, exceeded: OnceLock::new() };
+        Quota(NonNull::from(Box::leak(Box::new(account))))
+    }
+}
+
+impl Account {
+    /// The bytes that are charged to it now.
+    pub fn used(&self) -> usize {
+        ((self.held.load(Relaxed) + HANDLE / 2) % HANDLE - HANDLE / 2).max(0) as usize
+    }
+
+    pub(crate) fn verdict(&self) -> Result<(), Exceeded> {
+        self.exceeded.get().copied().map_or(Ok(()), Err)
+    }
+
+    /// Whether `more` bytes would fit. If not, the account is exceeded for good.
+    pub(crate) fn judge(&self, more: i64) -> bool {
+        let own = (self.used() as i64).saturating_add(more);
+        let exceeded = if own > self.limit {
+            Exceeded::Quota(self.limit as usize)
+        } else if own > ALWAYS_ALLOWED_BYTES && self.pool.used.load(Relaxed) + more > self.pool.limit {
+            Exceeded::Pool
+        } else {
+            return true;
+        };
+        _ = self.exceeded.set(exceeded);
+        false
+    }
+
+    /// Adds `bytes`, which may be negative.
+    ///
+    /// # Safety
+    /// The caller has a handle or a block that keeps the account alive, and does not use a block that it gives up.
+    pub(crate) unsafe fn charge(account: NonNull<Self>, bytes: i64) {
+        // SAFETY: the account is alive until `hold` has given the bytes up.
+        unsafe {
+            account.as_ref().pool.used.fetch_add(bytes, Relaxed);
+            Self::hold(account, bytes);
+        }
+    }
+
+    unsafe fn hold(account: NonNull<Self>, change: i64) {
+        // SAFETY: as for `charge`. At zero no handle and no block is left, so nobody else can reach the account.
+        unsafe {
+            if account.as_ref().held.fetch_add(change, AcqRel) + change == 0 {
+                drop(Box::from_raw(account.as_ptr()));
+            }
+        }
+    }
+}
+
+impl Quota {
+    /// # Safety
+    /// The account is alive.
+    pub(crate) unsafe fn of(account: NonNull<Account>) -> Self {
+        // SAFETY: by the caller's word.
+        unsafe { account.as_ref() }.held.fetch_add(HANDLE, Relaxed);
+        Self(account)
+    }
+
+    pub(crate) fn account(&self) -> NonNull<Account> {
+        self.0
+    }
+}
+
+impl Deref for Quota {
+    type Target = Account;
+
+    fn deref(&self) -> &Account {
+        // SAFETY: this handle keeps it alive.
+        unsafe { self.0.as_ref() }
+    }
+}
+
+impl Clone for Quota {
+    fn clone(&self) -> Self {
+        // SAFETY: this handle keeps it alive.
+        unsafe { Self::of(self.0) }
+    }
+}
+
+impl Drop for Quota {
+    fn drop(&mut self) {
+        // SAFETY: this handle has kept it alive, and is not used again.
+        unsafe { Account::hold(self.0, -HANDLE) }
+    }
+}
+
+// SAFETY: it is a counted reference to an `Account`, which is `Send` and `Sync`.
+unsafe impl Send for Quota {}
+// SAFETY: as above.
+unsafe impl Sync for Quota {}

@@ -1,0 +1,136 @@
+//! mimalloc, with a second heap for what is allocated under a quota. Each block there ends in the address of its
+//! account. Other blocks have no such trailer, and pay one test when they are made and one when they are freed.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::ptr::{self, NonNull};
+use std::sync::Once;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::Relaxed;
+
+use libmimalloc_sys as mi;
+use mimalloc::MiMalloc;
+
+use crate::account::Account;
+use crate::thread;
+
+type Trailer = NonNull<Account>;
+
+/// Set before the first quota exists, and never again.
+static CHARGED_HEAP: AtomicPtr<mi::mi_heap_t> = AtomicPtr::new(ptr::null_mut());
+
+/// The global allocator of a program that uses quotas.
+pub struct Allocator;
+
+/// Gives freed pages back to the kernel now, and not some seconds later.
+pub fn release_freed() {
+    // SAFETY: the call has no preconditions, and may be made from any thread.
+    unsafe { mi::mi_collect(true) }
+}
+
+pub fn prepare() {
+    static PREPARED: Once = Once::new();
+    PREPARED.call_once(|| {
+        // SAFETY: the call has no preconditions. The heap may be used from any thread.
+        let heap = unsafe { mi::mi_heap_new() };
+        assert!(!heap.is_null(), "there is no memory for a heap");
+        CHARGED_HEAP.store(heap, Relaxed);
+        std::alloc::set_alloc_error_hook(thread::allocation_failed);
+        // Some code panics when it is refused memory, which is no bug to report.
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            if !thread::is_exceeded() {
+                report(panic);
+            }
+        }));
+    });
+}
+
+fn with_trailer(size: usize) -> usize {
+    size + size_of::<Trailer>()
+}
+
+/// Makes a block for the thread's `account`, or gives null.
+fn allocate_charged(account: Trailer, layout: Layout, zeroed: bool) -> *mut u8 {
+    let (heap, size) = (CHARGED_HEAP.load(Relaxed), with_trailer(layout.size()));
+    let allocate = if zeroed { mi::mi_heap_zalloc_aligned } else { mi::mi_heap_malloc_aligned };
+    // SAFETY: a quota exists, so the heap does; the block has room for the trailer; the thread's account is alive.
+    unsafe {
+        let block = allocate(heap, size, layout.align()).cast::<u8>();
+        if !block.is_null() {
+            block.add(layout.size()).cast::<Trailer>().write_unaligned(account);
+            thread::charge(account, size as i64);
+        }
+        block
+    }
+}
+
+/// # Safety
+/// `block` is live, and from this allocator.
+#[inline]
+unsafe fn is_charged(block: *mut u8) -> bool {
+    let heap = CHARGED_HEAP.load(Relaxed);
+    // SAFETY: by the caller's word.
+    !heap.is_null() && unsafe { mi::mi_heap_of(block.cast()) } == heap
+}
+
+// SAFETY: every block comes from mimalloc with at least the size and alignment asked for, and nothing unwinds.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        match thread::payer() {
+            // SAFETY: the contract is the same.
+            None => unsafe { MiMalloc.alloc(layout) },
+            Some(account) if thread::may_allocate(layout.size(), 0) => {
+                allocate_charged(account, layout, false)
+            }
+            Some(_) => ptr::null_mut(),
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        match thread::payer() {
+            // SAFETY: the contract is the same.
+            None => unsafe { MiMalloc.alloc_zeroed(layout) },
+            Some(account) if thread::may_allocate(layout.size(), 0) => {
+                allocate_charged(account, layout, true)
+            }
+            Some(_) => ptr::null_mut(),
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the block is live and has this layout. If it is charged it has a trailer, whose account it keeps alive.
+        unsafe {
+            if !is_charged(block) {
+                return MiMalloc.dealloc(block, layout);
+            }
+            let account = block.add(layout.size()).cast::<Trailer>().read_unaligned();
+            mi::mi_free(block.cast());
+            thread::charge(account, -(with_trailer(layout.size()) as i64));
+        }
+    }
+
+    /// The block passes to the thread's quota, or to none.
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the block is live and has this layout, and the caller vouches for the new one.
+        unsafe {
+            let resized = Layout::from_size_align_unchecked(size, layout.align());
+            let moved = match thread::payer() {
+                None if !is_charged(block) => return MiMalloc.realloc(block, layout, size),
+                None => MiMalloc.alloc(resized),
+                Some(account) if thread::may_allocate(size, layout.size()) => {
+                    allocate_charged(account, resized, false)
+                }
+                Some(_) => ptr::null_mut(),
+            };
+            if !moved.is_null() {
+                ptr::copy_nonoverlapping(block, moved, size.min(layout.size()));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
+    }
+}
