@@ -1,18 +1,22 @@
-//! A segment behind its summary, scanned in several ways and merged with a sound one.
+//! A segment behind its summary. The first byte decides whether it is read whole, queried beside a memtable, or
+//! merged with a sound one.
 #![no_main]
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use windlass_base::Reader;
+use windlass_batch::Rows;
 use windlass_fuzz::generate::Generator;
 use windlass_fuzz::shard::Shard;
 use windlass_fuzz::{block_on, encoded, scan_all, seed, small_batch};
 use windlass_segment::{Plan, Segment, Summary};
 
+static SOUND: LazyLock<Rows> = LazyLock::new(|| small_batch(&mut Generator::new(1)));
+
 async fn stored(seed: u64) -> Vec<u8> {
     let (mut generator, mut shard) = (Generator::new(seed), Shard::new(seed));
-    (0..=seed % 4).for_each(|_| shard.write(small_batch(&mut generator)));
+    (0..=seed % 3).for_each(|_| shard.write(small_batch(&mut generator)));
     shard.flush().await;
     let Some(Segment { summary, reader }) = shard.segments.pop() else { return Vec::new() };
     let bytes = reader.read(std::slice::from_ref(&(0..summary.bytes))).await.unwrap();
@@ -21,16 +25,20 @@ async fn stored(seed: u64) -> Vec<u8> {
 
 async fn check(input: &[u8]) -> Option<()> {
     let mut input = Reader::new(input);
-    let mut generator = Generator::new(input.u8().ok()?.into());
+    let choice = input.u8().ok()?;
+    let mut generator = Generator::new(choice.into());
     let summary = Summary::decode(&mut input).ok()?;
     let mut shard = Shard::new(u64::MAX);
     shard.segments.push(Segment { summary, reader: Arc::new(Bytes::copy_from_slice(input.rest())) });
-    scan_all(&shard).await;
-    shard.write(small_batch(&mut generator));
-    shard.flush().await;
-    for _ in 0..3 {
-        _ = shard.scan(&generator.scan()).await;
+    if choice % 4 == 0 {
+        scan_all(&shard).await;
+        return Some(());
     }
+    shard.write(SOUND.clone());
+    if choice % 4 < 3 {
+        return shard.scan(&generator.scan()).await.ok().map(drop);
+    }
+    shard.flush().await;
     shard.merge(&Plan { inputs: (0..shard.segments.len()).collect(), anchor: 0 }).await.ok()
 }
 

@@ -30,13 +30,18 @@ use message::{Reply, Request, ToGroup};
 
 // What those files take from the rest of their crate.
 mod metrics {
+    use std::sync::LazyLock;
+
+    use windlass_base::metrics::{Counter, Gauge};
+
+    #[derive(Default)]
     pub struct Metrics {
-        pub syncs: windlass_base::metrics::Counter,
+        pub syncs: Counter,
+        pub waiting_for_room: Gauge,
     }
-    pub static METRICS: std::sync::LazyLock<Metrics> =
-        std::sync::LazyLock::new(|| Metrics { syncs: Default::default() });
+    pub static METRICS: LazyLock<Metrics> = LazyLock::new(Metrics::default);
 }
-const LEVEL: u16 = u16::MAX;
+const LEVEL: u16 = 1;
 /// The magic and level before a sealed file's contents.
 const SEAL_BYTES: usize = 6;
 
@@ -76,7 +81,7 @@ fn serve(request: Request) {
 }
 
 libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed(seeds()), |input: &[u8]| {
-    round_trip::<Request>(input).map(serve);
+    round_trip::<Request>(input).into_iter().for_each(serve);
     round_trip::<Reply>(input);
     let mut unsealed = Bytes::copy_from_slice(input.get(SEAL_BYTES..).unwrap_or_default());
     _ = <(layout::Slot, roster::Roster)>::get(&mut unsealed.clone());
