@@ -96,6 +96,8 @@ pub struct Timeline {
     /// The pieces' times in the order of adding, and the merged row of each. Empty if `rising`.
     joined: Vec<i64>,
     merged_rows: Vec<u32>,
+    /// How many times were left by the merge.
+    distinct: usize,
 }
 
 struct Placement {
@@ -152,6 +154,7 @@ impl Timeline {
         self.joined.clone_from(&self.times);
         self.times.sort();
         self.times.dedup();
+        self.distinct = self.times.len();
         self.merged_rows.clear();
         let mut row = 0;
         for &time in &self.joined {
@@ -197,15 +200,45 @@ impl Timeline {
     #[inline]
     pub fn place(&self, piece: usize, cells: &mut Cells, from: usize) {
         let Placement { ref inside, start, scattered } = self.pieces[piece];
+        let shift = start.wrapping_sub(inside.start);
         if scattered {
             let merged = &self.merged_rows[start as usize..];
-            return cells.rows[from..]
-                .iter_mut()
-                .for_each(|row| *row = merged[(*row - inside.start) as usize]);
-        }
-        let shift = start.wrapping_sub(inside.start);
-        if shift != 0 {
+            cells.rows[from..].iter_mut().for_each(|row| *row = merged[(*row - inside.start) as usize]);
+        } else if shift != 0 {
             cells.rows[from..].iter_mut().for_each(|row| *row = row.wrapping_add(shift));
         }
+        // No stretch can part pieces that cover the same times, and a client may send those for ever.
+        if !self.rising && cells.rows.len() > 2 * self.distinct + STRETCH_WEIGHT {
+            cells.settle();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use windlass_base::ColumnKind;
+
+    use super::*;
+
+    #[test]
+    fn rows_that_are_written_again_and_again_do_not_pile_up() {
+        const COPIES: usize = 1000;
+        let (mut timeline, mut cells) = (Timeline::default(), Cells::new(ColumnKind::Integer));
+        let append = |times: &mut Vec<i64>| {
+            times.extend(0..100);
+            Ok(())
+        };
+        timeline.clear();
+        (0..COPIES).for_each(|_| timeline.add(TimeRange::ALL, append).unwrap());
+        timeline.merge();
+        for copy in 0..COPIES {
+            let from = cells.rows.len();
+            cells.rows.extend(0..100);
+            cells.words.resize(from + 100, copy as u64);
+            timeline.place(copy, &mut cells, from);
+            assert!(cells.rows.len() < 2 * STRETCH_WEIGHT);
+        }
+        cells.settle();
+        assert_eq!(cells.words, [COPIES as u64 - 1; 100]);
     }
 }

@@ -89,6 +89,24 @@ async fn steps_of_any_size_in_any_order_are_read_back() {
     }
 }
 
+#[tokio::test]
+async fn the_last_of_many_copies_wins() {
+    let (mut shard, mut model) = (Shard::new(1), Model::default());
+    for copy in 0..100 {
+        let mut builder = RowsBuilder::default();
+        for time in (0..200).filter(|time| time % 7 != copy % 7) {
+            builder.push(TABLE, &[], time, [(ColumnId(2), Value::Integer(copy * time))]);
+        }
+        let rows = builder.finish();
+        model.write(&rows);
+        shard.write(rows);
+    }
+    let scan = Scan::rows(TABLE, vec![Column { id: ColumnId(2), kind: KINDS[2] }]);
+    model.check(&scan, &shard.scan(&scan).await.unwrap());
+    shard.flush().await;
+    model.check(&scan, &shard.scan(&scan).await.unwrap());
+}
+
 fn walks(devices: usize, samples: i64) -> Rows {
     let mut builder = RowsBuilder::default();
     for time in 0..samples {
