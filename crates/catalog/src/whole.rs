@@ -1,11 +1,23 @@
 //! The catalog with nothing left unloaded.
 
+use std::ops::Range;
+
 use windlass_base::{ClusterId, DecodeError, HashMap, Level};
 
 use crate::{Catalog, Entry, Part, PartState, ReplayError};
 
 /// The most records that [`WholeCatalog::apply_in_bulk`] holds back.
-const MAX_PENDING_BYTES: usize = 64 << 20;
+const MAX_PENDING_BYTES: usize = 256 << 20;
+/// They are dealt into this many piles. The ends of all piles fit in the processor's cache, and so does a pile
+/// when its turn comes. With one pile for each table, every record would be a miss.
+const PILES: usize = 512;
+
+/// Records, each with its part and its place.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Pile {
+    records: Vec<u8>,
+    places: Vec<(Part, Range<u32>)>,
+}
 
 /// A plain replay, with every table in memory. Nodes never do this: it is the reference that checkpoints
 /// and on-demand loading are checked against. After an error it is of no use.
@@ -15,7 +27,7 @@ pub struct WholeCatalog {
     /// Every table that exists, and the directory of every database that has had one.
     pub parts: HashMap<Part, PartState>,
     /// Records that `parts` lacks.
-    pending: HashMap<Part, Vec<u8>>,
+    pending: Vec<Pile>,
     pending_bytes: usize,
     databases_dropped: usize,
 }
@@ -23,7 +35,7 @@ pub struct WholeCatalog {
 impl WholeCatalog {
     /// The state before entry 1.
     pub fn empty(cluster: ClusterId) -> Self {
-        let (parts, pending) = Default::default();
+        let (parts, pending) = (HashMap::default(), vec![Pile::default(); PILES]);
         Self { catalog: Catalog::empty(cluster), parts, pending, pending_bytes: 0, databases_dropped: 0 }
     }
 
@@ -38,7 +50,11 @@ impl WholeCatalog {
     pub fn apply_in_bulk(&mut self, entry: &Entry, supported: Level) -> Result<(), ReplayError> {
         self.catalog = self.catalog.apply(entry, supported)?;
         entry.for_each_change(|part, range| {
-            self.pending.entry(part).or_default().extend_from_slice(&entry.records[range])
+            let Pile { records, places } =
+                &mut self.pending[part.table.map_or(0, |it| it.0 as usize) % PILES];
+            let start = records.len() as u32;
+            records.extend_from_slice(&entry.records[range]);
+            places.push((part, start..records.len() as u32));
         })?;
         self.pending_bytes += entry.records.len();
         if self.pending_bytes > MAX_PENDING_BYTES {
@@ -50,11 +66,18 @@ impl WholeCatalog {
     /// Brings `parts` up to `catalog`.
     pub fn settle(&mut self) -> Result<(), DecodeError> {
         self.pending_bytes = 0;
-        for (part, records) in std::mem::take(&mut self.pending) {
-            let mut state = self.parts.remove(&part).unwrap_or_else(|| PartState::empty(part));
-            state.apply([&records[..]], self.catalog.sequence)?;
-            if part.may_exist_in(&self.catalog) && !matches!(state, PartState::Table(None)) {
-                self.parts.insert(part, state);
+        for Pile { records, mut places } in self.pending.iter_mut().map(std::mem::take) {
+            places.sort_by_key(|(part, _)| {
+                u64::from(part.database.0) << 32 | u64::from(part.table.map_or(0, |it| it.0))
+            });
+            for places in places.chunk_by(|a, b| a.0 == b.0) {
+                let part = places[0].0;
+                let mut state = self.parts.remove(&part).unwrap_or_else(|| PartState::empty(part));
+                let runs = places.iter().map(|(_, place)| &records[place.start as usize..place.end as usize]);
+                state.apply(runs, self.catalog.sequence)?;
+                if part.may_exist_in(&self.catalog) && !matches!(state, PartState::Table(None)) {
+                    self.parts.insert(part, state);
+                }
             }
         }
         let dropped = self.catalog.next.database.0 as usize - 1 - self.catalog.databases.len();

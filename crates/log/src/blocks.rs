@@ -18,7 +18,7 @@ use quick_cache::unsync::Cache;
 use tokio::sync::OnceCell;
 use windlass_base::{DecodeError, Hasher, Reader, Writer};
 use windlass_catalog::MemberState;
-use windlass_catalog::checkpoint::{Block, BlockRef, RunId};
+use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
 use windlass_catalog::records::BLOCK_KEEPERS;
 use windlass_peer::{Address, Service};
 
@@ -79,6 +79,12 @@ impl Blocks {
             decoded: Slots(Mutex::new(sized_cache(bytes - kept))),
             kept: Slots(Mutex::new(sized_cache(kept))),
         }
+    }
+
+    /// Forgets the blocks of runs that a root no longer lists. A storm replaces the newer runs every few seconds,
+    /// and they would fill the cache. Those kept for others stay, since others may have an older root.
+    pub fn forget_all_but(&self, root: &Root) {
+        self.decoded.0.lock().retain(|&Key(id, ..), _| root.runs.iter().any(|run| run.id == id));
     }
 }
 

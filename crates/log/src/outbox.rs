@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Intent, Refusal};
-use windlass_peer::Service;
+use windlass_peer::{Address, Service};
 
 use crate::LogError;
 use crate::message::{Batch, Header, News, Reply, Request};
@@ -23,6 +23,8 @@ const MAX_QUEUED_CALLS: usize = 4096;
 const MAX_BATCHES_IN_FLIGHT: usize = 4;
 /// How long a member may take to answer before we look at whether the log still moves.
 const REPLY_PATIENCE: Duration = Duration::from_secs(1);
+/// How long it may take if it shows meanwhile that it is alive. Less than a batch lives in its queue.
+const BUSY_PATIENCE: Duration = Duration::from_millis(2500);
 /// A coordinator that committed this recently is alive, whatever became of our batch.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(400);
 /// The entry that moves the role may be the one that grants our batch, with the reply just behind it.
@@ -160,7 +162,7 @@ impl Replica {
             reply.ok().and_then(|reply| Reply::decode(&reply).ok()).unwrap_or(Reply::Gone)
         });
         let overdue = async {
-            sleep(REPLY_PATIENCE).await;
+            let _ = timeout(BUSY_PATIENCE, self.falls_silent(&address)).await;
             self.doubt(route).await
         };
         tokio::select! {
@@ -170,6 +172,20 @@ impl Replica {
             doubted = overdue => doubted?,
         }
         Ok(timeout(REPLY_GRACE, reply).await.ok())
+    }
+
+    /// Waits until a member has shown no life for [`REPLY_PATIENCE`].
+    ///
+    /// One that is only slow is left alone. A resend would add to its work, and a successor would have the same
+    /// backlog and none of the tables in memory, so the role would never come to rest.
+    async fn falls_silent(&self, member: &Address) {
+        loop {
+            let deadline = Instant::now() + REPLY_PATIENCE;
+            sleep(REPLY_PATIENCE / 2).await;
+            if !matches!(timeout_at(deadline, self.ask_relay(member)).await, Ok(Some(()))) {
+                return sleep_until(deadline).await;
+            }
+        }
     }
 
     /// Waits until batches should go some other way.

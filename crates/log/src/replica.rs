@@ -61,6 +61,7 @@ pub(crate) struct Replica {
     /// Held while an entry is applied.
     recent: Mutex<Recent>,
     sequence_gauge: Gauge,
+    coordinator_gauge: Gauge,
 }
 
 struct Recent {
@@ -106,6 +107,9 @@ impl Replica {
             current: ArcSwap::new(catalog),
             recent: Mutex::new(Recent { objects, coordinated_at: None }),
             sequence_gauge: env.metrics().gauge("catalog_sequence", "The last catalog entry applied"),
+            coordinator_gauge: env
+                .metrics()
+                .gauge("catalog_coordinator", "Whether this node is the coordinator"),
             config,
         }
     }
@@ -156,6 +160,7 @@ impl Replica {
         drop(schemas);
         self.sequence_gauge.set(after.sequence().0 as i64);
         if after.topology_sequence() == after.sequence() {
+            self.coordinator_gauge.set((self.me().is_some() && self.me() == after.coordinator()).into());
             self.topology.send_replace(after.clone());
         }
         self.every_entry.send_replace(after);

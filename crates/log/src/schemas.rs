@@ -112,15 +112,17 @@ impl Schemas {
         self.catalog = catalog;
     }
 
-    /// Moves to a newer checkpoint, which must not be ahead of the catalog.
-    pub fn rebase(&mut self, root: Arc<Root>) {
+    /// Moves to a newer checkpoint, which must not be ahead of the catalog. False if it is not newer.
+    pub fn rebase(&mut self, root: Arc<Root>) -> bool {
         assert!(root.sequence() <= self.catalog.sequence(), "a checkpoint is ahead of the log");
-        if root.generation > self.root.generation {
+        let newer = root.generation > self.root.generation;
+        if newer {
             while let Some(old) = self.tail.pop_front_if(|old| old.entry.sequence <= root.sequence()) {
                 self.tail_bytes -= old.entry.records.len();
             }
             self.root = root;
         }
+        newer
     }
 
     /// Looks at a part as of the current catalog, if that takes no I/O.

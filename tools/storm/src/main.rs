@@ -2,6 +2,7 @@
 
 mod cold;
 mod estate;
+mod growth;
 mod replay;
 mod rig;
 mod seed;
@@ -40,6 +41,8 @@ enum Command {
     Sparse(ClusterArgs),
     /// Replay a whole log from a bucket in memory
     Replay(estate::Size),
+    /// Simulate ever larger clusters in a storm, and time the coordinator and the relays
+    Growth(growth::Args),
 }
 
 #[tokio::main]
@@ -50,5 +53,6 @@ async fn main() -> Result<()> {
         Command::Cold { rig, cold } => cold::run(&Rig::start(&rig).await?, &cold).await,
         Command::Sparse(cluster) => sparse::run(&cluster).await,
         Command::Replay(size) => replay::run(size).await,
+        Command::Growth(args) => tokio::task::spawn_blocking(move || growth::run(&args)).await?,
     }
 }

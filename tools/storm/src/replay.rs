@@ -17,8 +17,9 @@ const WINDOW: usize = 128;
 
 /// Measures on a bucket in memory.
 pub async fn run(size: Size) -> Result<()> {
-    let bucket = Bucket::in_memory(&Env::system());
-    seed(&bucket, &Estate::new(size, 1), 1).await?;
+    let env = Env::system();
+    let bucket = Bucket::in_memory(&env);
+    seed(&env, &bucket, &Estate::new(size, 1), 1).await?;
     measure(&bucket).await
 }
 

@@ -53,7 +53,7 @@ impl Rig {
             bucket.delete(&object.key).await?;
         }
         let (estate, began) = (Arc::new(Estate::new(args.size.clone(), args.seed)), Instant::now());
-        seed(&bucket, &estate, options.nodes).await?;
+        seed(&Env::system(), &bucket, &estate, options.nodes).await?;
         eprintln!("wrote the history in {:.0?}", began.elapsed());
         if let Some((put, get)) = options.store_latency {
             for store in cluster.names(Role::Store) {
@@ -71,6 +71,10 @@ impl Rig {
 
     pub fn running_nodes(&self) -> Vec<String> {
         self.cluster.names(Role::Node).into_iter().filter(|name| self.cluster.is_running(name)).collect()
+    }
+
+    pub async fn coordinator(&self) -> Result<String> {
+        Ok(self.status("node1").await?["coordinator"].as_str().context("no coordinator is named")?.into())
     }
 
     /// A node's `/api/cluster`.

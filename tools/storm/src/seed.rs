@@ -22,16 +22,16 @@ const SCRATCH_TABLES: usize = 1000;
 const SCRATCH_WIDTH: usize = 60;
 
 /// The shards are left at home with `node1` to `nodeN` in turn, as if those had been running all along.
-pub async fn seed(bucket: &Bucket, estate: &Estate, nodes: u16) -> Result<()> {
+pub async fn seed(host: &Env, bucket: &Bucket, estate: &Estate, nodes: u16) -> Result<()> {
     let rounds: Vec<_> = (0..estate.width()).step_by(estate.size.columns_per_record).collect();
     let (early, late) = rounds.split_at(rounds.len().div_ceil(2));
 
-    let (env, log) = join(bucket, BASE_LEVEL).await?;
+    let (env, log) = join(host, bucket, BASE_LEVEL).await?;
     add_columns(&log, estate, early).await?;
     annotate(&log).await?;
     env.cancel();
 
-    let (env, log) = join(bucket, SUPPORTED_LEVEL).await?;
+    let (env, log) = join(host, bucket, SUPPORTED_LEVEL).await?;
     log.commit(Change::Raise { level: SUPPORTED_LEVEL, despite_hold: false }).await?;
     for _ in 0..estate.size.churn.div_ceil(SCRATCH_TABLES * (SCRATCH_WIDTH + 3)) {
         churn(&log, estate).await?;
@@ -50,9 +50,9 @@ pub async fn seed(bucket: &Bucket, estate: &Estate, nodes: u16) -> Result<()> {
     Ok(())
 }
 
-async fn join(bucket: &Bucket, level: Level) -> Result<(Env, Log)> {
+async fn join(host: &Env, bucket: &Bucket, level: Level) -> Result<(Env, Log)> {
     let config = LogConfig { level, cache_bytes: 4 << 30, ..LogConfig::default() };
-    let env = Env::system();
+    let env = host.child();
     let log = Log::open(&env, bucket.clone(), MemoryHub::default().network(NAME), config).await?;
     log.join(NAME, "", "").await?;
     Ok((env, log))

@@ -1,5 +1,6 @@
 //! Storms of new columns, and what they do to everything else.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use futures::{FutureExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 use windlass_base::Sequence;
 use windlass_catalog::PartState;
-use windlass_harness::Role;
+use windlass_harness::{Process, Role};
 use windlass_log::stored::read_entries;
 
 use crate::rig::{Metrics, Rig};
@@ -35,6 +36,9 @@ pub struct Args {
     /// Add two short stretches at the first rate, in which the coordinator is killed and then paused
     #[arg(long)]
     faults: bool,
+    /// Add a stretch at the first rate, in which this many nodes restart one after another, the oldest first
+    #[arg(long)]
+    roll: Option<usize>,
     #[command(flatten)]
     mix: Mix,
 }
@@ -66,7 +70,44 @@ pub async fn run(rig: &Rig, args: &Args) -> Result<()> {
         println!("{} new columns a second; the coordinator's fate: {fault:?}", args.rates[0]);
         added += stretch(rig, &traffic, args.rates[0], strike(rig, fault)).await?.columns;
     }
+    if let Some(count) = args.roll {
+        println!("{} new columns a second while {count} nodes restart", args.rates[0]);
+        added += stretch(rig, &traffic, args.rates[0], roll(rig, count)).await?.columns;
+    }
     check_agreement(rig, added).await
+}
+
+/// What the cluster had done by some moment.
+struct Reading {
+    at: Instant,
+    sequence: Sequence,
+    metrics: Metrics,
+    cpu: BTreeMap<String, Duration>,
+}
+
+impl Reading {
+    async fn take(rig: &Rig) -> Result<Self> {
+        let cpu = |process: Process| (process.name.clone(), rig.cluster.usage(&process.name).cpu);
+        let (sequence, metrics) = (sequence(rig).await?, Metrics::read(&rig.cluster).await?);
+        Ok(Self {
+            at: Instant::now(),
+            sequence,
+            metrics,
+            cpu: rig.cluster.processes().into_iter().map(cpu).collect(),
+        })
+    }
+
+    fn seconds(&self, before: &Self) -> f64 {
+        (self.at - before.at).as_secs_f64()
+    }
+
+    fn rate(&self, before: &Self, counter: &str) -> f64 {
+        self.metrics.growth(&before.metrics, counter).abs() / self.seconds(before)
+    }
+
+    fn cores(&self, before: &Self, process: &str) -> f64 {
+        (self.cpu[process] - before.cpu[process]).as_secs_f64() / self.seconds(before)
+    }
 }
 
 /// Offers one stretch of traffic and prints its figures.
@@ -76,62 +117,82 @@ async fn stretch(
     rate: f64,
     during: impl Future<Output = Result<()>>,
 ) -> Result<Tally> {
-    let cpu =
-        |role| rig.cluster.names(role).iter().map(|name| rig.cluster.usage(name).cpu).collect::<Vec<_>>();
-    let (first, before) = (sequence(rig).await?.next(), Metrics::read(&rig.cluster).await?);
-    let (nodes_cpu, store_cpu, began) = (cpu(Role::Node), cpu(Role::Store), Instant::now());
+    let before = Reading::take(rig).await?;
     let (tally, outcome) = traffic.offer(rate, during).await;
     outcome?;
-    let seconds = began.elapsed().as_secs_f64();
-    let cores = |role, before: Vec<Duration>| -> Vec<f64> {
-        cpu(role).iter().zip(before).map(|(now, before)| (*now - before).as_secs_f64() / seconds).collect()
-    };
-    let (nodes, store) = (cores(Role::Node, nodes_cpu), cores(Role::Store, store_cpu).iter().sum::<f64>());
-    let after = Metrics::read(&rig.cluster).await?;
-    let per_second = |counter: &str| after.growth(&before, counter) / seconds;
-
     if rate > 0.0 {
-        println!("  added            {:.0} columns a second", tally.columns as f64 / seconds);
-        println!("  adding writes    {}", spread(&tally.adding));
-        let (entries, gap) = entries_and_longest_gap(rig, first).await?;
-        let puts = per_second("catalog_puts_total") / per_second("catalog_commits_total");
-        let millis = |name| {
-            1e3 * after.growth(&before, &format!("catalog_{name}_seconds_sum"))
-                / after.growth(&before, &format!("catalog_{name}_seconds_count"))
-        };
-        println!("  an entry         {:.1} ms to draft, {:.1} ms to put", millis("draft"), millis("put"));
         println!(
-            "  entries          {:.1} a second, {puts:.3} puts each, longest gap {gap:.0?}",
-            entries as f64 / seconds
+            "  added            {:.0} columns a second",
+            tally.columns as f64 / before.at.elapsed().as_secs_f64()
         );
+        println!("  adding writes    {}", spread(&tally.adding));
     }
     println!("  plain writes     {}\n  queries          {}", spread(&tally.plain), spread(&tally.queries));
-    let [gets, puts, tails, loads] =
-        ["blob_gets_total", "blob_puts_total", "catalog_tail_reads_total", "catalog_schema_loads_total"]
-            .map(per_second);
-    println!(
-        "  each second      {gets:.0} gets, {puts:.0} puts, {tails:.0} tail reads of the store, {loads:.0} schema loads"
-    );
-    let (all, busiest) = (nodes.iter().sum::<f64>(), nodes.iter().copied().fold(0.0, f64::max));
-    let memory =
-        rig.running_nodes().iter().map(|name| rig.cluster.usage(name).memory).max().unwrap_or(0) / 1_000_000;
-    println!(
-        "  cores            nodes {all:.1} (busiest {busiest:.2}), store {store:.1}; largest node {memory} MB"
-    );
-    println!(
-        "  resends          {} requests, {} batches",
-        tally.resends,
-        after.growth(&before, "catalog_resends_total")
-    );
+    let after = Reading::take(rig).await?;
+    if rate > 0.0 {
+        print_entries(rig, &before, &after).await?;
+    }
+    print_costs(rig, &before, &after).await?;
+    let batches = after.rate(&before, "catalog_resends_total") * after.seconds(&before);
+    println!("  resends          {} requests, {batches:.0} batches", tally.resends);
     ensure!(tally.wrong.is_empty(), "{} wrong outcomes, such as: {}", tally.wrong.len(), tally.wrong[0]);
     Ok(tally)
+}
+
+async fn print_entries(rig: &Rig, before: &Reading, after: &Reading) -> Result<()> {
+    let ratio = |over: &str, under: &str| after.rate(before, over) / after.rate(before, under);
+    let [draft, put] = ["draft", "put"].map(|step| {
+        1e3 * ratio(&format!("catalog_{step}_seconds_sum"), &format!("catalog_{step}_seconds_count"))
+    });
+    println!("  an entry         {draft:.1} ms to draft, {put:.1} ms to put");
+    let (entries, gap) = entries_and_longest_gap(rig, before.sequence.next()).await?;
+    let (rate, puts) =
+        (entries as f64 / after.seconds(before), ratio("catalog_puts_total", "catalog_commits_total"));
+    println!("  entries          {rate:.1} a second, {puts:.3} puts each, longest gap {gap:.0?}");
+    Ok(())
+}
+
+async fn print_costs(rig: &Rig, before: &Reading, after: &Reading) -> Result<()> {
+    let counters =
+        ["blob_gets", "blob_puts", "catalog_tail_reads", "catalog_relayed_reads", "catalog_schema_loads"];
+    let [gets, puts, direct, relayed, loads] =
+        counters.map(|name| after.rate(before, &format!("{name}_total")));
+    println!(
+        "  each second      {gets:.0} gets, {puts:.0} puts, {direct:.0} tail reads of the store and {relayed:.0} of \
+         relays, {loads:.0} schema loads"
+    );
+    let cores =
+        |role| rig.cluster.names(role).iter().map(|name| after.cores(before, name)).collect::<Vec<_>>();
+    let (mut nodes, store) = (cores(Role::Node), cores(Role::Store).iter().sum::<f64>());
+    nodes.sort_by(f64::total_cmp);
+    let (all, median, busiest) = (nodes.iter().sum::<f64>(), nodes[nodes.len() / 2], nodes[nodes.len() - 1]);
+    let coordinator = after.cores(before, &rig.coordinator().await?);
+    println!(
+        "  cores            nodes {all:.1} (median {median:.3}, coordinator {coordinator:.3}, busiest {busiest:.3}), \
+         store {store:.1}"
+    );
+    let mut memory: Vec<_> =
+        rig.running_nodes().iter().map(|name| rig.cluster.usage(name).memory / 1_000_000).collect();
+    memory.sort_unstable();
+    println!(
+        "  memory           median node {} MB, largest {} MB",
+        memory[memory.len() / 2],
+        memory[memory.len() - 1]
+    );
+    Ok(())
+}
+
+async fn roll(rig: &Rig, count: usize) -> Result<()> {
+    for name in rig.cluster.names(Role::Node).iter().take(count) {
+        rig.cluster.restart(name).await?;
+    }
+    Ok(())
 }
 
 /// Removes the coordinator in the middle of a stretch, and waits until it is a member again.
 async fn strike(rig: &Rig, fault: Fault) -> Result<()> {
     sleep(PAUSE).await;
-    let status = rig.status("node1").await?;
-    let name = status["coordinator"].as_str().context("no coordinator is named")?;
+    let name = &rig.coordinator().await?;
     match fault {
         Fault::Kill => rig.cluster.kill(name).await?,
         Fault::Pause => rig.cluster.pause(name)?,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use windlass_load::client::{Body, Nodes, WRITE_TIMEOUT, rows};
@@ -23,9 +23,10 @@ use crate::rig::Rig;
 
 const RACED: f64 = 0.2;
 const PLAIN_FIELDS: usize = 20;
-const QUERIES_PER_SECOND: f64 = 5.0;
 /// Each takes a socket. Further writes wait here, which counts in their latency.
-const MAX_OPEN_WRITES: usize = 5000;
+const MAX_OPEN_WRITES: usize = 4000;
+/// A write that has waited this long for a socket fails, so that a run which collapses still ends.
+const MAX_QUEUED: Duration = Duration::from_secs(30);
 const MAX_ATTEMPTS: usize = 10;
 const RESEND_AFTER: Duration = Duration::from_millis(50);
 
@@ -38,6 +39,9 @@ pub struct Mix {
     /// One-line writes a second that need no new schema
     #[arg(long, default_value_t = 200.0)]
     pub plain_writes: f64,
+    /// Queries a second, of the table that gets the most new columns
+    #[arg(long, default_value_t = 5.0)]
+    pub queries: f64,
 }
 
 /// What happened in one stretch of traffic.
@@ -83,7 +87,7 @@ impl Traffic {
         let (tasks, stop) = (TaskTracker::new(), CancellationToken::new());
         self.schedule(&tasks, &stop, rate / self.mix.columns_per_write as f64, Self::add_columns);
         self.schedule(&tasks, &stop, self.mix.plain_writes, Self::write_plainly);
-        self.schedule(&tasks, &stop, QUERIES_PER_SECOND, Self::query);
+        self.schedule(&tasks, &stop, self.mix.queries, Self::query);
         let outcome = during.await;
         stop.cancel();
         tasks.close();
@@ -168,7 +172,7 @@ impl Traffic {
         for (index, name) in fields.enumerate() {
             let _ = write!(line, "{}{name}={value}", if index == 0 { ' ' } else { ',' });
         }
-        let _open = self.open_writes.acquire().await;
+        let _open = timeout(MAX_QUEUED, self.open_writes.acquire()).await.map_err(|_| None)?;
         let (body, database, mut status) = (Body::plain(line), self.estate.database(table), None);
         for _ in 0..MAX_ATTEMPTS {
             match self.nodes.write(self.nodes.pick(), &database, &body, WRITE_TIMEOUT).await {

@@ -50,11 +50,17 @@ impl Replica {
                 if root.catalog.cluster() == held.catalog.cluster() && root.generation >= held.generation =>
             {
                 self.catch_up(root.sequence()).await?;
-                self.schemas.lock().rebase(root.clone());
+                self.rebase(&root);
                 Ok((root, Some(version)))
             }
             None if held.generation == 0 => Ok((held, None)),
             _ => Err(self.stop(Halt::WrongBucket(format!("checkpoint {} is gone", held.generation)))),
+        }
+    }
+
+    fn rebase(&self, root: &Arc<Root>) {
+        if self.schemas.lock().rebase(root.clone()) {
+            self.blocks.forget_all_but(root);
         }
     }
 
@@ -211,7 +217,7 @@ impl Writer {
         };
         if won.is_some() {
             replica.env.metrics().counter("catalog_checkpoints", "Checkpoints that this node stored").inc();
-            replica.schemas.lock().rebase(root.clone());
+            replica.rebase(&root);
             (self.root, self.version) = (root, won.clone());
         }
         Ok(won.is_some())

@@ -4,12 +4,13 @@
 //! is a comparison of numbers and never of times. In a large cluster a read may be a request to a relay, which
 //! is one more caller of the relay's own shared read.
 
+mod nearness;
 mod pace;
 mod read;
 mod relays;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,10 +20,12 @@ use windlass_base::metrics::Counter;
 use windlass_base::{Env, Sequence};
 use windlass_catalog::Catalog;
 
+use self::nearness::Nearness;
 pub(crate) use self::pace::serve_readers;
 use crate::LogError;
 use crate::message::News;
 use crate::replica::Replica;
+use crate::share::Share;
 
 /// A read that takes longer makes room for another. What it applied meanwhile is kept.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,8 +43,9 @@ pub(crate) struct Tail {
     /// The highest-numbered read that has succeeded.
     done: watch::Sender<u64>,
     wake: Notify,
-    /// How many more slow reads it takes for the store not to count as nearby.
-    nearness: AtomicU32,
+    nearness: Nearness,
+    /// Apart from the node's own, so that its debts never hold up those for whom it reads.
+    relay_share: Share,
     failure: Mutex<Option<String>>,
     from_store: Counter,
     from_relay: Counter,
@@ -55,7 +59,8 @@ impl Tail {
             wanted: AtomicU64::new(0),
             done: watch::Sender::new(0),
             wake: Notify::new(),
-            nearness: AtomicU32::new(0),
+            nearness: Nearness::default(),
+            relay_share: Share::new(),
             failure: Mutex::new(None),
             from_store: metrics.counter("catalog_tail_reads", "Reads of the catalog tail from the store"),
             from_relay: metrics.counter("catalog_relayed_reads", "Reads of the catalog tail through a relay"),
@@ -69,10 +74,6 @@ impl Tail {
             self.wake.notify_one();
         }
         number
-    }
-
-    fn store_is_nearby(&self) -> bool {
-        self.nearness.load(SeqCst) > 0
     }
 
     /// The error for a caller who has waited long enough.

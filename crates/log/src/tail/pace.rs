@@ -98,14 +98,15 @@ impl<'a> Pace<'a> {
     /// Whom to ask now. `None` if there is only the store, and the share is spent.
     fn source(&mut self) -> Option<Source<'a>> {
         let (replica, catalog) = (self.replica, self.replica.current());
-        let nearby = replica.tail.store_is_nearby();
+        let nearby = replica.tail.nearness.is_nearby();
         let wanted = (catalog.topology_sequence(), nearby, replica.me().is_some());
         if std::mem::replace(&mut self.planned_for, wanted) != wanted {
             self.plan = Plan::new(&catalog, replica.me(), &replica.config, nearby);
         }
         let Plan { tariff, ref relays } = self.plan;
         if relays.is_empty() {
-            let permit = replica.share.try_permit(tariff);
+            let share = if tariff == Tariff::Relay { &replica.tail.relay_share } else { &replica.share };
+            let permit = share.try_permit(tariff);
             return permit.inspect_err(|&later| self.affordable_at = later).ok().map(Source::Store);
         }
         let direct = nearby && catalog.members().len() <= replica.config.nearby_readers;

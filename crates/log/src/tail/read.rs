@@ -1,6 +1,5 @@
 //! One read of the tail, from the store or through a relay.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,10 +17,6 @@ use crate::share::{Permit, peers_first};
 use crate::stored::{entry_key, read_entry};
 use crate::{Halt, LogError};
 
-/// A store that answers this fast is not S3, and reading it costs no money.
-const NEARBY: Duration = Duration::from_millis(6);
-/// It counts as nearby until this many reads in a row have been slower.
-const SLOW_READS: u32 = 32;
 /// The most entries that a node which is behind asks for at once.
 const MAX_WINDOW: u64 = 16;
 /// A read that a relay could make has time for one entry whose push is still on its way.
@@ -71,9 +66,7 @@ impl Replica {
     pub async fn check_anchor(&self, (sequence, start): (Sequence, Bytes)) -> Result<(), LogError> {
         let began = Instant::now();
         let found = self.bucket.get_range(&entry_key(sequence), 0..start.len() as u64).await?;
-        let fast = began.elapsed() < NEARBY;
-        let nearness = |left: u32| Some(if fast { SLOW_READS } else { left.saturating_sub(1) });
-        let _ = self.tail.nearness.fetch_update(Relaxed, Relaxed, nearness);
+        self.tail.nearness.note(began.elapsed());
         let why = match found {
             Some(found) if found == start => return Ok(()),
             Some(_) => format!("its entry {sequence} is not the one this node read"),
@@ -122,7 +115,7 @@ impl Replica {
     }
 
     /// Succeeds once this node has what the relay found. Entries too large for the reply come by push.
-    async fn ask_relay(&self, relay: &Address) -> Option<()> {
+    pub async fn ask_relay(&self, relay: &Address) -> Option<()> {
         self.tail.from_relay.inc();
         let reply = self.network.call(relay, Service::Tail, self.sequence().encode().into()).await.ok()?;
         let sequence = self.hear(Option::<News>::decode(&reply).ok()??).ok()?;

@@ -371,3 +371,19 @@ async fn ten_times_the_history_leaves_the_checkpoint_as_small() {
     }
     assert!((0..2).all(|index| sizes[1][index] * 2 <= sizes[0][index] * 3), "{sizes:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_that_is_slow_to_load_keeps_its_role_and_is_sent_nothing_twice() {
+    let cluster = Cluster::new(eager());
+    let first = cluster.join("n0").await;
+    for index in 0..9 {
+        first.commit(column("cold", &format!("c{index}"))).await.unwrap();
+    }
+    first.env.cancel();
+    let nodes = cluster.start(4).await;
+    let resends = cluster.env.metrics().counter("catalog_resends", "");
+    let before = (nodes[1].fresh().await.unwrap().term(), resends.get());
+    *cluster.store.block_delay.lock() = Duration::from_millis(1800);
+    let after = nodes[1].commit(column("cold", "new")).await.unwrap();
+    assert_eq!((after.term(), resends.get()), before);
+}

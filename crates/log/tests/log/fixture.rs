@@ -28,6 +28,8 @@ pub struct Store {
     pub gets: AtomicU64,
     pub entry_puts: AtomicU64,
     pub pack_bytes: AtomicU64,
+    /// Added to every get of a checkpoint's block.
+    pub block_delay: Mutex<Duration>,
     /// Replaces [`GET`], and [`PUT`] with twice that.
     pub speed: Mutex<Option<Speed>>,
     busy_until: Mutex<Option<Instant>>,
@@ -78,7 +80,10 @@ impl Store {
 impl Backend for Store {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError> {
         self.gets.fetch_add(1, Relaxed);
-        let speed = *self.speed.lock();
+        let (speed, block_delay) = (*self.speed.lock(), *self.block_delay.lock());
+        if key.contains("/packs/") && !block_delay.is_zero() {
+            sleep(block_delay).await;
+        }
         if let Some(speed) = speed {
             sleep(self.queue(speed)).await;
         }
