@@ -33,21 +33,21 @@ after 10 ms instead of 200.
 
 | Version | Gets a second | Read p50 / p99, ms |
 |---|---|---|
-| 0.2.0 | OLD_WEAK |
+| 0.2.0 | 3,060 | 2,763 / 4,727 |
 | Shares, charged by the read | 2,030 | 633 / 2,486 |
 | Charged by the get; at most 2 reads open; a node that cannot catch the log in two rounds leaves it to a relay | 3,520 | 12 / 251 |
 | No savings are spent after a slow read; the store is the last resort only after 100 ms | 3,520 | 11 / 190 |
 | The same from a moving average | 3,760 | 13 / 78 |
 
-The first version made things no better: a read is priced when it ends, and meanwhile each node had spent its savings on
+The first version was little better: a read is priced when it ends, and meanwhile each node had spent its savings on
 windows of 16. The next two oscillated, because all nodes saw the same slow read, rested equally long and came back together.
 
 A read that takes longer than a commit never sees a missing entry if it asks for one at a time. That was the reason for the
 window. It is now as wide as the log grew during the last round.
 
-With gets of 300 ms, the cluster makes 860 a second (0.2.0: OLD_SLOW).
+With gets of 300 ms, the cluster makes 860 a second (0.2.0: 3,120).
 
-## Why a roll doubled the p99
+## What a roll disturbed
 
 Two things shifted with every restart, and each shift is a new connection, three round trips, on the path of a request.
 
@@ -62,10 +62,11 @@ nodes with S3's latency:
 | | New connections | Gets a second | Read p99 / slowest, ms |
 |---|---|---|---|
 | No roll | 0 | 430 | 46 / 47 |
-| 0.2.0 | OLD_ROLL |
+| 0.2.0 | 2,160 | 670 | 50 / 56 |
 | Now | 400 | 680 | 46 / 53 |
 
-That shows the mechanism, not that it was the whole cause on real machines, where shards move as well.
+The new connections are real, but explain 4 ms. The simulation has no CPU, so it cannot show a relay that is busy flushing,
+which remains the likelier cause. A slow relay now costs each node one wait of three usual reads.
 
 ## Smaller leaks
 

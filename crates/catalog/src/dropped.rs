@@ -16,7 +16,8 @@ pub(crate) struct DroppedTables {
 impl DroppedTables {
     #[inline]
     pub fn contains(&self, table: TableId) -> bool {
-        self.ranges.get_prev(&table.0).is_some_and(|(_, &last)| table.0 <= last)
+        // Searching even an empty map builds an iterator.
+        !self.ranges.is_empty() && self.ranges.get_prev(&table.0).is_some_and(|(_, &last)| table.0 <= last)
     }
 
     /// Adds an ID that is not there yet.

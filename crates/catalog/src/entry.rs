@@ -12,7 +12,8 @@ use windlass_base::{ClusterId, DecodeError, Incarnation, Level, Reader, Seal, Se
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::records::{self, ADD_COLUMNS, CREATE_TABLE, Class, Target, is_attachment, record_type};
-use crate::{Catalog, MemberState, Part, RawRecord, Records};
+use crate::wire::Wire;
+use crate::{Catalog, MemberState, Part, RawRecord};
 
 const MAGIC: [u8; 4] = *b"WLOG";
 
@@ -100,12 +101,22 @@ impl Entry {
 
     /// Tells `each` where in [`Self::records`] the changes to each part are, in order.
     pub fn for_each_change(&self, mut each: impl FnMut(Part, Range<usize>)) -> Result<(), DecodeError> {
-        let mut records = Records::new(&self.records);
-        let mut start = 0;
-        while let Some(record) = records.next().transpose()? {
-            let end = self.records.len() - records.remaining();
-            Part::changed_by(&record).for_each(|part| each(part, start..end));
-            start = end;
+        self.for_each_record(|record, range| {
+            Part::changed_by(record).for_each(|part| each(part, range.clone()));
+            Ok(())
+        })
+    }
+
+    #[inline]
+    fn for_each_record(
+        &self,
+        mut each: impl FnMut(&RawRecord<'_>, Range<usize>) -> Result<(), DecodeError>,
+    ) -> Result<(), DecodeError> {
+        let mut reader = Reader::new(&self.records);
+        let at = |reader: &Reader<'_>| self.records.len() - reader.rest().len();
+        while !reader.is_empty() {
+            let (start, record) = (at(&reader), RawRecord::take(&mut reader)?);
+            each(&record, start..at(&reader))?;
         }
         Ok(())
     }
@@ -114,6 +125,16 @@ impl Entry {
 impl Catalog {
     /// The state after `entry`, for a binary that supports the level `supported`.
     pub fn apply(&self, entry: &Entry, supported: Level) -> Result<Self, ReplayError> {
+        self.apply_and_list(entry, supported, |_, _| {})
+    }
+
+    /// [`Self::apply`] and [`Entry::for_each_change`] in one pass over the records.
+    pub fn apply_and_list(
+        &self,
+        entry: &Entry,
+        supported: Level,
+        mut each: impl FnMut(Part, Range<usize>),
+    ) -> Result<Self, ReplayError> {
         if entry.cluster != self.cluster {
             return Err(SealError::WrongCluster { found: entry.cluster, expected: self.cluster }.into());
         }
@@ -128,9 +149,10 @@ impl Catalog {
         if entry.sequence == Sequence(1) {
             next.level = entry.level;
         }
-        for record in Records::new(&entry.records) {
-            next.apply_record(&record?)?;
-        }
+        entry.for_each_record(|record, range| {
+            Part::changed_by(record).for_each(|part| each(part, range.clone()));
+            next.apply_record(record)
+        })?;
         if next.level != entry.level {
             return Err(DecodeError("an entry's header and records disagree about the level").into());
         }

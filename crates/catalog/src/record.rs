@@ -146,11 +146,6 @@ impl<'a> Records<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
         Self(Reader::new(bytes))
     }
-
-    /// How many bytes are not read yet.
-    pub fn remaining(&self) -> usize {
-        self.0.rest().len()
-    }
 }
 
 impl<'a> Iterator for Records<'a> {

@@ -10,7 +10,7 @@ use crate::{Catalog, Entry, Part, PartState, ReplayError};
 const MAX_PENDING_BYTES: usize = 256 << 20;
 /// They are dealt into this many piles. The ends of all piles fit in the processor's cache, and so does a pile
 /// when its turn comes. With one pile for each table, every record would be a miss.
-const PILES: usize = 512;
+const PILES: usize = 128;
 
 /// Records, each with its part and its place.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -48,8 +48,7 @@ impl WholeCatalog {
     /// Applies the next entry, but may leave `parts` behind until [`Self::settle`]. In a long log a table's
     /// records lie far apart, and applying them together spares most of the cache misses.
     pub fn apply_in_bulk(&mut self, entry: &Entry, supported: Level) -> Result<(), ReplayError> {
-        self.catalog = self.catalog.apply(entry, supported)?;
-        entry.for_each_change(|part, range| {
+        self.catalog = self.catalog.apply_and_list(entry, supported, |part, range| {
             let Pile { records, places } =
                 &mut self.pending[part.table.map_or(0, |it| it.0 as usize) % PILES];
             let start = records.len() as u32;

@@ -21,7 +21,7 @@ use crate::coordinator::Inbox;
 use crate::message::News;
 use crate::outbox::Outbox;
 use crate::route::Doubts;
-use crate::schemas::{BLOCK_SHARE, Schemas};
+use crate::schemas::{BLOCK_SHARE, Schemas, TailEntry};
 use crate::share::Share;
 use crate::stored::{entry_key, unreadable};
 use crate::tail::Tail;
@@ -140,9 +140,9 @@ impl Replica {
         if entry.sequence != before.sequence().next() {
             return Ok(());
         }
-        let applied = before.apply(&entry, self.config.level);
-        let after = applied.map_err(|error| self.stop(unreadable(&entry_key(entry.sequence), error)))?;
-        let after = Arc::new(after);
+        let damaged = |error| self.stop(unreadable(&entry_key(before.sequence().next()), error));
+        let (after, applied) = TailEntry::apply(entry, &before, self.config.level).map_err(damaged)?;
+        let (after, entry) = (Arc::new(after), &applied.entry);
         self.follow_membership(&after);
         if recent.objects.len() == NEWS_ENTRIES {
             recent.objects.pop_front();
@@ -152,10 +152,9 @@ impl Replica {
         if after.coordinator() == Some(entry.author.incarnation) && self.name.get().is_some() {
             recent.coordinated_at = Some(Instant::now());
         }
-        let changes = Schemas::index(entry);
         // Under one lock, so that no schema is ever ahead of `current` or behind it.
         let mut schemas = self.schemas.lock();
-        schemas.advance(after.clone(), changes);
+        schemas.advance(after.clone(), Arc::new(applied));
         self.current.store(after.clone());
         drop(schemas);
         self.sequence_gauge.set(after.sequence().0 as i64);

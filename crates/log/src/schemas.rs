@@ -12,9 +12,9 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use quick_cache::unsync::Cache;
 use quick_cache::{Lifecycle, Weighter};
-use windlass_base::{DatabaseId, DecodeError, Hasher, Sequence, TableId};
+use windlass_base::{DatabaseId, DecodeError, Hasher, Level, Sequence, TableId};
 use windlass_catalog::checkpoint::Root;
-use windlass_catalog::{Catalog, Change, Entry, Intent, Part, PartState, TableSchema};
+use windlass_catalog::{Catalog, Change, Entry, Intent, Part, PartState, ReplayError, TableSchema};
 
 use crate::replica::Replica;
 use crate::{Halt, LogError};
@@ -33,6 +33,15 @@ pub(crate) struct TailEntry {
 }
 
 impl TailEntry {
+    /// Applies an entry, and finds its changes on the way.
+    pub fn apply(entry: Entry, before: &Catalog, supported: Level) -> Result<(Catalog, Self), ReplayError> {
+        let mut changes = Vec::new();
+        let each = |part, range: Range<usize>| changes.push((part, range.start as u32..range.end as u32));
+        let after = before.apply_and_list(&entry, supported, each)?;
+        changes.sort_unstable_by_key(|(part, range)| (*part, range.start));
+        Ok((after, Self { entry, changes }))
+    }
+
     fn records(&self, range: &Range<u32>) -> &[u8] {
         &self.entry.records[range.start as usize..range.end as usize]
     }
@@ -89,15 +98,6 @@ impl Schemas {
     pub fn new(root: Arc<Root>, cache_bytes: usize) -> Self {
         let cache = sized_cache(cache_bytes - cache_bytes / BLOCK_SHARE);
         Self { catalog: root.catalog.clone(), root, tail: VecDeque::new(), tail_bytes: 0, cache }
-    }
-
-    /// Prepares an entry that has been applied, before the lock is taken.
-    pub fn index(entry: Entry) -> Arc<TailEntry> {
-        let mut changes = Vec::new();
-        let each = |part, range: Range<usize>| changes.push((part, range.start as u32..range.end as u32));
-        entry.for_each_change(each).expect("the entry was applied");
-        changes.sort_unstable_by_key(|(part, range)| (*part, range.start));
-        Arc::new(TailEntry { entry, changes })
     }
 
     pub fn advance(&mut self, catalog: Arc<Catalog>, entry: Arc<TailEntry>) {

@@ -31,17 +31,19 @@ pub async fn measure(bucket: &Bucket) -> Result<()> {
     let as_a_node = began.elapsed();
     env.cancel();
 
-    let (began, mut records) = (Instant::now(), 0);
+    let began = Instant::now();
     let mut whole = WholeCatalog::empty(log.current().cluster());
     let mut entries = std::pin::pin!(read_entries(bucket, Sequence(1), WINDOW));
     while let Some(entry) = entries.try_next().await? {
         whole.apply_in_bulk(&entry, SUPPORTED_LEVEL)?;
-        records += Records::new(&entry.records).count();
     }
     whole.settle().context("a table does not replay")?;
     let every_table = began.elapsed();
     ensure!(whole.catalog == *log.current(), "the two replays differ");
 
+    let counts =
+        read_entries(bucket, Sequence(1), WINDOW).map_ok(|entry| Records::new(&entry.records).count());
+    let records: usize = counts.try_collect::<Vec<_>>().await?.into_iter().sum();
     println!("replay of {records} records in {} entries", whole.catalog.sequence());
     for (how, took) in [("as a node does", as_a_node), ("decoding every table", every_table)] {
         println!(

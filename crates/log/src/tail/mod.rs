@@ -10,7 +10,7 @@ mod read;
 mod relays;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -44,6 +44,8 @@ pub(crate) struct Tail {
     done: watch::Sender<u64>,
     wake: Notify,
     nearness: Nearness,
+    /// Whether this node has read the store itself since [`poll`] last asked.
+    has_looked: AtomicBool,
     /// Apart from the node's own, so that its debts never hold up those for whom it reads.
     relay_share: Share,
     failure: Mutex<Option<String>>,
@@ -60,6 +62,7 @@ impl Tail {
             done: watch::Sender::new(0),
             wake: Notify::new(),
             nearness: Nearness::default(),
+            has_looked: AtomicBool::new(false),
             relay_share: Share::new(),
             failure: Mutex::new(None),
             from_store: metrics.counter("catalog_tail_reads", "Reads of the catalog tail from the store"),
@@ -130,7 +133,7 @@ impl Replica {
 /// Keeps an idle node up to date, and a relayed one sure of its own bucket.
 pub(crate) async fn poll(replica: Arc<Replica>) {
     let tail = &replica.tail;
-    let (mut looked, mut looks) = (Instant::now(), tail.from_store.get());
+    let mut looked = Instant::now();
     loop {
         let begun = tail.begun.load(SeqCst);
         sleep(replica.env.jitter(POLL)).await;
@@ -138,10 +141,11 @@ pub(crate) async fn poll(replica: Arc<Replica>) {
             tail.request();
         }
         if looked.elapsed() >= OWN_LOOK {
-            if tail.from_store.get() == looks {
+            if !tail.has_looked.swap(false, SeqCst) {
                 let _ = timeout(READ_TIMEOUT, replica.read_store(replica.permit().await)).await;
+                tail.has_looked.store(false, SeqCst);
             }
-            (looked, looks) = (Instant::now(), tail.from_store.get());
+            looked = Instant::now();
         }
     }
 }

@@ -1,5 +1,6 @@
 //! One read of the tail, from the store or through a relay.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -85,6 +86,7 @@ impl Replica {
     /// for as many as the log gained in the last, and a few more.
     async fn find_tail(&self, mut permit: Permit<'_>, rounds: u64) -> Result<bool, LogError> {
         self.tail.from_store.inc();
+        self.tail.has_looked.store(true, SeqCst);
         let anchor = self.anchor();
         let mut from = anchor.0;
         let both = futures::try_join!(read_entry(&self.bucket, from.next()), self.check_anchor(anchor));

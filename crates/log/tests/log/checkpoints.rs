@@ -381,6 +381,8 @@ async fn a_coordinator_that_is_slow_to_load_keeps_its_role_and_is_sent_nothing_t
     }
     first.env.cancel();
     let nodes = cluster.start(4).await;
+    // A checkpoint that lands during a load would start it again.
+    sleep(Duration::from_secs(1)).await;
     let resends = cluster.env.metrics().counter("catalog_resends", "");
     let before = (nodes[1].fresh().await.unwrap().term(), resends.get());
     *cluster.store.block_delay.lock() = Duration::from_millis(1800);
