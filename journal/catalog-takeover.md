@@ -32,6 +32,21 @@ Only the failure detector, which asks other members first, can tell a node to ta
 A challenger learns of entry N one get after it lands, so it loses to back-to-back puts every time. A gap after every
 entry would have cost a third of the commits. A busy coordinator instead pauses once a second, for one and a half puts.
 
+## Slow is not dead
+
+With 150 processes short of CPU, three members passed the role among themselves for 30 s, at 2.5 puts an entry and 41,000
+resent batches. `windlass catalog log` showed the authors. A successor inherits every node's backlog and has none of the
+tables in memory, so its first entry took over a second, which was the sign of death. Each move also voided every batch.
+
+| Option | Verdict |
+|---|---|
+| Longer patience | A paused coordinator would stall commits for as long |
+| Patience that grows after each move | Still resends every second, and slows the handling of a second failure |
+| The successor declines while it sees entries | It cannot tell a slow coordinator from one that only it can reach |
+| **Ask the coordinator to read the tail, half way through the wait** | Chosen. It needs no new message, and an answer shows that the member runs, is reachable and sees the log |
+
+A member that keeps answering gets 2.5 s, since it may be reading through a relay while its own puts fail.
+
 ## Bugs found
 
 | Bug | Found by | Fix |

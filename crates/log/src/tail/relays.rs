@@ -50,9 +50,9 @@ impl Plan {
             true => &above[..top.min(above.len())],
             false => &above[top..][..members.div_ceil(FAN_OUT).clamp(top, top * FAN_OUT)],
         };
-        let mut level = level.to_vec();
-        level.sort_by_key(|relay| Hasher::default().hash_one((&me.name, &relay.name)));
-        let relays = level.iter().map(|relay| relay.peer_address.as_str().into()).collect();
+        // Incarnations are consecutive, so they spread the members evenly.
+        let turns = level.iter().cycle().skip(me.incarnation.0 as usize % level.len().max(1));
+        let relays = turns.take(level.len()).map(|relay| relay.peer_address.as_str().into()).collect();
         Self { tariff, relays }
     }
 }
