@@ -139,7 +139,8 @@ pub(crate) async fn commit_batches(replica: Arc<Replica>) {
         putting: metrics.seconds("catalog_put_seconds", "Time to put and apply one entry"),
     };
     loop {
-        replica.inbox.queue.lock().take_ready(&mut committer.batches);
+        // Before the pause too, so that after a hand-over the senders hear at once that they must go elsewhere.
+        committer.gather(&replica.current());
         if committer.batches.is_empty() {
             replica.inbox.wake.notified().await;
             continue;
@@ -176,15 +177,21 @@ struct Proposal {
 }
 
 impl Committer<'_> {
-    /// One try at one entry.
-    async fn round(&mut self) -> Result<(), LogError> {
-        let base = self.replica.live()?;
+    /// Takes the batches that are ready, and sends back those that are stale. Returns whether we have the role.
+    fn gather(&mut self, base: &Catalog) -> bool {
         self.replica.inbox.queue.lock().take_ready(&mut self.batches);
         let coordinating = base.coordinator().is_some() && base.coordinator() == self.replica.me();
         self.batches.retain(|Waiting { batch: Batch { header, .. }, arrived, .. }| {
             let ours = header.term == base.term() && (coordinating || header.role != Role::Coordinator);
             ours && arrived.elapsed() <= BATCH_LIFETIME
         });
+        coordinating
+    }
+
+    /// One try at one entry.
+    async fn round(&mut self) -> Result<(), LogError> {
+        let base = self.replica.live()?;
+        let coordinating = self.gather(&base);
         if self.batches.is_empty() {
             return Ok(());
         }

@@ -9,7 +9,7 @@ use windlass_base::ColumnKind;
 use windlass_catalog::{Change, Departure, Refusal};
 use windlass_log::{CommitError, Halt, LogConfig, LogError};
 
-use crate::fixture::{Cluster, GET, Node, PUT, column, table, typed_column};
+use crate::fixture::{Cluster, GET, Node, PUT, Speed, column, table, typed_column};
 
 /// Keeps a node adding columns back to back until it is stopped.
 fn storm(node: &Node) {
@@ -199,4 +199,27 @@ async fn a_join_that_a_dead_run_overtook_tries_again() {
     cluster.join("twice").await.env.cancel();
     let incarnation = live.join("twice", "", "").await.unwrap();
     assert_eq!(nodes[0].current().last_run_of("twice"), Some(incarnation));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_just_misses_a_hand_over_goes_on_at_once() {
+    let (cluster, tick) = (Cluster::new(LogConfig::default()), Duration::from_millis(1));
+    *cluster.store.speed.lock() = Some(Speed { latency: 2 * tick, gets_per_second: 100_000 });
+    let nodes = cluster.start(3).await;
+    // Enough for the coordinator to be pausing between entries.
+    for index in 0..100 {
+        nodes[1].commit(column("t", &format!("c{index}"))).await.unwrap();
+    }
+    let puts = cluster.store.entry_puts.load(Relaxed);
+    let late = async {
+        while cluster.store.entry_puts.load(Relaxed) == puts {
+            sleep(tick).await;
+        }
+        let began = Instant::now();
+        nodes[1].commit(column("t", "late")).await.unwrap();
+        began.elapsed()
+    };
+    let (drained, took) =
+        tokio::join!(nodes[0].commit(Change::Drain { member: nodes[0].incarnation() }), late);
+    assert!(drained.is_ok() && took < 15 * tick, "{took:?}");
 }
