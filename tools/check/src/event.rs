@@ -37,6 +37,8 @@ pub enum Promise {
     WholeLines,
     /// What a query has shown stays.
     Durable,
+    /// An aggregate or a filter agrees with the rows.
+    Derived,
     /// What is dropped or deleted stays away, and takes nothing else with it.
     Erasure,
     /// Service returns by itself, and no process dies of its own accord.
@@ -101,6 +103,12 @@ pub enum Outcome {
     Failed(Answer),
 }
 
+impl Outcome {
+    pub fn is_answer(&self) -> bool {
+        !matches!(self, Self::Failed(_))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
@@ -157,6 +165,13 @@ pub enum Event {
     Erased {
         erasure: String,
         table: String,
+        expected: serde_json::Value,
+        actual: serde_json::Value,
+    },
+    /// An aggregate or a filter, as it follows from rows that stood still and as it was answered.
+    Derived {
+        database: u8,
+        sql: String,
         expected: serde_json::Value,
         actual: serde_json::Value,
     },

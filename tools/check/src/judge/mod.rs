@@ -169,6 +169,15 @@ impl Judge {
                     ));
                 }
             }
+            Event::Derived { database, sql, expected, actual } => {
+                self.count("aggregates and filters compared with their rows".into(), 1);
+                if expected != actual {
+                    breaches.push((
+                        Promise::Derived,
+                        format!("in check_{database}, {sql} gives {actual}, not {expected}"),
+                    ));
+                }
+            }
             Event::Fault { what, silenced } => {
                 self.count("faults".into(), 1);
                 self.answers.fault(silenced);

@@ -274,6 +274,18 @@ fn a_stall_excuses_no_late_answer() {
 }
 
 #[test]
+fn an_aggregate_must_follow_from_its_rows() {
+    doctored(Derived, |s, d| {
+        s.event(Event::Derived {
+            database: 0,
+            sql: "SELECT".into(),
+            expected: 1.into(),
+            actual: pick(d, 1, 2).into(),
+        })
+    });
+}
+
+#[test]
 fn an_erased_table_must_match_its_model() {
     doctored(Erasure, |s, d| {
         let (expected, actual) = (serde_json::json!([]), serde_json::json!(pick(d, vec![], vec![1])));

@@ -1,6 +1,7 @@
 //! The checker's clients. They never retry on the quiet: every attempt is an event with its own answer.
 
 mod churn;
+mod derived;
 mod erase;
 mod wire;
 
@@ -96,6 +97,7 @@ impl Workload {
             self.erase_in_rounds(),
             self.erase_in_rounds(),
             self.revisit_rounds(),
+            self.check_derived_queries(),
             every(period, &write),
             every(period * 2, &read),
             every(VIEW_INTERVAL, &view)
@@ -146,7 +148,7 @@ impl Workload {
             let newest = self.newest_slot(database);
             let reads = Table::around(database, newest)
                 .map(|table| self.read(self.call(node, false), table, recent(newest)));
-            saved && futures::future::join_all(reads).await.into_iter().all(|answered| answered)
+            saved && futures::future::join_all(reads).await.iter().all(Outcome::is_answer)
         };
         futures::future::join_all(self.in_use().map(probe)).await.into_iter().all(|served| served)
     }
@@ -156,7 +158,7 @@ impl Workload {
         let mut answered = self.compare_all_rounds(node).await;
         for database in 0..self.databases.load(Relaxed) {
             for table in Table::below(database, self.newest_slot(database) + 1) {
-                answered &= self.read(self.call(node, true), table, table.slots()).await;
+                answered &= self.read(self.call(node, true), table, table.slots()).await.is_answer();
             }
             match self.ghosts(node, database).await {
                 Ok(ids) => self.history.record(Event::Ghosts { database, ids }),
@@ -178,7 +180,7 @@ impl Workload {
     /// Reads a table from the one node of a `copy`, restored from a backup that `began` then.
     pub async fn read_restored(&self, copy: &Nodes, table: Table, began: Time) -> Result<()> {
         let outcome = select(copy, 0, table, &table.slots()).await;
-        ensure!(!matches!(outcome, Outcome::Failed(_)), "the restored cluster does not answer: {outcome:?}");
+        ensure!(outcome.is_answer(), "the restored cluster does not answer: {outcome:?}");
         self.history.record(Event::Restored {
             call: Call { node: 0, ready: true, scoped: false, start: began },
             table,
@@ -311,12 +313,10 @@ impl Workload {
         answer
     }
 
-    /// Returns whether the query was answered.
-    async fn read(&self, call: Call, table: Table, slots: Range<u32>) -> bool {
+    async fn read(&self, call: Call, table: Table, slots: Range<u32>) -> Outcome {
         let outcome = select(self.client(call), call.node, table, &slots).await;
-        let answered = !matches!(outcome, Outcome::Failed(_));
-        self.history.record(Event::Read { call, table, slots, outcome });
-        answered
+        self.history.record(Event::Read { call, table, slots, outcome: outcome.clone() });
+        outcome
     }
 
     async fn ghosts(&self, node: usize, database: u8) -> Result<Vec<LineId>> {

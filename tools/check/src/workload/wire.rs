@@ -47,9 +47,13 @@ pub(super) async fn exchange(request: reqwest::RequestBuilder) -> Result<(Answer
     Ok((Answer::Status { code, retry_after, bad_lines, text }, body))
 }
 
-pub(super) async fn select(nodes: &Nodes, node: usize, table: Table, slots: &Range<u32>) -> Outcome {
+pub(super) fn time_range(slots: &Range<u32>) -> String {
     let [from, to] = [slots.start, slots.end].map(|slot| time_text(time_of(slot)));
-    let sql = format!("SELECT * FROM {} WHERE time >= '{from}Z' AND time < '{to}Z'", table.name());
+    format!("time >= '{from}Z' AND time < '{to}Z'")
+}
+
+pub(super) async fn select(nodes: &Nodes, node: usize, table: Table, slots: &Range<u32>) -> Outcome {
+    let sql = format!("SELECT * FROM {} WHERE {}", table.name(), time_range(slots));
     let request = json!({ "db": database_name(table.database), "q": sql, "format": "json" });
     match exchange(nodes.post(node, "/api/v3/query_sql").json(&request)).await {
         Ok((Answer::Status { code: 200, .. }, body)) => {
