@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use windlass_base::{Epoch, TableId};
+use windlass_base::{ColumnId, Epoch, TableId};
 use windlass_batch::Row;
 use windlass_scan::TimeRange;
 
@@ -83,6 +83,18 @@ impl Series {
     pub(super) fn prefetch_ends(&self) {
         crate::cpu::prefetch(&self.key, 0);
         self.open.iter().for_each(Block::prefetch_ends);
+    }
+
+    /// Starts fetching the key, and what [`Self::prefetch_column`] reads.
+    #[inline]
+    pub fn prefetch_start(&self) {
+        crate::cpu::prefetch(&self.key, 0);
+        self.open.iter().for_each(|block| block.prefetch_rows(0));
+    }
+
+    #[inline]
+    pub fn prefetch_column(&self, column: ColumnId) {
+        self.open.iter().for_each(|block| block.prefetch_column(column));
     }
 
     /// Starts fetching what reading the series begins with. One series lies far from the next.

@@ -56,7 +56,7 @@ impl<'a> BlockView<'a> {
     /// Appends a column's values in the `wanted` rows, which are not none.
     #[inline]
     pub fn decode(&self, column: ColumnId, wanted: Range<u32>, cells: &mut Cells) {
-        if let Some(position) = column.0.checked_add(1).and_then(|end| self.block.position(column.0..end)) {
+        if let Some(position) = self.block.position_of(column) {
             self.block.decode(position, wanted, cells);
         }
     }
@@ -105,7 +105,7 @@ impl<'a> BlockView<'a> {
 
 impl Columns for BlockView<'_> {
     fn append_times(&self, times: &mut Vec<i64>) -> Result<(), DecodeError> {
-        times.extend(self.times());
+        self.block.append_times(self.rows, times);
         Ok(())
     }
 

@@ -9,6 +9,9 @@ use crate::format::{Chunk, TableIndex};
 use crate::memtable::Series;
 use crate::{Segment, Snapshot};
 
+/// Picking a series of a memtable is a cache miss, and takes as long as picking this many of an index.
+const MEMORY_SERIES_COST: usize = 8;
+
 /// Where a table's rows may be.
 #[derive(Clone)]
 pub enum Origin {
@@ -27,7 +30,9 @@ impl Origin {
     pub fn selection_cost(&self, query: &Query) -> usize {
         match self {
             Self::Stored(_, index) => index.lookup_cost(&query.tags.probes),
-            Self::Memory(snapshot) if query.tags.probes.is_empty() => snapshot.series_count(query.table),
+            Self::Memory(snapshot) if query.tags.probes.is_empty() => {
+                snapshot.series_count(query.table) * MEMORY_SERIES_COST
+            }
             Self::Memory(_) => 1,
         }
     }

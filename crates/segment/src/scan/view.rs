@@ -9,6 +9,7 @@ use crate::cells::{Cells, DROPPED};
 use crate::codec::run::{Run, Statistics};
 use crate::format::Chunk;
 use crate::memtable::BlockView;
+use crate::rewrite::Columns;
 use crate::tags::tag;
 use crate::timeline::{Piece, Timeline};
 
@@ -85,10 +86,7 @@ impl<'a> View<'a> {
             self.places.push(piece.place);
             self.timeline.add(stretch.intersect(piece.time), |times| match piece.place {
                 Place::Stored(at) => self.pages[at.part as usize].times(at.slot, at.chunk as usize, times),
-                Place::Memory(block) => {
-                    times.extend(self.blocks[block as usize].times());
-                    Ok(())
-                }
+                Place::Memory(block) => self.blocks[block as usize].append_times(times),
             })?;
         }
         self.timeline.merge();

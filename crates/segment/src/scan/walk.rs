@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::Arc;
 
 use windlass_base::DecodeError;
 use windlass_scan::{Frame, Output, TimeRange};
@@ -14,7 +15,8 @@ use super::rows::{RowsSink, TopSink};
 use super::slice::Slice;
 use super::source::{Source, chunks_in};
 use super::view::{Place, StoredChunk, View};
-use crate::memtable::BlockView;
+use crate::cpu::prefetch_value;
+use crate::memtable::{BlockView, Series};
 use crate::timeline::{Piece, for_each_by_time, for_each_stretch};
 
 /// What makes a frame of the rows that pass.
@@ -119,7 +121,7 @@ impl<'a> Walk<'a> {
             let (segment, index, series) = match &self.parts[part] {
                 (Source::Stored { segment, index, series }, next) => (segment, index, series[next.start]),
                 &(Source::Memory { snapshot, series }, ref next) => {
-                    series.get(next.start + 1).inspect(|ahead| ahead.prefetch());
+                    prefetch(query, &series[next.clone()]);
                     blocks.extend(
                         snapshot.blocks(&series[next.start]).filter(|it| it.time.overlaps(self.time)),
                     );
@@ -169,5 +171,19 @@ impl<'a> Walk<'a> {
             filter::apply(view)?;
             if view.times().is_empty() { Ok(()) } else { sink.take(view) }
         })
+    }
+}
+
+/// One series of a memtable lies far from the next, and three pointers deep. So each pointer is followed a
+/// little after the one before it was, and all of them before the series is reached.
+#[inline]
+fn prefetch(query: &Query, coming: &[Arc<Series>]) {
+    const MAX_COLUMNS: usize = 4;
+    coming.get(6).inspect(|series| prefetch_value::<Series>(series));
+    coming.get(4).inspect(|series| series.prefetch_start());
+    match coming.get(2) {
+        Some(series) if query.columns.len() > MAX_COLUMNS => series.prefetch(),
+        Some(series) => query.columns.iter().for_each(|column| series.prefetch_column(column.id)),
+        None => {}
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use windlass_base::{ClusterId, Env, Epoch, Sequence};
+use windlass_base::{ClusterId, Env, Epoch, Host, Job, SeededHost, Sequence};
 use windlass_batch::Rows;
 use windlass_scan::{Frame, Merger, Scan};
 use windlass_segment::{
@@ -11,6 +11,31 @@ use windlass_segment::{
 };
 
 pub const CLUSTER: ClusterId = ClusterId(7);
+
+/// Claims so many compute threads, which decides how scans are cut.
+struct Threads(SeededHost, usize);
+
+impl Host for Threads {
+    fn wall_nanos(&self) -> i64 {
+        self.0.wall_nanos()
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    fn spawn(&self, task: std::pin::Pin<Box<dyn Future<Output = ()> + Send>>) {
+        self.0.spawn(task);
+    }
+
+    fn compute(&self, job: Job) {
+        job();
+    }
+
+    fn parallelism(&self) -> usize {
+        self.1
+    }
+}
 
 pub struct Shard {
     pub engine: Engine,
@@ -24,7 +49,8 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(seed: u64) -> Self {
-        Self::on(Engine::new(Env::seeded(seed), CLUSTER, 1 << 20))
+        let host = Threads(SeededHost::new(seed), [1, 3, 8][seed as usize % 3]);
+        Self::on(Engine::new(Env::new(Arc::new(host)), CLUSTER, 1 << 20))
     }
 
     pub fn on(engine: Engine) -> Self {

@@ -4,7 +4,6 @@
 //! it writes, and fetches what it lacks in aligned blocks.
 
 mod disk;
-#[allow(dead_code, reason = "its callers come next")]
 pub(crate) mod warm;
 
 use std::ops::Range;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
@@ -180,6 +181,9 @@ async fn turn_to(owner: &Owner, id: CursorId, number: u64) -> Bytes {
 }
 
 /// Opens a cursor, unless a copy of the request has. An error from `produce` is its last reply.
+///
+/// Most scans are over without having waited for anything. They get no cursor and no task, and their one reply
+/// is returned in place of an error.
 fn start<F>(
     owner: &Arc<Owner>,
     id: CursorId,
@@ -190,17 +194,26 @@ fn start<F>(
 where
     F: Future<Output = Result<(), Reply>> + Send + 'static,
 {
-    let mut cursors = owner.scans.cursors.lock();
-    if cursors.contains_key(&id) {
+    let is_open = |cursors: &HashMap<_, _>| match cursors.contains_key(&id) {
+        false if cursors.len() >= MAX_CURSORS => Err(Reply::Busy),
+        open => Ok(open),
+    };
+    if is_open(&owner.scans.cursors.lock())? {
         return Ok(id);
     }
-    if cursors.len() >= MAX_CURSORS {
-        return Err(Reply::Busy);
-    }
-    let (sender, replies) = mpsc::channel(1);
+    let (sender, mut replies) = mpsc::channel(1);
     let pulled = Arc::new(Notify::new());
     let outlet = Outlet { replies: sender.clone(), pulled: pulled.clone() };
-    let (env, producing) = (owner.env.child(), produce(owner.clone(), outlet));
+    let mut producing = Box::pin(produce(owner.clone(), outlet));
+    if let Some(outcome) = producing.as_mut().now_or_never() {
+        // The channel holds one page, so a scan that has ended sent no more. An error voids it.
+        return Err(outcome.err().or_else(|| replies.try_recv().ok()).unwrap_or(Reply::Gone));
+    }
+    let mut cursors = owner.scans.cursors.lock();
+    if is_open(&cursors)? {
+        return Ok(id);
+    }
+    let env = owner.env.child();
     env.spawn(async move {
         if let Err(reply) = producing.await {
             let _ = sender.send(reply).await;

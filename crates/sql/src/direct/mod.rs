@@ -17,9 +17,9 @@ mod shape;
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, UInt32Array};
+use arrow::array::{Array, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{SortColumn, SortOptions, concat_batches, lexsort_to_indices, take_record_batch};
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef, TimestampNanosecondType};
 pub(crate) use bind::bind;
 use futures::{StreamExt, TryStreamExt, future, stream};
 pub(crate) use shape::Simple;
@@ -115,11 +115,21 @@ async fn sort(
             count = ranking.len();
         }
     }
+    if matches!(&held[..], [only] if is_in_time_order(only, &order)) {
+        return Ok(stream::iter(held).map(Ok).boxed());
+    }
     let (all, ranking) = rank(&mut held)?;
     let batches = (0..ranking.len()).step_by(BATCH_ROWS).map(move |start| {
         Ok(take_record_batch(&all, &ranking.slice(start, BATCH_ROWS.min(ranking.len() - start)))?)
     });
     Ok(stream::iter(batches).boxed())
+}
+
+/// Whether `order` is by rising time and the rows already are, as those of one series come.
+fn is_in_time_order(rows: &RecordBatch, order: &[(usize, SortOptions)]) -> bool {
+    let [(key, SortOptions { descending: false, .. })] = order else { return false };
+    let times = rows.column(*key).as_primitive_opt::<TimestampNanosecondType>();
+    times.is_some_and(|times| times.null_count() == 0 && times.values().is_sorted())
 }
 
 /// `OFFSET skip LIMIT limit`. Stops reading once it has enough.

@@ -4,11 +4,17 @@
 //! bytes   runs of columns | newest cells | head | steps, head | steps, head | ...
 //! head    time i64 | batch u32 | where the row's tail starts in `spill` u32
 //! spill   for each row: the cells that its steps could not reach | its tail
+//! tile    16 times | the rest of 16 heads | 16 steps of the first column | of the second | ...
 //! ```
 //!
 //! A reading mostly differs little from the one before, so a step takes one byte or two where a cell
 //! takes four. Adding a row is one pass over all its columns at once. Reading a column walks back from
 //! its newest cell, so the latest rows are the cheapest, and transposes as it goes.
+//!
+//! That walk would touch every cache line of the block. So each 16 rows after the first, once complete, are
+//! rearranged in place as a tile, in which a column's steps lie together.
+
+mod read;
 
 use std::ops::Range;
 
@@ -16,10 +22,12 @@ use windlass_base::{ColumnId, ColumnKind, Epoch};
 use windlass_batch::{Cell, Row};
 use windlass_scan::TimeRange;
 
-use crate::cells::Cells;
 use crate::cpu::prefetch;
 
 const HEAD_BYTES: usize = 16;
+/// A head is a time and as much again.
+const HALF_HEAD_BYTES: usize = 8;
+const TILE_ROWS: usize = 16;
 const RUN_BYTES: usize = 8;
 const CELL_BYTES: usize = 4;
 /// Cells are compared this many at a time, so the newest are padded to a multiple of it.
@@ -37,6 +45,8 @@ pub struct Block {
     bytes: Vec<u8>,
     spill: Vec<u8>,
     pub time: TimeRange,
+    /// Between each row and the next, or 0 if that varies.
+    interval: u64,
     pub epoch: Epoch,
     last_batch: u32,
     runs: u32,
@@ -115,6 +125,24 @@ fn spill_group<const BYTES: usize>(old: &[[u8; CELL_BYTES]], steps: &[[u8; BYTES
     }
 }
 
+#[inline(never)]
+fn make_tile<const BYTES: usize>(tile: &mut [u8], scratch: &mut Vec<u8>) {
+    /// Fills `out` with the same item of each row, for one item after another.
+    fn gather<const N: usize>(rows: [&[u8]; TILE_ROWS], out: &mut [u8]) {
+        let out = out.as_chunks_mut::<N>().0.as_chunks_mut::<TILE_ROWS>().0;
+        let rows = rows.map(|row| &row.as_chunks::<N>().0[..out.len()]);
+        for (item, out) in out.iter_mut().enumerate() {
+            *out = std::array::from_fn(|row| rows[row][item]);
+        }
+    }
+    scratch.clear();
+    scratch.extend_from_slice(tile);
+    let stride = tile.len() / TILE_ROWS;
+    let (heads, steps) = tile.split_at_mut(TILE_ROWS * HEAD_BYTES);
+    gather::<HALF_HEAD_BYTES>(std::array::from_fn(|row| &scratch[(row + 1) * stride - HEAD_BYTES..]), heads);
+    gather::<BYTES>(std::array::from_fn(|row| &scratch[row * stride..]), steps);
+}
+
 fn cells(bytes: &[u8]) -> impl Iterator<Item = Cell> {
     bytes.as_chunks().0.iter().copied().map(Cell::from_bytes)
 }
@@ -145,6 +173,7 @@ impl Block {
             bytes,
             spill: Vec::with_capacity(row.tail().len()),
             time: TimeRange::at(row.time()),
+            interval: 0,
             epoch,
             last_batch: batch,
             runs: (runs.len() / RUN_BYTES) as u32,
@@ -176,7 +205,14 @@ impl Block {
         let stride = self.stride();
         grow(&mut self.bytes, stride);
         self.bytes.extend_from_slice(&scratch.steps[..stride - HEAD_BYTES]);
+        let gap = row.time().abs_diff(self.time.max);
+        self.interval = if self.rows == 1 || gap == self.interval { gap } else { 0 };
         self.put_head(row, batch);
+        if usize::from(self.rows) % TILE_ROWS == 1 {
+            let start = self.bytes.len() - TILE_ROWS * stride;
+            let tile = if self.wide { make_tile::<2> } else { make_tile::<1> };
+            tile(&mut self.bytes[start..], &mut scratch.cells);
+        }
         true
     }
 
@@ -238,52 +274,52 @@ impl Block {
         prefetch(&self.spill, self.spill.len());
     }
 
-    /// Starts fetching the newest rows, up to `bytes` of them.
-    #[inline]
-    pub fn prefetch_rows(&self, bytes: usize) {
-        prefetch(&self.bytes, 0);
-        (self.bytes.len().saturating_sub(bytes)..self.bytes.len())
-            .step_by(64)
-            .for_each(|offset| prefetch(&self.bytes, offset));
-    }
-
-    /// How many rows came in the first `batches` batches of the memtable.
-    #[inline]
-    pub fn rows_within(&self, batches: u32) -> usize {
-        let rows = usize::from(self.rows);
-        if self.last_batch < batches {
-            return rows;
-        }
-        (0..rows).rfind(|&row| self.batch(row) < batches).map_or(0, |last| last + 1)
-    }
-
-    /// The times of the first `rows` rows, of which there is at least one.
-    #[inline]
-    pub fn time_of(&self, rows: usize) -> TimeRange {
-        if rows == usize::from(self.rows) {
-            return self.time;
-        }
-        TimeRange { max: self.head(rows - 1) as i64, ..self.time }
-    }
-
-    #[inline]
-    pub fn times(&self, rows: usize) -> impl DoubleEndedIterator<Item = i64> + ExactSizeIterator {
-        let (heads, stride) = (&self.bytes[self.newest().end..], self.stride());
-        (0..rows).map(move |row| i64::from_le_bytes(*heads[row * stride..].first_chunk().expect("a head")))
-    }
-
     pub fn batch(&self, row: usize) -> u32 {
-        (self.head(row) >> 64) as u32
+        self.word(self.head_at(row).1) as u32
     }
 
     fn tail_start(&self, row: usize) -> usize {
-        (self.head(row) >> 96) as usize
+        (self.word(self.head_at(row).1) >> 32) as usize
     }
 
-    #[inline]
-    fn head(&self, row: usize) -> u128 {
-        let head = self.bytes[self.newest().end + row * self.stride()..].first_chunk();
-        u128::from_le_bytes(*head.expect("a row has a head"))
+    #[inline(always)]
+    fn word(&self, offset: usize) -> u64 {
+        u64::from_le_bytes(*self.bytes[offset..].first_chunk().expect("a row has a head"))
+    }
+
+    /// The rows from 1 to this lie in tiles.
+    #[inline(always)]
+    fn tiled_rows(&self) -> usize {
+        (usize::from(self.rows) - 1) / TILE_ROWS * TILE_ROWS
+    }
+
+    /// Where the tile of a row starts and which of its rows this is, if it lies in one.
+    #[inline(always)]
+    fn tile_of(&self, row: usize) -> Option<(usize, usize)> {
+        let index = row.checked_sub(1).filter(|&index| index < self.tiled_rows())?;
+        let first = index / TILE_ROWS * TILE_ROWS;
+        Some((self.newest().end + HEAD_BYTES + first * self.stride(), index - first))
+    }
+
+    /// Where the halves of a row's head are.
+    #[inline(always)]
+    fn head_at(&self, row: usize) -> (usize, usize) {
+        let (time, apart) = match self.tile_of(row) {
+            Some((tile, index)) => (tile + index * HALF_HEAD_BYTES, TILE_ROWS * HALF_HEAD_BYTES),
+            None => (self.newest().end + row * self.stride(), HALF_HEAD_BYTES),
+        };
+        (time, time + apart)
+    }
+
+    /// Where a step of any row but the first is, and how far the next column's is from it.
+    #[inline(always)]
+    fn step_at(&self, row: usize, position: usize) -> (usize, usize) {
+        let bytes = 1 << u8::from(self.wide);
+        let (first, apart) = match self.tile_of(row) {
+            Some((tile, index)) => (tile + TILE_ROWS * HEAD_BYTES + index * bytes, TILE_ROWS * bytes),
+            None => (self.newest().end + HEAD_BYTES + (row - 1) * self.stride(), bytes),
+        };
+        (first + position * apart, apart)
     }
 
     #[inline(always)]
@@ -315,74 +351,16 @@ impl Block {
         None
     }
 
+    #[inline]
+    pub fn position_of(&self, column: ColumnId) -> Option<usize> {
+        self.position(column.0..column.0.checked_add(1)?)
+    }
+
     /// The position, ID and kind of each column that has a value.
     #[inline]
     pub fn columns(&self) -> impl Iterator<Item = (usize, ColumnId, ColumnKind)> {
         let ids = self.run_bytes().iter().flat_map(windlass_batch::run_columns);
         let columns = ids.zip(cells(&self.bytes[self.newest()])).enumerate();
         columns.filter_map(|(position, (id, newest))| Some((position, ColumnId(id), newest.kind()?)))
-    }
-
-    /// Appends the values in the `wanted` rows, which are not none, of the column at `position`.
-    #[inline]
-    pub fn decode(&self, position: usize, wanted: Range<u32>, cells: &mut Cells) {
-        let start = cells.words.len();
-        let common = if self.wide {
-            self.walk::<2>(position, wanted.start, cells)
-        } else {
-            self.walk::<1>(position, wanted.start, cells)
-        };
-        if wanted.end < self.rows.into() {
-            let end = start + cells.rows[start..].partition_point(|&row| row < wanted.end);
-            cells.rows.truncate(end);
-            cells.words.truncate(end);
-        }
-        cells.open(start, common, |row| &self.spill[self.tail_start(row as usize)..]);
-    }
-
-    /// Appends a column's cells, in place of words, from row `first` to the last of the block. Returns one
-    /// of them if all have its type.
-    #[inline(always)]
-    fn walk<const BYTES: usize>(&self, position: usize, first: u32, cells: &mut Cells) -> Option<Cell> {
-        let (start, stride) = (cells.words.len(), self.stride());
-        cells.rows.extend(first..self.rows.into());
-        cells.words.resize(cells.rows.len(), 0);
-        let mut cell = Cell::from_bytes(self.bytes[self.newest()].as_chunks().0[position]);
-        let (mut common, mut gaps) = (Some(cell), false);
-        // The first row of a block has no steps.
-        let (unstepped, stepped) = cells.words[start..].split_at_mut(usize::from(first == 0));
-        let (mut row, mut at) = (usize::from(self.rows), self.bytes.len() + position * BYTES);
-        for word in stepped.iter_mut().rev() {
-            (row, at) = (row - 1, at - stride);
-            let step = Steps::<BYTES>::read(&self.bytes[at..at + BYTES]);
-            *word = cell.bits().into();
-            if step > Steps::<BYTES>::ABSENT {
-                cell = cell.step_back(step);
-            } else if step == Steps::<BYTES>::ABSENT {
-                (*word, gaps) = (0, true);
-            } else {
-                cell = self.spilled::<BYTES>(row, position);
-                common = common.filter(|&common| cell.is_absent() || cell.step_from(common).1);
-            }
-        }
-        if let [word] = unstepped {
-            (*word, gaps) = (cell.bits().into(), gaps | cell.is_absent());
-        }
-        if gaps {
-            cells.remove_zeros(start);
-        }
-        common
-    }
-
-    /// The cell that came before a row's, which its step does not reach.
-    #[inline(never)]
-    fn spilled<const BYTES: usize>(&self, row: usize, position: usize) -> Cell {
-        let head = self.newest().end + row * self.stride();
-        let steps =
-            self.bytes[head - (self.columns as usize - position) * BYTES..head].as_chunks::<BYTES>().0;
-        let later =
-            steps.iter().filter(|step| Steps::<BYTES>::read(*step) == Steps::<BYTES>::SPILLED).count();
-        let bytes = self.spill[self.tail_start(row) - later * CELL_BYTES..].first_chunk();
-        Cell::from_bytes(*bytes.expect("a mark has its cell"))
     }
 }
