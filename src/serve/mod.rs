@@ -1,6 +1,7 @@
 //! `windlass serve`: one database node.
 
 mod args;
+mod familiar;
 mod identity;
 
 use std::net::SocketAddr;
@@ -22,6 +23,7 @@ use windlass_sql::{Engine, Limits};
 use windlass_store::tls_configs;
 
 pub use self::args::Args;
+use self::familiar::Familiar;
 use self::identity::Identity;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -85,8 +87,15 @@ async fn serve(args: Args) -> Result<()> {
     config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));
     let identity = Identity::recall(args.cluster_id, args.dir.as_deref())?;
     config.log.cluster = identity.expected;
+    let familiar = Familiar::new(args.dir.as_deref());
+    config.familiar = familiar.take();
     args.tuning.apply(&mut config);
     let node = Node::start(&env, bucket, network, config);
+    let stop = async {
+        let grace = stop.await;
+        node.session().inspect(|session| familiar.keep(&session.log.loaded_parts()));
+        grace
+    };
 
     let mut limits = Limits::with_memory(memory.queries);
     limits.time = args.tuning.query_timeout.unwrap_or(limits.time);

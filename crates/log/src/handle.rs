@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use tokio::sync::watch;
 use windlass_base::{DatabaseId, Env, Incarnation, Level, Sequence, TableId};
 use windlass_blob::Bucket;
@@ -20,6 +21,9 @@ use crate::{CommitError, Halt, LogConfig, LogError, checkpoint, coordinator, ope
 const COMPARISON_PATIENCE: Duration = Duration::from_millis(250);
 /// Each earlier run of a node may have left one join on its way, which can overtake this run's once.
 const MAX_JOIN_ATTEMPTS: usize = 16;
+const PRELOAD_STRETCH: usize = 16;
+/// Few, since the store process that has the checkpoint also answers everybody's reads of the tail.
+const PRELOADS_AT_ONCE: usize = 8;
 
 /// One incarnation's view of the catalog. Clones share it.
 ///
@@ -158,6 +162,27 @@ impl Log {
     /// A database's tables, as of [`Self::current`] at some moment during the call.
     pub async fn tables(&self, database: DatabaseId) -> Result<Directory, LogError> {
         Ok(self.0.load(Part::directory(database)).await?.into_directory())
+    }
+
+    /// The directories and then the tables that are in memory, for [`Self::preload`] after a restart.
+    pub fn loaded_parts(&self) -> Vec<Part> {
+        let mut parts = self.0.schemas.lock().parts();
+        parts.sort_unstable_by_key(|&part| (part.table.is_some(), part));
+        parts
+    }
+
+    /// Brings those of these parts into memory that exist. A failure shows up again when one is used.
+    pub async fn preload(&self, parts: Vec<Part>) {
+        // Neighbours share their blocks, so each task takes a stretch and none waits for another's read.
+        let load = |stretch: Vec<Part>| async move {
+            for part in stretch {
+                let _ = self.0.load(part).await;
+            }
+            // Loads from cached blocks never wait, and the caller's time limit must get its turn.
+            tokio::task::yield_now().await;
+        };
+        let loads: Vec<_> = parts.chunks(PRELOAD_STRETCH).map(Vec::from).map(load).collect();
+        futures::stream::iter(loads).for_each_concurrent(PRELOADS_AT_ONCE, |load| load).await;
     }
 
     /// Has an intent granted, and returns a catalog that is at least that new.

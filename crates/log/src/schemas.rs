@@ -141,6 +141,10 @@ impl Schemas {
         Some(look(state))
     }
 
+    pub fn parts(&self) -> Vec<Part> {
+        self.cache.iter().map(|(&part, _)| part).collect()
+    }
+
     /// A part as of `sequence`, if that is the current one and the part is cached.
     pub fn get_at(&mut self, part: Part, sequence: Sequence) -> Option<PartState> {
         (self.catalog.sequence() == sequence).then(|| self.with(part, PartState::clone))?

@@ -1,5 +1,6 @@
 //! Every setting of a node.
 
+use windlass_catalog::Part;
 use windlass_cluster::ClusterConfig;
 use windlass_ingest::ReceiverConfig;
 use windlass_log::LogConfig;
@@ -12,6 +13,8 @@ pub struct NodeConfig {
     /// Where clients reach the node.
     pub url: String,
     pub version: String,
+    /// The schemas that its last run had in memory, to be loaded before it takes requests.
+    pub familiar: Vec<Part>,
     pub log: LogConfig,
     pub cluster: ClusterConfig,
     pub shards: windlass_shard::Config,
@@ -26,6 +29,7 @@ impl NodeConfig {
             name,
             url,
             version,
+            familiar: Vec::new(),
             log: LogConfig { cache_bytes: eighth, ..LogConfig::default() },
             cluster: ClusterConfig::default(),
             shards: windlass_shard::Config::with_memory(5 * eighth),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use windlass_base::Env;
 use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::Departure;
@@ -20,6 +20,8 @@ use crate::{Fatal, NodeConfig, Session};
 
 /// The mean pause between two attempts to join.
 const REJOIN_PAUSE: Duration = Duration::from_millis(200);
+/// How long a restarted node may load schemas before it joins. Requests load the rest.
+const WARM_UP: Duration = Duration::from_millis(1200);
 
 const REMEDY_FOR_A_COPY: &str = "If this bucket is a restored copy, stop every node of the original first, or \
                                  give the copy's nodes another peer secret";
@@ -77,6 +79,7 @@ impl Lifecycle {
         trial?;
         let log = log.map_err(CommitError::Log)?;
         let membership = self.meet(&log);
+        let _ = timeout(WARM_UP, log.preload(std::mem::take(&mut self.config.familiar))).await;
         let NodeConfig { name, url, version, .. } = &self.config;
         let joined = tokio::select! {
             biased;

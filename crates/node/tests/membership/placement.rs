@@ -1,3 +1,5 @@
+use windlass_base::{DatabaseId, Env, TableId};
+use windlass_catalog::Part;
 use windlass_ingest::Outcome;
 
 use crate::fleet::{Fleet, seconds};
@@ -98,9 +100,9 @@ async fn drain(version: &str) -> (Vec<usize>, u64) {
     }
     seconds(1.0).await;
     let node = fleet.processes[&1].node.clone();
-    let draining = tokio::spawn(async move { node.hand_over().await });
+    let mut draining = Env::seeded(0).spawn(async move { node.hand_over().await });
     let mut owned = Vec::new();
-    while !draining.is_finished() {
+    while draining.try_recv().is_err() {
         owned.push(fleet.owners().into_iter().filter(|owner| *owner == 1).count());
         seconds(0.001).await;
     }
@@ -122,7 +124,7 @@ async fn a_drain_moves_flushed_shards_to_one_member_at_a_time() {
 async fn a_node_that_dies_while_it_drains_has_the_rest_of_its_shards_rescued() {
     let mut fleet = Fleet::of(4, 120).await;
     let node = fleet.processes[&1].node.clone();
-    tokio::spawn(async move { node.hand_over().await });
+    Env::seeded(0).spawn(async move { node.hand_over().await });
     while fleet.owners().into_iter().filter(|owner| *owner == 1).count() > 20 {
         seconds(0.001).await;
     }
@@ -150,4 +152,18 @@ async fn restarting_the_steward_under_load_gives_no_shard_a_new_home() {
         seconds(1.0).await;
     }
     assert_eq!(fleet.owners(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_node_joins_with_the_schemas_that_it_was_using() {
+    let mut fleet = Fleet::of(2, 20).await;
+    let mut familiar = fleet.processes[&0].node.session().unwrap().log.loaded_parts();
+    familiar.push(Part::table(DatabaseId(999), TableId(999)));
+    fleet.stop(0).await;
+    fleet.start(0, |config| config.familiar = familiar).joined().await.unwrap();
+    let loads = fleet.counter(0, "catalog_schema_loads");
+    for database in 0..20 {
+        assert_eq!(fleet.write(0, database, "t v=2 2".into()).await, Outcome::Saved);
+    }
+    assert_eq!(fleet.counter(0, "catalog_schema_loads"), loads);
 }
