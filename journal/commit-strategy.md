@@ -63,11 +63,19 @@ in the six-node runs, against a target of 150.
 | 8,000 a second, with 15 s latencies | The benchmark's own set-up: its shards had no living home, so the first node to start kept all 400. The sign was 28 WAL puts a second for 200 writes | The history gives each shard a home |
 | Found by reading, while looking for the above | A batch waiting for a cold table was overtaken by its sender's next, and so sent back as stale | A batch takes its place in the queue before its tables are loaded |
 | With S3-like latency, drafting went from 0.4 to 20 ms an entry, and p99 to 16 s | The catalog had outgrown the coordinator's cache. Tables loaded for a batch were evicted before it was drafted, and everybody's entry waited while they were read again | Waiting batches pin their tables. `a_coordinator_with_a_small_cache_never_holds_an_entry_up_to_load` failed before and passes now |
+| At 5,000 a second for minutes, page faults and copying led the profile | A write that added a column copied its table's whole layout on the receiver: 10 MB once the busiest table had 250,000 columns | Past 4,096 columns a layout holds only those that this node's lines have named |
+| Memory grew by the size of the block cache on every node | Blocks of runs that a newer checkpoint had replaced stayed cached | They are dropped when the root moves |
 
 ## Replay
 
-A node replays 5 million records a second, since it decodes no table. Building every table as well runs at 1.2 to 1.3
-million, short of the 2 million aimed at, on a history in which no two neighbouring records share a table. The guess was
-cache misses in the schemas, so records are now gathered by table and applied together. That changed nothing on the quiet
-machine (1.22 before, 1.17 after): the profile then showed the misses in the gathering. Only `windlass catalog verify`
-takes this path.
+A node replays 6 to 8 million records a second, since it decodes no table. Building every table as well, which only
+`windlass catalog verify` does, is bound by cache misses on a history in which no two neighbouring records share a table.
+One run each of `windlass-storm replay` on a busy machine, so differences of a fifth are noise.
+
+| Attempt | Million records a second | What the profile showed |
+|---|---|---|
+| Apply each record as it comes | 1.2 | Misses in the schemas |
+| Gather each table's records in a buffer of its own | 1.1 to 1.5 | The same misses, in the 80,000 buffers |
+| Deal records into 512 piles, and sort each pile | 1.4 to 1.7 | Every record parsed four times, once by the benchmark's own count |
+| 128 piles; apply and list in one pass; count outside the timing | 1.7 to 1.8 | The parser waiting for each record's first byte |
+| Copy a table's records together before parsing them | 2.4 | The copies' misses overlap |

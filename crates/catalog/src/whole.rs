@@ -65,6 +65,7 @@ impl WholeCatalog {
     /// Brings `parts` up to `catalog`.
     pub fn settle(&mut self) -> Result<(), DecodeError> {
         self.pending_bytes = 0;
+        let mut gathered = Vec::new();
         for Pile { records, mut places } in self.pending.iter_mut().map(std::mem::take) {
             places.sort_by_key(|(part, _)| {
                 u64::from(part.database.0) << 32 | u64::from(part.table.map_or(0, |it| it.0))
@@ -72,8 +73,12 @@ impl WholeCatalog {
             for places in places.chunk_by(|a, b| a.0 == b.0) {
                 let part = places[0].0;
                 let mut state = self.parts.remove(&part).unwrap_or_else(|| PartState::empty(part));
-                let runs = places.iter().map(|(_, place)| &records[place.start as usize..place.end as usize]);
-                state.apply(runs, self.catalog.sequence)?;
+                // Copied first, so that the cache misses overlap. Parsing would wait for each in turn.
+                gathered.clear();
+                for (_, place) in places {
+                    gathered.extend_from_slice(&records[place.start as usize..place.end as usize]);
+                }
+                state.apply([&gathered[..]], self.catalog.sequence)?;
                 if part.may_exist_in(&self.catalog) && !matches!(state, PartState::Table(None)) {
                     self.parts.insert(part, state);
                 }

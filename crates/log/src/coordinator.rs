@@ -3,30 +3,25 @@
 //! Every log runs this, and any may be asked to commit. Two doing so at once are slow but safe, since only
 //! one put of an entry can win.
 
-use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::metrics::{Counter, Histogram};
-use windlass_base::{HashMap, HashSet, Incarnation};
+use windlass_base::{HashMap, Incarnation};
 use windlass_blob::Created;
 use windlass_catalog::{Author, Catalog, Draft, Entry, Part, PartState, Verdict};
 
 use crate::LogError;
-use crate::message::{Batch, Header, Reply, Role};
+use crate::inbox::{BATCH_LIFETIME, Waiting};
+use crate::message::{Batch, Reply, Role};
 use crate::outbox::Refusals;
-use crate::replica::{PATIENCE, Replica};
+use crate::replica::Replica;
 use crate::stored::{decode_entry, entry_key};
 
-/// Further batches are sent back.
-const MAX_QUEUED_BATCHES: usize = 4096;
 /// An entry takes no further batch once it is this large.
 const ENTRY_BYTES: usize = 1 << 20;
-/// A batch that has waited this long has been sent again or given up.
-const BATCH_LIFETIME: Duration = Duration::from_secs(3);
 /// Every member applies every entry, so the least time between entries grows with their number.
 const PERIOD_PER_MEMBER: Duration = Duration::from_micros(200);
 const MIN_PERIOD: Duration = Duration::from_millis(4);
@@ -38,62 +33,6 @@ const BURST_ENTRIES: u32 = 64;
 const GAP_EVERY: Duration = Duration::from_secs(1);
 const MAX_GAP: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
-
-/// The batches that wait for an entry.
-#[derive(Default)]
-pub(crate) struct Inbox {
-    queue: Mutex<Queue>,
-    wake: Notify,
-}
-
-#[derive(Default)]
-struct Queue {
-    batches: VecDeque<Waiting>,
-    /// The highest batch number of each channel, and when it came.
-    numbers: HashMap<u64, (u64, Instant)>,
-}
-
-struct Waiting {
-    batch: Batch,
-    arrived: Instant,
-    /// Alive while the tables that it needs are being loaded.
-    loading: Weak<()>,
-    /// Dropped unanswered to have the batch sent again.
-    answer: oneshot::Sender<Refusals>,
-}
-
-impl Queue {
-    fn admit(&mut self, waiting: Waiting) {
-        let (Header { channel, number, .. }, now) = (waiting.batch.header, waiting.arrived);
-        while self.batches.front().is_some_and(|oldest| now - oldest.arrived > BATCH_LIFETIME) {
-            self.batches.pop_front();
-        }
-        if self.numbers.len() > MAX_QUEUED_BATCHES {
-            self.numbers.retain(|_, (_, seen)| now - *seen < PATIENCE);
-        }
-        let highest = self.numbers.entry(channel).or_insert((0, now));
-        if number > highest.0 && self.batches.len() < MAX_QUEUED_BATCHES {
-            *highest = (number, now);
-            self.batches.push_back(waiting);
-        }
-    }
-
-    /// Moves out the batches whose tables are loaded, keeping each sender's in order.
-    fn take_ready(&mut self, ready: &mut Vec<Waiting>) {
-        let mut held_up = HashSet::default();
-        for waiting in std::mem::take(&mut self.batches) {
-            let channel = waiting.batch.header.channel;
-            if waiting.loading.strong_count() > 0 && waiting.arrived.elapsed() <= BATCH_LIFETIME
-                || held_up.contains(&channel)
-            {
-                held_up.insert(channel);
-                self.batches.push_back(waiting);
-            } else {
-                ready.push(waiting);
-            }
-        }
-    }
-}
 
 impl Replica {
     /// Queues a batch and waits for its verdicts.
@@ -109,7 +48,7 @@ impl Replica {
         let ((_warm, cold), loading) = (self.pin_tables(&batch.intents), Arc::new(()));
         let (answer, answered) = oneshot::channel();
         let waiting = Waiting { batch, arrived: Instant::now(), loading: Arc::downgrade(&loading), answer };
-        self.inbox.queue.lock().admit(waiting);
+        self.inbox.admit(waiting);
         let _loaded = self.prefetch(cold).await;
         drop(loading);
         self.inbox.wake.notify_one();
@@ -179,7 +118,7 @@ struct Proposal {
 impl Committer<'_> {
     /// Takes the batches that are ready, and sends back those that are stale. Returns whether we have the role.
     fn gather(&mut self, base: &Catalog) -> bool {
-        self.replica.inbox.queue.lock().take_ready(&mut self.batches);
+        self.replica.inbox.take_ready(&mut self.batches);
         let coordinating = base.coordinator().is_some() && base.coordinator() == self.replica.me();
         self.batches.retain(|Waiting { batch: Batch { header, .. }, arrived, .. }| {
             let ours = header.term == base.term() && (coordinating || header.role != Role::Coordinator);

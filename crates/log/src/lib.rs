@@ -9,7 +9,7 @@
 //! | `tail` | shares reads of the tail among callers, and through relays among nodes |
 //! | `share` | bounds what a large cluster reads from the store |
 //! | `outbox`, `route` | batch a node's intents and find who will commit them |
-//! | `coordinator` | judges everybody's intents and puts them as one entry |
+//! | `inbox`, `coordinator` | queue and judge everybody's intents, and put them as one entry |
 //! | `push` | spreads new entries through a tree |
 //! | `schemas` | loads and caches tables on demand |
 //! | `checkpoint` | writes, merges and deletes checkpoints |
@@ -24,6 +24,7 @@ mod config;
 mod coordinator;
 mod error;
 mod handle;
+mod inbox;
 mod message;
 mod open;
 mod outbox;

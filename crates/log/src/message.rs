@@ -24,7 +24,7 @@ pub(crate) struct Batch {
 ///
 /// A batch that timed out is sent again, and the first copy may surface much later, when it would undo
 /// what was done since: recreate a dropped table, say, or end a hold. So a batch is good only for one
-/// member in one term, and only if no later batch from its sender got there first.
+/// member in one term, and only if no later batch from its sender has left the queue.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Header {
     /// `None` for a joiner that commits for itself.

@@ -17,7 +17,7 @@ use windlass_catalog::{Catalog, Departure, Entry};
 use windlass_peer::Network;
 
 use crate::blocks::Blocks;
-use crate::coordinator::Inbox;
+use crate::inbox::Inbox;
 use crate::message::News;
 use crate::outbox::Outbox;
 use crate::route::Doubts;
