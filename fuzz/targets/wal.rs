@@ -28,9 +28,10 @@ fn object(seed: u64) -> bytes::Bytes {
 
 libfuzzer_sys::fuzz_target!(init: seed((0..20).map(object)), |input: &[u8]| {
     let Ok(entries) = format::decode_index(ID, input) else { return };
+    let object = bytes::Bytes::copy_from_slice(input);
     block_on(async {
         let mut shard = Shard::new(0);
-        entries.iter().filter_map(|entry| entry.rows(input).ok()).for_each(|rows| shard.write(rows));
+        entries.iter().filter_map(|entry| entry.rows(&object).ok()).for_each(|rows| shard.write(rows));
         scan_all(&shard).await;
     });
 });

@@ -95,6 +95,8 @@ LOADS: dict[str, tuple[Send, int, str]] = {
     "doubling": (sql, 1, multiplied("SELECT id AS s FROM t", "s || s || s || s")),
     "doubling-constant": (sql, 1, multiplied("SELECT 'x' AS s", "concat(s, s, s, s)")),
     "doubling-flight": (over_flight, 8, multiplied("SELECT [f0] AS s FROM t", "array_concat(s, s, s, s)")),
+    "long-constant": (sql, 1, f"SELECT {' || '.join(['s'] * 900)} FROM (SELECT repeat('x', 1000000) s)"),
+    "aliases": (sql, 1, f"SELECT '{'x' * 400_000}' AS s FROM t GROUP BY {', '.join(['s'] * 2000)}"),
     "medians": (sql, 8, "SELECT id, median(f0), median(f1) FROM t GROUP BY id"),
     "groups": (sql, 16, "SELECT id, date_bin(interval '2s', time), avg(f0), max(f1) FROM t GROUP BY 1, 2"),
     "unread": (unread, 64, "SELECT * FROM t"),

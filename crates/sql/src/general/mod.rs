@@ -76,6 +76,7 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
         let source = scans::Source { table: table.clone(), schema, constants, push_down };
         names.tables.insert(table.name.to_string(), Arc::new(source));
     }
+    guard::claim_for_planning(statement)?;
     let plan = match SqlToRel::new(&names).sql_statement_to_plan(statement.clone()) {
         Ok(plan) => plan,
         Err(error) => return Err(hints::explain(error, survey, &tables, session).await),
@@ -87,6 +88,7 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
     check_bucket_widths(&plan, constants)?;
 
     let plan = gapfill::rewrite(plan, constants)?;
+    guard::claim_for_optimising(&plan)?;
     let plan = optimize::optimize(plan, &session.engine.state, constants.now)?;
     Ok(scans::rewrite(guard::guard_windows(plan)?)?)
 }

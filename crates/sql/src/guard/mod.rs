@@ -4,17 +4,20 @@
 //! DataFusion can make a batch thousands of times larger. So steps are sized up beforehand, and claim what they may
 //! take from the query's quota:
 //!
+//! - [`planning`] stands before the planner and the optimiser.
 //! - [`steps`] stands before every operator. It cuts batches until what the operator makes of one is small.
 //! - [`functions`] stands before every function that makes text or lists, since those can be nested.
 //! - [`windows`] stands inside the window functions whose results grow with the square of their rows.
 
 mod functions;
 mod needs;
+mod planning;
 mod size;
 mod steps;
 mod windows;
 
 pub(crate) use functions::guarded_functions;
+pub(crate) use planning::{claim_for_optimising, claim_for_planning};
 pub(crate) use size::widest;
 pub(crate) use steps::{batch_rows, guard_operators, without_guards};
 pub(crate) use windows::guard_windows;

@@ -1,6 +1,7 @@
 //! The guard that stands between every two operators of a plan.
 
 use std::fmt;
+use std::future::ready;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -11,6 +12,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{TryStreamExt, stream};
+use tokio::task::coop::cooperative;
 
 use super::claim;
 use super::needs::{JOIN_ROWS, Needs, is_join};
@@ -112,6 +114,8 @@ impl ExecutionPlan for Guard {
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let (batches, needs, side) = (self.input.execute(partition, context)?, self.needs.clone(), self.side);
         let cut = batches.map_ok(move |batch| stream::iter(pieces(batch, needs.clone(), side)));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), cut.try_flatten())))
+        // A batch in many pieces must not keep its query from seeing the deadline.
+        let cut = cut.try_flatten().and_then(|piece| cooperative(ready(Ok(piece))));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), cut)))
     }
 }

@@ -121,6 +121,9 @@ async fn no_function_or_operator_gets_past_the_limit_on_memory() {
         multiplied("SELECT [v] AS s FROM t", "array_concat(s, s, s, s)"),
         "WITH RECURSIVE r(s) AS (SELECT 'x' UNION ALL SELECT s || s FROM r) SELECT max(length(s)) FROM r"
             .into(),
+        format!("SELECT s FROM ({}) WHERE s > 1", multiplied("SELECT v AS s FROM t", "s + s + s + s")),
+        format!("SELECT {}v{} FROM t", "coalesce(".repeat(40), ", v + 1)".repeat(40)),
+        format!("SELECT '{}' AS s FROM t GROUP BY s{}", "x".repeat(200_000), ", s".repeat(5_000)),
         "SELECT repeat('x', 2000000000)".into(),
         "SELECT lpad(id, 2000000000) FROM t".into(),
         "SELECT range(1, 2000000000)".into(),
