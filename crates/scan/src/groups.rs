@@ -4,8 +4,10 @@
 //! A single row, a stretch of rows and another node's partial result all enter by that same step.
 
 use std::cmp::Ordering;
+use std::hash::BuildHasher;
 
-use windlass_base::{ColumnKind, HashMap};
+use hashbrown::HashTable;
+use windlass_base::{ColumnKind, HashMap, Hasher};
 
 use crate::{Aggregate, Datum, Frame, Function, Vector};
 
@@ -22,9 +24,11 @@ pub struct Slot(u32);
 pub struct Groups {
     /// One row for each [`TagGroup`].
     tags: Vec<Vector>,
-    tag_groups: HashMap<Box<[u8]>, TagGroup>,
-    key: Vec<u8>,
-    slots: HashMap<(TagGroup, i64), Slot>,
+    /// Each with a short hash of its values, so that growing reads no value.
+    tag_groups: HashTable<(u32, TagGroup)>,
+    /// By [`TagGroup`]. Without buckets a group has no other slot, and `later_slots` stays empty.
+    first_slots: Vec<Option<Slot>>,
+    later_slots: HashMap<(TagGroup, i64), Slot>,
     /// By slot.
     places: Vec<(TagGroup, i64)>,
     last: Slot,
@@ -47,9 +51,9 @@ impl Groups {
     pub fn new(tag_count: usize, aggregates: &[Aggregate]) -> Self {
         Self {
             tags: vec![Vector::new(ColumnKind::Tag); tag_count],
-            tag_groups: HashMap::default(),
-            key: Vec::new(),
-            slots: HashMap::default(),
+            tag_groups: HashTable::new(),
+            first_slots: Vec::new(),
+            later_slots: HashMap::default(),
             places: Vec::new(),
             last: Slot(0),
             states: aggregates.iter().map(|&aggregate| States::new(aggregate)).collect(),
@@ -67,19 +71,20 @@ impl Groups {
 
     /// The group for one value of each tag.
     pub fn tag_group<'a>(&mut self, values: impl Iterator<Item = Datum<'a>> + Clone) -> TagGroup {
-        self.key.clear();
-        for value in values.clone() {
-            // Neither byte occurs in UTF-8.
-            match value {
-                Datum::Text(text) => self.key.extend(text.bytes().chain([0xff])),
-                _ => self.key.push(0xfe),
-            }
-        }
-        if let Some(&group) = self.tag_groups.get(&self.key[..]) {
+        let text = |value| if let Datum::Text(text) = value { Some(text) } else { None };
+        let hash =
+            values.clone().fold(0, |hash: u64, value| Hasher::default().hash_one((hash, text(value)))) as u32;
+        let spread = |hash: u32| u64::from(hash) << 32 | u64::from(hash);
+        let is_it = |&(held, group): &(u32, TagGroup)| {
+            held == hash
+                && self.tags.iter().zip(values.clone()).all(|(tag, value)| tag.get(group.0 as usize) == value)
+        };
+        if let Some(&(_, group)) = self.tag_groups.find(spread(hash), is_it) {
             return group;
         }
         let group = TagGroup(self.tag_groups.len() as u32);
-        self.tag_groups.insert(self.key[..].into(), group);
+        self.tag_groups.insert_unique(spread(hash), (hash, group), |&(hash, _)| spread(hash));
+        self.first_slots.push(None);
         self.tags.iter_mut().zip(values).for_each(|(tag, value)| tag.push(value));
         group
     }
@@ -98,11 +103,16 @@ impl Groups {
     }
 
     fn look_up(&mut self, group: TagGroup, time: i64) -> Slot {
-        *self.slots.entry((group, time)).or_insert_with(|| {
+        let new = Slot(self.places.len() as u32);
+        let slot = match *self.first_slots[group.0 as usize].get_or_insert(new) {
+            first if first == new || self.places[first.0 as usize].1 == time => first,
+            _ => *self.later_slots.entry((group, time)).or_insert(new),
+        };
+        if slot == new {
             self.places.push((group, time));
             self.states.iter_mut().for_each(States::add_slot);
-            Slot(self.places.len() as u32 - 1)
-        })
+        }
+        slot
     }
 
     /// Combines the state of the aggregate at `index` with the state of some other rows.

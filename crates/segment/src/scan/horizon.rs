@@ -10,7 +10,8 @@ use std::collections::BinaryHeap;
 
 use windlass_scan::TimeRange;
 
-use super::source::{Source, chunks_in};
+use super::source::Source;
+use crate::format::Chunk;
 
 /// The times of the best rows seen so far.
 pub struct Horizon {
@@ -52,32 +53,38 @@ impl Horizon {
         true
     }
 
+    /// Offers each series' best rows first. The other way round, every row would push out the one before.
     pub fn observe(&mut self, source: &Source) {
+        let descending = self.descending;
         match source {
             Source::Memory { snapshot, series } => {
                 for series in series {
                     if series.time.overlaps(self.near()) {
-                        let times = snapshot.blocks(series).flat_map(|block| block.times());
-                        times.rev().for_each(|time| _ = self.offer(time));
+                        for block in best_first(snapshot.blocks(series), descending) {
+                            best_first(block.times(), descending).all(|time| self.offer(time));
+                        }
                     }
                 }
             }
             Source::Stored { index, series, .. } => {
-                let time = self.time;
-                for (_, chunk) in series.iter().flat_map(|&series| chunks_in(index, series as usize, time)) {
-                    // Irregular rows are taken to be evenly spaced too.
-                    let offsets = (0..u64::from(chunk.rows)).map(|row| row * chunk.interval());
-                    let (TimeRange { min, max }, descending) = (chunk.time, self.descending);
-                    let time = |offset| {
-                        if descending {
-                            max.wrapping_sub_unsigned(offset)
-                        } else {
-                            min.wrapping_add_unsigned(offset)
-                        }
-                    };
-                    offsets.map(time).all(|time| self.offer(time));
+                for &series in series {
+                    let chunks = &index.chunks[index.chunks_of(series as usize)];
+                    best_first(chunks.iter(), descending).for_each(|chunk| self.observe_chunk(chunk));
                 }
             }
+        }
+    }
+
+    /// Irregular rows are taken to be evenly spaced too.
+    fn observe_chunk(&mut self, chunk: &Chunk) {
+        if chunk.time.overlaps(self.near()) {
+            let (TimeRange { min, max }, descending, interval) =
+                (chunk.time, self.descending, chunk.interval());
+            let time = |row: u64| match descending {
+                true => max.wrapping_sub_unsigned(row * interval),
+                false => min.wrapping_add_unsigned(row * interval),
+            };
+            (0..u64::from(chunk.rows)).map(time).all(|time| self.offer(time));
         }
     }
 
@@ -102,4 +109,11 @@ impl Horizon {
         };
         self.edge().and_then(beyond).unwrap_or(TimeRange::EMPTY)
     }
+}
+
+fn best_first<T>(
+    mut rising: impl DoubleEndedIterator<Item = T>,
+    descending: bool,
+) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || if descending { rising.next_back() } else { rising.next() })
 }

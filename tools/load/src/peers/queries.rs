@@ -76,6 +76,7 @@ async fn ask_and_check(
         }
         medians.push((name, latency.millis(0.5)));
     }
+    medians.push(("/health, for comparison", floor(target).await?));
     for (query, answer) in answers {
         match target.dialect {
             Dialect::Sql => query.check_sql(&answer).with_context(|| query.sql())?,
@@ -83,6 +84,17 @@ async fn ask_and_check(
         }
     }
     Ok(medians)
+}
+
+/// What a request takes that asks the database for nothing.
+async fn floor(target: &Target) -> Result<f64> {
+    let mut latency = Latency::default();
+    for _ in 0..REPEATS {
+        let (request, start) = (target.nodes.get(target.nodes.pick(), "/health"), Instant::now());
+        send(request.timeout(QUERY_TIMEOUT), 200).await?;
+        latency.record(start.elapsed());
+    }
+    Ok(latency.millis(0.5))
 }
 
 impl Query<'_> {
