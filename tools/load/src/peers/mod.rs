@@ -137,6 +137,7 @@ async fn measure(
 
     let with_queries = tables == queries::TABLES;
     if with_queries && args.fresh_queries {
+        target.make_visible().await?;
         for (name, millis) in queries::time_all(&target, data, args.samples, 0).await? {
             note(&format!("query p50 ms, fresh: {name}"), Some(millis));
         }

@@ -96,7 +96,10 @@ impl Target {
     pub async fn influxdb3(binary: &Path, extra_flags: &str, database: &str) -> Result<Self> {
         let flags = |dir: &str, address: &str| {
             let fixed = "serve --node-id n --object-store file --without-auth --disable-telemetry-upload";
-            let words = fixed.split(' ').chain(["--data-dir", dir, "--http-bind", address]);
+            // Without this, a build on stock DataFusion fails every aggregate.
+            let lenient =
+                "--datafusion-config=datafusion.execution.skip_physical_aggregate_schema_check:true";
+            let words = fixed.split(' ').chain([lenient, "--data-dir", dir, "--http-bind", address]);
             words.chain(extra_flags.split_whitespace()).map(String::from).collect()
         };
         Self::start("influxdb3", Dialect::Sql, binary, flags, database).await
@@ -171,12 +174,20 @@ impl Target {
         self.stored_bytes()
     }
 
+    /// VictoriaMetrics acknowledges writes some seconds before queries see them.
+    pub async fn make_visible(&self) -> Result<()> {
+        if self.dialect == Dialect::PromQl {
+            send(self.nodes.get(0, "/internal/force_flush").timeout(PATIENCE), 200).await?;
+        }
+        Ok(())
+    }
+
     /// Asks for a flush and a full compaction where there is a way to, then waits until the database is idle.
     pub async fn settle(&self) -> Result<()> {
         if matches!(self.processes, Processes::Windlass { .. }) {
             settle(&self.nodes).await?;
         } else if self.dialect == Dialect::PromQl {
-            send(self.nodes.get(0, "/internal/force_flush"), 200).await?;
+            self.make_visible().await?;
             self.wait_idle().await;
             send(self.nodes.get(0, "/internal/force_merge"), 200).await?;
         }
