@@ -48,6 +48,27 @@ because a tenth of its values are 17-digit floats.
 Other shapes of the peers' data, in the final version: escaped names 87, one line a request 74, shuffled fields 41,
 a third of fields omitted 37, all strings 38. A wrong guess costs a mispredicted branch and a hash lookup.
 
+## The four misses
+
+Four shapes were under 50 million points a second. Each had a cause of its own.
+
+| Shape | Before | After | Cause, and the change |
+|---|---|---|---|
+| 80,000 tables | 33–45 | 72 | The chain of cache misses, as guessed. Tables with the same columns now share one layout, and the cache holds an entry and a short name in place |
+| All strings | 38 | 71 | Two calls for each, to find the quote and to check UTF-8. One 32-byte window now answers both |
+| Fields shuffled | 41 | 55 | A call, a search for `=` by words, and a call to compare. All three now use the window that the guess loaded |
+| A third omitted | 37 | 53 | Learning from such lines spoiled the guesses. The next four expected columns are now tried first, and teach nothing |
+
+Sharing helps only where tables are alike, as with a table for each device. The mix's are not, and it went from 55 to 58.
+
+Three attempts gained nothing, and were taken out:
+
+- **Not learning a jump of a few slots** (41 against 43 with omitted fields). Slots are numbered by the first line, which had left
+  fields out too, so their order was not the lines'. Following the learnt order works.
+- **Finding the comma with a vector comparison,** so that the next field need not wait for the digits (80 against 91 on 10 tables).
+  That shortens the chain from about 26 cycles to 16, and for the second time the chain was not the limit. A field is some 130 instructions.
+- **Compiling the loop for AVX2 and BMI2.** Any gain was within the noise.
+
 ## Decisions
 
 - **Learning is limited to three corrections a line.** A client that shuffles its fields would otherwise write to a

@@ -3,7 +3,7 @@
 ## The problem
 
 A point is copied about six times between the parser and the flush: into a message, over a socket, into a WAL object,
-and to three store replicas. A memtable then holds it for a minute. So its size counts many times over, and so does
+and to three store replicas. Up to release 0.2.0 a memtable then held it for a minute. So its size counts many times over, and so does
 any work on the way.
 
 With 80,000 tables, most tables appear a few times in a request or once. Whatever a form spends for each table in a

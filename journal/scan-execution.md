@@ -16,15 +16,14 @@ uses the same rounds, dropping each device as it is found. On a short history th
 took 150 ms in rounds against 42 ms read in full, since every round looks at every series in every segment. Rounds are now
 used only where series are long.
 
-**Rows stay rows in a memtable.** Appending costs 2 to 4 ns a point, because no field is touched. The price is a cache
-miss for each row that a scan reads: 60 ns, against 8 ns from a segment, both with aggregation (`peer 12000 120`).
+**Rows stayed rows in a memtable,** at first. Appending cost 2 to 4 ns a point, because no field was touched. The price was a cache
+miss for each row that a scan read: 60 ns, against 8 ns from a segment, both with aggregation (`peer 12000 120`).
 Prefetching 16 rows ahead brought that down from 100 ns; prefetching the first 64 rows in one burst had not been enough.
-This is why wide scans are slower on fresh data. Transposing on arrival would move that cost into every write, and
-was not tried.
+Rows are now [packed as they arrive](packed-memtable.md).
 
 **Readers never hold the memtable's lock while they work.** Scans run on low-priority threads, and one that was
-descheduled under a read lock would delay acknowledgements. A reader takes shared handles on the row lists of its series,
-and a writer copies a list only if it is being read at that moment.
+descheduled under a read lock would delay acknowledgements. A reader takes shared handles on its series,
+and a writer copies one only if it is being read at that moment.
 
 **Slices.** Work is cut by series key, and for one long series by time, into jobs of about 256,000 values. Two writes of
 a point agree on both, so they always meet in one job. A scan of one small slice never leaves its task. The first version
