@@ -3,7 +3,8 @@
 ## Full
 
 Four bulk loads had stalled with 504s, probably on a full disk. The only test set `--min-free` to an exabyte, so no write had ever
-met `ENOSPC`. Reading the code with a really full disk in mind found six faults, and running it on small tmpfs mounts a seventh.
+met `ENOSPC`. Reading the code with a really full disk in mind found the faults below. Each could stall a
+load; which of them did is not known. The tests now run on small tmpfs mounts.
 
 | Fault | Change |
 |---|---|
@@ -17,6 +18,9 @@ met `ENOSPC`. Reading the code with a really full disk in mind found six faults,
 
 Free space was also sampled every 200 ms, in which three replicas on one disk can write more than the 128 MiB of margin. A leader
 now looks before each large put.
+
+A whole cluster on one 700 MB file system was then loaded until it was refused. Queries went on, a database was dropped, and writes were
+acknowledged again 10 s later.
 
 **The size of the reserve.** A fixed 64 MiB was the obvious choice, but it would add 15% to the disk space of a store with 360 million
 points. So it is 512 KiB and a checkpoint's worth, and grows only when the disk is nearly full. If another program takes all
@@ -38,5 +42,12 @@ follower. The process then greets the others as *draining*, a flag that 0.1.0 al
 The hand-over does not wait for the writes in flight, which could not finish; they are answered as unknown, and the client settles them.
 
 Only leading again shows whether a slow disk has mended, and each try costs half a second of slow writes. So the wait doubles from 5 s.
+
+The test of a crawling disk failed once in five, because the process had lost the first election and was only a follower. That showed a second
+fault: its leader offered it the group back every 3 s, and held all writes for 0.4 s each time. A usual leader must now keep up with commits at three
+looks in a row, and failed attempts back off. The batched follower also stops resting while it is ahead of the other.
+
+With a real ext4 file system frozen under the catalog's leader (`fsfreeze`), the slowest put took 0.43 to 0.50 s in three trials.
+On a disk that three replicas and other heavy writers shared, one of a handful of long runs gave a verdict of slow. That costs a hand-over.
 
 The tests stop a process's log threads with `ptrace` and leave the rest running, which needs no privilege and no hook in the product.

@@ -51,6 +51,24 @@ Decided without building the alternative:
 - A connection carries one request at a time, with no task between the caller and the socket.
 - The ETag is XXH3 and block checksums are CRC-32, so no body passes through MD5 or SHA-256.
 
+Later the batches went from every 25 ms to every 85, just inside a heartbeat, and a write that has waited 20 ms now ends the gap. That is
+fewer syncs, and a shorter wait when the first follower stalls.
+
+## Round the page cache
+
+In a bulk load the store was a third of all CPU, and its log threads two fifths of that: 16 ns a point for the kernel to clear fresh pages, 12
+to copy into them, 9 to write them out and drop them. The log is now written with `O_DIRECT` from one reused buffer. That needs whole blocks, so
+the last is padded with zeros and written again. Released binaries read the padding as a torn tail, so no format changed.
+
+| Busy machine | Through the cache | `O_DIRECT` |
+|---|---|---|
+| 4 MiB puts, CPU seconds a GB for three replicas (`-- bulk`, six rounds each, alternating) | 5.6 (4.4–7.5) | 4.2 (3.4–4.8) |
+| The mix's small puts, cores (`-- mix`, both at the same time) | 0.75–0.88 | 0.75–0.84 |
+
+Small puts gain nothing, since their cost is in waking: about four times for each sync, and the profile of the rest is flat. What is left of a bulk
+put is mostly the kernel's copies in and out of sockets. Not tried: `vmsplice` to the followers, about an eighth of the store's part, which would not
+work under TLS; and summing a body once for both its blocks and its frames, about a twenty-fifth.
+
 ## Giving space back
 
 The first rule emptied a file by copying once it was under half full and had not shrunk for 30 s. The full mix then showed
@@ -69,6 +87,20 @@ openraft reports "not the leader" both for an entry it never took and for one it
 every failed proposal is an unknown outcome, and a planned hand-over would have produced some each time. The leader therefore
 lets its writes finish and holds new ones until the successor has the whole log. The held ones were never proposed, and go to
 the successor.
+
+On 150 machines, losing the catalog's leader once cost 2.1 s, and so did one planned restart. Neither could be repeated on one machine, where
+the figures were 0.9 s and 30 ms. These could each produce it, and were changed:
+
+| Weakness | Change |
+|---|---|
+| The client's probe time-out, doubled by any earlier verdict, applied to the next stop too: 1.25 s, then 2.25 s. The history checker hit this for real, as a 7.6 s outage and a wrong eviction after a pause of all stores | It is cut to 1 s once another endpoint answers promptly |
+| A process that knew the leader was down still named it in its replies, which sent a client there to wait 0.75 s more | It names only a leader that is up |
+| openraft's timers wait 0.7 to 0.9 s, and 0.9 s more on a replica that has lost a vote for its shorter log, as the batched follower will | The follower with the longer log campaigns as soon as the leader's process is down. After a kill the slowest request went from 0.75–0.83 s to 0.46–0.51 s |
+| A stopping process tried each hand-over once, for 0.4 s, and then left its groups to an election | It tries for up to 5 s |
+| Every read of the tail waited for the client's own verdict on the dead process | [Lookups](store-lookups.md) ask the followers, and find the new leader as soon as there is one |
+
+One more bug showed as a test that passed in 62 s instead of 4. A replacement that started within 0.7 s took over the slot before its neighbours had
+marked it down, so their calls to the dead process were never cut short, and replication waited out the time-out of a minute.
 
 ## Collapse under a fleet
 

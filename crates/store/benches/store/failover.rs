@@ -41,9 +41,9 @@ async fn inject(cluster: &mut Cluster, at: usize, signal: Signal) {
     sleep(Duration::from_millis(1200)).await;
 }
 
-pub async fn run() {
+pub async fn run(signals: &[Signal]) {
     let mut cluster = Cluster::running(6).await;
-    for signal in [Signal::SIGKILL, Signal::SIGSTOP, Signal::SIGTERM] {
+    for &signal in signals {
         // Process 0 leads the catalog, and 1 is its first follower.
         for at in [0, 1, 0] {
             let (buckets, done): (Vec<_>, _) =

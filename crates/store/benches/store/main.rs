@@ -1,4 +1,4 @@
-//! Measures the store: `cargo bench -p windlass-store -- [puts] [bulk] [reads] [mix] [failover] [scale]`.
+//! Measures the store: `cargo bench -p windlass-store -- [puts] [bulk] [reads] [mix] [failover] [restarts] [scale]`.
 //!
 //! With `WINDLASS_MINIO` set, `puts` alternates between the store and MinIO. With `WINDLASS_STORE_BINARY`
 //! set to a `windlass` binary, that is the store.
@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use hdrhistogram::Histogram;
+use nix::sys::signal::Signal;
 use windlass_blob::s3::S3;
 use windlass_blob::{Backend, Condition};
 
@@ -144,7 +145,10 @@ async fn main() {
         mix::run().await;
     }
     if wanted("failover") {
-        failover::run().await;
+        failover::run(&[Signal::SIGKILL, Signal::SIGSTOP]).await;
+    }
+    if wanted("restarts") {
+        failover::run(&[Signal::SIGTERM; 5]).await;
     }
     if wanted("scale") {
         scale().await;

@@ -31,9 +31,10 @@ const HEAVY_BYTES: usize = 2 << 20;
 const QUIET: Duration = Duration::from_millis(80);
 
 impl Group {
-    /// Whether commits can do without this follower, because the first is in good order.
+    /// Whether commits can do without this follower, because the first is in good order and not behind it.
     pub(super) fn can_wait(&self, follower: Slot) -> bool {
-        let carries = |first| first != follower && self.peers.is_ready(first) && self.peers.can_lead(first);
+        let is_fit = |first| first != follower && self.peers.is_ready(first) && self.peers.can_lead(first);
+        let carries = |first| is_fit(first) && self.matched(first) >= self.matched(follower);
         // A hand-over, which holds `writing`, waits for its successor to have everything.
         self.others().next().is_some_and(carries) && self.writing.try_read().is_ok()
     }

@@ -1,7 +1,7 @@
 //! Which replica leads: handing the role over, and taking it when the leader is gone. Raft keeps all of this safe.
 
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::time::{sleep, timeout};
 
@@ -20,26 +20,28 @@ const POLL: Duration = Duration::from_millis(1);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const CAMPAIGN_EVERY: Duration = Duration::from_millis(40);
 
-/// A usual leader gets its group back once it is within this many entries.
-const CLOSE_ENOUGH: u64 = 64;
+/// A usual leader gets its group back once, at this many looks in a row, it has been at most this late with
+/// what was committed. A hand-over to one that does not keep up would only stall writes.
+const GOOD_LOOKS: u32 = 3;
+const LATE_AFTER: Duration = Duration::from_millis(40);
 
-/// Spaces out hand-overs, so that a successor which keeps failing does not stall writes often.
-const HAND_BACK_EVERY: Duration = Duration::from_secs(3);
+/// The time between two attempts at that, which doubles while they fail.
+const FIRST_REST: Duration = Duration::from_secs(3);
+const LONGEST_REST: Duration = Duration::from_secs(300);
 
 impl Group {
     /// Makes `successor` the leader. Writes wait meanwhile and then go there, so none fails, except for those
-    /// that a bad disk holds up.
-    async fn hand_over(&self, successor: Slot) {
+    /// that a bad disk holds up. Returns whether it was done.
+    async fn hand_over(&self, successor: Slot) -> bool {
         let bad_disk = self.peers.disk() != Disk::Well;
         // Waiting for the lock keeps new writes out as well as holding it does.
         let mut lock = pin!(self.writing.write());
         let no_writes = timeout(if bad_disk { BAD_DISK_TIMEOUT } else { HAND_OVER_TIMEOUT }, &mut lock).await;
-        let Some((raft, ballot)) = self.as_leader().filter(|_| no_writes.is_ok() || bad_disk) else { return };
+        let Some((raft, ballot)) = self.as_leader().filter(|_| no_writes.is_ok() || bad_disk) else {
+            return false;
+        };
         let handed = timeout(HAND_OVER_TIMEOUT, async {
-            while self.matched(successor) < Some(self.storage.log.lock().last().index) {
-                self.hurry.notify_one();
-                sleep(POLL).await;
-            }
+            self.until_matched(successor, || self.storage.log.lock().last().index).await;
             if raft.trigger().transfer_leader(successor).await.is_ok() {
                 while self.storage.vote().leader_id == ballot {
                     sleep(POLL).await;
@@ -48,6 +50,7 @@ impl Group {
         });
         let done = handed.await.is_ok();
         tracing::info!(group = %self.id, %successor, done, "handed the lead over");
+        done
     }
 
     /// A replica that is fitter to lead than this one. A full disk is better than none.
@@ -68,28 +71,39 @@ impl Group {
     /// Moves the lead off this process while it is unfit, or back to the group's usual leader, which keeps the
     /// work spread evenly.
     pub(super) async fn place_lead(&self) -> ! {
-        let mut handed_back = None;
+        let usual = self.storage.replicas[0];
+        let (mut good_looks, mut rest, mut rest_until) = (0, FIRST_REST, Instant::now());
         loop {
             _ = timeout(LOOK_EVERY, self.peers.news()).await;
-            let usual = self.storage.replicas[0];
-            let last = self.storage.log.lock().last().index;
+            good_looks = if self.keeps_up(usual).await { good_looks + 1 } else { 0 };
             if self.as_leader().is_some() && self.is_caught_up() && !self.peers.can_lead(self.peers.me) {
                 if let Some(successor) = self.successor().filter(|_| !self.peers.is_stopping()) {
                     self.hand_over(successor).await;
                 }
-            } else if usual != self.peers.me
-                && self.leading().is_ok()
-                && self.peers.can_lead(usual)
-                && self.peers.is_ready(usual)
-                && self.matched(usual).is_some_and(|matched| matched + CLOSE_ENOUGH >= last)
-                && handed_back.is_none_or(|at: std::time::Instant| at.elapsed() >= HAND_BACK_EVERY)
-            {
-                self.hand_over(usual).await;
-                handed_back = Some(std::time::Instant::now());
+            } else if good_looks >= GOOD_LOOKS && Instant::now() >= rest_until {
+                rest = if self.hand_over(usual).await { FIRST_REST } else { LONGEST_REST.min(2 * rest) };
+                rest_until = Instant::now() + rest;
             }
             if self.peers.disk() != Disk::Well && self.as_leader().is_none() {
                 self.abandon_writes.notify_waiters();
             }
+        }
+    }
+
+    /// Whether this replica leads, and `follower` is fit to and soon has all that is committed now.
+    async fn keeps_up(&self, follower: Slot) -> bool {
+        let is_fit = self.peers.can_lead(follower) && self.peers.is_ready(follower);
+        if follower == self.peers.me || !is_fit || self.leading().is_err() {
+            return false;
+        }
+        let committed = self.storage.applied.lock().state.applied.index;
+        timeout(LATE_AFTER, self.until_matched(follower, || committed)).await.is_ok()
+    }
+
+    async fn until_matched(&self, follower: Slot, index: impl Fn() -> u64) {
+        while self.matched(follower) < Some(index()) {
+            self.hurry.notify_one();
+            sleep(POLL).await;
         }
     }
 

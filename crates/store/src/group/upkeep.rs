@@ -65,7 +65,7 @@ impl Group {
         while self.storage.applied.lock().state.applied.index < target {
             sleep(CATCH_UP_POLL).await;
         }
-        while !self.peers.is_out_of_space() && self.lacks_obtainable_chunks().await {
+        while self.lacks_obtainable_chunks().await {
             sleep(CATCH_UP_POLL).await;
         }
         self.caught_up.store(true, Ordering::Relaxed);

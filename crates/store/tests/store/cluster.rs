@@ -23,8 +23,9 @@ const PATIENCE: Duration = Duration::from_secs(90);
 /// Finds a free port below the range that outgoing connections take theirs from. The returned lock keeps
 /// other tests off it while its process is down.
 pub fn reserve_port() -> (u16, File) {
-    let dir = std::env::temp_dir().join("windlass-store-ports");
-    fs::create_dir_all(&dir).unwrap();
+    // Not under TMPDIR: runs that keep their data in different places still share the machine's ports.
+    let dir = Path::new("/tmp/windlass-store-ports");
+    fs::create_dir_all(dir).unwrap();
     let free = (9100..10_000).find_map(|port| {
         let lock = File::create(dir.join(port.to_string())).ok()?;
         lock.try_lock().ok()?;

@@ -84,3 +84,22 @@ async fn a_leader_whose_disk_crawls_hands_over_and_stays_ready() {
     eventually("it leads nothing", handed_over).await;
     cluster.ready(0).await;
 }
+
+#[tokio::test]
+async fn a_usual_leader_whose_disk_crawls_is_not_offered_the_lead_again_and_again() {
+    let mut cluster = Cluster::running(3).await;
+    let bucket = cluster.bucket();
+    cluster.stop(0).await;
+    cluster.start(0);
+    eventually("it has opened its logs", async || cluster.page(0, "/health").await.is_some()).await;
+    let Some(_mend) = hold_up_disk(cluster.pid(0), Duration::from_millis(900)) else { return };
+    let keep_writing = async {
+        loop {
+            bucket.put("catalog/x", "x".into()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    _ = tokio::time::timeout(Duration::from_secs(15), keep_writing).await;
+    let stalls = (cluster.log(1) + &cluster.log(2)).matches("group=0 successor=0 done=false").count();
+    assert!(stalls <= 2, "writes were held for {stalls} hand-overs that failed");
+}

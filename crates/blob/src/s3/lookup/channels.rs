@@ -134,6 +134,13 @@ impl Channels {
         self.dial_at[self.open.remove(at).endpoint] = Some(Instant::now() + REST_UNREACHABLE);
     }
 
+    /// Sends what has been asked, as far as that takes no waiting. The next poll sees to the rest, and to errors.
+    pub fn flush(&mut self) {
+        for channel in &mut self.open {
+            _ = SinkExt::<Bytes>::flush(&mut channel.frames).now_or_never();
+        }
+    }
+
     /// Sends what has been asked, and gives the next reply with its round, or `None` when a channel has closed.
     pub fn poll_reply(&mut self, cx: &mut Context<'_>) -> Poll<Option<(u64, Reply)>> {
         while let Poll::Ready(Some((endpoint, dialed))) = self.opening.poll_next_unpin(cx) {

@@ -95,6 +95,7 @@ impl Rounds {
                         return;
                     }
                     self.begin(batch.drain(..).unzip());
+                    self.channels.flush();
                 }
             }
             if !set && (!self.rounds.is_empty() || self.channels.open.iter().any(|it| !it.owed.is_empty())) {
