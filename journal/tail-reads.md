@@ -18,3 +18,6 @@ The first relay tree had a fan-out of 32, and a node waited out half of the read
 132 machines with 3 ms round trips, two levels of that put a device query's median at 22 ms. The tree is now 128 wide and
 requests to a relay overlap freely. Letting three reads of the store overlap instead of two was tried: it took the
 simulated 150-node cluster to 683 gets a second, over the 600 that `relays_bound_the_reads_of_a_large_cluster` allows.
+
+Who reads for whom, and how often, was redesigned after the runs on 150 machines: see
+[catalog-read-load.md](catalog-read-load.md).

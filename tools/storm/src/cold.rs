@@ -86,9 +86,10 @@ async fn start(rig: &Rig, number: u64) -> Result<Start> {
 fn print(what: &str, mut starts: Vec<Start>) {
     starts.sort_by_key(|start| start.took);
     let Some(memory) = starts.iter().map(|start| start.memory / 1_000_000).max() else { return };
-    let [least, median, most] = [0, starts.len() / 2, starts.len() - 1].map(|index| starts[index].took);
+    let [least, median, most] =
+        [0, starts.len() / 2, starts.len() - 1].map(|index| starts[index].took.as_millis());
     println!(
-        "{what:<16} {} nodes: median {median:.0?} ({least:.0?} to {most:.0?}), at most {memory} MB",
+        "{what:<16} {} nodes: median {median} ms ({least} to {most}), at most {memory} MB",
         starts.len()
     );
 }

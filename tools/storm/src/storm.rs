@@ -148,7 +148,10 @@ async fn print_entries(rig: &Rig, before: &Reading, after: &Reading) -> Result<(
     let (entries, gap) = entries_and_longest_gap(rig, before.sequence.next()).await?;
     let (rate, puts) =
         (entries as f64 / after.seconds(before), ratio("catalog_puts_total", "catalog_commits_total"));
-    println!("  entries          {rate:.1} a second, {puts:.3} puts each, longest gap {gap:.0?}");
+    println!(
+        "  entries          {rate:.1} a second, {puts:.3} puts each, longest gap {} ms",
+        gap.as_millis()
+    );
     Ok(())
 }
 
