@@ -72,7 +72,7 @@ tests only its role as a receiver. A drop or delete never races with a write to 
 
 ## A restored copy beside its original
 
-Tried once by hand on 0.2.0, with 10 nodes, S3-like latency and `windlass-check observe` sending to the copy's nodes too. A
-node on the copy under a member's name did not join and said why. One under a new name was briefly a member of the original,
-and never served. No violation in 4,500 writes and 2,300 queries. That node does not exit, though: it tries again about three
-times a second, logging "the catalog has no entry N", which does not name the cause. No fault of the checker covers this yet.
+Tried by hand on 0.2.0, a node on the copy under a new name was briefly a member of the original, and then tried again for
+ever without naming the cause. [That is fixed](restored-copies.md), and the `backup` fault now starts the copy's node with
+the original's peer secret, under a member's name and under a new one. The first must stay out and the second must exit and say why.
+The rule on bystanders then shows that no member lost its place. The fault fails on 0.2.0, as it should.

@@ -13,7 +13,7 @@ use crate::event::Promise;
 use crate::rig::{Harm, STORE_FLAGS};
 
 /// Longer than a node waits before it takes a silent cluster for dead.
-const WATCH: Duration = Duration::from_secs(10);
+pub(super) const WATCH: Duration = Duration::from_secs(10);
 const STORE_KEYS: [&str; 2] = ["WINDLASS_STORE_ACCESS_KEY", "WINDLASS_STORE_SECRET_KEY"];
 
 impl Driver {
