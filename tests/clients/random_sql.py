@@ -42,6 +42,9 @@ AGGREGATES = [
     "min(time)",
     "max(time)",
     *(f"{f}({c})" for f in ("sum", "avg") for c in ("kw", "noise", "n", "u")),
+    "avg(kw * 1.8)",
+    "sum(noise / 1000)",
+    "sum(-3 * kw)",
     *(f"{f}({c})" for f in ("count", "min", "max") for c in [*FIELDS, "site"]),
     *(
         f"«selector_last({c}, time)['time']¦max(time) FILTER ({c} IS NOT NULL)»"

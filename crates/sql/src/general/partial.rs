@@ -11,19 +11,28 @@
 //!     Table                                   Filter: id ~ '^WT'
 //!                                               Scan: sum(kw), count(kw) by site, id
 //! ```
+//!
+//! A change of unit, as in `avg(kw * 1000)`, is likewise applied to the owners' sums.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::ScalarValue::Float64;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::functions_aggregate::expr_fn::sum;
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, Union, cast, lit, when};
+use datafusion::logical_expr::{
+    Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, Operator, Union, binary_expr, cast, lit, when,
+};
 
 use super::scans::{Read, ScanNode, lower};
 use crate::fetch::Fetch;
 use crate::push::{Pick, Wanted};
+
+/// Enough for any change of unit. A constant beyond these is likely there to keep a sum in range.
+const SCALES: RangeInclusive<f64> = 1e-30..=1e30;
 
 pub(super) fn split(aggregate: &Aggregate) -> Option<LogicalPlan> {
     let keys = aggregate.group_expr.len();
@@ -104,7 +113,8 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
     let mut outputs: Vec<_> = keys.iter().map(&mut over_groups).collect::<Option<_>>()?;
     let filters: Vec<_> = filters.iter().map(&mut over_groups).collect::<Option<_>>()?;
     for call in aggregates {
-        match wanted.add(call)? {
+        let (first, scaled) = (outputs.len(), without_scale(call));
+        match wanted.add(scaled.as_ref().map_or(call, |(call, ..)| call))? {
             Pick::Average { sum, count } => {
                 outputs.extend([Pick::Vector(sum), Pick::Count(count)].map(&mut column))
             }
@@ -112,6 +122,9 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
                 outputs.extend([Pick::Vector(value), Pick::Times(value + 1)].map(&mut column))
             }
             whole => outputs.push(column(whole)),
+        }
+        if let Some((_, operator, scale)) = scaled {
+            outputs[first] = binary_expr(outputs[first].clone(), operator, lit(scale));
         }
     }
     let fetch = Fetch { unmerged: true, ..Fetch::new(read.source.table.clone(), scan, wanted, picks) };
@@ -128,6 +141,25 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
     }
     let outputs = outputs.into_iter().enumerate().map(|(index, value)| value.alias(format!("part{index}")));
     plan.project(outputs).ok()?.build().ok()
+}
+
+/// `sum` or `avg` of a float times or over a constant, as the bare aggregate and what to do to its sums.
+///
+/// That rounds differently, but no worse than another order of adding. An offset is left alone, because it may be
+/// there to keep digits that a sum of the bare values would lose.
+fn without_scale(call: &Expr) -> Option<(Expr, Operator, f64)> {
+    let Expr::AggregateFunction(call) = call else { return None };
+    let ("sum" | "avg", [Expr::BinaryExpr(product)]) = (call.func.name(), &call.params.args[..]) else {
+        return None;
+    };
+    let (value, scale) = match (&*product.left, product.op, &*product.right) {
+        (value, Operator::Multiply | Operator::Divide, Expr::Literal(Float64(Some(scale)), _))
+        | (Expr::Literal(Float64(Some(scale)), _), Operator::Multiply, value) => (value, *scale),
+        _ => return None,
+    };
+    let mut bare = call.clone();
+    bare.params.args = vec![value.clone()];
+    SCALES.contains(&scale.abs()).then_some((Expr::AggregateFunction(bare), product.op, scale))
 }
 
 /// The aggregates that combine `call`'s partial states, which are the next of `states`.

@@ -53,6 +53,7 @@ async fn buckets_top_lists_and_thresholds() {
         ("SELECT id FROM t GROUP BY id HAVING max(kw) > 90", "general", &["Max(kw)"]),
         ("SELECT kw FROM t WHERE id = repeat('a', 2)", "general", &["Text(\"aa\")"]),
         ("SELECT DISTINCT id FROM t", "general", &["group_by=[id]"]),
+        ("SELECT site, avg(kw * 1000), sum(\"Rpm\" / 60.0) FROM t GROUP BY site", "general", &["FloatSum(kw)", "FloatSum(Rpm)"]),
         ("SELECT count(DISTINCT id) FROM t", "general", &["group_by=[id]"]),
     ];
     for (sql, route, parts) in cases {
