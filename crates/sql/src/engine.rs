@@ -50,7 +50,7 @@ pub(crate) struct Shared {
     pub pool: Pool,
     pub direct_queries: Counter,
     pub general_queries: Counter,
-    limits: Limits,
+    pub limits: Limits,
     memory: windlass_quota::Pool,
 }
 

@@ -1,5 +1,5 @@
 //! The one physical operator that Windlass adds to DataFusion: a named step that yields a single stream.
-//! Scans, gap filling and system tables are all instances of it.
+//! Scans, gap filling, the start of a join and system tables are all instances of it.
 
 use std::fmt;
 use std::sync::Arc;
@@ -45,7 +45,18 @@ impl Operator {
             EmissionType::Incremental,
             Boundedness::Bounded,
         );
-        Arc::new(Self { name, detail, inputs, properties: Arc::new(properties), run: Arc::new(run) })
+        Self::with_properties(name, detail, Arc::new(properties), inputs, run)
+    }
+
+    /// The same, in the place of an operator with these `properties`, which must include having one partition.
+    pub fn with_properties(
+        name: &'static str,
+        detail: Arc<dyn fmt::Display + Send + Sync>,
+        properties: Arc<PlanProperties>,
+        inputs: Vec<Arc<dyn ExecutionPlan>>,
+        run: impl Fn(Vec<SendableRecordBatchStream>) -> Batches + Send + Sync + 'static,
+    ) -> Arc<dyn ExecutionPlan> {
+        Arc::new(Self { name, detail, inputs, properties, run: Arc::new(run) })
     }
 }
 

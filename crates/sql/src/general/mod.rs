@@ -1,6 +1,7 @@
 //! The general route: DataFusion plans and runs the query, over scans that do as much of it as they can.
 
 mod hints;
+mod joins;
 mod latest;
 mod names;
 mod optimize;
@@ -43,6 +44,8 @@ pub(crate) fn shared_state() -> SessionState {
     config.options_mut().execution.skip_physical_aggregate_schema_check = true;
     // It is set aside for spilling, which is off: SQL never touches the node's files.
     config.options_mut().execution.sort_spill_reservation_bytes = 0;
+    // Scans cannot use such a filter, and a join that has one cannot be turned round.
+    config.options_mut().optimizer.enable_join_dynamic_filter_pushdown = false;
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime =
         RuntimeEnvBuilder::new().with_disk_manager_builder(no_disk).build_arc().expect("it opens nothing");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::common::Result;
-use datafusion::execution::TaskContext;
+use datafusion::execution::{SendableRecordBatchStream, SessionState, TaskContext};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
@@ -15,14 +15,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use windlass_catalog::TableSchema;
 
+use super::joins;
 use super::scans::ScanNode;
-use crate::Frames;
 use crate::answer::Batches;
 use crate::fetch::Fetch;
 use crate::gapfill::GapFill;
 use crate::guard::{batch_rows, guard_operators};
 use crate::operator::Operator;
 use crate::session::Session;
+use crate::{Frames, Route};
 
 /// A plan that is ready to run.
 pub(crate) struct Physical {
@@ -39,7 +40,12 @@ impl Physical {
     pub async fn new(plan: &LogicalPlan, session: &Arc<Session>) -> Result<Self> {
         let ours = Arc::new(OurNodes { session: session.clone(), scans: Mutex::default() });
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![ours.clone()]);
-        let plan = guard_operators(planner.create_physical_plan(plan, &session.engine.state).await?)?;
+        let plan = planner.create_physical_plan(plan, &session.engine.state).await?;
+        let plan = match session.route {
+            Route::Unassisted => plan,
+            _ => joins::defer(plan, &session.engine)?,
+        };
+        let plan = guard_operators(plan)?;
         Ok(Self { plan, scans: std::mem::take(&mut ours.scans.lock()) })
     }
 
@@ -55,21 +61,27 @@ impl Physical {
             let Some(frames) = frames else { return Ok(None) };
             *scan.opened.lock() = Some(frames);
         }
-        let state = &session.engine.state;
-        let config =
-            batch_rows(&self.plan)?.into_iter().fold(state.config().clone(), SessionConfig::with_batch_size);
-        let context = TaskContext::new(
-            None,
-            String::new(),
-            config,
-            Default::default(),
-            Default::default(),
-            Default::default(),
-            Default::default(),
-            state.runtime_env().clone(),
-        );
-        Ok(Some(execute_stream(self.plan.clone(), Arc::new(context))?.err_into().boxed()))
+        Ok(Some(execute(self.plan.clone(), &session.engine.state)?.err_into().boxed()))
     }
+}
+
+/// Starts a plan that has its guards.
+pub(super) fn execute(
+    plan: Arc<dyn ExecutionPlan>,
+    state: &SessionState,
+) -> Result<SendableRecordBatchStream> {
+    let config = batch_rows(&plan)?.into_iter().fold(state.config().clone(), SessionConfig::with_batch_size);
+    let context = TaskContext::new(
+        None,
+        String::new(),
+        config,
+        Default::default(),
+        Default::default(),
+        Default::default(),
+        Default::default(),
+        state.runtime_env().clone(),
+    );
+    execute_stream(plan, Arc::new(context))
 }
 
 struct OurNodes {

@@ -6,7 +6,7 @@ use arrow::datatypes::DataType;
 const OFFSET_BYTES: usize = 4;
 
 /// Of all the values together.
-pub(super) fn bytes(array: &dyn Array) -> usize {
+pub(crate) fn bytes(array: &dyn Array) -> usize {
     let rows = array.len();
     if let Some(width) = array.data_type().primitive_width() {
         return width * rows;

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
-use windlass_sql::{Error, Limits};
+use windlass_sql::{Error, Limits, Route};
 
 use crate::fake::{Database, Ending, request};
 
@@ -106,6 +106,28 @@ async fn memory_is_limited_for_each_query_and_for_all() {
     let streamed = crowded.engine.query(&crowded, request("SELECT * FROM t")).await.unwrap().batches;
     assert_eq!(streamed.fold(0, async |rows, batch| rows + batch.unwrap().num_rows()).await, 200_000);
     assert_eq!(crowded.rows("SELECT v FROM t ORDER BY v DESC LIMIT 1").await, ["199999.0"]);
+}
+
+#[tokio::test]
+async fn a_join_holds_its_smaller_side() {
+    let limits = Limits { query_memory_bytes: 4 << 20, ..Limits::default() };
+    let database = Database::with_limits("tiny,id=d1 w=2 0\ntiny,id=x w=9 0", limits);
+    let query = |from: &str| {
+        let long = "SELECT 'd' || (value % 10) AS id, value AS v FROM range(400000)";
+        format!("WITH long AS ({long}) SELECT count(*), max(v), max(w) FROM {from}")
+    };
+    for (from, expected) in [
+        ("long JOIN tiny USING (id)", "40000,399991,2.0"),
+        ("tiny JOIN long USING (id)", "40000,399991,2.0"),
+        ("long LEFT JOIN tiny USING (id)", "400000,399999,2.0"),
+        ("long JOIN tiny ON v < w AND long.id <> tiny.id", "10,8,9.0"),
+    ] {
+        assert_eq!(database.rows(&query(from)).await, [expected], "{from}");
+    }
+    let both_long = query("long JOIN (SELECT v AS w FROM long) ON v = w");
+    assert!(database.refusal(&both_long).await.contains("MiB of memory"));
+    let as_written = Database { engine: database.engine.with_route(Route::Unassisted), ..database };
+    assert!(as_written.refusal(&query("long JOIN tiny USING (id)")).await.contains("MiB of memory"));
 }
 
 #[tokio::test]

@@ -34,7 +34,9 @@ const AGGREGATES: &[&str] = &[
     "sum(u)", "avg(kw)", "avg(n)", "mean(u)", "min(n)", "max(u)", "max(note)", "min(site)", "max(ok)", "min(time)",
     "max(time)", "sum((n + 0)::double)", "max(n) - min(n)", "selector_last(n, time)", "selector_first(note, time)['value']",
     "selector_max(n, time)['time']", "selector_min(u, time)", "count(*) FILTER (WHERE ok)", "median(n)",
-    "selector_last(site, time)['value']", "last_value(time ORDER BY time)",
+    "selector_last(site, time)['value']", "last_value(time ORDER BY time)", "avg(kw * 2)", "sum(kw * 2)", "sum(-0.5 * kw)",
+    "avg(n / 4.0)", "sum(u * 0.25)", "sum(n / 2)", "avg(n * 3)", "sum(kw * 0)", "avg(kw * 2 * n)", "avg(kw * 2 + 1)",
+    "sum(DISTINCT kw * 2)", "avg(kw * 4) FILTER (WHERE ok)",
 ];
 const COLUMNS: &[&str] = &["id", "site", "time", "n", "u", "ok", "note"];
 const DIRECTIONS: &[&str] = &["", " ASC", " DESC", " DESC NULLS LAST", " NULLS FIRST"];
@@ -186,6 +188,59 @@ async fn every_route_gives_the_same_answer() {
     }
     assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong[..wrong.len().min(6)].join("\n\n"));
     assert!(direct * 10 >= count, "only {direct} took the direct route");
+}
+
+/// Each join is tried with the smaller side on the left and on the right, and with an empty side.
+#[tokio::test]
+async fn a_join_gives_the_same_answer_whichever_side_is_held() {
+    let mut random = Random(StdRng::seed_from_u64(7));
+    let database = Database::new(&(random.lines("t") + &random.lines("other")));
+    let sides = [
+        "t",
+        "(SELECT * FROM other WHERE id = 'd1')",
+        "(SELECT * FROM other WHERE n > 100)",
+        "(SELECT * FROM other ORDER BY time, id LIMIT 9)",
+        "(SELECT site, id, max(n) AS n, max(u) AS u, max(time) AS time FROM t GROUP BY site, id)",
+        UNION,
+    ];
+    let mut shapes = vec![
+        "SELECT a.id, b.n FROM $A a CROSS JOIN $B b".to_owned(),
+        "SELECT count(*) FROM $A a CROSS JOIN $B b".into(),
+        "SELECT count(*) FROM (SELECT 1 FROM $A a JOIN $B b USING (n) LIMIT 5)".into(),
+        "SELECT id, time FROM $A a WHERE n IN (SELECT n FROM $B b)".into(),
+        "SELECT id, time FROM $A a WHERE n NOT IN (SELECT u::bigint FROM $B b)".into(),
+        "SELECT id, time FROM $A a WHERE u = 1 OR EXISTS (SELECT 1 FROM $B b WHERE b.n = a.n)".into(),
+        "SELECT id, time FROM $A a WHERE u = 1 OR n NOT IN (SELECT n FROM $B b)".into(),
+        "SELECT site, n FROM $A a EXCEPT SELECT site, n FROM $B b".into(),
+        "SELECT a.id, count(*) OVER (PARTITION BY b.id ORDER BY b.time) FROM $A a JOIN $B b USING (n)".into(),
+        "SELECT a.id, b.id AS other FROM $A a JOIN $B b USING (n) JOIN t c ON c.time = b.time AND c.u = a.u"
+            .into(),
+        "WITH RECURSIVE r(m) AS (SELECT n FROM $A a WHERE n > 2 UNION ALL \
+         SELECT m - 2 FROM r JOIN (SELECT DISTINCT n FROM $B b) ON n = m) SELECT m FROM r"
+            .into(),
+    ];
+    for on in ["a.site = b.site", "a.n = b.n AND a.u < b.u", "a.n > b.n + 5"] {
+        for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
+            shapes.push(format!("SELECT a.id, b.time, a.n, b.u FROM $A a {kind} JOIN $B b ON {on}"));
+        }
+        for not in ["", "NOT"] {
+            shapes.push(format!(
+                "SELECT id, time FROM $A a WHERE {not} EXISTS (SELECT 1 FROM $B b WHERE {on})"
+            ));
+        }
+    }
+    for shape in &shapes {
+        for (left, right) in sides.iter().flat_map(|left| sides.iter().map(move |right| (left, right))) {
+            let sql = shape.replace("$A", left).replace("$B", right);
+            let sorted = async |route| {
+                let engine = database.engine.with_route(route);
+                let mut rows = Database { engine, ..database.clone() }.rows(&sql).await;
+                rows.sort();
+                rows
+            };
+            assert_eq!(sorted(Route::Best).await, sorted(Route::Unassisted).await, "{sql}");
+        }
+    }
 }
 
 #[tokio::test]
