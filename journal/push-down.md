@@ -31,6 +31,26 @@ Owners keep a top list by one key. `ORDER BY kw DESC, device LIMIT 10` needs eve
 requests 32 more rows than it needs. If the last still ties with the tenth, it asks for 32 times as many, and in the end for
 all rows. The alternative, a list of keys in the message, would be paid for in every owner's inner loop.
 
+## A change of unit
+
+`avg(kw * 1000)` is how a dashboard converts units, and it read raw rows. The constant is now applied to the owners' sums. That rounds differently, by
+no more than another order of adding does. Offsets are not moved: `avg(x - 1e9)` may be written just to keep digits that the sum of `x` loses.
+
+## Which side of a join to hold
+
+DataFusion holds a join's left side in memory, and swaps the sides by row counts, which scans do not have. So 5 million rows joined to ten were
+refused for memory, and only the other way round worked.
+
+| Option | Why not, or why |
+|---|---|
+| Estimate from the manifests | They count points for each segment, not rows after a filter, and a subquery would still be a guess |
+| Count both sides first | A second scan of each, and only for bare tables |
+| Start again, turned round, when memory runs out | Rows may have been sent by then |
+| **Read both sides in step, and hold the one that ends first** | Chosen. It needs no estimate, and works for any subquery |
+
+It costs the rows read ahead on the longer side, so it gives up once the right side has passed a sixteenth of the query's memory. A join whose order is
+relied on, and the one behind `NOT IN`, are left alone. A test runs 29 shapes of join over 36 pairs of sides, with and without turning.
+
 ## Bugs found
 
 | Bug | Found by |

@@ -16,10 +16,18 @@ uses the same rounds, dropping each device as it is found. On a short history th
 took 150 ms in rounds against 42 ms read in full, since every round looks at every series in every segment. Rounds are now
 used only where series are long.
 
-**Rows stayed rows in a memtable,** at first. Appending cost 2 to 4 ns a point, because no field was touched. The price was a cache
-miss for each row that a scan read: 60 ns, against 8 ns from a segment, both with aggregation (`peer 12000 120`).
-Prefetching 16 rows ahead brought that down from 100 ns; prefetching the first 64 rows in one burst had not been enough.
-Rows are now [packed as they arrive](packed-memtable.md).
+**Memtables are tiled.** They first kept rows as they came, at a cache miss for each row that a scan read: 60 ns, against 8 ns from
+a segment. [Packing each series' rows together](packed-memtable.md) made that sequential, but one field still touched every cache line: 475 MB for the peers'
+data. Now each 16 rows, once complete, are transposed in place, and evenly spaced times are computed, not read. Transposing each row on
+arrival was not tried: it would touch 13 lines for each append. For `peer 20000 120`, all of it in a memtable, in two alternating rounds:
+
+| | Average per minute, CPU ms | Append, ns a point | Flush, ns a point |
+|---|---|---|---|
+| Packed rows | 47, 42 | 3.1, 7.8 | 11.2, 7.5 |
+| Tiles, and series prefetched in three stages | 25, 27 | 5.9, 5.9 | 8.3, 6.3 |
+
+The cost to appends is within this machine's noise. A third of what remained was one load: a tile's 16 steps cross a cache line a
+quarter of the time, and only their first byte was prefetched.
 
 **Readers never hold the memtable's lock while they work.** Scans run on low-priority threads, and one that was
 descheduled under a read lock would delay acknowledgements. A reader takes shared handles on its series,

@@ -16,3 +16,16 @@ A small read is tried on the calling thread with `RWF_NOWAIT`, and goes to a blo
 
 Names hash the cluster and the segment's key, whose set number is random. A counter would have done until a backup is
 restored: epochs then recur, and a warm cache would have served another history's bytes under a good checksum.
+
+## Warming
+
+The cache kept what a node wrote, but not its decoded indexes, and a shard that moved came with nothing. See
+[where a query's time went](query-latency.md).
+
+- The writer of a segment decodes the indexes of over 8 kB and builds their postings. Smaller ones cost a query microseconds, and
+  80,000 of them would push out those that matter. A compaction drops its inputs' indexes, since the cache would otherwise keep those,
+  which were used, in preference to the new ones, which were not yet.
+- A new owner fetches a shard's newest segments, one get at a time and at half duty. It waits 5 s first unless the shard came by a
+  split, because in a rolling restart most shards are lent for about that long and the fetches would be wasted in the busiest seconds.
+  Lent shards are therefore still read cold. Device queries in the seconds of a restart had a p99 of 26 to 37 ms, against 14 to 18 outside them.
+- Up to 512 files stay open. A device query reads one page from each of a dozen, and opened and closed each.

@@ -60,12 +60,17 @@ scans while it waited for a place at another, so they were deadlocked until they
 
 ## What is left of the 0.45 ms
 
-One field of one device takes 0.8 ms on a quiet machine, of which this layer is 0.035. `SELECT 1`, which scans nothing, takes
-0.65, and a query refused before any I/O 0.09. The gap is the read of the catalog tail through the store, which the scan
-already overlaps.
+This layer takes 0.035 ms in a loop and about ten times that with cold caches. [Where a query's time went](query-latency.md) has the rest.
 
 Rereading the direct route found a hole in its promise to be cheap: it folded any constant, so `WHERE id = f(repeat(…))` could
 hold a thread that serves writes. It now takes only the few time functions.
+
+## Unions
+
+A fleet that is split into a table for each model is averaged over a `UNION ALL`. Planning ten branches took 6 ms of CPU, spread evenly
+over DataFusion's stages, which is as long as 60,000 devices take to scan. Frames name no columns, so like scans of several tables merge
+as the shards of one do. The direct route now binds the outer query once for each branch, and goes on only if all give the same
+types and the same picks. Branches that rename, reorder or compute columns take the general route.
 
 ## Not done
 
