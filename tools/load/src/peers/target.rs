@@ -11,9 +11,11 @@ use tokio::time::{Instant, sleep};
 use windlass_harness::{Cluster, Minio, Usage};
 
 use crate::client::{Nodes, send};
-use crate::local::{ClusterArgs, bytes_per_replica, disk_usage, settle};
+use crate::local::{ClusterArgs, bytes_per_replica, disk_usage, settle, shrunk};
 
 const PATIENCE: Duration = Duration::from_secs(600);
+/// The others delete what they replace at once, so they need no more than this of `--shrink-pause`.
+const PEER_SHRINK_PAUSE: Duration = Duration::from_secs(20);
 /// A database that uses less of a core than this has finished its background work.
 const IDLE_CORES: f64 = 0.2;
 
@@ -163,15 +165,8 @@ impl Target {
 
     /// The stored bytes once they have not shrunk for `pause`.
     pub async fn settled_bytes(&self, pause: Duration) -> Option<f64> {
-        let (mut least, mut since) = (self.stored_bytes()?, Instant::now());
-        while since.elapsed() < pause {
-            sleep(Duration::from_secs(1)).await;
-            let now = self.stored_bytes()?;
-            if now < least * 0.99 {
-                (least, since) = (now, Instant::now());
-            }
-        }
-        self.stored_bytes()
+        let is_ours = matches!(self.processes, Processes::Windlass { .. });
+        shrunk(if is_ours { pause } else { pause.min(PEER_SHRINK_PAUSE) }, || self.stored_bytes()).await
     }
 
     /// VictoriaMetrics acknowledges writes some seconds before queries see them.
