@@ -8,7 +8,7 @@ use arrow_flight::sql::{Command, CommandGetSqlInfo, CommandGetTables, SqlInfo, S
 use serde_json::json;
 use tonic::Status;
 use tonic::metadata::MetadataMap;
-use windlass_sql::{CATALOG, Params, Request, SCHEMA};
+use windlass_sql::{CATALOG, Error, Params, Request, SCHEMA};
 
 use crate::service::Flight;
 use crate::status;
@@ -43,16 +43,19 @@ impl Flight {
             "SELECT table_name FROM information_schema.tables WHERE table_schema = $1 AND table_name LIKE $2";
         let names =
             self.engine.query(&*self.source, Request { database: database.clone(), sql: sql.into(), params });
-        let names = names.await.map_err(status)?.collect().await.map_err(status)?;
+        let names = names.await.map_err(status)?;
+        // With schemas, the answer can be far larger than the names.
+        let (memory, exceeded) = (names.memory.clone(), |error| status(Error::from(error)));
+        let names = names.collect().await.map_err(status)?;
         let view = self.source.open(&database).await.map_err(status)?;
         let mut builder = command.into_builder();
         for name in names.column(0).as_string::<i32>().iter().flatten() {
             let table = if builder.include_schema() { view.table(name).await.map_err(status)? } else { None };
             let schema =
                 table.map_or_else(|| Schema::empty().into(), |table| windlass_sql::full_schema(&table));
-            builder.append(CATALOG, SCHEMA, name, TABLE, &schema)?;
+            memory.run(|| builder.append(CATALOG, SCHEMA, name, TABLE, &schema)).map_err(exceeded)??;
         }
-        Ok(builder.build()?)
+        Ok(memory.run(|| builder.build()).map_err(exceeded)??)
     }
 }
 

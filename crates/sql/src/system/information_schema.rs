@@ -16,10 +16,12 @@ use windlass_catalog::{Note, TableSchema};
 use super::{Asked, Definition, Row, Rows, all_at_once, definitions};
 use crate::Result;
 use crate::session::Session;
-use crate::table::{CATALOG, SCHEMA, TIME_TYPE, all_columns, data_type};
+use crate::table::{CATALOG, SCHEMA, TIME, TIME_TYPE, all_columns, data_type};
 
 const INFORMATION_SCHEMA: &str = "information_schema";
 const BASE_TABLE: &str = "BASE TABLE";
+/// A row takes about a kilobyte until it is in a batch.
+const ROWS_AT_ONCE: usize = 8192;
 /// How many tables' schemas are being loaded at once.
 const LOADS_AT_ONCE: usize = 16;
 
@@ -76,13 +78,14 @@ fn tables(session: Arc<Session>, asked: &Asked) -> Rows {
         for_each_table(session, asked, move |table| {
             let retention =
                 catalog.database(table.database).and_then(|database| database.retention_of(table.id));
-            vec![table_row([SCHEMA, &table.name, BASE_TABLE], table.note(Note::Description, None), retention)]
+            let row =
+                table_row([SCHEMA, &table.name, BASE_TABLE], table.note(Note::Description, None), retention);
+            stream::iter([Ok(vec![row])]).boxed()
         })
     } else {
-        all_at_once(async move {
-            let names = session.view.table_names().await?;
-            Ok(names.iter().map(|name| table_row([SCHEMA, name, BASE_TABLE], None, None)).collect())
-        })
+        let row = |name: Arc<str>| table_row([SCHEMA, &name, BASE_TABLE], None, None);
+        let names = stream::once(async move { session.view.table_names().await });
+        names.map_ok(move |names| in_lots(names.into_iter().map(row))).try_flatten().boxed()
     };
     stored.chain(stream::iter([Ok(built_in)])).boxed()
 }
@@ -104,7 +107,7 @@ fn columns(session: Arc<Session>, asked: &Asked) -> Rows {
 fn for_each_table(
     session: Arc<Session>,
     asked: &Asked,
-    rows: impl Fn(&TableSchema) -> Vec<Row> + Send + 'static,
+    rows: impl Fn(Arc<TableSchema>) -> Rows + Send + 'static,
 ) -> Rows {
     let filters = asked.filters.clone();
     let tables = async move {
@@ -117,7 +120,8 @@ fn for_each_table(
     };
     stream::once(tables)
         .try_flatten()
-        .map_ok(move |table| table.map_or_else(Vec::new, |table| rows(&table)))
+        .map_ok(move |table| table.map_or_else(|| stream::empty().boxed(), &rows))
+        .try_flatten()
         .boxed()
 }
 
@@ -150,22 +154,28 @@ fn allowed(mut names: Vec<Arc<str>>, filters: &[Expr], session: &Session) -> Res
     Ok(names)
 }
 
-fn stored_columns(table: &TableSchema) -> Vec<Row> {
-    let rows = all_columns(table).into_iter().enumerate().map(|(index, (name, stored))| {
-        let (type_name, kind) = match stored.map(|column| column.kind) {
+fn stored_columns(table: Arc<TableSchema>) -> Rows {
+    let by_name: Vec<_> = all_columns(&table).into_iter().map(|(_, column)| Some(column?.id)).collect();
+    in_lots(by_name.into_iter().enumerate().map(move |(index, id)| {
+        let column = id.and_then(|id| table.column_by_id(id));
+        let (type_name, kind) = match column.map(|column| column.kind) {
             None => (TIME_TYPE.to_string(), "time"),
             // Tools written for InfluxDB tell tags from string fields by this name.
             Some(ColumnKind::Tag) => ("Dictionary(Int32, Utf8)".into(), "tag"),
             Some(kind) => (data_type(kind).to_string(), "field"),
         };
-        let note = |note| table.note(note, Some(stored?.id));
+        let note = |note| table.note(note, Some(id?));
         column_row(
-            [SCHEMA, &table.name, name, &type_name],
+            [SCHEMA, &table.name, column.map_or(TIME, |column| column.name), &type_name],
             index,
             [Some(kind), note(Note::Unit), note(Note::Description)],
         )
-    });
-    rows.collect()
+    }))
+}
+
+/// Makes rows only as they are asked for.
+fn in_lots(rows: impl Iterator<Item = Row> + Send + 'static) -> Rows {
+    stream::iter(rows).chunks(ROWS_AT_ONCE).map(Ok).boxed()
 }
 
 fn column_row([schema, table, name, data_type]: [&str; 4], index: usize, extras: [Option<&str>; 3]) -> Row {

@@ -26,6 +26,15 @@ async fn only_the_tables_that_a_query_needs_are_loaded() {
 }
 
 #[tokio::test]
+async fn a_wide_table_is_listed_whole_and_in_order() {
+    let fields = |line| (0..5000).map(|n| format!("f{:05}=1", n * 4 + line)).collect::<Vec<_>>().join(",");
+    let database = Database::new(&(0..4).map(|line| format!("t {} 0\n", fields(line))).collect::<String>());
+    let sql = "SELECT ordinal_position, column_name FROM information_schema.columns WHERE table_name = 't' ORDER BY 1";
+    let expected = (0..20_000).map(|n| format!("{n},f{n:05}")).chain(["20000,time".into()]);
+    assert_eq!(database.rows(sql).await, expected.collect::<Vec<_>>());
+}
+
+#[tokio::test]
 async fn columns_that_a_query_does_not_name_still_count() {
     let database = Database::new("a,id=x v=1 0\na,id=y v=1 0\nb,id=x v=1 0");
     assert_eq!(database.rows("SELECT count(*) FROM a NATURAL JOIN b").await, ["1"]);
