@@ -35,7 +35,7 @@ millisecond or two, and that subqueries and `top` are left out.
 - Each use of a `WITH` query is planned anew, so 40 that each join the one before to itself make 2⁴⁰ nodes, in a planner that
   cannot be interrupted. References are counted with that weight.
 - A function's result is outside DataFusion's memory accounting. The nine that make much from little are wrapped in a size
-  estimate. Doubling a string through nested subqueries still gets round it; closing that needs an allocator that can fail.
+  estimate. Doubling a string through nested subqueries still gets round it; [query-memory.md](query-memory.md) closes that.
 - Parameters replace tokens, not text or plan nodes. They cannot become syntax, they work wherever a literal does, and
   neither route needs to know of them.
 - The planner is given our tables and functions through its narrowest interface, not a session. With no file formats, object

@@ -18,7 +18,7 @@ use windlass_blob::Bucket;
 use windlass_blob::s3::S3;
 use windlass_node::{Node, NodeConfig};
 use windlass_peer::{PeerTls, TcpConfig, TcpNetwork};
-use windlass_server::{Config, Listener, MemoryLimit, Server, Tokens};
+use windlass_server::{Config, Listener, Server, Tokens};
 use windlass_sql::{Engine, Limits};
 use windlass_store::tls_configs;
 
@@ -99,8 +99,7 @@ async fn serve(args: Args) -> Result<()> {
 
     let mut limits = Limits::with_memory(memory.queries);
     limits.time = args.tuning.query_timeout.unwrap_or(limits.time);
-    let memory_limit =
-        MemoryLimit { bytes: args.memory.as_u64() as usize, release_freed: windlass_quota::release_freed };
+    let memory_limit = args.memory.as_u64() as usize;
     let config =
         Config { tokens, version: VERSION.into(), request_memory_bytes: memory.requests, memory_limit };
     let server = Server::new(&env, node.clone(), Engine::new(&env, limits), config);

@@ -85,7 +85,9 @@ async fn heavy_and_unread_queries_stay_inside_the_memory_limit() {
     };
     let multiplied = (0..16)
         .fold("SELECT note AS s FROM t".to_owned(), |sql, _| format!("SELECT s || s || s AS s FROM ({sql})"));
+    let aliased = format!("SELECT '{}' AS s FROM t GROUP BY s{}", "x".repeat(400_000), ", s".repeat(2000));
     for (clients, sql) in [
+        (1, &*aliased),
         (4, &*multiplied),
         (8, "SELECT time, median(a), max(note) FROM t GROUP BY time, id"),
         (4, "SELECT count(*) FROM t WHERE id ~ ('\\w{100}' || note)"),

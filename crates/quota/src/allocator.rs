@@ -6,7 +6,6 @@ use std::ptr::{self, NonNull};
 use std::sync::Once;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use libmimalloc_sys as mi;
 use mimalloc::MiMalloc;
@@ -21,18 +20,6 @@ static CHARGED_HEAP: AtomicPtr<mi::mi_heap_t> = AtomicPtr::new(ptr::null_mut());
 
 /// The global allocator of a program that uses quotas.
 pub struct Allocator;
-
-/// Gives freed pages back to the kernel now, and not some seconds later.
-pub fn release_freed() {
-    // SAFETY: the call has no preconditions, and may be made from any thread.
-    unsafe { mi::mi_collect(true) }
-}
-
-/// Has the allocator keep freed pages for about this long, so that using them again costs no fault.
-pub fn keep_freed_for(delay: Duration) {
-    // SAFETY: the call has no preconditions, and the option is read anew each time a page is freed.
-    unsafe { mi::mi_option_set(mi::mi_option_purge_delay, delay.as_millis().try_into().unwrap_or_default()) }
-}
 
 pub fn prepare() {
     static PREPARED: Once = Once::new();

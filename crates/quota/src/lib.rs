@@ -9,14 +9,16 @@
 
 mod account;
 mod allocator;
+mod pages;
 mod thread;
 
 use std::pin::pin;
 use std::task::Poll;
 
 pub use account::{Exceeded, Pool, Quota};
-pub use allocator::{Allocator, keep_freed_for, release_freed};
+pub use allocator::Allocator;
 use futures::{Stream, StreamExt, future, stream};
+pub use pages::{Thrift, keep_freed_for, release_freed};
 pub use thread::claim;
 
 impl Quota {

@@ -28,7 +28,6 @@ pub use crate::auth::Tokens;
 use crate::error::{ApiError, ApiResult};
 pub use crate::listener::Listener;
 use crate::listener::Slots;
-pub use crate::pressure::MemoryLimit;
 use crate::traffic::Traffic;
 
 /// The largest body, before or after decompression, if memory allows.
@@ -48,7 +47,8 @@ pub struct Config {
     pub version: String,
     /// Memory for the requests in progress. The buffers of connections can take as much again.
     pub request_memory_bytes: usize,
-    pub memory_limit: MemoryLimit,
+    /// For the whole process, in bytes.
+    pub memory_limit: usize,
 }
 
 /// A node as its clients see it.
@@ -70,7 +70,7 @@ impl Server {
         // The largest body must fit an idle node, or its sender would be told to retry for ever.
         let max_bytes = MAX_BODY_BYTES.min(request_memory_bytes / LARGEST_BODIES_AT_ONCE);
         let bodies = body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) };
-        env.spawn(memory_limit.enforce(bodies.budget.clone(), 2 * max_bytes));
+        env.spawn(pressure::enforce(memory_limit, bodies.budget.clone(), 2 * max_bytes));
         let (slots, traffic) = (Slots::new(request_memory_bytes / 2), Traffic::new(env));
         Self {
             env: env.clone(),

@@ -167,6 +167,11 @@ impl<'a> Binder<'a> {
         if names.iter().collect::<HashSet<_>>().len() != items.len() || items.is_empty() {
             return None;
         }
+        // Each mention of a result column copies it, and only the general route claims memory for copies.
+        let mut mentioned = HashSet::default();
+        if !group_by.iter().filter_map(|key| position(key, &names)).all(|index| mentioned.insert(index)) {
+            return None;
+        }
         let keys: Vec<_> =
             group_by.iter().map(|key| self.group_key(key, &names, &exprs)).collect::<Option<_>>()?;
         let mut wanted = match keys.is_empty() && exprs.iter().all(|expr| self.pusher.stored(expr).is_some())

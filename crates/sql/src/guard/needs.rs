@@ -16,8 +16,9 @@ use super::size::{bytes, is_fixed, widest};
 
 /// The rows that a join puts out at once. Each of them can repeat the widest value of either side.
 pub(super) const JOIN_ROWS: usize = 2048;
-/// A pattern that comes from a column is compiled for each row, and all of a batch's are kept.
-const REGEX_BYTES: usize = 1 << 20;
+/// A pattern that comes from a column is compiled for each row, and all of a batch's are kept. The library allows
+/// each of a pattern's two automata 10 MiB.
+const REGEX_BYTES: usize = 20 << 20;
 /// An expression's result, and the operands that it was made from.
 const COPIES: usize = 2;
 
@@ -28,6 +29,7 @@ pub(super) struct Needs {
     /// For each column, by its index.
     mentions: Vec<usize>,
     per_row: usize,
+    compiles_patterns: bool,
     repeats: Repeats,
     /// For each input.
     seen: Mutex<[Seen; 2]>,
@@ -86,8 +88,7 @@ impl Needs {
                 left.push(list.expr());
                 left.extend(list.list().iter().filter(|item| !item.is::<Literal>()));
             } else {
-                self.per_row +=
-                    if pattern(expr).is_some_and(|it| !it.is::<Literal>()) { REGEX_BYTES } else { 0 };
+                self.compiles_patterns |= pattern(expr).is_some_and(|it| !it.is::<Literal>());
                 left.extend(expr.children());
             }
         }
@@ -110,7 +111,8 @@ impl Needs {
             }
             _ => 0,
         };
-        repeated.saturating_add(COPIES * (own + self.per_row * batch.num_rows()))
+        let per_row = COPIES * self.per_row + if self.compiles_patterns { REGEX_BYTES } else { 0 };
+        repeated.saturating_add(COPIES * own + per_row * batch.num_rows())
     }
 
     /// What depends on all the rows that the operator has had, now that its `input` gives it `batch`.
