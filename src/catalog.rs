@@ -1,22 +1,20 @@
 //! `windlass catalog`: reading the catalog straight from the bucket. It needs no node and writes nothing.
 
 use std::io::{BufWriter, ErrorKind, Write};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use chrono::{DateTime, SecondsFormat};
 use futures::{StreamExt, TryStreamExt};
-use windlass_base::{Env, Sequence};
+use windlass_base::Sequence;
 use windlass_blob::Bucket;
-use windlass_blob::s3::{S3, S3Args};
 use windlass_catalog::checkpoint::Root;
 use windlass_catalog::records::{TYPES, describe};
 use windlass_catalog::{PartState, Records, SUPPORTED_LEVEL};
-use windlass_local::{Cluster, Role};
 use windlass_log::stored::{read_blocks, read_entries, read_root};
+
+use crate::bucket::WhichBucket;
 
 const WINDOW: usize = 32;
 
@@ -37,7 +35,7 @@ enum Command {
         #[arg(long)]
         limit: Option<usize>,
         #[command(flatten)]
-        source: Source,
+        source: WhichBucket,
     },
     /// Print the newest checkpoint
     Checkpoint {
@@ -45,35 +43,25 @@ enum Command {
         #[arg(long)]
         tables: bool,
         #[command(flatten)]
-        source: Source,
+        source: WhichBucket,
     },
     /// Replay the whole log, check every link, and compare the checkpoint with the result
     Verify {
         #[command(flatten)]
-        source: Source,
+        source: WhichBucket,
     },
     /// List the record types and formats that this binary knows
     Types,
-}
-
-#[derive(clap::Args)]
-#[command(mut_arg("store", |store| store.required(false)))]
-struct Source {
-    /// The folder of a cluster started by `windlass up`, used if --store is not given
-    #[arg(long, default_value = ".windlass")]
-    dir: PathBuf,
-    #[command(flatten)]
-    store: S3Args,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let out = &mut BufWriter::new(std::io::stdout());
     let printed = match args.command {
         Command::Log { from, limit, source } => {
-            print_log(&source.bucket()?, Sequence(from), limit, out).await
+            print_log(&source.connect()?, Sequence(from), limit, out).await
         }
-        Command::Checkpoint { tables, source } => print_checkpoint(&source.bucket()?, tables, out).await,
-        Command::Verify { source } => verify(&source.bucket()?, out).await,
+        Command::Checkpoint { tables, source } => print_checkpoint(&source.connect()?, tables, out).await,
+        Command::Verify { source } => verify(&source.connect()?, out).await,
         Command::Types => print_types(out),
     };
     match printed.and_then(|()| Ok(out.flush()?)) {
@@ -81,24 +69,6 @@ pub async fn run(args: Args) -> Result<()> {
         Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => Ok(()),
         printed => printed,
     }
-}
-
-impl Source {
-    fn bucket(self) -> Result<Bucket> {
-        let store = if self.store.endpoints.is_empty() { local_store(&self.dir)? } else { self.store };
-        Ok(Bucket::new(&Env::system(), Arc::new(S3::new(&store)?)))
-    }
-}
-
-/// The store that a local cluster's nodes are given.
-fn local_store(dir: &Path) -> Result<S3Args> {
-    let cluster = Cluster::read(dir).context("give --store and its keys, or the --dir of a local cluster")?;
-    let node = cluster.with_role(Role::Node).next().context("the local cluster has no node")?;
-    let flag = |name| node.flag(name).with_context(|| format!("{} has no {name}", node.name));
-    let key = |name| node.env.get(name).with_context(|| format!("{} has no {name}", node.name));
-    let endpoints = flag("--store")?.split(',').map(String::from).collect();
-    let store = S3Args::new(endpoints, key("WINDLASS_STORE_ACCESS_KEY")?, key("WINDLASS_STORE_SECRET_KEY")?);
-    Ok(S3Args { bucket: flag("--store-bucket")?.into(), ..store })
 }
 
 async fn print_log(

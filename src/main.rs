@@ -1,6 +1,8 @@
 //! The `windlass` command.
 
 mod admin;
+mod backup;
+mod bucket;
 mod catalog;
 mod client;
 mod columns;
@@ -15,7 +17,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use windlass_store::{BackupArgs, Copied};
 
 #[global_allocator]
 static ALLOCATOR: windlass_quota::Allocator = windlass_quota::Allocator;
@@ -49,9 +50,9 @@ enum Command {
     /// Print and verify the catalog log and its checkpoint
     Catalog(catalog::Args),
     /// Copy the bucket to a folder, while the cluster runs
-    Backup(BackupArgs),
+    Backup(backup::Args),
     /// Fill an empty bucket from a backup
-    Restore(BackupArgs),
+    Restore(backup::Args),
 }
 
 fn main() -> ExitCode {
@@ -68,8 +69,8 @@ fn main() -> ExitCode {
         Command::Token(args) => on_this_thread(args.run(admin::token::run)),
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
         Command::Catalog(args) => on_this_thread(catalog::run(args)),
-        Command::Backup(args) => on_this_thread(copy(windlass_store::backup(&args))),
-        Command::Restore(args) => on_this_thread(copy(windlass_store::restore(&args))),
+        Command::Backup(args) => on_this_thread(args.run(windlass_store::backup)),
+        Command::Restore(args) => on_this_thread(args.run(windlass_store::restore)),
     };
     outcome.map_or_else(report, |()| ExitCode::SUCCESS)
 }
@@ -90,12 +91,6 @@ fn exit_quietly_when_stdout_closes() {
         }
         _ => report(panic),
     }));
-}
-
-async fn copy(work: impl Future<Output = Result<Copied>>) -> Result<()> {
-    let Copied { objects, bytes } = work.await?;
-    println!("copied {objects} objects, {}", bytesize::ByteSize(bytes));
-    Ok(())
 }
 
 fn report(error: anyhow::Error) -> ExitCode {

@@ -40,6 +40,8 @@ async fn databases_tables_and_the_level_are_managed_from_the_command_line() {
     assert!(command("database drop grid").await.failed().contains("not found"));
 
     assert!(command("catalog verify --dir .").await.ok().contains("every link holds"));
+    command("backup saved --dir .").await.ok();
+    assert!(cluster.dir().join("saved/objects/catalog").is_dir());
 
     assert!(command("upgrade hold").await.ok().contains("on hold"));
     assert_eq!(cluster.get(1, "/api/cluster").await.json()["held"], true);
@@ -56,7 +58,7 @@ async fn up_refuses_a_folder_or_a_port_that_is_in_use() {
     assert!(cluster.command(&["up", "--dir", "."], b"").await.failed().contains("already running"));
     let port = cluster.urls()[0].rsplit(':').next().unwrap().to_owned();
     let error = cluster.command(&["up", "--dir", "other", "--port", &port], b"").await.failed();
-    assert!(error.contains("in use"), "{error}");
+    assert!(error.contains(&format!("another program is using 127.0.0.1:{port}")), "{error}");
 }
 
 #[tokio::test]

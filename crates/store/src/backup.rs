@@ -25,13 +25,10 @@ const CONCURRENT_COPIES: usize = 8;
 /// How long one endpoint is asked for a snapshot before the next is.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3);
 
-/// The flags of `windlass backup` and `windlass restore`.
-#[derive(clap::Args, Clone)]
+/// The two ends of a backup or a restore.
+#[derive(Clone)]
 pub struct BackupArgs {
-    /// The backup's folder.
     pub folder: PathBuf,
-
-    #[command(flatten)]
     pub store: S3Args,
 }
 
