@@ -19,7 +19,7 @@ a merge cuts where the bulks begin. Late sets then merge with one another, passi
 allowed because they share no time. Late rows are never merged into the settled set of their own time: at 2% that
 would rewrite 50 points for each one absorbed.
 
-**How eager to be.** A week of flushes by the minute, in `tests/segment/planning.rs`. Uneven sizes vary 4,096-fold.
+**How eager to be.** A week of flushes by the minute, in `crates/segment/tests/segment/planning.rs`. Uneven sizes vary 4,096-fold.
 
 | A merge must grow its largest input | Steady: most sets, rewrites | Uneven: most sets, rewrites |
 |---|---|---|

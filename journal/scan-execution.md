@@ -42,6 +42,6 @@ reading, and has a test now.
 series' buckets for the next when their times are equal, and adding sums in one loop, took 1.44 million values from 16.3
 to 10.9 ms of CPU.
 
-**Checking.** `tests/segment/property.rs` runs random histories against a model that shares no code with the engine, with
-segments and slices shrunk so that every seam is crossed. `tests/segment/damage.rs` mutates segments and repairs their
+**Checking.** `crates/segment/tests/segment/property.rs` runs random histories against a model that shares no code with the engine, with
+segments and slices shrunk so that every seam is crossed. `crates/segment/tests/segment/damage.rs` mutates segments and repairs their
 checksums, so that the decoders themselves see the damage. `SEEDS=first..end` runs more of either.
