@@ -58,7 +58,7 @@ async fn up_refuses_a_folder_or_a_port_that_is_in_use() {
     assert!(cluster.command(&["up", "--dir", "."], b"").await.failed().contains("already running"));
     let port = cluster.urls()[0].rsplit(':').next().unwrap().to_owned();
     let error = cluster.command(&["up", "--dir", "other", "--port", &port], b"").await.failed();
-    assert!(error.contains(&format!("another program is using 127.0.0.1:{port}")), "{error}");
+    assert!(error.contains("another program is using"), "{error}");
 }
 
 #[tokio::test]

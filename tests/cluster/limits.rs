@@ -72,7 +72,7 @@ async fn overload_is_shed_with_503_inside_the_memory_limit() {
 
 #[tokio::test]
 async fn heavy_and_unread_queries_stay_inside_the_memory_limit() {
-    let cluster = Fixture::start(1, &["--memory", "320MiB"]).await;
+    let cluster = Fixture::start(1, &["--memory", "320MiB", "--query-timeout", "20s"]).await;
     for device in 0..20 {
         let body = Bytes::from(lines(device, 4 * MIB).0);
         while cluster.write(0, "db", body.clone()).await.status != 204 {
