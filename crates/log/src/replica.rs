@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
-use windlass_base::metrics::Gauge;
+use windlass_base::metrics::{Counter, Gauge, Histogram};
 use windlass_base::{Env, Incarnation, SEAL_HEADER_BYTES, Sequence};
 use windlass_blob::Bucket;
 use windlass_catalog::checkpoint::Root;
@@ -46,7 +46,9 @@ pub(crate) struct Replica {
     pub me: OnceLock<Incarnation>,
     pub schemas: Mutex<Schemas>,
     pub blocks: Blocks,
-    pub schema_loads: windlass_base::metrics::Counter,
+    pub schema_loads: Counter,
+    pub loading: Histogram,
+    pub judging: Histogram,
     pub tail: Tail,
     pub share: Share,
     /// Held while the root is read for the sake of a missing pack.
@@ -95,6 +97,8 @@ impl Replica {
             schema_loads: env
                 .metrics()
                 .counter("catalog_schema_loads", "Tables and directories that were not cached"),
+            loading: env.metrics().seconds("catalog_load_seconds", "Time to read a table or directory"),
+            judging: env.metrics().seconds("catalog_verdict_seconds", "Time from an intent to its verdict"),
             tail: Tail::new(env),
             share: Share::new(),
             root_read: tokio::sync::Mutex::default(),

@@ -12,6 +12,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use quick_cache::unsync::Cache;
 use quick_cache::{Lifecycle, Weighter};
+use tokio::time::Instant;
 use windlass_base::{DatabaseId, DecodeError, Hasher, Level, Sequence, TableId};
 use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{Catalog, Change, Entry, Intent, Part, PartState, ReplayError, TableSchema};
@@ -202,7 +203,10 @@ impl Replica {
                 }
             };
             self.schema_loads.inc();
-            let Some(state) = self.read_part(&root, part).await.map_err(|error| self.escalate(error))? else {
+            let began = Instant::now();
+            let read = self.read_part(&root, part).await.map_err(|error| self.escalate(error))?;
+            self.loading.observe(began.elapsed().as_secs_f64());
+            let Some(state) = read else {
                 self.leave_root(&root).await?;
                 continue;
             };

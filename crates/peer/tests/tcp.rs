@@ -96,4 +96,6 @@ async fn calling_ever_more_peers_closes_idle_connections_and_fails_no_call() {
     };
     let (oldest, ()) = tokio::join!(caller.call(slow.address(), Service::Scan, "late".into()), others);
     assert_eq!(oldest, Ok("late".into()));
+    let calls = ["peer_write_calls", "peer_scan_calls"].map(|name| env.metrics().counter(name, "").get());
+    assert_eq!(calls, [2 * (MAX_KEPT_CONNECTIONS as u64 + 20), 1]);
 }

@@ -19,6 +19,7 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::rustls::{ClientConfig, ServerConfig};
+use windlass_base::metrics::Counter;
 use windlass_base::{ClusterId, Env, Level};
 
 pub use self::pool::MAX_KEPT_CONNECTIONS;
@@ -76,6 +77,8 @@ struct Endpoint {
     identity: OnceLock<(ClusterId, Level)>,
     services: Services,
     connections: Pool,
+    /// Calls to other nodes, by the number of the service.
+    calls: [Counter; Service::ALL.len()],
 }
 
 /// A [`Network`] over TCP.
@@ -90,6 +93,7 @@ impl TcpNetwork {
             identity: OnceLock::new(),
             services: Services::default(),
             connections: Pool::default(),
+            calls: Service::ALL.map(|service| env.metrics().counter(calls_metric(service), "Calls to peers")),
         });
         env.spawn(inbound::listen(endpoint.clone(), listener));
         let shared = endpoint.clone();
@@ -119,7 +123,20 @@ impl Network for TcpNetwork {
         if to == self.address() {
             return self.0.services.dispatch(service, request).await;
         }
+        self.0.calls[service as usize].inc();
         self.0.connections.get(&self.0, to, service.into()).call(service, request).await
+    }
+}
+
+fn calls_metric(service: Service) -> &'static str {
+    match service {
+        Service::Probe => "peer_probe_calls",
+        Service::Placement => "peer_placement_calls",
+        Service::Log => "peer_log_calls",
+        Service::Tail => "peer_tail_calls",
+        Service::Write => "peer_write_calls",
+        Service::Scan => "peer_scan_calls",
+        Service::Block => "peer_block_calls",
     }
 }
 
