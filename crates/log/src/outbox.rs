@@ -20,7 +20,11 @@ use crate::route::Route;
 pub(crate) const BATCH_INTENTS: usize = 2048;
 /// Further callers wait.
 const MAX_QUEUED_CALLS: usize = 4096;
-const MAX_BATCHES_IN_FLIGHT: usize = 4;
+/// Enough for one every [`MAX_SPACING`] over two slow entries. Slots come free just as the next entry is
+/// drafted, so a caller who had to wait for one would miss that entry too.
+const MAX_BATCHES_IN_FLIGHT: usize = 12;
+/// A busy node sends this many batches in the time that one takes, or more if they would be too far apart.
+const BATCHES_PER_LATENCY: u32 = 4;
 /// How long a member may take to answer before we look at whether the log still moves.
 const REPLY_PATIENCE: Duration = Duration::from_secs(1);
 /// How long it may take if it shows meanwhile that it is alive. Less than a batch lives in its queue.
@@ -67,7 +71,7 @@ pub(crate) async fn send_batches(replica: Arc<Replica>) {
     let slots = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
     let mut next_send = Instant::now();
     while let Some(first) = queue.recv().await {
-        // Spread over the time a batch takes, the slots keep every caller's wait short.
+        // Spread over the time that one takes, the batches keep every caller's wait short.
         if slots.available_permits() < MAX_BATCHES_IN_FLIGHT {
             sleep_until(next_send).await;
         }
@@ -79,7 +83,7 @@ pub(crate) async fn send_batches(replica: Arc<Replica>) {
             count += call.intents.len();
             calls.push(call);
         }
-        let spacing = *replica.outbox.latency.lock() / MAX_BATCHES_IN_FLIGHT as u32;
+        let spacing = *replica.outbox.latency.lock() / BATCHES_PER_LATENCY;
         next_send = Instant::now() + spacing.min(MAX_SPACING);
         let sender = replica.clone();
         replica.env.spawn(async move {
@@ -92,11 +96,12 @@ pub(crate) async fn send_batches(replica: Arc<Replica>) {
 impl Replica {
     /// Has intents judged in order. On return the current catalog shows those that were granted.
     pub async fn submit(&self, intents: Vec<Intent>) -> Result<Refusals, LogError> {
-        let (answer, answered) = oneshot::channel();
+        let ((answer, answered), began) = (oneshot::channel(), Instant::now());
         self.patiently(async {
             // The call is dropped unanswered only if the log stops, which `patiently` reports.
             let _ = self.outbox.calls.send(Call { intents, answer }).await;
             let Ok(result) = answered.await else { return std::future::pending().await };
+            self.judging.observe(began.elapsed().as_secs_f64());
             result
         })
         .await
