@@ -22,7 +22,7 @@ use windlass_log::{Log, LogConfig};
 use windlass_peer::{Address, CallError, Handler, MemoryHub, Network, Service};
 
 use crate::estate::{Estate, Size};
-use crate::seed::seed;
+use crate::seed::{assign_homes, write_history};
 
 const COLUMNS_PER_WRITE: usize = 20;
 const ONE_WAY: Duration = Duration::from_millis(1);
@@ -123,7 +123,8 @@ pub fn run(args: &Args) -> Result<()> {
 async fn measure(args: &Args, count: u16) -> Result<()> {
     let (env, estate) = (Env::seeded(0), Estate::new(args.size.clone(), 1));
     let (bucket, hub) = (Bucket::new(&env, Arc::new(MemoryBackend::default())), MemoryHub::default());
-    seed(&env, &bucket, &estate, count).await?;
+    write_history(&env, &bucket, &estate).await?;
+    assign_homes(&env, &bucket, count).await?;
     let mut nodes = vec![join(&bucket, &hub, 0).await?];
     nodes.extend(try_join_all((1..count).map(|index| join(&bucket, &hub, index))).await?);
     for Node { env, log, .. } in &nodes {

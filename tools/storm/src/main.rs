@@ -3,6 +3,7 @@
 mod cold;
 mod estate;
 mod growth;
+mod history;
 mod replay;
 mod rig;
 mod seed;
@@ -40,7 +41,7 @@ enum Command {
     /// Compare a table of 10,000 sparse columns with a narrow one
     Sparse(ClusterArgs),
     /// Replay a whole log from a bucket in memory
-    Replay(estate::Size),
+    Replay(history::History),
     /// Simulate ever larger clusters in a storm, and time the coordinator and the relays
     Growth(growth::Args),
 }
@@ -52,7 +53,7 @@ async fn main() -> Result<()> {
         Command::Storm { rig, storm } => storm::run(&Rig::start(&rig).await?, &storm).await,
         Command::Cold { rig, cold } => cold::run(&Rig::start(&rig).await?, &cold).await,
         Command::Sparse(cluster) => sparse::run(&cluster).await,
-        Command::Replay(size) => replay::run(size).await,
+        Command::Replay(history) => replay::run(&history).await,
         Command::Growth(args) => tokio::task::spawn_blocking(move || growth::run(&args)).await?,
     }
 }

@@ -10,16 +10,14 @@ use windlass_log::stored::{ROOT_KEY, read_entries};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::MemoryHub;
 
-use crate::estate::{Estate, Size};
-use crate::seed::seed;
+use crate::history::History;
 
 const WINDOW: usize = 128;
 
 /// Measures on a bucket in memory.
-pub async fn run(size: Size) -> Result<()> {
-    let env = Env::system();
-    let bucket = Bucket::in_memory(&env);
-    seed(&env, &bucket, &Estate::new(size, 1), 1).await?;
+pub async fn run(history: &History) -> Result<()> {
+    let bucket = Bucket::in_memory(&Env::system());
+    history.put_into(&bucket).await?;
     measure(&bucket).await
 }
 

@@ -14,8 +14,9 @@ use windlass_blob::s3::{S3, S3Args};
 use windlass_harness::{Cluster, Options, Role};
 use windlass_load::local::ClusterArgs;
 
-use crate::estate::{Estate, Size};
-use crate::seed::seed;
+use crate::estate::Estate;
+use crate::history::History;
+use crate::seed::assign_homes;
 
 /// How many nodes are launched at a time while the cluster is set up.
 const LAUNCHES: usize = 25;
@@ -25,9 +26,7 @@ pub struct RigArgs {
     #[command(flatten)]
     cluster: ClusterArgs,
     #[command(flatten)]
-    size: Size,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
+    history: History,
     /// How long the nodes are given to share the shards out
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     settle: Duration,
@@ -52,8 +51,9 @@ impl Rig {
         for object in bucket.list("", None).await? {
             bucket.delete(&object.key).await?;
         }
-        let (estate, began) = (Arc::new(Estate::new(args.size.clone(), args.seed)), Instant::now());
-        seed(&Env::system(), &bucket, &estate, options.nodes).await?;
+        let began = Instant::now();
+        args.history.put_into(&bucket).await?;
+        assign_homes(&Env::system(), &bucket, options.nodes).await?;
         eprintln!("wrote the history in {:.0?}", began.elapsed());
         if let Some((put, get)) = options.store_latency {
             for store in cluster.names(Role::Store) {
@@ -66,7 +66,7 @@ impl Rig {
         let launches = stream::iter(&names).map(|name| cluster.launch(name)).buffer_unordered(LAUNCHES);
         launches.try_collect::<()>().await?;
         sleep(args.settle).await;
-        Ok(Self { cluster, estate, bucket, seed: args.seed })
+        Ok(Self { cluster, estate: Arc::new(args.history.estate()), bucket, seed: args.history.seed })
     }
 
     pub fn running_nodes(&self) -> Vec<String> {
@@ -108,16 +108,21 @@ impl Metrics {
         Ok(Self(values))
     }
 
-    pub fn sum(&self, gauge: &str) -> f64 {
-        self.0.iter().filter(|((name, _), _)| name == gauge).map(|(_, value)| value).sum()
+    /// Each node's value.
+    pub fn each(&self, gauge: &str) -> Vec<f64> {
+        self.0.iter().filter(|((name, _), _)| name == gauge).map(|(_, &value)| value).collect()
     }
 
-    /// How much a counter has grown since `before`, on the nodes that are still running.
-    pub fn growth(&self, before: &Self, counter: &str) -> f64 {
+    pub fn sum(&self, gauge: &str) -> f64 {
+        self.each(gauge).iter().sum()
+    }
+
+    /// How much a counter has grown since `before`, on each node that is still running.
+    pub fn growth(&self, before: &Self, counter: &str) -> Vec<f64> {
         let now = self.0.iter().filter(|((name, _), _)| name == counter);
         // A node that was restarted counts from zero again.
         now.map(|(key, value)| value - before.0.get(key).filter(|&before| before <= value).unwrap_or(&0.0))
-            .sum()
+            .collect()
     }
 }
 

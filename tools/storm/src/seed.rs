@@ -21,8 +21,7 @@ const BATCH_INTENTS: usize = 2000;
 const SCRATCH_TABLES: usize = 1000;
 const SCRATCH_WIDTH: usize = 60;
 
-/// The shards are left at home with `node1` to `nodeN` in turn, as if those had been running all along.
-pub async fn seed(host: &Env, bucket: &Bucket, estate: &Estate, nodes: u16) -> Result<()> {
+pub async fn write_history(host: &Env, bucket: &Bucket, estate: &Estate) -> Result<()> {
     let rounds: Vec<_> = (0..estate.width()).step_by(estate.size.columns_per_record).collect();
     let (early, late) = rounds.split_at(rounds.len().div_ceil(2));
 
@@ -37,6 +36,13 @@ pub async fn seed(host: &Env, bucket: &Bucket, estate: &Estate, nodes: u16) -> R
         churn(&log, estate).await?;
     }
     add_columns(&log, estate, late).await?;
+    env.cancel();
+    Ok(())
+}
+
+/// Leaves the shards at home with `node1` to `nodeN` in turn, as if those had been running all along.
+pub async fn assign_homes(host: &Env, bucket: &Bucket, nodes: u16) -> Result<()> {
+    let (env, log) = join(host, bucket, SUPPORTED_LEVEL).await?;
     let (catalog, owner) = (log.current(), log.incarnation());
     let homes = catalog.shards().zip((1..=nodes).cycle()).map(|(shard, node)| Change::Assign {
         shard: shard.id,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
 use futures::future::try_join_all;
-use futures::{FutureExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 use windlass_base::Sequence;
 use windlass_catalog::PartState;
@@ -55,11 +55,11 @@ pub async fn run(rig: &Rig, args: &Args) -> Result<()> {
     tokio::spawn(async move { watcher.nodes.watch_readiness().await });
     traffic.offer(0.0, sleep(args.calm)).await;
     println!("calm");
-    let calm = stretch(rig, &traffic, 0.0, sleep(args.calm).map(Ok)).await?;
+    let calm = stretch(rig, &traffic, 0.0, lasting(args.calm)).await?;
     let mut added = 0;
     for &rate in &args.rates {
         println!("{rate} new columns a second for {:?}", args.duration);
-        let tally = stretch(rig, &traffic, rate, sleep(args.duration).map(Ok)).await?;
+        let tally = stretch(rig, &traffic, rate, lasting(args.duration)).await?;
         println!(
             "  plain p99        {:.2} times the calm one",
             tally.plain.millis(0.99) / calm.plain.millis(0.99)
@@ -102,7 +102,7 @@ impl Reading {
     }
 
     fn rate(&self, before: &Self, counter: &str) -> f64 {
-        self.metrics.growth(&before.metrics, counter).abs() / self.seconds(before)
+        self.metrics.growth(&before.metrics, counter).iter().sum::<f64>().abs() / self.seconds(before)
     }
 
     fn cores(&self, before: &Self, process: &str) -> f64 {
@@ -133,6 +133,7 @@ async fn stretch(
         print_entries(rig, &before, &after).await?;
     }
     print_costs(rig, &before, &after).await?;
+    print_per_node(&before, &after);
     let batches = after.rate(&before, "catalog_resends_total") * after.seconds(&before);
     println!("  resends          {} requests, {batches:.0} batches", tally.resends);
     ensure!(tally.wrong.is_empty(), "{} wrong outcomes, such as: {}", tally.wrong.len(), tally.wrong[0]);
@@ -145,6 +146,9 @@ async fn print_entries(rig: &Rig, before: &Reading, after: &Reading) -> Result<(
         1e3 * ratio(&format!("catalog_{step}_seconds_sum"), &format!("catalog_{step}_seconds_count"))
     });
     println!("  an entry         {draft:.1} ms to draft, {put:.1} ms to put");
+    let [load, verdict] =
+        ["load", "verdict"].map(|step| waits(before, after, &format!("catalog_{step}_seconds")));
+    println!("  a schema load    {load}\n  a verdict        {verdict}");
     let (entries, gap) = entries_and_longest_gap(rig, before.sequence.next()).await?;
     let (rate, puts) =
         (entries as f64 / after.seconds(before), ratio("catalog_puts_total", "catalog_commits_total"));
@@ -153,6 +157,19 @@ async fn print_entries(rig: &Rig, before: &Reading, after: &Reading) -> Result<(
         gap.as_millis()
     );
     Ok(())
+}
+
+/// The mean of one of the nodes' histograms, and how much of it lies past some of its buckets.
+fn waits(before: &Reading, after: &Reading, histogram: &str) -> String {
+    let part = |suffix: &str| {
+        after.rate(before, &format!("{histogram}_{suffix}"))
+            / after.rate(before, &format!("{histogram}_count"))
+    };
+    let over = [64, 128, 256, 512].map(|millis| {
+        let within = part(&format!("bucket{{le=\"{}\"}}", f64::from(millis) / 1e3));
+        format!("{:.1}% over {millis}", 100.0 * (1.0 - within))
+    });
+    format!("mean {:.1} ms; {}", 1e3 * part("sum"), over.join(", "))
 }
 
 async fn print_costs(rig: &Rig, before: &Reading, after: &Reading) -> Result<()> {
@@ -182,6 +199,33 @@ async fn print_costs(rig: &Rig, before: &Reading, after: &Reading) -> Result<()>
         memory[memory.len() / 2],
         memory[memory.len() - 1]
     );
+    Ok(())
+}
+
+/// What must not grow in step with the cluster.
+fn print_per_node(before: &Reading, after: &Reading) {
+    let median_and_most = |mut values: Vec<f64>, scale: f64| {
+        values.sort_by(f64::total_cmp);
+        let at = |index| values.get(index).map_or(f64::NAN, |value| value / scale);
+        format!("{:.0} / {:.0}", at(values.len() / 2), at(values.len().saturating_sub(1)))
+    };
+    let counters = ["peer_probe_calls", "peer_log_calls", "catalog_tail_reads", "catalog_relayed_reads"];
+    let [probes, log, direct, relayed] = counters.map(|name| {
+        median_and_most(
+            after.metrics.growth(&before.metrics, &format!("{name}_total")),
+            after.seconds(before),
+        )
+    });
+    println!(
+        "  median / busiest {} connections in; each second {probes} probes, {log} pushes and commits, {direct} tail \
+         reads of the store and {relayed} of relays",
+        median_and_most(after.metrics.each("peer_connections_in"), 1.0)
+    );
+}
+
+/// Unlike a bare sleep, it counts from when the stretch begins.
+async fn lasting(duration: Duration) -> Result<()> {
+    sleep(duration).await;
     Ok(())
 }
 
