@@ -75,9 +75,11 @@ impl Cluster {
         cluster
     }
 
+    /// With process 0 leading its own group and the catalog's, even if another won the first election.
     pub async fn running(size: usize) -> Self {
         let mut cluster = Self::new(size);
         cluster.start_all().await;
+        eventually("process 0 leads its groups", async || cluster.metric(0, "leader").await == 2.0).await;
         cluster
     }
 

@@ -1,7 +1,7 @@
 //! Disks that come back empty, old, torn, damaged or full.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -15,10 +15,11 @@ fn logs(dir: &Path) -> impl Iterator<Item = PathBuf> {
 }
 
 fn flip_middle_bit(path: &Path) {
-    let mut bytes = fs::read(path).unwrap();
+    let bytes = fs::read(path).unwrap();
     let middle = bytes.len() / 2;
-    bytes[middle] ^= 4;
-    fs::write(path, bytes).unwrap();
+    // In place, because the process may be appending to the file.
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[bytes[middle] ^ 4], middle as u64).unwrap();
 }
 
 /// Disk space, as `du` counts it.
