@@ -138,7 +138,7 @@ fn main() {
     let floats: Vec<_> =
         rows().flat_map(|row| row.fields()).filter_map(|(_, value)| value.as_f64()).collect();
     let find = time(floats.len(), || floats.iter().for_each(|&float| _ = black_box(find_decimal(float))));
-    let cells = || rows().flat_map(|row| row.runs()).flat_map(|run| run.cells());
+    let cells = || rows().flat_map(|row| row.runs()).flat_map(|run| run.iter()).map(|(_, cell)| cell);
     let read = time(points, || cells().for_each(|cell| _ = black_box(cell.decimal())));
     let check =
         time(points, || batches.iter().for_each(|it| drop(black_box(Rows::decode(it.as_bytes().clone())))));
