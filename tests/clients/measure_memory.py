@@ -1,4 +1,4 @@
-"""Sends heavy queries to the smallest node, and prints the answers and its peak resident size.
+"""Sends heavy loads to the smallest node, and prints the answers and its peak resident size.
 
 Usage: WINDLASS_BINARY=target/release/windlass python tests/clients/measure_memory.py [NAME...]
 
@@ -15,7 +15,7 @@ import resource
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import reduce
 from pathlib import Path
@@ -84,14 +84,28 @@ def unread_flight(cluster: Cluster, query: str) -> str:
     return over_flight(cluster, query, UNREAD_FOR_S)
 
 
+def slow_write(cluster: Cluster, lines: str) -> str:
+    def with_a_pause() -> Iterator[bytes]:
+        yield lines[:-1].encode()
+        time.sleep(2)
+        yield lines[-1:].encode()
+
+    try:
+        return str(cluster.call("POST", "/write?db=db", with_a_pause()).status)
+    except (OSError, http.client.HTTPException):
+        return "broken off"
+
+
 def multiplied(first: str, step: str) -> str:
     return reduce(lambda sql, _: f"SELECT {step} AS s FROM ({sql})", range(20), first)
 
 
 SPAN = "time >= '2025-03-01' AND time < '2025-03-02'"
 IDS = ", ".join(f"'{n:012}'" for n in range(45_000))
+LINES_OF_200_KIB = "".join(f"w,id=d{n:04} v=1.5 {START_NS}\n" for n in range(5500))
 # fmt: off
 LOADS: dict[str, tuple[Send, int, str]] = {
+    "writers": (slow_write, 3000, LINES_OF_200_KIB),
     "doubling": (sql, 1, multiplied("SELECT id AS s FROM t", "s || s || s || s")),
     "doubling-constant": (sql, 1, multiplied("SELECT 'x' AS s", "concat(s, s, s, s)")),
     "doubling-flight": (over_flight, 8, multiplied("SELECT [f0] AS s FROM t", "array_concat(s, s, s, s)")),
