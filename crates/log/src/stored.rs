@@ -58,7 +58,8 @@ pub fn read_entries(
 ) -> impl Stream<Item = Result<Entry, LogError>> + Send {
     let reads =
         stream::iter(first.0..).map(|sequence| read_entry(bucket, Sequence(sequence))).buffered(window);
-    reads.scan((), |(), read| std::future::ready(read.transpose()))
+    // The end drops the reads past it. Left unpolled, they would keep their places among the bucket's connections.
+    stream::unfold(reads, |mut reads| async { Some((reads.next().await?.transpose()?, reads)) })
 }
 
 /// Runs `replay`, which reads on from `start` and says where the log ended, and fails if it ended only

@@ -6,3 +6,4 @@ mod fixture;
 mod levels;
 mod overload;
 mod reads;
+mod stored;
