@@ -13,6 +13,8 @@ pub struct Usage {
     pub cpu: Duration,
     /// Resident bytes now; zero while stopped.
     pub memory: u64,
+    /// The part of `memory` that is not pages of files, such as the program, which processes share.
+    pub own_memory: u64,
     /// The most resident bytes that any run has had.
     pub peak_memory: u64,
 }
@@ -22,6 +24,7 @@ impl Sum for Usage {
         parts.fold(Self::default(), |sum, part| Self {
             cpu: sum.cpu + part.cpu,
             memory: sum.memory + part.memory,
+            own_memory: sum.own_memory + part.own_memory,
             peak_memory: sum.peak_memory + part.peak_memory,
         })
     }
@@ -39,7 +42,12 @@ impl Usage {
             let line = status.lines().find_map(|line| line.strip_prefix(key));
             line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok()).unwrap_or(0) * 1024
         };
-        Some(Self { cpu: TICK * ticks, memory: bytes("VmRSS:"), peak_memory: bytes("VmHWM:") })
+        Some(Self {
+            cpu: TICK * ticks,
+            memory: bytes("VmRSS:"),
+            own_memory: bytes("RssAnon:"),
+            peak_memory: bytes("VmHWM:"),
+        })
     }
 }
 
@@ -52,15 +60,15 @@ pub(crate) struct Meter {
 impl Meter {
     /// Reads the current run, if there is one, and returns the total over all runs.
     pub fn read(&mut self, running: Option<u32>) -> Usage {
-        let mut memory = 0;
+        let (mut memory, mut own_memory) = (0, 0);
         if let Some((pid, now)) = running.and_then(|pid| Some((pid, Usage::of(pid)?))) {
             let run = self.runs.entry(pid).or_default();
             // An exiting process has given its memory back and reports no peak.
             *run = Usage { peak_memory: run.peak_memory.max(now.peak_memory), ..now };
-            memory = now.memory;
+            (memory, own_memory) = (now.memory, now.own_memory);
         }
         let peak_memory = self.runs.values().map(|run| run.peak_memory).max().unwrap_or(0);
-        Usage { cpu: self.runs.values().map(|run| run.cpu).sum(), memory, peak_memory }
+        Usage { cpu: self.runs.values().map(|run| run.cpu).sum(), memory, own_memory, peak_memory }
     }
 }
 
@@ -76,7 +84,7 @@ mod tests {
             running = meter.read(Some(std::process::id()));
         }
         let ended = meter.read(None);
-        assert!(running.memory > 0);
+        assert!(running.memory > running.own_memory && running.own_memory > 0);
         assert_eq!((ended.cpu, ended.memory, ended.peak_memory), (running.cpu, 0, running.peak_memory));
     }
 }

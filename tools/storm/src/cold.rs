@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
+use windlass_harness::Usage;
 use windlass_load::client::{Body, Nodes, WRITE_TIMEOUT, rows};
 use windlass_load::data::Rng;
 
@@ -36,7 +37,7 @@ pub struct Args {
 
 struct Start {
     took: Duration,
-    memory: u64,
+    usage: Usage,
 }
 
 pub async fn run(rig: &Rig, args: &Args) -> Result<()> {
@@ -80,16 +81,19 @@ async fn start(rig: &Rig, number: u64) -> Result<Start> {
     let took = began.elapsed();
     let found = answer.as_ref().ok().and_then(|result| rows(result).ok()?.first()?.get("v")?.as_f64());
     ensure!(found == Some(number as f64), "{name} answered {answer:?}");
-    Ok(Start { took, memory: rig.cluster.usage(&name).memory })
+    Ok(Start { took, usage: rig.cluster.usage(&name) })
 }
 
 fn print(what: &str, mut starts: Vec<Start>) {
     starts.sort_by_key(|start| start.took);
-    let Some(memory) = starts.iter().map(|start| start.memory / 1_000_000).max() else { return };
+    let Some(largest) = starts.iter().map(|start| start.usage).max_by_key(|usage| usage.memory) else {
+        return;
+    };
+    let [memory, own] = [largest.memory, largest.own_memory].map(|bytes| bytes / 1_000_000);
     let [least, median, most] =
         [0, starts.len() / 2, starts.len() - 1].map(|index| starts[index].took.as_millis());
     println!(
-        "{what:<16} {} nodes: median {median} ms ({least} to {most}), at most {memory} MB",
+        "{what:<16} {} nodes: median {median} ms ({least} to {most}), at most {memory} MB, {own} of them not shared",
         starts.len()
     );
 }
