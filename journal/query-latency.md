@@ -42,33 +42,41 @@ The owner's task and cursor, and the sort, have since been removed from this pat
 | A hand-written parser for the commonest shapes | Not built. It could save at most the 11% of parsing and binding, for a second SQL grammar |
 | A lower priority for compaction | Not built. Beside 12 spinning threads on 8 cores, a ping-pong of three processes had a p99 of 4.7 ms with the spinners at nice 5 and 0.44 ms at nice 15; `SCHED_BATCH` and longer slices did not help. But the median, which is the target, did not move for the better, and on a shared machine compaction would starve |
 
-Three more designs went at the wake-ups. Four clusters shared 8 busy cores and were asked in turn, 50 queries at a time, in three rounds of 1,000:
+### Wake-ups and hand-overs
 
-| Design | p50, µs | CPU of the nodes, µs | Times a node's thread is put on a core |
+On cores that compilers kept busy, the query took 0.47 to 0.54 ms, which is *less* than the 0.7 to 0.9 of an idle machine. A busy core needs no waking by
+the hypervisor, and the query waits for four wake-ups in a row: asker, owner, asker, client. A database of one process has two.
+
+A query also wakes a node's other request thread about twice. Call stacks showed why: hyper and `FuturesUnordered` wake their own task, which tokio takes for
+a yield, and the tail read and the scan each ready a task. Each design below ran beside an unchanged cluster on the same 8 cores, and the two were asked in
+turn, 50 queries at a time, in three rounds of 1,000.
+
+| Design | Cores idle | p50, µs | Unchanged, µs |
 |---|---|---|---|
-| As it is | 471–544 | 365–413 | 6.0–6.9 |
-| The asker yields once, so that the tail read leaves on its own thread, before the scan | 487–569 | 383–434 | 6.5–7.7 |
-| That, and it polls for both replies for up to 0.6 ms | 1,054–1,135 | 803–870 | 6.3–7.6 |
-| One request thread, so no hand-over within a node (`--threads 1`) | 460–536 | 352–405 | 4.0–4.3 |
+| The asker polls for both replies, for up to 0.6 ms | None | 1,054–1,135 | 471–544 |
+| The same | 75% | 573–598, for a quarter more CPU | 558–597 |
+| A task that wakes itself is polled again on the spot (six rounds) | 30% | 702–832 | 671–797 |
+| That, and the tail read leaves on the asker's thread, before the scan | 55% | 943–971 | 876–920 |
+| That, but after the scan | 55% | 931–981 | 876–920 |
+| One request thread (`--threads 1`) | None | 460–536 | 471–544 |
+| The same (six rounds) | 70% | 492–659 | 558–762 |
 
-None was kept. Yielding saved no hand-over. Polling doubled the time, most likely by keeping the core from the process that it waited for. One thread is the
-most that any order of tasks could gain, and it gains 2%.
-
-These times are *shorter* than an idle machine's 0.7 to 0.9 ms. A busy core needs no waking by the hypervisor, and the query waits for four
-wake-ups in a row: asker, owner, asker, client. A database of one process has two.
+None was kept. Polling on a busy core most likely keeps it from the very process that it waits for. Keeping to one of two threads saves up to one wake-up
+in five, but puts the tail read's sends in series with the scan. Having only one thread gains 10 to 20% on idle cores, perhaps through warmer caches. That
+would not reach the target, and it [costs the mix its tail latency](request-threads.md).
 
 The first guess for the tail read was a timer rounded up to a millisecond. The trace showed none on that path.
 
 ## Inputs that nothing was tuned to
 
 29 queries on 10 devices with 500,000 jittered rows each, on 500,000 devices with three rows each, and on a table of ten rows.
-Most took 1 to 20 ms. These did not:
+Most took 1 to 20 ms. These did not. The later figures are from a quieter machine, which alone about halves them.
 
-| Query | ms | Cause | ms since, in nine runs on the loaded machine |
+| Query | ms | Cause | ms since, nine runs at a load of 20 |
 |---|---|---|---|
-| The latest row of each of 10 long series | 62, on a request thread | The guess of the newest rows walked chunks from the oldest, so all 5 million rows passed through its heap | 4–20, median 8 |
-| The top ten of 500,000 groups | 650 | A second hash table from group to slot, and an allocation for each group's key | 270–1,050, median 420. The asker merges the groups on one thread |
-| The long table joined to the tiny one | Refused for memory | The planner has no row counts, so it holds the left table. The other way round takes 240 ms | 430–1,950, beside 400–590 the other way round: it [holds the smaller side](push-down.md#which-side-of-a-join-to-hold) |
+| The latest row of each of 10 long series | 62, on a request thread | The guess of the newest rows walked chunks from the oldest, so all 5 million rows passed through its heap | 4.5 (4.0–16) |
+| The top ten of 500,000 groups | 650 | A second hash table from group to slot, and an allocation for each group's key | 177 (147–377). The asker merges the groups on one thread |
+| The long table joined to the tiny one | Refused for memory | The planner has no row counts, so it holds the left table. The other way round takes 240 ms | 136 (118–188), beside 119 the other way round: it [holds the smaller side](push-down.md#which-side-of-a-join-to-hold) |
 | The first lookup among 500,000 series | 170 | Their index is over the share that is prepared unasked | Open |
-| `avg(kw * 2)` over 5 million rows | 110 | Raw rows go to one thread of the asker | 16–46, beside 13–35 for `avg(kw)`: it is [applied to the owners' sums](push-down.md#a-change-of-unit) |
-| `stddev`, or groups by a field | 110–150 | The same. A quarter of `stddev` is its arithmetic and most of the rest is moving rows, so more threads at the asker would gain little | Open: owners would need a new aggregate, and so a feature level |
+| `avg(kw * 2)` over 5 million rows | 110 | Raw rows go to one thread of the asker | 5.9 (5.1–8.0), beside 4.0 for `avg(kw)`: it is [applied to the owners' sums](push-down.md#a-change-of-unit) |
+| `stddev`, or groups by a field | 110–150 | The same. A quarter of `stddev` is its arithmetic and most of the rest is moving rows, so more threads at the asker would gain little | 64 (62–69). Open: owners would need a new aggregate, and so a feature level |
