@@ -51,7 +51,7 @@ impl Cluster {
         let temporary = options.dir.is_none().then(|| TempDir::with_prefix("windlass-")).transpose()?;
         let dir = options.dir.as_deref().or(temporary.as_ref().map(TempDir::path)).expect("one is set");
         let dir = std::path::absolute(dir)?;
-        let size = options.nodes.max(options.store_nodes);
+        let size = (options.nodes + options.later_nodes).max(options.store_nodes);
         let ports = options.port.is_none().then(|| Ports::reserve(size)).transpose()?;
         let port = options.port.or(ports.as_ref().map(|ports| ports.first)).expect("one is set");
         let up = options.up(&dir, port);

@@ -18,6 +18,8 @@ pub struct ExternalS3 {
 pub struct Options {
     pub binary: PathBuf,
     pub nodes: u16,
+    /// How many nodes will be added later, if more than a few, so that their ports are reserved too.
+    pub later_nodes: u16,
     pub store_nodes: u16,
     /// By default a temporary folder, deleted with the cluster unless the thread is panicking.
     pub dir: Option<PathBuf>,
@@ -39,6 +41,7 @@ impl Options {
         Self {
             binary: binary.into(),
             nodes: 3,
+            later_nodes: 0,
             store_nodes: 3,
             dir: None,
             port: None,

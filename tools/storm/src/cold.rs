@@ -35,6 +35,12 @@ pub struct Args {
     mix: Mix,
 }
 
+impl Args {
+    pub fn newcomers(&self) -> u16 {
+        (self.starts + self.crowd) as u16
+    }
+}
+
 struct Start {
     took: Duration,
     usage: Usage,

@@ -50,8 +50,8 @@ enum Command {
 async fn main() -> Result<()> {
     windlass_load::local::raise_file_limit()?;
     match Command::parse() {
-        Command::Storm { rig, storm } => storm::run(&Rig::start(&rig).await?, &storm).await,
-        Command::Cold { rig, cold } => cold::run(&Rig::start(&rig).await?, &cold).await,
+        Command::Storm { rig, storm } => storm::run(&Rig::start(&rig, 0).await?, &storm).await,
+        Command::Cold { rig, cold } => cold::run(&Rig::start(&rig, cold.newcomers()).await?, &cold).await,
         Command::Sparse(cluster) => sparse::run(&cluster).await,
         Command::Replay(history) => replay::run(&history).await,
         Command::Growth(args) => tokio::task::spawn_blocking(move || growth::run(&args)).await?,

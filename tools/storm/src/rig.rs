@@ -41,10 +41,13 @@ pub struct Rig {
 
 impl Rig {
     /// Starts the store, replaces the bucket's contents with a long history, and starts the nodes on that.
-    pub async fn start(args: &RigArgs) -> Result<Self> {
+    /// There is room for `newcomers` more.
+    pub async fn start(args: &RigArgs, newcomers: u16) -> Result<Self> {
         ensure!(args.cluster.minio.is_none(), "these benchmarks run on the bundled store");
         let (options, _) = args.cluster.options().await?;
-        let cluster = Cluster::start(Options { nodes: 1, store_latency: None, ..options.clone() }).await?;
+        let later_nodes = options.nodes + newcomers;
+        let cluster =
+            Cluster::start(Options { nodes: 1, later_nodes, store_latency: None, ..options.clone() }).await?;
         cluster.kill("node1").await?;
         cluster.wipe("node1")?;
         let bucket = bucket_of(&cluster)?;
