@@ -16,10 +16,7 @@ impl Group {
     /// As the leader, whether to propose this.
     pub(super) fn has_room_for(&self, Proposal { command, body }: &Proposal) -> bool {
         let len = body.data().len();
-        if len > SMALL_BYTES {
-            // A bulk load can use up all of `--min-free` between two of the monitor's looks.
-            _ = self.peers.look_at_room();
-        }
+        self.look_before_taking(len);
         // A client rewrites its lists of objects, which takes no room in the end, before it deletes any.
         let makes_way = || match command {
             Command::Put { key, parts, .. } if parts.is_empty() && len <= SMALL_BYTES => {
@@ -40,11 +37,20 @@ impl Group {
             return request.entries.is_empty();
         }
         let bytes = |entries: &[Entry]| entries.iter().map(raft::body_len).sum::<usize>();
-        if !self.peers.is_out_of_space() || bytes(&request.entries) == 0 {
+        let len = bytes(&request.entries);
+        self.look_before_taking(len);
+        if !self.peers.is_out_of_space() || len == 0 {
             return true;
         }
         let other_has_room = |slot| slot != request.vote.leader_id.node_id && self.peers.can_lead(slot);
         let committed = request.entries.partition_point(|entry| Some(entry.log_id) <= request.leader_commit);
         !self.others().any(other_has_room) && bytes(&request.entries[..committed]) <= SMALL_BYTES
+    }
+
+    /// A bulk load can use up all of `--min-free` between two of the monitor's looks.
+    fn look_before_taking(&self, bytes: usize) {
+        if bytes > SMALL_BYTES {
+            _ = self.peers.look_at_room();
+        }
     }
 }
