@@ -19,7 +19,7 @@ stale `EnsureTable` brings a dropped table back.
 valid. It replaced its own restarted successor, which exited as if a namesake had joined. `Join` now names the run it
 follows, and a live joiner that is overtaken tries again.
 
-The rising number first applied on arrival. But a node has four batches in flight, and on a busy coordinator they overtake each
+The rising number first applied on arrival. But a node has several batches in flight, and on a busy coordinator they overtake each
 other: at 25,000 columns a second 1,976 were sent back in 30 s, for 52,000 writes, each losing a whole entry's time. The rule
 only needs a batch not to be *judged* after a later one, so a latecomer now regains its place while the later one is still queued.
 

@@ -66,6 +66,20 @@ in the six-node runs, against a target of 150.
 | At 5,000 a second for minutes, page faults and copying led the profile | A write that added a column copied its table's whole layout on the receiver: 10 MB once the busiest table had 250,000 columns | Past 4,096 columns a layout holds only those that this node's lines have named |
 | Memory grew by the size of the block cache on every node | Blocks of runs that a newer checkpoint had replaced stayed cached | They are dropped when the root moves |
 
+## Batches in flight
+
+A node had four batches in flight. With S3-like latency they all come back with an entry, just after the next has been drafted, so
+a write that waited for a slot missed two entries. It now has twelve. That gained less than it first seemed to: the p99 of 1.7 s that
+led to it came from other work on the machine. One run each, of 20 s at 50,000 columns a second on 150 processes:
+
+| In flight | Load average | p50 / p99, ms | Batches sent again |
+|---|---|---|---|
+| 4 | 130 | 537 / 1,655 | 198 |
+| 4 | 25 | 383 / 705 | 11 |
+| 12 | 18 | 354 / 700 | 0 |
+
+The p99 there is the WAL's budget of puts, not the log: plain writes in calm have 660 ms.
+
 ## Replay
 
 A node replays 6 to 8 million records a second, since it decodes no table. Building every table as well, which only
@@ -79,3 +93,7 @@ One run each of `windlass-storm replay` on a busy machine, so differences of a f
 | Deal records into 512 piles, and sort each pile | 1.4 to 1.7 | Every record parsed four times, once by the benchmark's own count |
 | 128 piles; apply and list in one pass; count outside the timing | 1.7 to 1.8 | The parser waiting for each record's first byte |
 | Copy a table's records together before parsing them | 2.4 | The copies' misses overlap |
+
+Replaying ten times the columns with S3-like latency hung for 20 s and failed, with no CPU in use. The stream of entries had ended
+but was still in scope, and its reads past the tail, never polled again, held all of the bucket's connections to that store process.
+The stream now drops them when it ends.
