@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use windlass_base::{DatabaseId, Env, Incarnation, Level, Sequence, TableId};
 use windlass_blob::Bucket;
 use windlass_catalog::wire::Wire;
@@ -126,6 +127,12 @@ impl Log {
     /// It is never one in which this incarnation has departed.
     pub async fn fresh(&self) -> Result<Arc<Catalog>, LogError> {
         self.0.fresh().await
+    }
+
+    /// A moment at most `age` before the call, and a catalog with every entry that was committed before then.
+    /// On a busy node this takes no read.
+    pub async fn recent(&self, age: Duration) -> Result<(Instant, Arc<Catalog>), LogError> {
+        self.0.recent(age).await
     }
 
     /// A catalog at least as new as `sequence`, which some node must already have seen.

@@ -42,6 +42,8 @@ pub(crate) struct Tail {
     wanted: AtomicU64,
     /// The highest-numbered read that has succeeded.
     done: watch::Sender<u64>,
+    /// The latest moment at which a caller asked for a read that then succeeded.
+    confirmed: Mutex<Option<Instant>>,
     wake: Notify,
     nearness: Nearness,
     /// Whether this node has read the store itself since [`poll`] last asked.
@@ -60,6 +62,7 @@ impl Tail {
             begun: AtomicU64::new(0),
             wanted: AtomicU64::new(0),
             done: watch::Sender::new(0),
+            confirmed: Mutex::new(None),
             wake: Notify::new(),
             nearness: Nearness::default(),
             has_looked: AtomicBool::new(false),
@@ -89,12 +92,25 @@ impl Tail {
 impl Replica {
     /// A catalog that holds every entry committed before the call.
     pub async fn fresh(&self) -> Result<Arc<Catalog>, LogError> {
+        let asked = Some(Instant::now());
         let number = self.tail.request();
         self.patiently(async {
             let _ = self.tail.done.subscribe().wait_for(|&done| done >= number).await;
+            let mut confirmed = self.tail.confirmed.lock();
+            *confirmed = asked.max(*confirmed);
+            drop(confirmed);
             self.live()
         })
         .await
+    }
+
+    /// A moment at most `age` before the call, and a catalog that holds every entry committed before then.
+    pub async fn recent(&self, age: Duration) -> Result<(Instant, Arc<Catalog>), LogError> {
+        let (now, confirmed) = (Instant::now(), *self.tail.confirmed.lock());
+        match confirmed.filter(|&at| now.duration_since(at) <= age) {
+            Some(at) => Ok((at, self.live()?)),
+            None => Ok((now, self.fresh().await?)),
+        }
     }
 
     /// A catalog that holds an entry which is known to exist.

@@ -23,6 +23,8 @@ use crate::{flush, retire};
 
 /// How long a scan waits for a takeover, which a damaged WAL object holds up for good, or for a flush.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// How far the time by which a scan hides expired rows may lag, to save it a read of the catalog's tail.
+const EXPIRY_LAG: Duration = Duration::from_millis(250);
 
 /// A scan and what it reads.
 #[derive(Clone)]
@@ -34,6 +36,8 @@ pub(super) struct Run {
     pub hashes: RangeInclusive<u64>,
     pub segments: Vec<Arc<StoredSegment>>,
     pub memtables: Vec<Snapshot>,
+    /// The time by which rows have expired. Until [`Self::learn_time`], none has.
+    now: i64,
 }
 
 /// A snapshot, and a catalog sequence such that it has been purged of all deletions that were retired by then.
@@ -101,6 +105,7 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, outlet: &Outlet) -> Res
     if !run.memtables.is_empty() {
         let pin = keep(owner, &open, flushed(owner, &open).await?);
         (run, pager.stamp) = Run::of(owner, &open.scan, pin)?;
+        run.learn_time(owner).await?;
     }
     let mut frames = share::frames(owner, &run, helpers);
     while let Some(frame) = frames.try_next().await? {
@@ -122,13 +127,14 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
     scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
     let listings = Listing::decode_all(&help.segments).map_err(|error| Reply::Failed(error.to_string()))?;
     let stored = |listing| Arc::new(StoredSegment::new(owner.cache.clone(), database, listing));
-    let run = Run {
+    let mut run = Run {
         scan,
         catalog,
         database,
         hashes,
         segments: listings.into_iter().map(stored).collect(),
         memtables: vec![],
+        now: i64::MIN,
     };
     // The owner may have destroyed rows by a later time than this node knows.
     owner.clock.outdate();
@@ -222,16 +228,24 @@ impl Run {
             |segment: &&Arc<StoredSegment>| segment.listing.summary.may_hold(scan.table, scan.time);
         let segments = segments.iter().filter(relevant).cloned().collect();
         let stamp = stamp.max(invalidated(&catalog, shard.database, scan.table));
-        Ok((
-            Self { scan: scan.clone(), catalog, database: shard.database, hashes, segments, memtables },
-            stamp,
-        ))
+        let (scan, database) = (scan.clone(), shard.database);
+        Ok((Self { scan, catalog, database, hashes, segments, memtables, now: i64::MIN }, stamp))
     }
 
-    async fn learn_time(&self, owner: &Owner) -> Result<(), Reply> {
-        if self.catalog.database(self.database).is_some_and(|it| it.retention_of(self.scan.table).is_some()) {
-            owner.clock.sync().await.map_err(|error| Reply::Retry(error.to_string()))?;
+    /// Picks a time at or after which the table's period was still in force. By a later one, the scan would hide
+    /// rows that a lengthening has saved meanwhile.
+    async fn learn_time(&mut self, owner: &Owner) -> Result<(), Reply> {
+        let period = |catalog: &Catalog| catalog.database(self.database)?.retention_of(self.scan.table);
+        if period(&self.catalog).is_none() {
+            return Ok(());
         }
+        owner.clock.sync().await.map_err(|error| Reply::Retry(error.to_string()))?;
+        let (at, recent) =
+            owner.log.recent(EXPIRY_LAG).await.map_err(|error| Reply::Retry(error.to_string()))?;
+        if period(&recent) != period(&self.catalog) {
+            return Err(Reply::Retry("the table's retention changed as the scan began".into()));
+        }
+        self.now = owner.clock.for_queries(&recent).saturating_sub(at.elapsed().as_nanos() as i64);
         Ok(())
     }
 
@@ -242,8 +256,8 @@ impl Run {
     }
 
     pub fn start(self, owner: &Owner) -> Running {
-        let Self { scan, catalog, database, hashes, segments, memtables } = self;
-        let engine = owner.engine.erasing(erasures(&catalog, database, owner.clock.for_queries(&catalog)));
+        let Self { scan, catalog, database, hashes, segments, memtables, now } = self;
+        let engine = owner.engine.erasing(erasures(&catalog, database, now));
         let for_engine = segments.iter().map(StoredSegment::for_engine).collect();
         Running { execution: engine.scan(scan, hashes, for_engine, memtables), segments }
     }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use windlass_peer::Service;
 use windlass_sim::history::Target;
 use windlass_sim::world::{Moment, START_NANOS, Step};
 
-use crate::{A, ADMIN, B, RECEIVER, Stage, TABLE, play};
+use crate::{A, ADMIN, B, RECEIVER, Stage, TABLE, play, settle};
 
 const YEAR: i64 = 365 * 24 * 3_600_000_000_000;
 
@@ -60,6 +61,49 @@ fn an_owner_that_is_deaf_to_a_longer_retention_destroys_nothing_by_the_old_one()
         sleep(Duration::from_secs(200)).await;
         drop(deaf);
         it.look().await;
+    });
+}
+
+#[test]
+fn a_scan_that_reaches_a_deaf_owner_late_hides_nothing_that_a_longer_retention_saved() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        it.save(RECEIVER, START_NANOS).await;
+        retain(&it, ADMIN, Some(it.world.elapsed() + Duration::from_millis(600))).await;
+        it.look().await;
+        let (deaf, scan) =
+            (it.deafen(A), it.world.trap(RECEIVER, Moment::Before, Step::Call(Service::Scan), ""));
+        let query = it.ask(RECEIVER);
+        settle().await;
+        retain(&it, ADMIN, None).await;
+        sleep(Duration::from_millis(1500)).await;
+        drop(scan);
+        settle().await;
+        drop(deaf);
+        assert_eq!(query.await.unwrap(), Some(1));
+    });
+}
+
+#[test]
+fn a_scan_that_starts_again_shared_hides_nothing_that_a_longer_retention_saved() {
+    play(async |sim| {
+        sim.config.lock().shards.shared_scan_points = 1;
+        let it = Stage::manual(sim).await;
+        it.save(RECEIVER, START_NANOS).await;
+        it.flush(A).await;
+        let slow = it.world.trap(B, Moment::Before, Step::Get, "-0");
+        it.move_to(B).await;
+        retain(&it, ADMIN, Some(it.world.elapsed() + Duration::from_millis(400))).await;
+        // Several, since only aggregates are shared, and half of all queries are that.
+        let queries = [RECEIVER; 8].map(|node| it.ask(node));
+        settle().await;
+        retain(&it, ADMIN, None).await;
+        sleep(Duration::from_millis(1500)).await;
+        drop(slow);
+        for query in queries {
+            assert_eq!(query.await.unwrap(), Some(1));
+        }
+        assert!(it.count("shared_scans") > 0);
     });
 }
 
