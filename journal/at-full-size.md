@@ -23,13 +23,34 @@ Relays were built to stay under S3's 5,500 reads a second and to save money. On 
 | 3. A ramp, still on 0.1.0 | Fell behind from 20 M/s | 22,000 gets and 236 MB a second from that one process | Confirmed the cause |
 | 4. A step, with keepers | 16 M/s, 12 evictions, 409 shards | The hottest database, 4.5 M/s, saturated its one-core owner, which was evicted. Splitting then waited for the absent node to return, so the shard went on to fell its next owner | Splits do not wait for absent nodes, and follow each other in 1.7 s |
 | 5. A ramp; one of twelve load processes failed to start | 27.1 M/s, p50 425 ms, p99 1.1 s, 20 failed attempts | Direct tail reads, good at 3 M/s, loaded the catalog's process: 12,000 to 14,000 gets a second in all | Back to relays once a read takes 50 ms |
-| 6. A ramp | 30.1 M/s, p50 450 ms, p99 2.0 s, 2,400 failed attempts | Still 13,000 gets a second | None yet |
+| 6. A ramp | 30.1 M/s, p50 450 ms, p99 2.0 s, 2,400 failed attempts | Still 13,000 gets a second | [A bound on reads in flight](catalog-read-load.md), and [lookups](store-lookups.md) |
+| 7. A step, on 110 nodes | 30.0 M/s, p50 43 ms, p99 181 ms, no failure after the first 28 s | The catalog's process used 0.56 cores. What is left is in the two hottest databases | None |
 
-The last change was a wrong guess, or half of one. A node whose relay or keeper takes over 200 ms asks the store itself,
+The fifth change was a wrong guess, or half of one. A node whose relay or keeper takes over 200 ms asks the store itself,
 and when the store is what is slow that adds load exactly when it should shed it: 1,850 direct reads a second remained
-beside 720 relayed ones. A slow read also finds the log several entries ahead and fetches a window of 16. Neither was
-isolated. What to try next: fall back only when the relay is *unreachable*, not slow; and let followers of the catalog's
-group serve checkpoint packs, which never change.
+beside 720 relayed ones. A slow read also finds the log several entries ahead and fetches a window of 16. Both went in the sixth.
+
+In the seventh run, 67% of the writes over 100 ms went to two databases of 400, and no receiver had more than 3% of them. Those databases have the
+most shards, so we think that a request there waits for the slowest of several owners, each sharing one core with its tunnel. That was not isolated.
+The 28 s at the start are eight rounds of splits, one every 3 s, on owners that are saturated. A split halves a shard. Cutting it in eight at once would
+save two rounds of three, but the steward cannot see how much load a saturated owner is turning away.
+
+## The old release is part of the upgrade
+
+From 0.1.0 on 110 nodes, 310 attempts failed in the seconds after the catalog's store process restarted, though no request may fail in
+a roll. The first suspect was the new store binary, whose direct writes leave the page cache cold. But that process's one request thread had been at 90 to 100% since
+before the roll, on 0.1.0, with 6,500 gets a second, and 392 attempts had already failed in the first 12 s. At the restart the gets doubled: this is
+the feedback that 0.3.0 removes, in the 90 nodes that did not run it yet. Latency fell by itself once 40% had rolled, and with all on 0.3.0 the same process lost its power
+without one failure. Nothing in a new release can mend an old node, so the changelog tells large clusters to roll the nodes before the store. The same story on 26 nodes had
+the same spike, to 2.2 s, and no failure.
+
+## Scaling
+
+Three nodes went from 4.9 to 8.8 million points a second between 0.2.0 and 0.3.0, ten only from 17 to 19, and 26 took 25. Per-second CPU showed why: at any moment four or five
+machines were at 100%, with a quarter of that stolen by the host and a third left to the node, and the others near 50%. Which ones changed every 10 to 20 s. The bulk loader keeps a
+fixed number of requests open, so they collect behind those machines. [Faster splits and tighter balance](placement.md) did not cure it. Placement counts points, and
+takes all nodes as equally fast, while these machines differ by up to two times. Weighing a node by its spare CPU is the next thing to try. On a fixed schedule, where a slow node delays only its own
+requests, the same 26 nodes took 15 million points a second with a p99 of 135 ms.
 
 ## Mistakes in the experiments
 
@@ -44,4 +65,4 @@ group serve checkpoint packs, which never change.
 
 A node watches its two predecessors. When ten are cut off together, the roll call finds them all, but only those that have
 failed a full probe are evicted, and a node whose own probes are still waiting does not start the next round. The last went
-after 6 s, against 2.1 s for one.
+after 6 s, against 2.1 s for one. Now one verdict takes all who stay silent to the accuser and its witnesses, and ten of 110 went together after 2.8 s.
