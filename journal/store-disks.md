@@ -17,7 +17,9 @@ load; which of them did is not known. The tests now run on small tmpfs mounts.
 | A put of more than one chunk was refused before its body had been read, so the client saw a broken connection and not the reason | The rest of the body is read first |
 
 Free space was also sampled every 200 ms, in which three replicas on one disk can write more than the 128 MiB of margin. A leader
-now looks before each large put.
+now looks before each large put. Followers were overlooked, until the test of one full replica failed on two busy cores: the follower went from
+`--min-free` to the last byte in 165 ms, and could then not log the deletes that would have freed it. 52 further runs did not repeat that. With the
+samples 600 ms apart, six runs of six failed, and none of six once followers looked too.
 
 A whole cluster on one 700 MB file system was then loaded until it was refused. Queries went on, a database was dropped, and writes were
 acknowledged again 10 s later.
