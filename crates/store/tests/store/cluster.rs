@@ -235,6 +235,10 @@ impl Drop for Cluster {
 }
 
 /// Every file under `dir`, at any depth.
+pub fn logs(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    files(dir).into_iter().filter(|path| path.extension().is_some_and(|it| it == "log"))
+}
+
 pub fn files(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()

@@ -7,12 +7,8 @@ use std::process::Command;
 
 use windlass_blob::{Backend, BackendError, Condition};
 
-use crate::cluster::{Cluster, eventually, files};
+use crate::cluster::{Cluster, eventually, files, logs};
 use crate::{check_samples, noise, put_samples};
-
-fn logs(dir: &Path) -> impl Iterator<Item = PathBuf> {
-    files(dir).into_iter().filter(|path| path.extension().is_some_and(|it| it == "log"))
-}
 
 fn flip_middle_bit(path: &Path) {
     let bytes = fs::read(path).unwrap();

@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use futures::{StreamExt, stream};
 use windlass_blob::{Backend, BackendError, Condition};
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::{Cluster, eventually, logs};
 use crate::noise;
 
 const MIB: usize = 1 << 20;
@@ -93,6 +93,15 @@ async fn delete(cluster: &Cluster, objects: impl IntoIterator<Item = u64>) {
     cluster.bucket().delete_all(&objects.into_iter().map(key).collect::<Vec<_>>()).await.unwrap();
 }
 
+/// A put is acknowledged before its third replica has it.
+async fn until_each_holds(cluster: &Cluster, objects: usize) {
+    for process in &cluster.processes {
+        let held =
+            || logs(&process.dir).filter_map(|log| log.metadata().ok()).map(|it| it.len()).sum::<u64>();
+        eventually("every replica has every body", async || held() >= (objects * MIB) as u64).await;
+    }
+}
+
 async fn until_refused(cluster: &Cluster) {
     let client = cluster.client();
     let refused = async || {
@@ -128,6 +137,7 @@ async fn a_store_that_is_loaded_until_full_makes_room_by_deletes() {
 async fn with_every_disk_filled_by_a_stranger_deletes_and_restarts_still_work() {
     let Some((mut cluster, disks)) = on_small_disks(3).await else { return };
     put(&cluster, 0..45).await;
+    until_each_holds(&cluster, 45).await;
     disks.iter().for_each(SmallDisk::fill);
     until_refused(&cluster).await;
     check(&cluster, 0..45).await;
@@ -139,6 +149,28 @@ async fn with_every_disk_filled_by_a_stranger_deletes_and_restarts_still_work() 
     delete(&cluster, 3..45).await;
     put(&cluster, 100..103).await;
     check(&cluster, (0..3).chain(100..103)).await;
+}
+
+#[tokio::test]
+async fn a_replica_with_no_room_for_its_last_bodies_is_ready_only_after_deletes() {
+    let Some((mut cluster, disks)) = on_small_disks(3).await else { return };
+    put(&cluster, 0..42).await;
+    until_each_holds(&cluster, 42).await;
+    disks[1].fill();
+    put(&cluster, 42..45).await;
+    disks.iter().for_each(SmallDisk::fill);
+    until_refused(&cluster).await;
+    cluster.kill(1).await;
+    cluster.start(1);
+    eventually("it runs", async || cluster.page(1, "/health").await.is_some()).await;
+    eventually("it knows what it lacks", async || cluster.metric(1, "wanted_chunks").await > 0.0).await;
+    assert_eq!(cluster.page(1, "/ready").await.unwrap().0, 503);
+    check(&cluster, 0..45).await;
+
+    delete(&cluster, 0..42).await;
+    cluster.ready(1).await;
+    assert_eq!(cluster.metric(1, "wanted_chunks").await, 0.0);
+    check(&cluster, 42..45).await;
 }
 
 #[tokio::test]
