@@ -98,6 +98,7 @@ registry! {
     31 BLOCK_KEEPERS   Format                  "fetching checkpoint blocks from peers";
     // Release 0.2.0 ends here.
     32 RETIRE_DELETES  Event(RetireDeletes)    "retiring row deletions that have been carried out";
+    // Release 0.3.0 ends here.
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.
