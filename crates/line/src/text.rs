@@ -48,7 +48,8 @@ pub fn next_line(body: &[u8], mut at: usize) -> Option<usize> {
     loop {
         match body.get(at)? {
             b' ' | b'\t' | b'\r' | b'\n' => at += 1,
-            b'#' => at += memchr(b'\n', &body[at..])?,
+            // A file whose lines end in CR alone must not pass for one long comment.
+            b'#' => at += memchr2(b'\n', b'\r', &body[at..])?,
             _ => return Some(at),
         }
     }

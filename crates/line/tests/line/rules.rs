@@ -39,6 +39,7 @@ fn each_fault_is_named() {
         ("m f=\"open 1", UnclosedString(f())),
         ("m f=1 2 extra", BadTimestamp),
         ("m f=1 2\rm f=1 3\r", BareCarriageReturn),
+        ("# note\rm f=1 2\rm f=1 3\r", BareCarriageReturn),
         ("m f=1 2.5", BadTimestamp),
         ("m f=1 9223372036854775808", TimestampOutOfRange),
     ];
