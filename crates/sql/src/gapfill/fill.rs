@@ -8,9 +8,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Float64Array, RecordBatch, TimestampNanosecondArray, UInt32Array,
 };
 use arrow::compute::kernels::zip::zip;
-use arrow::compute::{
-    SortColumn, cast, concat_batches, lexsort_to_indices, partition, take, take_record_batch,
-};
+use arrow::compute::{SortColumn, cast, concat_batches, lexsort_to_indices, partition, take_record_batch};
 use arrow::datatypes::{DataType, Float64Type, SchemaRef, TimestampNanosecondType};
 use datafusion::common::{Result, exec_err};
 use datafusion::execution::SendableRecordBatchStream;
@@ -36,12 +34,8 @@ pub(super) async fn run(
         return Ok(stream::empty().boxed());
     }
     let (filler, series) = Filler::new(spec, &rows)?;
-    let row_bytes: usize = rows.columns().iter().map(|column| guard::widest(column) + size_of::<u64>()).sum();
     let per_batch = BATCH_ROWS.div_ceil(filler.starts.len());
-    let batches = stream::iter(series).chunks(per_batch).map(move |series| {
-        guard::claim(series.len() * filler.starts.len() * row_bytes)?;
-        filler.fill(&series)
-    });
+    let batches = stream::iter(series).chunks(per_batch).map(move |series| filler.fill(&series));
     Ok(batches.boxed())
 }
 
@@ -90,24 +84,30 @@ impl Filler {
             Ok(match role {
                 Role::Key => {
                     let first = series.iter().flat_map(|rows| self.starts.iter().map(|_| rows.start as u32));
-                    take(input, &UInt32Array::from_iter_values(first), None)?
+                    take(input, &UInt32Array::from_iter_values(first))?
                 }
                 Role::Bucket => {
                     let starts = TimestampNanosecondArray::from(self.starts.repeat(series.len()));
                     Arc::new(starts.with_data_type(input.data_type().clone()))
                 }
-                Role::Aggregate(empty) if empty.is_null() => take(input, &found, None)?,
+                Role::Aggregate(empty) if empty.is_null() => take(input, &found)?,
                 Role::Aggregate(empty) => {
                     let present: BooleanArray = found.iter().map(|row| Some(row.is_some())).collect();
-                    zip(&present, &take(input, &found, None)?, &empty.to_scalar()?)?
+                    zip(&present, &take(input, &found)?, &empty.to_scalar()?)?
                 }
-                Role::Locf => carry_forward(&take(input, &found, None)?, self.starts.len())?,
-                Role::Interpolate => interpolate(&take(input, &found, None)?, &self.starts)?,
+                Role::Locf => carry_forward(&take(input, &found)?, self.starts.len())?,
+                Role::Interpolate => interpolate(&take(input, &found)?, &self.starts)?,
             })
         };
         let columns = self.rows.columns().iter().zip(&self.spec.roles).map(column).collect::<Result<_>>()?;
         Ok(RecordBatch::try_new(self.rows.schema(), columns)?)
     }
+}
+
+/// The values at `rows`, once there is room for them: a key or a carried value is repeated for many buckets.
+fn take(values: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
+    guard::claim(guard::bytes_at(values, rows))?;
+    Ok(arrow::compute::take(values, rows, None)?)
 }
 
 /// The buckets between the bounds, together with any others that hold data.
@@ -138,7 +138,7 @@ fn carry_forward(values: &ArrayRef, length: usize) -> Result<ArrayRef> {
         last = if values.is_valid(row) { Some(row as u32) } else { last.filter(|_| row % length != 0) };
         last
     });
-    Ok(take(values, &sources.collect::<UInt32Array>(), None)?)
+    take(values, &sources.collect())
 }
 
 /// Replaces each NULL that lies between two values of its series with the point on the line through them.

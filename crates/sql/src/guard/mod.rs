@@ -18,7 +18,7 @@ mod windows;
 
 pub(crate) use functions::guarded_functions;
 pub(crate) use planning::{claim_for_optimising, claim_for_planning};
-pub(crate) use size::{bytes, widest};
+pub(crate) use size::{bytes, bytes_at};
 pub(crate) use steps::{batch_rows, guard_operators, without_guards};
 pub(crate) use windows::guard_windows;
 

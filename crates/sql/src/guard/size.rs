@@ -1,6 +1,6 @@
 //! The sizes of values. Unlike Arrow's own figures, these leave out the rest of a buffer that an array is a slice of.
 
-use arrow::array::{Array, AsArray, GenericListArray, OffsetSizeTrait};
+use arrow::array::{Array, AsArray, GenericListArray, OffsetSizeTrait, UInt32Array};
 use arrow::datatypes::DataType;
 
 const OFFSET_BYTES: usize = 4;
@@ -39,8 +39,17 @@ pub(super) fn sizes(array: &dyn Array) -> Vec<usize> {
     }
 }
 
+/// Of the values at `rows`, each as often as it is named, with a word more for each row.
+pub(crate) fn bytes_at(array: &dyn Array, rows: &UInt32Array) -> usize {
+    let values = match is_fixed(array.data_type()) {
+        true => rows.len() * widest(array),
+        false => rows.iter().flatten().map(|row| bytes(&array.slice(row as usize, 1))).sum(),
+    };
+    values + rows.len() * size_of::<u64>()
+}
+
 /// Of the largest value.
-pub(crate) fn widest(array: &dyn Array) -> usize {
+pub(super) fn widest(array: &dyn Array) -> usize {
     match is_fixed(array.data_type()) {
         true => bytes(array) / array.len().max(1),
         false => sizes(array).into_iter().max().unwrap_or(0),

@@ -185,6 +185,20 @@ async fn a_batch_that_would_grow_too_much_is_worked_on_in_pieces() {
 }
 
 #[tokio::test]
+async fn filling_gaps_needs_room_only_for_the_copies_that_it_makes() {
+    let lines = format!("t s=\"{}\" 0\nt s=\"ok\" 2\nt s=\"ok\" 4999", "x".repeat(60_000));
+    let database = Database::with_limits(&lines, Limits::with_memory(32 << 20));
+    let query = |value: &str| {
+        let bucket = "date_bin_gapfill(interval '1 second', time)";
+        format!("SELECT count(*), sum(length(v)) FROM (SELECT {bucket}, {value} AS v FROM t GROUP BY 1)")
+    };
+    assert_eq!(database.rows(&query("max(s)")).await, ["5000,60004"]);
+    assert_eq!(database.rows(&query("locf(max(s))")).await, ["5000,129996"]);
+    let carried_far = query("locf(max(nullif(s, 'ok')))");
+    assert!(database.refusal(&carried_far).await.contains("MiB of memory"));
+}
+
+#[tokio::test]
 async fn a_query_that_runs_too_long_is_stopped() {
     let database =
         Database::with_limits(LINES, Limits { time: Duration::from_millis(200), ..Limits::default() });
