@@ -67,3 +67,9 @@ are on only near the limit.
 | Four queries that multiply a string, or compile a pattern for each row, in a debug build | 325 to 384 | The node stood just under the 128 MiB at which it stops keeping freed pages, and the burst added about 200 MiB before the next look | The margin is 256 MiB, not 192. A pattern claims 20 MiB, not 2 |
 
 [Performance](../docs/performance.md#memory-under-overload) has the present figures.
+
+## Estimates that were too high
+
+The first rules charged the widest string to every row. A table of 30,000 short messages and three of 60 kB, 1 MB in all, then had `lag`, `row_number`,
+a self-join and gap filling refused for want of 192 MiB, all of which 0.2.0 answered in 0.3 s. No test had uneven strings. Now a window is charged only for
+the arguments of functions that can repeat a string, gap filling for the copies that it makes, and a join puts out 512 rows at a time, not 2,048.

@@ -13,9 +13,10 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use parking_lot::Mutex;
 
 use super::size::{bytes, is_fixed, widest};
+use super::windows::repeating_functions;
 
 /// The rows that a join puts out at once. Each of them can repeat the widest value of either side.
-pub(super) const JOIN_ROWS: usize = 2048;
+pub(super) const JOIN_ROWS: usize = 512;
 /// A pattern that comes from a column is compiled for each row, and all of a batch's are kept. The library allows
 /// each of a pattern's two automata 10 MiB.
 const REGEX_BYTES: usize = 20 << 20;
@@ -41,7 +42,8 @@ enum Repeats {
     #[default]
     Never,
     Join,
-    Window,
+    /// How often each column is mentioned by functions that can give one of its values to every row.
+    Window(Vec<usize>),
     /// The columns whose elements become rows.
     Unnest(Vec<usize>),
 }
@@ -63,12 +65,19 @@ impl Needs {
                 unnest.list_column_indices().iter().map(|list| list.index_in_input_schema).collect(),
             ),
             None if is_join(operator) => Repeats::Join,
-            None if operator.name().contains("Window") => Repeats::Window,
-            None => Repeats::Never,
+            None => Self::of_windows(operator)?,
         };
         let mut needs = Self { repeats, ..Self::default() };
         operator.apply_expressions(&mut |expr| needs.add(expr).map(|()| TreeNodeRecursion::Continue))?;
         Ok(needs)
+    }
+
+    fn of_windows(operator: &dyn ExecutionPlan) -> Result<Repeats> {
+        let mut arguments = Self::default();
+        for function in repeating_functions(operator)? {
+            function.expressions().iter().try_for_each(|argument| arguments.add(argument))?;
+        }
+        Ok(if arguments.mentions.is_empty() { Repeats::Never } else { Repeats::Window(arguments.mentions) })
     }
 
     /// Of encoding a result with this many columns.
@@ -117,11 +126,11 @@ impl Needs {
 
     /// What depends on all the rows that the operator has had, now that its `input` gives it `batch`.
     pub fn of_history(&self, input: usize, batch: &RecordBatch) -> usize {
-        let times = |index: usize| match self.repeats {
-            Repeats::Window => self.mentions.get(index).copied().unwrap_or(0),
+        let times = |index: usize| match &self.repeats {
+            Repeats::Window(mentions) => mentions.get(index).copied().unwrap_or(0),
             _ => 1,
         };
-        if !matches!(self.repeats, Repeats::Join | Repeats::Window) {
+        if !matches!(self.repeats, Repeats::Join | Repeats::Window(_)) {
             return 0;
         }
         let varying = batch.columns().iter().enumerate().filter(|(_, column)| !is_fixed(column.data_type()));

@@ -1,4 +1,4 @@
-//! The guard inside window functions that collect their rows, and so can give each row a copy of all the others.
+//! Window functions that can give each row a copy of another, and a guard inside those that can give it all the others.
 
 use std::sync::Arc;
 
@@ -10,11 +10,35 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, Expr, LogicalPlan, Signature, WindowFunctionDefinition,
 };
+use datafusion::physical_expr::window::{StandardWindowExpr, WindowExpr};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
 
 use super::claim;
-use super::size::bytes;
+use super::size::{bytes, is_fixed};
 
 const COLLECTING: [&str; 2] = ["array_agg", "string_agg"];
+const SHIFTING: [&str; 2] = ["lag", "lead"];
+
+/// Those of `operator`'s window functions that can put one long value in many rows.
+pub(super) fn repeating_functions(operator: &dyn ExecutionPlan) -> Result<Vec<&dyn WindowExpr>> {
+    let whole = operator.downcast_ref().map(WindowAggExec::window_expr);
+    let functions = whole.or(operator.downcast_ref().map(BoundedWindowAggExec::window_expr));
+    let mut repeating = Vec::new();
+    for function in functions.unwrap_or_default() {
+        if !is_fixed(function.field()?.data_type()) && !only_shifts(&**function) {
+            repeating.push(&**function);
+        }
+    }
+    Ok(repeating)
+}
+
+/// With `IGNORE NULLS`, a value fills the whole gap that follows it.
+fn only_shifts(function: &dyn WindowExpr) -> bool {
+    let standard = function.as_any().downcast_ref::<StandardWindowExpr>();
+    let call = standard.and_then(|it| it.get_standard_func_expr().as_any().downcast_ref::<WindowUDFExpr>());
+    call.is_some_and(|call| SHIFTING.contains(&call.fun().name()) && !call.ignore_nulls())
+}
 
 /// For a plan that has been optimised, since the guard hides a function from the optimiser.
 pub(crate) fn guard_windows(plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -159,6 +159,9 @@ async fn no_function_or_operator_gets_past_the_limit_on_memory() {
         format!(
             "SELECT first_value(s) OVER (ORDER BY v) FROM (SELECT s, 0 AS v FROM {wide} UNION ALL SELECT id, v FROM t)"
         ),
+        format!(
+            "SELECT lag(s) IGNORE NULLS OVER (ORDER BY v) FROM (SELECT s, -1 AS v FROM {wide} UNION ALL SELECT NULL, v FROM t)"
+        ),
     ] {
         let message = database.refusal(&sql).await;
         assert!(message.contains("its 24 MiB of memory"), "{sql:.80}: {message:.300}");
@@ -196,6 +199,23 @@ async fn filling_gaps_needs_room_only_for_the_copies_that_it_makes() {
     assert_eq!(database.rows(&query("locf(max(s))")).await, ["5000,129996"]);
     let carried_far = query("locf(max(nullif(s, 'ok')))");
     assert!(database.refusal(&carried_far).await.contains("MiB of memory"));
+}
+
+#[tokio::test]
+async fn one_long_string_is_not_charged_to_every_row() {
+    let message = |n| if n == 7 { "x".repeat(60_000) } else { format!("m{n}") };
+    let line = |n: i64| format!("log,id=d{} msg=\"{}\" {}\n", n % 1000, message(n), n / 1000);
+    let database =
+        Database::with_limits(&(0..9_000).map(line).collect::<String>(), Limits::with_memory(128 << 20));
+    for (select, count) in [
+        ("lag(msg) OVER (PARTITION BY id ORDER BY time) AS x FROM log", "8000"),
+        ("row_number() OVER (PARTITION BY msg ORDER BY time) AS x FROM log", "9000"),
+        ("count(msg) OVER (PARTITION BY id) AS x FROM log", "9000"),
+        ("a.msg AS x FROM log a JOIN log b ON a.msg = b.msg", "9000"),
+    ] {
+        let sql = format!("SELECT count(x) FROM (SELECT {select})");
+        assert_eq!(database.rows(&sql).await, [count], "{sql}");
+    }
 }
 
 #[tokio::test]
