@@ -36,6 +36,9 @@ all rows. The alternative, a list of keys in the message, would be paid for in e
 `avg(kw * 1000)` is how a dashboard converts units, and it read raw rows. The constant is now applied to the owners' sums. That rounds differently, by
 no more than another order of adding does. Offsets are not moved: `avg(x - 1e9)` may be written just to keep digits that the sum of `x` loses.
 
+The first version took every constant, and `sum(f * 0.001)` of two values of 1e308 gave infinity where 0.2.0 gave 2e305. A constant that shrinks a float field is now left
+alone, at the price of raw rows for `avg(watts / 1000)`. Scaling at the owners would be exact, but changes the scan's message.
+
 ## Which side of a join to hold
 
 DataFusion holds a join's left side in memory, and swaps the sides by row counts, which scans do not have. So 5 million rows joined to ten were

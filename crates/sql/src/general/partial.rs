@@ -146,7 +146,8 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
 /// `sum` or `avg` of a float times or over a constant, as the bare aggregate and what to do to its sums.
 ///
 /// That rounds differently, but no worse than another order of adding. An offset is left alone, because it may be
-/// there to keep digits that a sum of the bare values would lose.
+/// there to keep digits that a sum of the bare values would lose. So is a constant that shrinks a float field, whose
+/// bare sum could overflow; integers, which arrive here cast, cannot.
 fn without_scale(call: &Expr) -> Option<(Expr, Operator, f64)> {
     let Expr::AggregateFunction(call) = call else { return None };
     let ("sum" | "avg", [Expr::BinaryExpr(product)]) = (call.func.name(), &call.params.args[..]) else {
@@ -157,6 +158,10 @@ fn without_scale(call: &Expr) -> Option<(Expr, Operator, f64)> {
         | (Expr::Literal(Float64(Some(scale)), _), Operator::Multiply, value) => (value, *scale),
         _ => return None,
     };
+    let shrinks = if product.op == Operator::Divide { scale.abs() > 1.0 } else { scale.abs() < 1.0 };
+    if shrinks && !matches!(value, Expr::Cast(_)) {
+        return None;
+    }
     let mut bare = call.clone();
     bare.params.args = vec![value.clone()];
     SCALES.contains(&scale.abs()).then_some((Expr::AggregateFunction(bare), product.op, scale))

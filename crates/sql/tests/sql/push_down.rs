@@ -75,3 +75,12 @@ async fn a_second_sort_key_sees_every_tie_however_many() {
     assert_eq!(database.rows("SELECT id FROM t ORDER BY kw, id LIMIT 2").await, ["d0000", "d0001"]);
     assert_eq!(database.rows("SELECT upper(id) FROM t ORDER BY time DESC, id DESC LIMIT 1").await, ["D2999"]);
 }
+
+#[tokio::test]
+async fn a_constant_can_keep_a_sum_in_range() {
+    let database = Database::new("t kw=1e308 1\nt kw=1e308 2");
+    assert_eq!(
+        database.rows("SELECT sum(kw * 0.25) = 5e307, avg(kw / 4) = 2.5e307 FROM t").await,
+        ["true,true"]
+    );
+}
