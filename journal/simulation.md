@@ -36,6 +36,7 @@ counts as acknowledged. And a line must be shown whole even if its write got no 
 | 1 in 2,000 | **A dead process evicted its own successor, which exited.** Its join was still on its way when the restarted node joined under the same name | A join names the incarnation that it replaces |
 | 1 in 2,500 single failures | **A healthy node was evicted** as unable to reach the store. A cancelled request counted as unanswered, and its watcher judged a half-second-old report two seconds later, after waiting for a partitioned node | See [failure-detection.md](failure-detection.md) |
 | 1 in 50,000 | **A query hid rows that never expired.** It began under a period of 7.4 s, which was then lengthened. Its scan was slow and started again shared, with the old catalog and a new reading of the clock. The next query showed the rows. Reading the clock once would have mended this seed, but not a scan that reaches an owner late which has not heard of the change; both are now scripts | A scan goes by the moment of a read of the tail that still showed its period. A busy node always has one under 0.25 s old |
+| 1 in 300,000 | **A query showed empty rows.** It began just before a field was dropped, loaded the schema just after, and asked an owner that had not heard. Rows that had only that field still existed there, and came back with no value | A scan also names the table's last erasure that its node knows |
 | 1 in 200 | **WAL objects leaked.** A put that had been reported failed landed after its slot was deleted | Each node lists its own WAL now and then |
 
 The random scenarios missed one that reading found: a run of drops starved every write to the database

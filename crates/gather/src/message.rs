@@ -58,7 +58,8 @@ pub struct Open {
     pub asker: Incarnation,
     pub shard: ShardId,
     pub epoch: Epoch,
-    /// The catalog at the query's start. Whatever it says to hide must be hidden.
+    /// The catalog at the query's start, or a later one that erased from the table while this tenure lasted.
+    /// Whatever it says to hide must be hidden.
     pub sequence: Sequence,
     /// A snapshot with a higher stamp than this may make the query plan again, so the owner keeps it a
     /// while for that query's next scan of the table.

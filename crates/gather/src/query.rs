@@ -248,6 +248,20 @@ impl Query {
         Ok(try_join_all(opens).await?.into_iter().flatten().collect())
     }
 
+    /// What an owner must know. A schema may be newer than the query's catalog, and an owner that had not heard of
+    /// a field's drop would send the rows that had no other, empty.
+    fn sequence_for(&self, shard: &Shard, table: TableId) -> Result<Sequence, Setback> {
+        let (began, latest) = (self.0.catalog.sequence(), self.0.reader.log.current());
+        let invalidated = latest.database(shard.database).map_or(began, |it| it.rules(table).invalidated);
+        if invalidated <= began {
+            return Ok(began);
+        }
+        // The owner takes it that the tenure lasted until the sequence it is given.
+        let lasts =
+            latest.shard(shard.id).is_some_and(|now| (now.owner, now.epoch) == (shard.owner, shard.epoch));
+        lasts.then_some(invalidated).ok_or_else(|| Setback::Passing("it has moved".into()))
+    }
+
     async fn try_open(
         &self,
         catalog: &Catalog,
@@ -258,7 +272,7 @@ impl Query {
         let State { id: query, reader, .. } = &*self.0;
         let owner = shard.owner.and_then(|owner| catalog.member(owner));
         let owner = owner.ok_or_else(|| Setback::Passing("it has no owner".into()))?;
-        let sequence = self.0.catalog.sequence();
+        let sequence = self.sequence_for(shard, scan.table)?;
         let (cursor, asker, scan) = (CursorId(reader.env.random()), reader.log.incarnation(), scan.clone());
         let open = Open {
             cursor,

@@ -208,7 +208,7 @@ async fn retain(
 
 /// `SELECT *`, planned as the SQL engine plans it. If `grouped`, the same rows come by way of partial
 /// aggregates: sums over each series and nanosecond, in which a point counted twice would show.
-async fn select(query: Query, table: Table, grouped: bool) -> Result<Contents, Error> {
+pub async fn select(query: Query, table: Table, grouped: bool) -> Result<Contents, Error> {
     let Some(database) = query.catalog().database_named(table.database) else {
         return Ok(Contents::default());
     };

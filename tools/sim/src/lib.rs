@@ -21,6 +21,7 @@ pub mod world;
 
 use std::time::Duration;
 
+pub use client::select;
 pub use cluster::{Instance, Sim};
 pub use faults::LONG_PAUSE;
 use tokio::runtime::{Builder, RngSeed};

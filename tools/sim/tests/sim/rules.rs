@@ -308,6 +308,31 @@ fn a_lower_epoch_never_claims_over_a_higher() {
 /// A has not heard that a field is gone. Were the drop acknowledged now, a later line could be logged under
 /// the old ID, and a replay would show it without that field.
 #[test]
+fn a_query_planned_without_a_dropped_field_gets_no_row_that_had_no_other() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let line = it.line(TABLE, Place { series: 0, time: 1 }, &["rpm"]);
+        assert_eq!(it.write(A, vec![line], true).await, SAVED);
+        let deaf = it.deafen(A);
+        let plan_late = it.on(RECEIVER, async |session| {
+            let query = session.reader.begin().await.unwrap();
+            sleep(Duration::from_millis(150)).await;
+            windlass_sim::select(query, TABLE, false).await.unwrap()
+        });
+        let drop_field = async {
+            sleep(Duration::from_millis(50)).await;
+            assert!(it.remove(ADMIN, TABLE, Target::Field("rpm")).await);
+        };
+        let let_hear = async {
+            sleep(Duration::from_millis(400)).await;
+            drop(deaf);
+        };
+        let contents = tokio::join!(plan_late, drop_field, let_hear).0.unwrap();
+        assert_eq!((contents.fields.len(), contents.rows.len()), (1, 1));
+    });
+}
+
+#[test]
 fn a_fields_drop_is_acknowledged_only_once_the_owners_know() {
     play(async |sim| {
         let it = Stage::manual(sim).await;
