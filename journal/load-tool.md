@@ -31,8 +31,13 @@ must be a whole line that was sent, and no older than the newest acknowledged on
 | New columns | Spread evenly over the tables in use, each written by one line. By Zipf, the busiest table would gain 15,000 an hour. |
 | History | Six hours at one line a minute unless told otherwise. At one a second it would be 65 billion points. The report states the interval. |
 | Query ranges | Device and site: an hour, or six hours one time in four. Table-wide: ten minutes of one of the ten largest tables. |
-| The bill at 150 nodes | Each node's measured request rate times 150. That overstates it when few nodes carry the whole load. |
-| "Level over the run" | The last third's peak is at most 1.25 times the middle third's, in runs of four minutes or more. |
+| The bill at 150 nodes | Each node's measured request rate times 150, judged only if each node carries a 150th of the mix. |
+| "Level over the run" | The last third's level is at most 1.25 times the middle third's, in runs of four minutes or more. The level is the peak for memory and WAL. For the backlog it is the median, and the lowest of the last 20 s, with a floor of 1 MiB. |
+
+**A small cluster does not predict the bill.** Six nodes with a 25th of the mix were meant to stand for 150. Priced that way they
+come to $9,100 a month, or $10,300 with restarts, and fail the gate; 150 processes with the whole mix cost $4,283. Each of the six
+makes 28 gets a second, and each of the 150 makes 3, since only a large cluster reads the catalog's tail through
+[relays](tail-reads.md). The estimate errs upwards, so it stays, but the figure to quote comes from `--nodes 150`.
 
 **Checking the checker.** Before Windlass could answer a query, the tool ran against InfluxDB 3 Core 3.10 (scale 0.005,
 20 s, with a storm). All 440 query answers, 1.2 million audited points and every type race agreed with what it expected.

@@ -44,3 +44,22 @@ never did.
 
 A shard used to get three thin segments from each restart: at the drain, at the homecoming, and 10 s after each takeover. A
 busy shard now skips the last.
+
+## With cores to spare
+
+The full mix on an idle machine with 32 cores, through twelve restarts in four minutes. The upgrade goes from 0.2.0 to `b190e87` and back
+(three runs), so half of its drains are 0.2.0's. The other column restarts `0134a6b` into itself (one run).
+
+| In the seconds of a restart | Upgrade and rollback | Waves throughout |
+|---|---|---|
+| Acknowledgement p99 / slowest, ms | 53–57 / 266–410 | 49 / 169 |
+| Latest reading p99 / slowest, ms | 14–18 / 109–262 | 10 / 81 |
+| Drain and return, with 3 s of grace | 3.1–3.2 s | 3.7–4.0 s |
+
+Every latency gate is met either way, so the misses on 8 cores were a shortage of cores or of disk, and not a step of the move.
+
+**The rollback missed the gate on the backlog's growth** in two runs of three. The last third of such a run is mostly on 0.2.0, where
+a shard that has changed owner starts no merge until its next flush, up to a minute later. With a restart every 18 s, 40 to 170 MB were
+due for about half of the time, against a median of nothing before. It did not pile up: all three runs ended at zero. In 0.3.0 a shard that has come
+home merges within 2 s. Merging before a hand-over to an older node was rejected: it would lengthen the drain, and most of the moves in
+question are between two nodes of 0.2.0.
