@@ -41,3 +41,8 @@ cluster-wide set of ranges has at most one range for each table that was never d
 A schema was three flat buffers, copied whenever a column was added while somebody held the old version. Under Zipf
 traffic the busiest table gets 8% of a storm, a quarter of a million columns in ten minutes, and each node would have
 copied 7 MB for each entry. Versions now share all but the last √n columns.
+
+## What a new node's memory is
+
+Of the 95 to 102 MB that it has resident, 28 to 35 MB is its own, with five million columns or fifty. The rest is pages of the program, which
+nodes on one machine share. So the catalog no longer decides whether the target of 100 MB is met.

@@ -47,6 +47,12 @@ window. It is now as wide as the log grew during the last round.
 
 With gets of 300 ms, the cluster makes 860 a second (0.2.0: 3,120).
 
+On real processes the storm that never ended now runs its ten minutes, at 1,180 gets a second on the bundled store and 450 with S3-like latency,
+and no request is sent twice.
+
+The bound is on the store, not on a relay. A second-level relay passes on up to 1,000 reads a second, so in simulation the busiest member's calls
+grow from 536 a second at 150 nodes to 6,449 at 1,000. That is under 0.02 cores before sockets, and was left.
+
 ## What a roll disturbed
 
 Two things shifted with every restart, and each shift is a new connection, three round trips, on the path of a request.

@@ -80,9 +80,26 @@ led to it came from other work on the machine. One run each, of 20 s at 50,000 c
 
 The p99 there is the WAL's budget of puts, not the log: plain writes in calm have 660 ms.
 
+## What still misses
+
+On an idle machine a storm quadruples the p99 of plain writes on the bundled store, from 11 to 44 ms, against a target of 1.25 times.
+A busy machine had hidden that by raising the calm figure to 35 or 48 ms. Two controls put the cause outside the catalog:
+
+| 5,000 columns a second on 150 processes | Plain writes' p99 in calm, ms | In the storm |
+|---|---|---|
+| 200 plain writes a second | 11 | 44 |
+| 550, as many requests as the storm's run has in all | 43 | 44 |
+| 200, and no WAL linger | 17 | 13 |
+
+Any traffic that makes one write in a hundred meet another's put moves the p99 to the linger, 40 ms. The linger stays, since it is what lets
+writes share a put ([wal-policy.md](wal-policy.md)).
+
+The coordinator gives way between 50,000 and 100,000 columns a second with S3-like latency. At the higher rate it used 1.1 cores, drafting
+took 31 ms an entry instead of 5, and p99 was 6.6 s.
+
 ## Replay
 
-A node replays 6 to 8 million records a second, since it decodes no table. Building every table as well, which only
+From memory a node replays 6 to 8 million records a second, since it decodes no table. Building every table as well, which only
 `windlass catalog verify` does, is bound by cache misses on a history in which no two neighbouring records share a table.
 One run each of `windlass-storm replay` on a busy machine, so differences of a fifth are noise.
 
