@@ -34,7 +34,7 @@ One traced query, asked of a node that does not own the device, in µs. Tracing 
 
 The same SQL takes 35 µs in a loop. The time is cache misses on code and data that nothing has touched for a millisecond, and the profile
 is flat: the kernel 27%, binding 6%, parsing 5%, the scan 9%, JSON 3%, and no function outside the kernel above 4.5%, which is `malloc`.
-The owner's task and cursor, and the sort, have since been removed from this path. The target of 0.45 ms is still missed.
+The owner's task and cursor, and the sort, have since been removed from this path. The target of 0.45 ms is now met only on compacted data, in four runs of nine.
 
 | Tried or weighed | Outcome |
 |---|---|

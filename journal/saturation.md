@@ -37,12 +37,15 @@ just freed the most:
 | Synced log bytes leave the page cache | 5.9, 7.1, 5.7 | 4.4, 4.3, 5.1 |
 | That, and mimalloc keeps freed pages ten times as long | 9.2, 6.6, 8.6 | 4.1, 5.1, 4.3 |
 
+The effect has not gone. On 32 cores, one binary gave 5.5 to 6.1 million in three runs that began together on a loaded machine, 8.6 and 8.7 in two
+that began together a quarter of an hour later, and 10.2 to 12.5 in four alone. Those runs were not profiled, so memory is only the likely cause.
+
 ## What was tried
 
 | Attempt | Result | Kept |
 |---|---|---|
 | Drop synced log bytes from the page cache | Zeroing in the log's threads fell from 4,455-7,831 samples to 259-713, a tenth or more of all CPU. End to end the gain is within the noise above | Yes: WAL is almost never read |
-| `O_DIRECT` in its place (`experiments/store-layout/streaming.py`) | 0.26-0.31 CPU-seconds a gigabyte against 0.47-0.57, which is 2% of the run | No: every append would rewrite a padded block that readers may have cached |
+| `O_DIRECT` in its place (`experiments/store-layout/streaming.py`) | 0.26-0.31 CPU-seconds a gigabyte against 0.47-0.57, which is 2% of the run | Not at first, since every append rewrites a padded block. [Later, yes](store-speed.md#round-the-page-cache) |
 | A longer purge delay in mimalloc | Ahead in four of eight pairs. The cost is the first touch, not a second one | No |
 | No huge pages, with that delay | 6.9 and 5.1 against 6.9 and 6.1 | No |
 | Holes in place of copying ([below](#giving-space-back-without-copying)) | Removes a second write of every segment | Yes |
