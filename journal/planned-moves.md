@@ -56,10 +56,16 @@ The full mix on an idle machine with 32 cores, through twelve restarts in four m
 | Latest reading p99 / slowest, ms | 14–18 / 109–262 | 10 / 81 |
 | Drain and return, with 3 s of grace | 3.1–3.2 s | 3.7–4.0 s |
 
-Every latency gate is met either way, so the misses on 8 cores were a shortage of cores or of disk, and not a step of the move.
+Every latency gate is met either way, which suggests that the misses on 8 cores came from a shortage of cores or of disk.
 
-**The rollback missed the gate on the backlog's growth** in two runs of three. The last third of such a run is mostly on 0.2.0, where
+**The rollback missed the gate on the backlog's growth** in two of those runs, and met it in a fourth at `60f6842`. The last third of such a run is mostly on 0.2.0, where
 a shard that has changed owner starts no merge until its next flush, up to a minute later. With a restart every 18 s, 40 to 170 MB were
-due for about half of the time, against a median of nothing before. It did not pile up: all three runs ended at zero. In 0.3.0 a shard that has come
+due for about half of the time, against a median of nothing before. It did not pile up: every run ended at zero. In 0.3.0 a shard that has come
 home merges within 2 s. Merging before a hand-over to an older node was rejected: it would lengthen the drain, and most of the moves in
 question are between two nodes of 0.2.0.
+
+**What is left is outside the restarts.** Two of six rolling restarts missed the p99 of writes with new schema, at 113 and 126 ms against 55 to 57.
+The host held back the machine's cores in one. In the other, writes took up to 403 ms between restarts and 85 ms within them, and queries were
+untouched. So three later runs had a second program beside them, syncing 4 kB twenty times a second. Its slowest sync of a second was 1 to 2 ms
+at the median, and 45 to 521 ms in the second of each run with the most slow requests. All three replicas share that disk. Whether the stalls come
+from the store's own bursts or from the host is not known: the worst came with 351 MB written in the second, others with the usual 70.
