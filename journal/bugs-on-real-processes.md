@@ -11,6 +11,20 @@
 | One paused store process cost 7.6 s of service, and a healthy node its place. | The rule on bystanders, once in about 300 random faults: `pause-store` came 3 s after `pause-all-stores`. | The first outage had doubled the time that a node gives an endpoint to answer a probe, and that outlived the outage. A node whose requests were all at the paused process heard nothing, and was evicted as cut off. | The time is cut to 1 s whenever another endpoint answers promptly. |
 | A store process exited when its disk was full to the last byte. A node that started with its clock ahead destroyed live rows. | Both were documented limits, and no fault covered them. | | Both are fixed, and `all-disks-full` and `wrong-clock` now do. |
 
+## Found in other ways
+
+The simulation's are [listed apart](simulation.md#bugs-found).
+
+| Bug | Found by, or recorded in |
+|---|---|
+| Wrong clocks hid, destroyed or brought back rows | [Reading for every use of a clock](retention-clock.md), with a test for each suspicion |
+| A node on a restored copy served beside the original | [Rehearsing a restore](restored-copies.md) |
+| A store with full disks could not delete, and a follower outran its look at the free space | [The store's tests on small file systems](store-disks.md) |
+| A store layout with too many processes overflowed a sum | Fuzzing |
+| A finished read of the log kept its requests past the end, and with them every connection to the store. The next read failed after 20 s | Commit 7ae20b0 |
+| A file with CR line ends that began with a comment was acknowledged, and nothing was saved | Commit 26ef5f2 |
+| `sum(f * 0.001)` overflowed where the unpushed sum did not | [The entry on push-down](push-down.md) |
+
 ## The answer that took 5.22 s
 
 In the first full hour, one write of 398,000 got its clean 503 after 5.22 s. That was 1.4 s after a one-minute partition

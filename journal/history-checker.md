@@ -50,7 +50,7 @@ Unrecorded ballast now heats one recorded table at a time, and a new database op
 
 ## What the long runs showed
 
-All on one shared 32-core machine with up to five times as many runnable threads as cores.
+All on one shared 32-core machine with up to seven times as many runnable threads as cores.
 
 | Run | Size | Result |
 |---|---|---|
@@ -60,8 +60,11 @@ All on one shared 32-core machine with up to five times as many runnable threads
 | 0.1.0 to 0.2.0, all three stories | twice | No violation |
 | After both fixes (55190b1): every fault once, again on MinIO, the three stories, and 10 minutes of random faults on each of two clusters, stopped before their final audit | about 250 faults | No violation |
 | The code of 0.2.0 (ba0de82): every fault once, and the three stories | 67 faults, 4.6 million rows | No violation |
+| Shortly before 0.3.0 (9a522c8), on a real disk: every fault, MinIO, the six stories, and 20 to 25 minutes of random faults on each of three clusters: 5 nodes, 10 nodes with 5 store processes, and 5 with S3's latency | 659 faults | No violation |
+| 2217cc6: one hour of random faults; every fault, MinIO and the six stories | 350 faults and 39 million rows; 141 faults | No violation |
+| 0.3.0 (60f6842): the same again | [In the manual](../docs/guarantees.md#results) | No violation |
 
-No full hour of random faults has run since the fixes.
+The two bugs that the simulation found in that same code did not show here, as no erasure races with a query of its table.
 
 The data path held from the first run. Every bug was at its edge: which cluster a new process belongs to, and which
 status or line a refusal names. The bug in the 400 needed a 90 s pause, a database created during it, and a request with

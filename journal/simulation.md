@@ -35,8 +35,8 @@ counts as acknowledged. And a line must be shown whole even if its write got no 
 | 1 in 1,500 upgrades | **All writes stalled for up to 17 s.** A node that had spent its budget of puts on a slow store saw one fast put and concluded that puts were free. Its debt was then no longer offset by the allowed burst, and it waited out all of it | No price, no debt |
 | 1 in 2,000 | **A dead process evicted its own successor, which exited.** Its join was still on its way when the restarted node joined under the same name | A join names the incarnation that it replaces |
 | 1 in 2,500 single failures | **A healthy node was evicted** as unable to reach the store. A cancelled request counted as unanswered, and its watcher judged a half-second-old report two seconds later, after waiting for a partitioned node | See [failure-detection.md](failure-detection.md) |
-| 1 in 50,000 | **A query hid rows that never expired.** It began under a period of 7.4 s, which was then lengthened. Its scan was slow and started again shared, with the old catalog and a new reading of the clock. The next query showed the rows. Reading the clock once would have mended this seed, but not a scan that reaches an owner late which has not heard of the change; both are now scripts | A scan goes by the moment of a read of the tail that still showed its period. A busy node always has one under 0.25 s old |
-| 1 in 300,000 | **A query showed empty rows.** It began just before a field was dropped, loaded the schema just after, and asked an owner that had not heard. Rows that had only that field still existed there, and came back with no value | A scan also names the table's last erasure that its node knows |
+| Once, after 50,000 seeds | **A query hid rows that never expired.** It began under a period of 7.4 s, which was then lengthened. Its scan was slow and started again shared, with the old catalog and a new reading of the clock. The next query showed the rows. Reading the clock once would have mended this seed, but not a scan that reaches an owner late which has not heard of the change; both are now scripts | A scan goes by the moment of a read of the tail that still showed its period. A busy node always has one under 0.25 s old |
+| Once, 290,000 seeds later | **A query showed empty rows.** It began just before a field was dropped, loaded the schema just after, and asked an owner that had not heard. Rows that had only that field still existed there, and came back with no value | A scan also names the table's last erasure that its node knows |
 | 1 in 200 | **WAL objects leaked.** A put that had been reported failed landed after its slot was deleted | Each node lists its own WAL now and then |
 
 The random scenarios missed one that reading found: a run of drops starved every write to the database
@@ -101,9 +101,21 @@ These rules were taken out in the same way, with 400 seeds each, at commit 8cd17
 | A purge waits for earlier batches | 2 | 0 |
 | A snapshot is not scanned past a retirement | 1 | 0 |
 
-## The long run
+## The long runs
 
 At commit f628f8e, seeds 0 to 99,999 all passed: 12.8 million writes and 6.0 million answered queries in 615 simulated
 hours, which took 21 minutes on six cores. They held 74,000 evictions, 133,000 batches overtaken in the WAL by a move or
 drop, and 5,000 shared scans.
 Another 25,000 seeds passed at commit 1e6eff0, after the receiver began to work in rounds and slices.
+
+The code of 0.3.0 met 500,000 new seeds. Both failures were a query that overlapped a change to its table's rules, and paired
+two things that it had learnt at different moments. Neither lost data. A fix changes what a seed does, so only the scripts show
+that it works: each fails without it.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 9a522c8 | 30,000 from 1,000,000 | None |
+| 0134a6b | 20,000 from 2,000,000 | 2019505: rows hidden that never expired |
+| 157d0c1, with that fixed | 250,000 from 3,000,000 | None |
+| 2217cc6, the same code | 100,000 from 4,000,000 | 4039553: empty rows beside a field's drop |
+| 60f6842, with that fixed | 100,000 from 5,000,000 | None |
