@@ -73,3 +73,10 @@ are on only near the limit.
 The first rules charged the widest string to every row. A table of 30,000 short messages and three of 60 kB, 1 MB in all, then had `lag`, `row_number`,
 a self-join and gap filling refused for want of 192 MiB, all of which 0.2.0 answered in 0.3 s. No test had uneven strings. Now a window is charged only for
 the arguments of functions that can repeat a string, gap filling for the copies that it makes, and a join puts out 512 rows at a time, not 2,048.
+
+## The burst was not freed pages
+
+The test of heavy queries went on failing now and then, at 322 MiB. We had blamed such bursts on freed pages, and a wider margin for them gave only 293 to 318. Neither
+purging at once, nor small pages, nor 4 cores in place of 32 helped much, so the memory was live. A plain `max(length(note || id))` from four clients reached 277 by
+itself: each scan held about 45 MiB. A small node cuts smaller slices, but kept eight in flight, and a slice of a long series of strings seems to cost a whole decoded page whatever
+its size. With two in flight on the smallest node, that query peaks at 191 MiB and the test's worst at 229, down from 311.

@@ -182,7 +182,10 @@ impl Execution {
         self.plan().await?;
         let (Planner { engine, query, .. }, lone) =
             (&self.planner, self.slices.len() == 1 && self.running.is_empty());
-        while self.running.len() < MAX_SLICES_IN_FLIGHT
+        // A small slice can still have to decode a large page, so a scan that must be small also runs fewer.
+        let in_flight =
+            (MAX_SLICES_IN_FLIGHT * engine.sizes.slice_cost / SLICE_COST).clamp(2, MAX_SLICES_IN_FLIGHT);
+        while self.running.len() < in_flight
             && let Some(slice) = self.slices.pop_front()
         {
             let heavy = !lone || slice.cost > engine.sizes.slice_cost / INLINE_SHARE;
