@@ -62,7 +62,7 @@ All on one shared 32-core machine with up to seven times as many runnable thread
 | The code of 0.2.0 (ba0de82): every fault once, and the three stories | 67 faults, 4.6 million rows | No violation |
 | Shortly before 0.3.0 (9a522c8), on a real disk: every fault, MinIO, the six stories, and 20 to 25 minutes of random faults on each of three clusters: 5 nodes, 10 nodes with 5 store processes, and 5 with S3's latency | 659 faults | No violation |
 | 2217cc6: one hour of random faults; every fault, MinIO and the six stories | 350 faults and 39 million rows; 141 faults | No violation |
-| 0.3.0 (60f6842): the same again | [In the manual](../docs/guarantees.md#results) | No violation |
+| 60f6842: the same again | [In the manual](../docs/guarantees.md#results) | No violation |
 
 The two bugs that the simulation found in that same code did not show here, as no erasure races with a query of its table.
 
