@@ -157,9 +157,9 @@ async fn a_replica_with_no_room_for_its_last_bodies_is_ready_only_after_deletes(
     put(&cluster, 0..42).await;
     until_each_holds(&cluster, 42).await;
     disks[1].fill();
-    // Until it notices, it would take the bodies with the room that its reserve frees.
-    eventually("it stops leading", async || cluster.metric(1, "leader").await == 0.0).await;
     put(&cluster, 42..45).await;
+    // Once no other follower has room either, it would take bodies that are still on their way.
+    eventually("it has declined them", async || cluster.metric(1, "wanted_chunks").await > 0.0).await;
     disks.iter().for_each(SmallDisk::fill);
     until_refused(&cluster).await;
     cluster.kill(1).await;
