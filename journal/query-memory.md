@@ -76,7 +76,7 @@ the arguments of functions that can repeat a string, gap filling for the copies 
 
 ## The burst was not freed pages
 
-The test of heavy queries went on failing now and then, at 322 MiB. We had blamed such bursts on freed pages, and a wider margin for them gave only 293 to 318. Neither
+The test of heavy queries went on failing now and then, at 322 MiB. We had blamed such bursts on freed pages, but the margin for them was already 256 MiB, and other runs peaked at 303 to 319. Neither
 purging at once, nor small pages, nor 4 cores in place of 32 helped much, so the memory was live. A plain `max(length(note || id))` from four clients reached 277 by
 itself: each scan held about 45 MiB. A small node cuts smaller slices, but kept eight in flight, and a slice of a long series of strings seems to cost a whole decoded page whatever
 its size. With two in flight on the smallest node, that query peaks at 191 MiB and the test's worst at 229, down from 311.
