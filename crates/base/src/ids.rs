@@ -73,6 +73,14 @@ number! {
     ShardId(u32)
 }
 
+/// A place in a database's write stream. Of two writes, the one at the later place wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamPosition {
+    /// The catalog entry that opened the generation.
+    pub generation: Sequence,
+    pub slot: u64,
+}
+
 /// The random identity that a cluster takes in its first log entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClusterId(pub u128);

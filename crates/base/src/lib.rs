@@ -15,7 +15,8 @@ pub use budget::{Budget, Reservation};
 pub use codec::{DecodeError, Reader, Writer, unzigzag, zigzag};
 pub use env::{Env, Host, Job, Task};
 pub use host::{SeededHost, SystemHost};
-pub use ids::{ClusterId, ColumnId, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, TableId};
+pub use ids::{ClusterId, ColumnId, DatabaseId, Epoch, Incarnation, Level, Sequence};
+pub use ids::{ShardId, StreamPosition, TableId};
 pub use kind::ColumnKind;
 pub use seal::{SEAL_HEADER_BYTES, Seal, SealError};
 

@@ -99,13 +99,21 @@ registry! {
     // Release 0.2.0 ends here.
     32 RETIRE_DELETES  Event(RetireDeletes)    "retiring row deletions that have been carried out";
     // Release 0.3.0 ends here.
+    33 PEER_V2         Format                  "the second form of peer messages";
+    34 MANIFEST_V2     Format                  "manifests of ranged parts";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
-/// This binary's level.
-pub const SUPPORTED_LEVEL: Level = TYPES[TYPES.len() - 1].id.level();
+/// The last row whose format is final. Rows after it may still change, so no default build writes them.
+const FINISHED_LEVEL: Level = RETIRE_DELETES.level();
+
+/// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
+pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {
+    Some(_) => TYPES[TYPES.len() - 1].id.level(),
+    None => FINISHED_LEVEL,
+};
 
 /// One row of the registry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
