@@ -86,6 +86,11 @@ impl Blocks {
     pub fn forget_all_but(&self, root: &Root) {
         self.decoded.0.lock().retain(|&Key(id, ..), _| root.runs.iter().any(|run| run.id == id));
     }
+
+    /// Forgets which packs were found to be gone.
+    pub fn forget_missing(&self) {
+        self.decoded.0.lock().retain(|_, slot| !matches!(slot.get(), Some(None)));
+    }
 }
 
 impl Replica {

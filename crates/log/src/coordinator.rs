@@ -217,7 +217,7 @@ impl Committer<'_> {
     async fn put(&mut self, base: &Catalog, entry: Entry) -> Result<bool, LogError> {
         let (replica, began) = (self.replica, Instant::now());
         let anchor = replica.anchor();
-        if anchor.0 != base.sequence() {
+        if anchor.sequence != base.sequence() {
             return Ok(false);
         }
         self.puts.inc();
@@ -226,7 +226,10 @@ impl Committer<'_> {
         // A put into an emptied bucket wins too.
         let (created, ()) = futures::try_join!(create, replica.check_anchor(anchor))?;
         if let Created::Lost(rival) = created {
-            replica.accept(decode_entry(entry.sequence, rival.body)?)?;
+            match decode_entry(entry.sequence, rival.body) {
+                Ok(rival) => replica.accept(rival)?,
+                Err(halt) => return Err(replica.survive_next_entry(halt.into()).await),
+            }
             replica.tail.request();
             return Ok(false);
         }

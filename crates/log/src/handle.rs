@@ -1,6 +1,7 @@
 //! The log as the rest of a node sees it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use windlass_peer::{Network, Service};
 use crate::message::{News, Reply, Request};
 use crate::outbox::BATCH_INTENTS;
 use crate::replica::Replica;
-use crate::{CommitError, Halt, LogConfig, LogError, checkpoint, coordinator, open, outbox, tail};
+use crate::{CommitError, Halt, LogConfig, LogError, checkpoint, coordinator, open, outbox, repair, tail};
 
 /// How long a member may take to say how far its log goes. A join does not depend on the answer.
 const COMPARISON_PATIENCE: Duration = Duration::from_millis(250);
@@ -47,6 +48,8 @@ impl Log {
         replica.spawn(outbox::send_batches(replica.clone()));
         replica.spawn(coordinator::commit_batches(replica.clone()));
         replica.spawn(checkpoint::keep_tail_short(replica.clone()));
+        replica.spawn(repair::repair_checkpoints(replica.clone()));
+        replica.spawn(repair::scrub(replica.clone()));
         Ok(Self(replica))
     }
 
@@ -73,6 +76,7 @@ impl Log {
         // The join was put in the coordinator's bucket, and ours may be a restored copy of that. Behind a
         // relay we would not notice for seconds, and would acknowledge writes that only the copy holds.
         replica.patiently(replica.check_anchor(replica.anchor())).await?;
+        replica.has_joined.store(true, SeqCst);
         // Granted but not a member: a namesake joined in the same entry.
         Ok(replica.me().ok_or_else(|| replica.stop(Halt::Departed(Departure::Replaced)))?)
     }
@@ -138,6 +142,24 @@ impl Log {
     /// A catalog at least as new as `sequence`, which some node must already have seen.
     pub async fn catch_up(&self, sequence: Sequence) -> Result<Arc<Catalog>, LogError> {
         self.0.catch_up(sequence).await
+    }
+
+    /// What a node whose last entry is `have` needs in order to be as far as this one. Sent along with a message
+    /// that names a sequence, it spares the receiver a call of its own.
+    pub fn news(&self, have: Sequence) -> News {
+        self.0.news(have)
+    }
+
+    /// A catalog at least as new as that of the node which gave this news. If that node took the news after a
+    /// [`Self::fresh`] which it began on our request, this one is fresh too.
+    pub async fn learn(&self, news: News) -> Result<Arc<Catalog>, LogError> {
+        self.0.learn(news).await?;
+        self.0.live()
+    }
+
+    /// How long ago this node last saw a member join or depart, and the wall time now.
+    pub fn members_unchanged_for(&self) -> (Duration, i64) {
+        (self.0.members_changed_at().elapsed(), self.0.env.wall_nanos())
     }
 
     /// A table as of [`Self::current`] at some moment during the call.
@@ -263,6 +285,7 @@ impl Log {
                     replica.pushed(entry, through).await;
                     Bytes::new()
                 }
+                Ok(Request::Repair(damage)) => replica.repair_for_peer(damage).await,
                 Err(_) => Reply::Gone.encode().into(),
             }
         });

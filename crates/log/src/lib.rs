@@ -13,6 +13,7 @@
 //! | `push` | spreads new entries through a tree |
 //! | `schemas` | loads and caches tables on demand |
 //! | `checkpoint` | writes, merges and deletes checkpoints |
+//! | `repair` | finds damage, and repairs it from a good copy |
 //!
 //! This crate knows no policy: whom to evict, where to place shards and when to raise the level are for
 //! its callers to decide.
@@ -29,6 +30,8 @@ mod message;
 mod open;
 mod outbox;
 mod push;
+mod recent;
+mod repair;
 mod replica;
 mod route;
 mod schemas;
@@ -40,3 +43,4 @@ pub use audit::{Audit, audit};
 pub use config::LogConfig;
 pub use error::{CommitError, Halt, LogError};
 pub use handle::Log;
+pub use message::News;

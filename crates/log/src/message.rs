@@ -4,6 +4,8 @@ use bytes::Bytes;
 use windlass_base::{Incarnation, Sequence};
 use windlass_catalog::{Intent, Refusal, wire_enum, wire_struct};
 
+use crate::repair::Damage;
+
 /// A request to `Service::Log`.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Request {
@@ -11,6 +13,8 @@ pub(crate) enum Request {
     Commit(Batch),
     /// A new entry, to be passed on to the members after the receiver, up to and including `through`.
     Push { entry: Bytes, through: Incarnation },
+    /// Repair this in your bucket. Answered with no bytes. Sent from the level of `PEER_V2`.
+    Repair(Damage),
 }
 
 /// Some of one node's intents.
@@ -61,15 +65,17 @@ pub(crate) enum Reply {
     Gone,
 }
 
-/// How far the log goes. `Service::Tail` takes the asker's sequence and answers `Option<News>`.
-#[derive(Debug, PartialEq)]
-pub(crate) struct News {
+/// How far one node's log goes, and the entries that another lacks. [`crate::Log::learn`] takes it in.
+///
+/// `Service::Tail` takes the asker's sequence and answers `Option<News>`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct News {
     pub sequence: Sequence,
-    /// The entries that the asker lacks, if they are small. Otherwise a push is about to bring them.
-    pub entries: Vec<Bytes>,
+    /// The first of the entries that the asker lacks. It gets any others by a push, or by asking again.
+    pub(crate) entries: Vec<Bytes>,
 }
 
-wire_enum!(Request { 1 => Commit(batch), 2 => Push { entry, through } });
+wire_enum!(Request { 1 => Commit(batch), 2 => Push { entry, through }, 3 => Repair(damage) });
 wire_struct!(Batch { header, intents });
 wire_struct!(Header { to, term, role, sender, channel, number, have });
 wire_enum!(Role { 1 => Coordinator, 2 => Successor, 3 => Guest });
@@ -79,6 +85,7 @@ wire_struct!(News { sequence, entries });
 #[cfg(test)]
 mod tests {
     use windlass_catalog::Change;
+    use windlass_catalog::checkpoint::RunId;
     use windlass_catalog::wire::Wire;
 
     use super::*;
@@ -105,6 +112,10 @@ mod tests {
             pinned(Request::Commit(batch), &[1, 1, 4, 5, tag, 0, 6, 7, 8, 1, 1, 13]);
         }
         pinned(Request::Push { entry: "e".into(), through: Incarnation(9) }, &[2, 1, b'e', 9]);
+        let run = RunId { generation: 4, nonce: 5 };
+        pinned(Request::Repair(Damage::Entry(Sequence(4))), &[3, 1, 4]);
+        pinned(Request::Repair(Damage::Root), &[3, 2]);
+        pinned(Request::Repair(Damage::Run(run)), &[3, 3, 4, 5]);
         let news = || News { sequence: Sequence(300), entries: vec!["e".into()] };
         let judged = Reply::Judged { refusals: vec![None, Some(Refusal::Held)], news: news() };
         pinned(judged, &[1, 2, 0, 1, 10, 0xac, 2, 1, 1, b'e']);

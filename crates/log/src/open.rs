@@ -9,12 +9,15 @@ use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{Catalog, Entry, ReplayError};
 use windlass_peer::Network;
 
+use crate::repair::ask_for_entry;
 use crate::replica::Replica;
 use crate::stored::{DIRECTORY, entry_key, read_entries, read_entry, read_root, replay_whole};
 use crate::{Halt, LogConfig, LogError};
 
 /// Entries are small, so latency is all that limits a replay.
-const WINDOW: usize = 32;
+const WINDOW: usize = 64;
+/// Where a cluster keeps data that only its catalog gives a meaning.
+const DATA_DIRECTORIES: [&str; 2] = ["shard/", "wal/"];
 
 pub(crate) async fn open(
     env: &Env,
@@ -22,30 +25,60 @@ pub(crate) async fn open(
     network: Arc<dyn Network>,
     config: LogConfig,
 ) -> Result<Replica, LogError> {
-    let (root, first) = match read_root(&bucket, config.level).await? {
-        Some((root, _)) => {
-            let entry = read_entry(&bucket, root.sequence()).await?;
-            let missing = || format!("it has a checkpoint of entry {}, but not that entry", root.sequence());
-            let entry = entry.filter(|entry| entry.hash() == root.catalog.hash());
-            (root.clone(), entry.ok_or_else(|| Halt::WrongBucket(missing()))?)
-        }
-        None => {
+    let (root, first) = match read_root(&bucket, config.level).await {
+        Ok(Some((root, _))) => (root, None),
+        Ok(None) | Err(LogError::Halted(Halt::Damaged(_))) => {
             let entry = first_entry(env, &bucket, &config).await?;
             let catalog = Catalog::empty(entry.cluster).apply(&entry, config.level)?;
-            (Arc::new(Root::unwritten(catalog)), entry)
+            (Arc::new(Root::unwritten(catalog)), Some(entry))
         }
+        Err(error) => return Err(error),
     };
-    if let Some(expected) = config.cluster.filter(|&expected| expected != first.cluster) {
-        return Err(ReplayError::from(SealError::WrongCluster { found: first.cluster, expected }).into());
+    let (found, level) = (root.catalog.cluster(), config.level);
+    if let Some(expected) = config.cluster.filter(|&expected| expected != found) {
+        return Err(ReplayError::from(SealError::WrongCluster { found, expected }).into());
     }
-    let replica = Replica::new(env, bucket.clone(), network, config, root, first);
-    let replay = async {
-        let tail = read_entries(&bucket, replica.sequence().next(), WINDOW);
+    let replica = Replica::new(env, bucket, network, config, root, first);
+    let mut asked_at = None;
+    loop {
+        let outcome = replay(&replica).await;
+        let (catalog, anchored) = (replica.current(), replica.copy_of(replica.sequence()).is_some());
+        let reached = Some((catalog.sequence(), anchored));
+        match outcome {
+            Ok(()) if anchored => return Ok(replica),
+            Ok(()) if asked_at == reached => {
+                let why = format!("it has a checkpoint of entry {}, but not that entry", catalog.sequence());
+                return Err(Halt::WrongBucket(why).into());
+            }
+            Err(error) if asked_at == reached || !matches!(error, LogError::Halted(Halt::Damaged(_))) => {
+                return Err(error);
+            }
+            outcome => {
+                let lacking = if outcome.is_ok() { catalog.sequence() } else { catalog.sequence().next() };
+                replica.network.identify(found, level);
+                ask_for_entry(&*replica.network, &catalog, lacking).await;
+                asked_at = reached;
+            }
+        }
+    }
+}
+
+/// Reads on to the tail. The root's own entry matters only if none follows it, as the anchor.
+async fn replay(replica: &Replica) -> Result<(), LogError> {
+    let (bucket, start) = (&replica.bucket, replica.current());
+    let rest = async {
+        let tail = read_entries(bucket, start.sequence().next(), WINDOW);
         tail.try_for_each(|entry| std::future::ready(replica.accept(entry))).await?;
         Ok(replica.sequence())
     };
-    replay_whole(&bucket, replica.sequence(), replay).await?;
-    Ok(replica)
+    let (own, replayed) =
+        futures::join!(read_entry(bucket, start.sequence()), replay_whole(bucket, start.sequence(), rest));
+    match own {
+        Ok(Some(entry)) if entry.hash() == start.hash() => replica.remember_first(entry),
+        Err(error @ LogError::Unavailable(_)) => return Err(error),
+        _ => {}
+    }
+    replayed
 }
 
 /// Reads entry 1, or founds the cluster.
@@ -63,9 +96,11 @@ async fn first_entry(env: &Env, bucket: &Bucket, config: &LogConfig) -> Result<E
         return Err(Halt::WrongBucket("it is empty".into()).into());
     }
     // A rival may have founded it since we looked. Otherwise anything here is the remains of a cluster.
-    if let Some(stray) = bucket.list(DIRECTORY, None).await?.first() {
-        let remains = || Halt::WrongBucket(format!("it has {}, but no first entry", stray.key)).into();
-        return read_entry(bucket, FIRST).await?.ok_or_else(remains);
+    for directory in [DIRECTORY].into_iter().chain(DATA_DIRECTORIES) {
+        if let Some(stray) = bucket.list(directory, None).await?.first() {
+            let remains = || Halt::WrongBucket(format!("it has {}, but no first entry", stray.key)).into();
+            return read_entry(bucket, FIRST).await?.ok_or_else(remains);
+        }
     }
     let cluster = ClusterId(u128::from(env.random()) << 64 | u128::from(env.random()));
     let entry = Entry::genesis(cluster, config.level, env.wall_nanos());

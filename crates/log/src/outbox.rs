@@ -12,7 +12,7 @@ use windlass_catalog::{Intent, Refusal};
 use windlass_peer::{Address, Service};
 
 use crate::LogError;
-use crate::message::{Batch, Header, News, Reply, Request};
+use crate::message::{Batch, Header, Reply, Request};
 use crate::replica::{PATIENCE, Replica};
 use crate::route::Route;
 
@@ -147,7 +147,7 @@ impl Replica {
                 self.learn(news).await?;
                 return Ok(Some(refusals));
             }
-            Some(Reply::Again(news)) => self.learn(news).await?,
+            Some(Reply::Again(news)) => drop(self.learn(news).await?),
             Some(_) => self.doubt(&route).await?,
             None => return Ok(None),
         }
@@ -218,10 +218,5 @@ impl Replica {
             self.doubts.send_modify(|doubts| doubts.note_silent(&catalog, member.incarnation));
         }
         Ok(())
-    }
-
-    async fn learn(&self, news: News) -> Result<(), LogError> {
-        let sequence = self.hear(news)?;
-        self.catch_up(sequence).await.map(drop)
     }
 }

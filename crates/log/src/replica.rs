@@ -1,6 +1,6 @@
 //! One node's copy of the catalog: entries go in, in order, and snapshots come out.
 
-use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use windlass_base::metrics::{Counter, Gauge, Histogram};
-use windlass_base::{Env, Incarnation, SEAL_HEADER_BYTES, Sequence};
+use windlass_base::{Env, Incarnation, Sequence};
 use windlass_blob::Bucket;
 use windlass_catalog::checkpoint::Root;
+use windlass_catalog::records::PEER_V2;
 use windlass_catalog::{Catalog, Departure, Entry};
 use windlass_peer::Network;
 
@@ -20,6 +21,8 @@ use crate::blocks::Blocks;
 use crate::inbox::Inbox;
 use crate::message::News;
 use crate::outbox::Outbox;
+use crate::recent::Recent;
+use crate::repair::Repairs;
 use crate::route::Doubts;
 use crate::schemas::{BLOCK_SHARE, Schemas, TailEntry};
 use crate::share::Share;
@@ -29,9 +32,10 @@ use crate::{Halt, LogConfig, LogError};
 
 /// How long a call keeps trying before it reports that the log is unavailable.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
-/// The most that a reply carries of the entries its asker lacks.
-const NEWS_BYTES: usize = 16 << 10;
-const NEWS_ENTRIES: usize = 16;
+/// The most that a reply carries of the entries its asker lacks. Below the level of `PEER_V2` every entry is
+/// pushed to every node, so little is needed. From there on the largest entry must fit.
+const PUSHED_NEWS_BYTES: usize = 16 << 10;
+const NEWS_BYTES: usize = 8 << 20;
 
 /// What the tasks of one log share.
 pub(crate) struct Replica {
@@ -44,6 +48,9 @@ pub(crate) struct Replica {
     /// Set when it starts to join, and `me` when it has applied its join.
     pub name: OnceLock<String>,
     pub me: OnceLock<Incarnation>,
+    /// Set once its join has been seen in its own bucket too.
+    pub has_joined: AtomicBool,
+    pub repairs: Repairs,
     pub schemas: Mutex<Schemas>,
     pub blocks: Blocks,
     pub schema_loads: Counter,
@@ -61,30 +68,33 @@ pub(crate) struct Replica {
     halt: watch::Sender<Option<Halt>>,
     current: ArcSwap<Catalog>,
     /// Held while an entry is applied.
-    recent: Mutex<Recent>,
+    applied: Mutex<Applied>,
     sequence_gauge: Gauge,
     coordinator_gauge: Gauge,
 }
 
-struct Recent {
-    /// The last few entries, which end at the current one.
-    objects: VecDeque<Bytes>,
+struct Applied {
+    /// They end at the current entry.
+    recent: Recent,
+    /// When a member last joined or departed, by this node's own clock.
+    members_changed_at: Instant,
     /// When we last applied an entry that the coordinator put.
     coordinated_at: Option<Instant>,
 }
 
 impl Replica {
-    /// Starts from a checkpoint, and the entry that it was made at.
+    /// Starts from a checkpoint, and the entry that it was made at if that has been read.
     pub fn new(
         env: &Env,
         bucket: Bucket,
         network: Arc<dyn Network>,
         config: LogConfig,
         root: Arc<Root>,
-        last: Entry,
+        last: Option<Entry>,
     ) -> Self {
         let catalog = root.catalog.clone();
-        let objects = VecDeque::from([last.object]);
+        let mut recent = Recent::default();
+        last.into_iter().for_each(|entry| recent.push(entry));
         Self {
             env: env.clone(),
             bucket,
@@ -92,6 +102,8 @@ impl Replica {
             nonce: env.random(),
             name: OnceLock::new(),
             me: OnceLock::new(),
+            has_joined: AtomicBool::new(false),
+            repairs: Repairs::new(env),
             schemas: Mutex::new(Schemas::new(root, config.cache_bytes)),
             blocks: Blocks::new(config.cache_bytes / BLOCK_SHARE),
             schema_loads: env
@@ -109,7 +121,7 @@ impl Replica {
             topology: watch::Sender::new(catalog.clone()),
             halt: watch::Sender::default(),
             current: ArcSwap::new(catalog),
-            recent: Mutex::new(Recent { objects, coordinated_at: None }),
+            applied: Mutex::new(Applied { recent, members_changed_at: Instant::now(), coordinated_at: None }),
             sequence_gauge: env.metrics().gauge("catalog_sequence", "The last catalog entry applied"),
             coordinator_gauge: env
                 .metrics()
@@ -139,7 +151,7 @@ impl Replica {
 
     /// Applies a committed entry if it is the next one.
     pub fn accept(&self, entry: Entry) -> Result<(), LogError> {
-        let mut recent = self.recent.lock();
+        let mut state = self.applied.lock();
         let before = self.live()?;
         if entry.sequence != before.sequence().next() {
             return Ok(());
@@ -148,13 +160,14 @@ impl Replica {
         let (after, applied) = TailEntry::apply(entry, &before, self.config.level).map_err(damaged)?;
         let (after, entry) = (Arc::new(after), &applied.entry);
         self.follow_membership(&after);
-        if recent.objects.len() == NEWS_ENTRIES {
-            recent.objects.pop_front();
+        state.recent.push(entry.clone());
+        let roll = |it: &Catalog| (it.members().len(), it.members().next_back().map(|last| last.incarnation));
+        if after.topology_sequence() == after.sequence() && roll(&before) != roll(&after) {
+            state.members_changed_at = Instant::now();
         }
-        recent.objects.push_back(entry.object.clone());
         // What is replayed before joining may be any age.
         if after.coordinator() == Some(entry.author.incarnation) && self.name.get().is_some() {
-            recent.coordinated_at = Some(Instant::now());
+            state.coordinated_at = Some(Instant::now());
         }
         // Under one lock, so that no schema is ever ahead of `current` or behind it.
         let mut schemas = self.schemas.lock();
@@ -187,17 +200,36 @@ impl Replica {
 
     /// Whether an entry from the coordinator has arrived this recently.
     pub fn coordinator_is_at_work(&self, within: Duration) -> bool {
-        self.recent.lock().coordinated_at.is_some_and(|at| at.elapsed() < within)
+        self.applied.lock().coordinated_at.is_some_and(|at| at.elapsed() < within)
+    }
+
+    pub fn members_changed_at(&self) -> Instant {
+        self.applied.lock().members_changed_at
+    }
+
+    pub fn is_coordinator(&self) -> bool {
+        self.me().is_some() && self.me() == self.current.load().coordinator()
     }
 
     /// What to tell a node whose last entry is `have`.
     pub fn news(&self, have: Sequence) -> News {
-        let recent = self.recent.lock();
-        let sequence = self.sequence();
-        let lacking = usize::try_from(sequence.0.saturating_sub(have.0)).unwrap_or(usize::MAX);
-        let entries = recent.objects.len().checked_sub(lacking).map(|first| recent.objects.range(first..));
-        let small = entries.filter(|entries| entries.clone().map(Bytes::len).sum::<usize>() <= NEWS_BYTES);
-        News { sequence, entries: small.into_iter().flatten().cloned().collect() }
+        let (applied, catalog) = (self.applied.lock(), self.current.load());
+        let bytes = if catalog.level() < PEER_V2.level() { PUSHED_NEWS_BYTES } else { NEWS_BYTES };
+        News { sequence: catalog.sequence(), entries: applied.recent.after(have, bytes) }
+    }
+
+    /// An entry as this node read it, if it is recent or not in the checkpoint yet.
+    pub fn copy_of(&self, sequence: Sequence) -> Option<Entry> {
+        let recent = self.applied.lock().recent.get(sequence).cloned();
+        recent.or_else(|| self.schemas.lock().entry(sequence).cloned())
+    }
+
+    /// Takes the root's own entry as the anchor, unless a later one has been applied.
+    pub fn remember_first(&self, entry: Entry) {
+        let recent = &mut self.applied.lock().recent;
+        if recent.newest().is_none() {
+            recent.push(entry);
+        }
     }
 
     /// Applies what another node passed on. Damage on the way is no reason to halt: the store has the entry.
@@ -208,10 +240,9 @@ impl Replica {
         }
     }
 
-    /// The current sequence, with the bytes that its entry begins with. They include its checksum.
-    pub fn anchor(&self) -> (Sequence, Bytes) {
-        let recent = self.recent.lock();
-        (self.sequence(), recent.objects.back().expect("there is always one").slice(..SEAL_HEADER_BYTES))
+    /// The current entry.
+    pub fn anchor(&self) -> Entry {
+        self.applied.lock().recent.newest().expect("an open log has an entry").clone()
     }
 
     /// Halts, unless it already has. Returns the first reason.

@@ -14,9 +14,10 @@ use quick_cache::unsync::Cache;
 use quick_cache::{Lifecycle, Weighter};
 use tokio::time::Instant;
 use windlass_base::{DatabaseId, DecodeError, Hasher, Level, Sequence, TableId};
-use windlass_catalog::checkpoint::Root;
+use windlass_catalog::checkpoint::{Root, RunId};
 use windlass_catalog::{Catalog, Change, Entry, Intent, Part, PartState, ReplayError, TableSchema};
 
+use crate::checkpoint::sound;
 use crate::replica::Replica;
 use crate::{Halt, LogError};
 
@@ -126,6 +127,16 @@ impl Schemas {
         newer
     }
 
+    /// The root, the catalog, and the entries between the two.
+    pub fn snapshot(&self) -> (Arc<Root>, Arc<Catalog>, Vec<Arc<TailEntry>>) {
+        (self.root.clone(), self.catalog.clone(), self.tail.iter().cloned().collect())
+    }
+
+    pub fn entry(&self, sequence: Sequence) -> Option<&Entry> {
+        let index = sequence.0.checked_sub(self.root.sequence().0 + 1)?;
+        self.tail.get(usize::try_from(index).ok()?).map(|held| &held.entry)
+    }
+
     /// Looks at a part as of the current catalog, if that takes no I/O.
     fn with<T>(&mut self, part: Part, look: impl FnOnce(&PartState) -> T) -> Option<T> {
         if !part.may_exist_in(&self.catalog) {
@@ -206,9 +217,12 @@ impl Replica {
             let began = Instant::now();
             let read = self.read_part(&root, part).await.map_err(|error| self.escalate(error))?;
             self.loading.observe(began.elapsed().as_secs_f64());
-            let Some(state) = read else {
-                self.leave_root(&root).await?;
-                continue;
+            let state = match read {
+                Ok(state) => state,
+                Err((run, why)) => {
+                    self.patiently(self.leave_run(&root, run, why)).await?;
+                    continue;
+                }
             };
             let mut schemas = self.schemas.lock();
             if let Some(state) = schemas.with(part, PartState::clone) {
@@ -271,15 +285,21 @@ impl Replica {
         futures::stream::iter(tables).map(load).buffer_unordered(PREFETCH_WINDOW).concat().await
     }
 
-    /// A part as of a root. `None` if one of its packs is gone.
-    async fn read_part(&self, root: &Root, part: Part) -> Result<Option<PartState>, LogError> {
+    /// A part as of a root, or else the run that cannot be read, and why.
+    async fn read_part(&self, root: &Root, part: Part) -> Result<Result<PartState, (RunId, String)>, LogError> {
         let runs = if part.may_exist_in(&root.catalog) { &root.runs[..] } else { &[] };
         let places = runs.iter().filter_map(|run| Some((run.id, run.blocks_between(part, part).first()?)));
-        let reads: Vec<_> = places.map(|(run, place)| self.read_block(run, place)).collect();
-        let blocks: Option<Vec<_>> = try_join_all(reads).await?.into_iter().collect();
-        let Some(blocks) = blocks else { return Ok(None) };
+        let read = |(run, place)| async move {
+            let block = sound(run, place, self.read_block(run, place).await)?;
+            Ok::<_, LogError>(block.map_err(|why| (run, why)))
+        };
+        let reads: Vec<_> = places.map(read).collect();
+        let blocks = match try_join_all(reads).await?.into_iter().collect::<Result<Vec<_>, _>>() {
+            Ok(blocks) => blocks,
+            Err(unreadable) => return Ok(Err(unreadable)),
+        };
         let mut state = PartState::empty(part);
         state.apply(blocks.iter().map(|block| block.records_of(part)), root.sequence())?;
-        Ok(Some(state))
+        Ok(Ok(state))
     }
 }

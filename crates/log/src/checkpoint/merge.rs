@@ -9,8 +9,7 @@ use windlass_catalog::{Catalog, Part};
 
 use crate::LogError;
 use crate::replica::Replica;
-use crate::schemas::TailEntry;
-use crate::stored::{pack_key, read_blocks};
+use crate::stored::pack_key;
 
 /// About how much of the inputs is in memory at once.
 const WINDOW_BYTES: u64 = 4 << 20;
@@ -18,12 +17,10 @@ const WINDOW_BYTES: u64 = 4 << 20;
 const PACK_BYTES: usize = 4 << 20;
 
 /// A run to be written.
-pub(super) struct Merge {
+pub(crate) struct Merge {
     pub id: RunId,
     /// Neighbours, oldest first.
     pub inputs: Vec<Arc<Run>>,
-    /// The entries that follow the last input.
-    pub tail: Vec<Arc<TailEntry>>,
     /// Whether the inputs go back to entry 1, so that history can be replaced with live state.
     pub from_start: bool,
     /// At least as new as the inputs, and no newer than the root that will list the run.
@@ -46,13 +43,8 @@ struct Output {
 }
 
 impl Merge {
-    pub async fn write(mut self, replica: &Replica) -> Result<Run, LogError> {
-        let tail = std::mem::take(&mut self.tail);
-        let gather = move || {
-            let mut sections = Sections::default();
-            tail.iter().try_for_each(|entry| sections.append_entry(&entry.entry)).map(|()| sections)
-        };
-        let mut newest = replica.env.compute(gather).await?;
+    /// Writes the inputs and then `newest` as one run. `None` if nothing is left of them.
+    pub async fn write(self, replica: &Replica, mut newest: Sections) -> Result<Option<Arc<Run>>, LogError> {
         let (this, mut output) = (Arc::new(self), Output::default());
         for window in this.windows() {
             let blocks = this.read(replica, window).await?;
@@ -65,7 +57,7 @@ impl Merge {
                 output.pack_number += 1;
             }
         }
-        Ok(Run { id: this.id, blocks: output.blocks })
+        Ok((!output.blocks.is_empty()).then(|| Arc::new(Run { id: this.id, blocks: output.blocks })))
     }
 
     /// Cuts all possible parts into windows of about equal input.
@@ -88,14 +80,9 @@ impl Merge {
     async fn read(&self, replica: &Replica, window: Window) -> Result<Vec<Block>, LogError> {
         let last = window.end.unwrap_or(Part::table(DatabaseId(u32::MAX), TableId(u32::MAX)));
         let reads: Vec<_> = (self.inputs.iter())
-            .map(|run| {
-                let places = run.blocks_between(window.first, last);
-                read_blocks(&replica.bucket, self.catalog.cluster(), run.id, places)
-            })
+            .map(|run| replica.read_or_repair(run.id, run.blocks_between(window.first, last)))
             .collect();
-        let runs: Option<Vec<_>> = try_join_all(reads).await?.into_iter().collect();
-        let superseded = || LogError::Unavailable("another node has stored a checkpoint since".into());
-        Ok(runs.ok_or_else(superseded)?.into_iter().flatten().collect())
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
     fn encode(

@@ -9,6 +9,7 @@
 //! is the winner's own merge. Only those are deleted.
 
 mod merge;
+mod root;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,13 +17,15 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use windlass_base::{Env, Task};
-use windlass_blob::{Created, Swapped, Version};
-use windlass_catalog::checkpoint::{Root, Run, RunId};
+use windlass_blob::Version;
+use windlass_catalog::checkpoint::{Root, Run, RunId, Sections};
 
-use self::merge::Merge;
+pub(crate) use self::merge::Merge;
+pub(crate) use self::root::sound;
+use crate::LogError;
 use crate::replica::Replica;
-use crate::stored::{PACK_DIRECTORY, ROOT_KEY, read_root, run_of_pack};
-use crate::{Halt, LogError};
+use crate::schemas::TailEntry;
+use crate::stored::{PACK_DIRECTORY, run_of_pack};
 
 /// A tail of this size is checkpointed however few entries it has.
 const TAIL_BYTES: usize = 2 << 20;
@@ -37,41 +40,13 @@ const MIN_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 impl Replica {
-    /// Moves to the newest root, and returns it with its version if one is stored.
-    async fn refresh_root(&self) -> Result<(Arc<Root>, Option<Version>), LogError> {
-        let held = self.schemas.lock().root.clone();
-        let found = read_root(&self.bucket, self.config.level).await;
-        if let Err(LogError::Halted(_)) = found {
-            // If the level rose without us, the log has our eviction first, and that is the better reason.
-            self.fresh().await?;
-        }
-        match found.map_err(|error| self.escalate(error))? {
-            Some((root, version))
-                if root.catalog.cluster() == held.catalog.cluster() && root.generation >= held.generation =>
-            {
-                self.catch_up(root.sequence()).await?;
-                self.rebase(&root);
-                Ok((root, Some(version)))
-            }
-            None if held.generation == 0 => Ok((held, None)),
-            _ => Err(self.stop(Halt::WrongBucket(format!("checkpoint {} is gone", held.generation)))),
-        }
-    }
-
-    fn rebase(&self, root: &Arc<Root>) {
-        if self.schemas.lock().rebase(root.clone()) {
-            self.blocks.forget_all_but(root);
-        }
-    }
-
-    /// Moves on from a root that has lost a pack. All who find that out at once share one read.
-    pub async fn leave_root(&self, stale: &Root) -> Result<(), LogError> {
-        let _alone = self.root_read.lock().await;
-        let held = self.schemas.lock().root.generation;
-        if held <= stale.generation && self.refresh_root().await?.0.generation <= stale.generation {
-            return Err(self.stop(Halt::Damaged("a pack of the newest checkpoint is gone".into())));
-        }
-        Ok(())
+    /// The records of some entries, sorted by part.
+    pub async fn sections_of(&self, tail: Vec<Arc<TailEntry>>) -> Result<Sections, LogError> {
+        let gather = move || {
+            let mut sections = Sections::default();
+            tail.iter().try_for_each(|entry| sections.append_entry(&entry.entry)).map(|()| sections)
+        };
+        Ok(self.env.compute(gather).await?)
     }
 
     /// Moves to the newest root, within this node's share of the store.
@@ -85,10 +60,6 @@ impl Replica {
         schemas.tail.len() >= self.config.checkpoint_entries.max(1).saturating_mul(slack)
             || schemas.tail_bytes >= TAIL_BYTES * slack
     }
-
-    fn is_coordinator(&self) -> bool {
-        self.me().is_some() && self.me() == self.current().coordinator()
-    }
 }
 
 /// Writes checkpoints while this node is the coordinator, and follows them otherwise.
@@ -96,7 +67,10 @@ pub(crate) async fn keep_tail_short(replica: Arc<Replica>) {
     let mut entries = replica.every_entry.subscribe();
     let mut writer = None;
     loop {
-        let step = if replica.is_coordinator() {
+        let step = if replica.repairs.is_running() {
+            writer = None;
+            Ok(())
+        } else if replica.is_coordinator() {
             step(&replica, &mut writer).await
         } else {
             writer = None;
@@ -150,14 +124,16 @@ struct Sweep {
     due: Instant,
 }
 
+type Merged = Result<Option<Arc<Run>>, LogError>;
+
 /// A background merge. Dropping it stops it.
 struct Merging {
     id: RunId,
     /// Its inputs among the root's runs. Runs are only ever added or replaced after these.
     inputs: Range<usize>,
     scope: Env,
-    task: Task<Result<Run, LogError>>,
-    outcome: Option<Result<Run, LogError>>,
+    task: Task<Merged>,
+    outcome: Option<Merged>,
 }
 
 impl Drop for Merging {
@@ -180,23 +156,22 @@ impl Writer {
 
     /// Writes the tail as a run and swaps in a root over it. Returns whether the swap was won.
     async fn store_root(&mut self, replica: &Replica) -> Result<bool, LogError> {
-        let (catalog, tail, tail_bytes) = {
-            let schemas = replica.schemas.lock();
-            if schemas.root.generation != self.root.generation {
-                return Ok(false);
-            }
-            (schemas.catalog.clone(), Vec::from(schemas.tail.clone()), schemas.tail_bytes as u64)
-        };
+        let (held, catalog, tail) = replica.schemas.lock().snapshot();
+        if held.generation != self.root.generation {
+            return Ok(false);
+        }
+        let tail_bytes = tail.iter().map(|held| held.entry.records.len() as u64).sum();
         let mut runs = self.root.runs.clone();
         if let Some(mut merged) = self.merging.take_if(|merging| merging.outcome.is_some()) {
-            runs.splice(merged.inputs.clone(), merged.outcome.take().transpose()?.map(Arc::new));
+            runs.splice(merged.inputs.clone(), merged.outcome.take().transpose()?.flatten());
         }
         let free = self.merging.as_ref().map_or(0, |merging| merging.inputs.end);
+        let free = free.max(replica.repairs.first_sound_run(&self.root));
         let first = free + first_to_merge(&runs[free..], tail_bytes, INLINE_BYTES);
         let inputs = runs.split_off(first);
-        let merge = Merge { id: self.new_run(replica), inputs, tail, from_start: first == 0, catalog };
+        let merge = Merge { id: self.new_run(replica), inputs, from_start: first == 0, catalog };
         let catalog = merge.catalog.clone();
-        runs.extend(Some(merge.write(replica).await?).filter(|run| !run.blocks.is_empty()).map(Arc::new));
+        runs.extend(merge.write(replica, replica.sections_of(tail).await?).await?);
 
         let root = Arc::new(Root {
             catalog,
@@ -204,20 +179,8 @@ impl Writer {
             nonce: replica.env.random(),
             runs,
         });
-        let body = root.encode().into();
-        let won = match &self.version {
-            Some(version) => match replica.bucket.swap(ROOT_KEY, version, body).await? {
-                Swapped::Won(version) => Some(version),
-                Swapped::Lost(_) => None,
-            },
-            None => match replica.bucket.create(ROOT_KEY, body).await? {
-                Created::Won(version) => Some(version),
-                Created::Lost(_) => None,
-            },
-        };
+        let won = replica.swap_root(&root, self.version.as_ref()).await?;
         if won.is_some() {
-            replica.env.metrics().counter("catalog_checkpoints", "Checkpoints that this node stored").inc();
-            replica.rebase(&root);
             (self.root, self.version) = (root, won.clone());
         }
         Ok(won.is_some())
@@ -226,15 +189,15 @@ impl Writer {
     fn begin_merge(&mut self, replica: &Arc<Replica>) {
         let runs = &self.root.runs;
         let Some((newest, older)) = runs.split_last() else { return };
-        let first = first_to_merge(older, newest.raw_bytes(), u64::MAX);
-        if self.merging.is_some() || first == older.len() {
+        let first = first_to_merge(older, newest.raw_bytes(), u64::MAX).max(replica.repairs.first_sound_run(&self.root));
+        if self.merging.is_some() || first >= older.len() {
             return;
         }
         let (id, catalog, inputs) =
             (self.new_run(replica), self.root.catalog.clone(), runs[first..].to_vec());
-        let merge = Merge { id, inputs, tail: Vec::new(), from_start: first == 0, catalog };
+        let merge = Merge { id, inputs, from_start: first == 0, catalog };
         let (scope, replica) = (replica.env.child(), replica.clone());
-        let task = scope.spawn(async move { merge.write(&replica).await });
+        let task = scope.spawn(async move { merge.write(&replica, Sections::default()).await });
         self.merging = Some(Merging { id, inputs: first..runs.len(), scope, task, outcome: None });
     }
 

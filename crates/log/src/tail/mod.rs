@@ -24,6 +24,7 @@ use self::nearness::Nearness;
 pub(crate) use self::pace::serve_readers;
 use crate::LogError;
 use crate::message::News;
+use crate::repair::ask_for_entry;
 use crate::replica::Replica;
 use crate::share::Share;
 
@@ -127,6 +128,7 @@ impl Replica {
             }
         };
         if catalog.sequence() < sequence {
+            ask_for_entry(&*self.network, &catalog, catalog.sequence().next()).await;
             return Err(LogError::Unavailable(format!("the catalog has no entry {sequence}")));
         }
         Ok(catalog)
@@ -136,6 +138,12 @@ impl Replica {
     pub fn hear(&self, news: News) -> Result<Sequence, LogError> {
         news.entries.into_iter().try_for_each(|entry| self.accept_from_peer(entry))?;
         Ok(news.sequence)
+    }
+
+    /// A catalog that is as new as some news says.
+    pub async fn learn(&self, news: News) -> Result<Arc<Catalog>, LogError> {
+        let sequence = self.hear(news)?;
+        self.catch_up(sequence).await
     }
 
     /// Waits for an entry to arrive, by whatever way.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use tokio::time::Instant;
-use windlass_base::Sequence;
+use windlass_base::{SEAL_HEADER_BYTES, Sequence};
 use windlass_catalog::Entry;
 use windlass_catalog::wire::Wire;
 use windlass_peer::{Address, Service};
@@ -16,7 +16,7 @@ use crate::message::News;
 use crate::replica::Replica;
 use crate::share::{Permit, peers_first};
 use crate::stored::{entry_key, read_entry};
-use crate::{Halt, LogError};
+use crate::LogError;
 
 /// The most entries that a node which is behind asks for at once.
 const MAX_WINDOW: u64 = 16;
@@ -62,18 +62,14 @@ impl Replica {
         news.encode().into()
     }
 
-    /// Fails, and halts, unless the bucket still has this entry. "No entry N+1" means nothing without it:
-    /// an emptied bucket says that too.
-    pub async fn check_anchor(&self, (sequence, start): (Sequence, Bytes)) -> Result<(), LogError> {
-        let began = Instant::now();
-        let found = self.bucket.get_range(&entry_key(sequence), 0..start.len() as u64).await?;
+    /// Fails unless the bucket still has this entry, or can be given it back. "No entry N+1" means nothing
+    /// without it: an emptied bucket says that too.
+    pub async fn check_anchor(&self, anchor: Entry) -> Result<(), LogError> {
+        // The header holds the checksum.
+        let (began, header) = (Instant::now(), anchor.object.slice(..SEAL_HEADER_BYTES));
+        let found = self.bucket.get_range(&entry_key(anchor.sequence), 0..header.len() as u64).await?;
         self.tail.nearness.note(began.elapsed());
-        let why = match found {
-            Some(found) if found == start => return Ok(()),
-            Some(_) => format!("its entry {sequence} is not the one this node read"),
-            None => format!("entry {sequence} is gone"),
-        };
-        Err(self.stop(Halt::WrongBucket(why)))
+        if found == Some(header) { Ok(()) } else { self.restore_anchor(&anchor).await }
     }
 
     pub(super) async fn read_store(&self, permit: Permit<'_>) -> Result<(), LogError> {
@@ -88,9 +84,9 @@ impl Replica {
         self.tail.from_store.inc();
         self.tail.has_looked.store(true, SeqCst);
         let anchor = self.anchor();
-        let mut from = anchor.0;
+        let mut from = anchor.sequence;
         let both = futures::try_join!(read_entry(&self.bucket, from.next()), self.check_anchor(anchor));
-        if !self.take(both.map(|(entry, ())| entry))? {
+        if !self.take(both.map(|(entry, ())| entry)).await? {
             return Ok(true);
         }
         for round in 1..rounds {
@@ -102,7 +98,7 @@ impl Replica {
             let reads = (1..=window).map(|ahead| read_entry(&self.bucket, Sequence(from.0 + ahead)));
             let mut reads: FuturesOrdered<_> = reads.collect();
             while let Some(read) = reads.next().await {
-                if !self.take(read)? {
+                if !self.take(read).await? {
                     return Ok(true);
                 }
             }
@@ -111,9 +107,11 @@ impl Replica {
     }
 
     /// Applies the entry that was read, and returns whether there was one.
-    fn take(&self, read: Result<Option<Entry>, LogError>) -> Result<bool, LogError> {
-        let entry = read.map_err(|error| self.escalate(error))?;
-        entry.map_or(Ok(false), |entry| self.accept(entry).map(|()| true))
+    async fn take(&self, read: Result<Option<Entry>, LogError>) -> Result<bool, LogError> {
+        match read {
+            Ok(entry) => entry.map_or(Ok(false), |entry| self.accept(entry).map(|()| true)),
+            Err(error) => Err(self.survive_next_entry(error).await),
+        }
     }
 
     /// Succeeds once this node has what the relay found. Entries too large for the reply come by push.

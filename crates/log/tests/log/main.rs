@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod commits;
+mod damage;
 mod fixture;
 mod levels;
 mod overload;

@@ -109,9 +109,13 @@ async fn a_log_with_an_entry_missing_is_neither_founded_anew_nor_continued() {
 async fn a_bucket_put_back_to_an_earlier_state_is_noticed() {
     let cluster = Cluster::new(LogConfig::default());
     let nodes = cluster.start(2).await;
-    cluster.store.objects.delete(&entry_key(Sequence(3))).await.unwrap();
+    // One missing entry is damage, which the nodes repair.
+    for lost in [2, 3] {
+        cluster.store.objects.delete(&entry_key(Sequence(lost))).await.unwrap();
+    }
     assert!(is_wrong_bucket(nodes[0].fresh().await));
-    // Nor does it help that somebody has written another entry 3 since.
+    // Nor does it help that somebody has written other entries since.
+    cluster.join("another").await;
     cluster.join("new").await;
     assert!(is_wrong_bucket(nodes[1].fresh().await));
 }

@@ -1,0 +1,117 @@
+//! Reading and replacing the stored root, and what to do when a root or its runs cannot be read.
+
+use std::sync::Arc;
+
+use windlass_blob::{Created, Swapped, Version};
+use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
+
+use crate::repair::Damage;
+use crate::replica::Replica;
+use crate::stored::{ROOT_KEY, pack_key, read_blocks, unreadable};
+use crate::{Halt, LogError};
+
+/// What was read from a run, or else why its pack is of no use.
+pub(crate) fn sound<T>(
+    run: RunId,
+    place: &BlockRef,
+    read: Result<Option<T>, LogError>,
+) -> Result<Result<T, String>, LogError> {
+    match read {
+        Ok(found) => Ok(found.ok_or_else(|| format!("{} is missing", pack_key(run, place.pack)))),
+        Err(LogError::Halted(Halt::Damaged(why))) => Ok(Err(why)),
+        Err(error) => Err(error),
+    }
+}
+
+impl Replica {
+    /// The stored root or else what is wrong with it, and the version of whatever is stored.
+    pub async fn stored_root(&self) -> Result<(Result<Arc<Root>, String>, Option<Version>), LogError> {
+        let held = self.schemas.lock().root.clone();
+        let Some(object) = self.bucket.get(ROOT_KEY).await? else {
+            let unwritten = (held.generation == 0).then_some(held);
+            return Ok((unwritten.ok_or_else(|| format!("{ROOT_KEY} is missing")), None));
+        };
+        let root = match Root::decode(&object.body, self.config.level) {
+            Ok(root) if root.catalog.cluster() != held.catalog.cluster() => {
+                return Err(self.stop(Halt::WrongBucket("its checkpoint is another cluster's".into())));
+            }
+            Ok(root) if root.generation < held.generation => Err(format!("{ROOT_KEY} is older than it was")),
+            Ok(root) => Ok(Arc::new(root)),
+            Err(error) => match unreadable(ROOT_KEY, error) {
+                Halt::Damaged(why) => Err(why),
+                halt => {
+                    // If the level rose without us, the log has our eviction first, and that is the better reason.
+                    self.fresh().await?;
+                    return Err(self.stop(halt));
+                }
+            },
+        };
+        Ok((root, Some(object.version)))
+    }
+
+    /// Moves to the newest root, and returns it with its version if one is stored.
+    pub async fn refresh_root(&self) -> Result<(Arc<Root>, Option<Version>), LogError> {
+        let (root, version) = self.stored_root().await?;
+        let root = root.map_err(|why| self.begin_repair(Damage::Root, why))?;
+        self.move_to(&root).await?;
+        Ok((root, version))
+    }
+
+    pub async fn move_to(&self, root: &Arc<Root>) -> Result<(), LogError> {
+        self.catch_up(root.sequence()).await?;
+        if self.schemas.lock().rebase(root.clone()) {
+            self.blocks.forget_all_but(root);
+        }
+        Ok(())
+    }
+
+    /// Stores a root in place of this version, or of none, and moves to it. `None` if another was stored first.
+    pub async fn swap_root(
+        &self,
+        root: &Arc<Root>,
+        version: Option<&Version>,
+    ) -> Result<Option<Version>, LogError> {
+        let body = root.encode().into();
+        let won = match version {
+            Some(version) => match self.bucket.swap(ROOT_KEY, version, body).await? {
+                Swapped::Won(version) => version,
+                Swapped::Lost(_) => return Ok(None),
+            },
+            None => match self.bucket.create(ROOT_KEY, body).await? {
+                Created::Won(version) => version,
+                Created::Lost(_) => return Ok(None),
+            },
+        };
+        self.env.metrics().counter("catalog_checkpoints", "Checkpoints that this node stored").inc();
+        self.move_to(root).await?;
+        Ok(Some(won))
+    }
+
+    /// Moves on from a root with a run that cannot be read. Usually a newer root has merged that run away, and
+    /// all who find that out at once share one read.
+    pub async fn leave_run(&self, stale: &Root, run: RunId, why: String) -> Result<(), LogError> {
+        let alone = self.root_read.lock().await;
+        if self.schemas.lock().root.generation > stale.generation {
+            return Ok(());
+        }
+        match self.stored_root().await?.0 {
+            Ok(root) if root.runs.iter().all(|listed| listed.id != run) => self.move_to(&root).await,
+            _ => {
+                drop(alone);
+                self.repair(Damage::Run(run), why).await
+            }
+        }
+    }
+
+    /// Reads blocks straight from the store. If they are damaged it fails, and a repair begins.
+    pub async fn read_or_repair(&self, run: RunId, places: &[BlockRef]) -> Result<Vec<Block>, LogError> {
+        let Some(first) = places.first() else { return Ok(Vec::new()) };
+        let read = read_blocks(&self.bucket, self.current().cluster(), run, places).await;
+        sound(run, first, read)?.map_err(|why| self.begin_repair(Damage::Run(run), why))
+    }
+
+    fn begin_repair(&self, damage: Damage, why: String) -> LogError {
+        self.repairs.begin(damage, why.clone());
+        LogError::Unavailable(why)
+    }
+}

@@ -1,0 +1,165 @@
+//! Each kind of catalog object is damaged or removed, with nodes running and with none.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use windlass_base::Sequence;
+use windlass_blob::{Backend, Condition};
+use windlass_catalog::SUPPORTED_LEVEL;
+use windlass_catalog::records::{PEER_V2, RETIRE_DELETES};
+use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key, read_root};
+use windlass_log::{Halt, LogConfig, LogError, audit};
+
+use crate::fixture::{Cluster, Node, column, table};
+
+const TABLES: usize = 25;
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    Remove,
+    FlipFirst,
+    FlipLast,
+    Cut,
+}
+
+const HARMS: [Harm; 4] = [Harm::Remove, Harm::FlipFirst, Harm::FlipLast, Harm::Cut];
+
+async fn harm(cluster: &Cluster, key: &str, harm: Harm) {
+    let objects = &cluster.store.objects;
+    let mut bytes = objects.get(key, None).await.unwrap().body.to_vec();
+    match harm {
+        Harm::Remove => return objects.delete(key).await.unwrap(),
+        Harm::FlipFirst => bytes[10] ^= 1,
+        Harm::FlipLast => *bytes.last_mut().unwrap() ^= 1,
+        Harm::Cut => bytes.truncate(bytes.len() / 2),
+    }
+    objects.put(key, bytes.into(), Condition::Always).await.unwrap();
+}
+
+/// Three nodes with a checkpoint, and at least three entries after it.
+async fn with_history(config: LogConfig) -> (Cluster, Vec<Node>) {
+    let cluster = Cluster::new(LogConfig { checkpoint_entries: 20, ..config });
+    let nodes = cluster.start(3).await;
+    for index in 0..TABLES {
+        nodes[index % 3].commit(column(&format!("t{index}"), "c")).await.unwrap();
+    }
+    sleep(Duration::from_secs(2)).await;
+    assert!(checkpointed(&cluster).await.0 + 3 <= nodes[0].current().sequence().0);
+    (cluster, nodes)
+}
+
+async fn checkpointed(cluster: &Cluster) -> Sequence {
+    read_root(&cluster.bucket(), SUPPORTED_LEVEL).await.unwrap().unwrap().0.sequence()
+}
+
+async fn checkpoint_keys(cluster: &Cluster) -> Vec<String> {
+    [vec![ROOT_KEY.into()], cluster.store.keys(PACK_DIRECTORY).await].concat()
+}
+
+async fn assert_has_every_table(node: &Node) {
+    for index in 0..TABLES {
+        assert!(table(node, &format!("t{index}")).await.unwrap().column("c").is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_checkpoint_is_rebuilt_and_stops_nobody() {
+    for level in [RETIRE_DELETES.level(), SUPPORTED_LEVEL] {
+        for (how, which, running) in HARMS.into_iter().flat_map(|how| (0..4).map(move |n| (how, n % 2, n < 2))) {
+            let (cluster, mut nodes) = with_history(LogConfig { level, ..LogConfig::default() }).await;
+            if !running {
+                nodes.drain(..).for_each(|node| node.env.cancel());
+            }
+            harm(&cluster, &checkpoint_keys(&cluster).await[which], how).await;
+            nodes.push(cluster.join("n0").await);
+            nodes.retain(|node| node.halt().is_none_or(|halt| !matches!(halt, Halt::Departed(_))));
+            let cold = nodes.last().unwrap();
+            assert_has_every_table(cold).await;
+            for index in 0..70 {
+                cold.commit(column("later", &format!("c{index}"))).await.unwrap();
+            }
+            sleep(Duration::from_secs(5)).await;
+            for node in &nodes {
+                assert_has_every_table(node).await;
+            }
+            let audit = audit(&cluster.bucket()).await.unwrap();
+            assert!(audit.checkpoint.unwrap().0 > 70, "{how:?} {which} {running}");
+            cluster.env.cancel();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starting_node_has_running_ones_put_a_damaged_entry_back() {
+    for how in HARMS.into_iter().filter(|_| SUPPORTED_LEVEL >= PEER_V2.level()) {
+        for after_checkpoint in [0, 1, 2] {
+            let (cluster, nodes) = with_history(LogConfig::default()).await;
+            let sequence = Sequence(checkpointed(&cluster).await.0 + after_checkpoint);
+            harm(&cluster, &entry_key(sequence), how).await;
+            assert_has_every_table(&cluster.join("cold").await).await;
+            assert!(nodes.iter().all(|node| node.halt().is_none()));
+            cluster.env.cancel();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_repairs_what_nobody_reads() {
+    for how in HARMS {
+        let (cluster, nodes) = with_history(LogConfig::default()).await;
+        let (first, last) = (checkpointed(&cluster).await, nodes[0].current().sequence());
+        for key in [first, first.next(), last].map(entry_key) {
+            harm(&cluster, &key, how).await;
+        }
+        sleep(Duration::from_secs(300)).await;
+        for which in [1, 0] {
+            harm(&cluster, &checkpoint_keys(&cluster).await[which], how).await;
+            sleep(Duration::from_secs(30)).await;
+            assert!(audit(&cluster.bucket()).await.unwrap().checkpoint.is_some());
+        }
+        assert!(nodes.iter().all(|node| node.halt().is_none()));
+        cluster.env.cancel();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entry_with_no_good_copy_is_an_error_and_never_the_end_of_the_log() {
+    for how in HARMS {
+        let (cluster, nodes) = with_history(LogConfig::default()).await;
+        nodes.iter().for_each(|node| node.env.cancel());
+        let lost = checkpointed(&cluster).await.next();
+        harm(&cluster, &entry_key(lost), how).await;
+        let opened = cluster.open("cold", LogConfig::default()).await;
+        let Err(LogError::Halted(Halt::Damaged(why))) = opened else { panic!("{how:?} went unnoticed") };
+        assert!(why.contains(&lost.to_string()), "{why}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tables_with_no_good_copy_fail_by_name_and_the_rest_goes_on() {
+    let (cluster, nodes) = with_history(LogConfig::default()).await;
+    nodes.iter().for_each(|node| node.env.cancel());
+    let pack = checkpoint_keys(&cluster).await[1].clone();
+    harm(&cluster, &pack, Harm::FlipLast).await;
+    harm(&cluster, &entry_key(Sequence(7)), Harm::Remove).await;
+    let node = cluster.join("n0").await;
+    let database = node.current().database_named("db").unwrap().id;
+    let Err(LogError::Unavailable(why)) = node.table(database, "t3").await else { panic!("loaded") };
+    assert!(why.contains(&pack) && why.contains(&entry_key(Sequence(7))), "{why}");
+    for index in 0..70 {
+        let (table, columns) = (format!("t{index}"), Vec::new());
+        let change = windlass_catalog::Change::EnsureTable { database: "other".into(), table, columns };
+        node.commit(change).await.unwrap();
+    }
+    assert!(checkpointed(&cluster).await.0 > 70);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_cluster_is_founded_over_the_data_of_another() {
+    for key in ["shard/1/1/manifest", "wal/1/1"] {
+        let cluster = Cluster::new(LogConfig::default());
+        cluster.bucket().put(key, "data".into()).await.unwrap();
+        let opened = cluster.open("n", LogConfig::default()).await;
+        assert!(matches!(opened, Err(LogError::Halted(Halt::WrongBucket(why))) if why.contains(key)));
+    }
+}
