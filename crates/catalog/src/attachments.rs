@@ -44,7 +44,16 @@ impl Attachments {
     }
 
     pub(crate) fn drop_scope(&mut self, scope: Scope) {
-        self.0 = self.0.clone().into_iter().filter(|(_, record)| record.scope != scope).collect();
+        // Type by type, so that it costs the same however many other scopes there are.
+        let mut id = RecordId(0);
+        while let Some((key, _)) = self.0.get_next(&(id, scope, Bytes::new())) {
+            id = match key.clone() {
+                key if key.1 == scope => self.0.remove(&key).map_or(id, |record| record.id),
+                (found, ..) if found > id => found,
+                _ if id.0 == u16::MAX => return,
+                _ => RecordId(id.0 + 1),
+            };
+        }
     }
 
     pub(crate) fn write(&self, out: &mut Vec<u8>) {

@@ -40,7 +40,8 @@ struct Slot {
     /// Where its name ends in `names`. It begins where the one before ends.
     end: u32,
     kind: ColumnKind,
-    /// A dropped field keeps its slot, so that IDs stay positions, but has no name.
+    /// A dropped field keeps its slot, so that IDs stay positions, but has no name. The bytes of its name stay
+    /// until the table is next read from a merged checkpoint.
     dropped: bool,
 }
 
@@ -122,11 +123,10 @@ impl TableSchema {
         if self.column_by_id(id).is_none() {
             return false;
         }
-        let mut columns = Columns::default();
-        for (other, before, kind) in self.slots() {
-            columns.push(if other == id { name } else { before }, kind);
+        match id.0.checked_sub(self.settled.len()) {
+            Some(index) => self.recent.rename(index, name),
+            None => Arc::make_mut(&mut self.settled).rename(id.0, name),
         }
-        (self.settled, self.recent) = (Arc::new(columns), Columns::default());
         true
     }
 
@@ -180,10 +180,26 @@ impl Columns {
 
     fn push(&mut self, name: Option<&str>, kind: ColumnKind) {
         let index = self.len();
+        self.names.push_str(name.unwrap_or_default());
+        self.slots.push(Slot { end: self.names.len() as u32, kind, dropped: name.is_none() });
+        name.into_iter().for_each(|name| self.list(index, name));
+    }
+
+    /// A drop takes constant time. A new name moves the later ones along, but hashes none of them.
+    fn rename(&mut self, index: u32, name: Option<&str>) {
+        let old = name_at(&self.names, &self.slots, index);
+        if let Ok(listed) = self.by_name.find_entry(xxh3_64(old.as_bytes()), |&other| other == index) {
+            listed.remove();
+        }
+        let (old_length, slots) = (old.len() as u32, &mut self.slots[index as usize..]);
+        let Some(name) = name else { return slots[0].dropped = true };
+        self.names.replace_range((slots[0].end - old_length) as usize..slots[0].end as usize, name);
+        slots.iter_mut().for_each(|slot| slot.end = slot.end - old_length + name.len() as u32);
+        self.list(index, name);
+    }
+
+    fn list(&mut self, index: u32, name: &str) {
         let Self { names, slots, by_name } = self;
-        names.push_str(name.unwrap_or_default());
-        slots.push(Slot { end: names.len() as u32, kind, dropped: name.is_none() });
-        let Some(name) = name else { return };
         let rehash = |&index: &u32| xxh3_64(name_at(names, slots, index).as_bytes());
         by_name.insert_unique(xxh3_64(name.as_bytes()), index, rehash);
     }
@@ -205,6 +221,27 @@ fn name_at<'a>(names: &'a str, slots: &[Slot], index: u32) -> &'a str {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn drops_and_renames_change_one_version_in_place() {
+        let mut table = TableSchema::new(DatabaseId(1), TableId(1), "t");
+        (0..300).for_each(|index| _ = table.push(&format!("c{index}"), ColumnKind::Float));
+        let before = table.clone();
+        (300..310).for_each(|index| _ = table.push(&format!("c{index}"), ColumnKind::Float));
+        let wanted =
+            |id: u32| [None, Some(format!("c{id}")), Some(format!("longer{id}"))][id as usize % 3].clone();
+        let mut buffers = std::collections::BTreeSet::new();
+        for id in (0..310).filter(|id| id % 3 != 1) {
+            assert!(table.rename(ColumnId(id), wanted(id).as_deref()));
+            buffers.insert(table.settled.slots.as_ptr());
+        }
+        for id in 0..310 {
+            assert_eq!(table.column_by_id(ColumnId(id)).map(|it| it.name), wanted(id).as_deref());
+            assert_eq!(table.column(format!("c{id}")).is_some(), id % 3 == 1);
+            assert_eq!(table.column(format!("longer{id}")).is_some(), id % 3 == 2);
+        }
+        assert_eq!((table.column_count(), before.columns().count(), buffers.len()), (206, 300, 1));
+    }
 
     #[test]
     fn versions_that_share_columns_each_see_their_own() {

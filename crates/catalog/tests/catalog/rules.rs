@@ -164,7 +164,7 @@ fn splits_cover_every_series_once_and_remember_their_ancestors() {
 }
 
 #[test]
-fn the_roster_outlives_eviction_and_restarts_do_not_reset_the_soak() {
+fn the_roster_outlives_eviction_and_restarts() {
     let mut model = Model::new(BASE_LEVEL, &[("canary", SUPPORTED_LEVEL), ("old", BASE_LEVEL)]);
     let since = model.catalog.member(A).unwrap().joined_at;
     model.commit(Change::Evict { member: B }).unwrap();
