@@ -61,9 +61,9 @@ impl Membership {
 
     /// Watches peers, and acts as the steward when its turn comes, until `env` is cancelled.
     pub fn serve(self: &Arc<Self>, env: &Env, log: &Log, me: Incarnation, shards: Shards) {
-        survey::serve(env, &*self.network, shards.clone());
+        survey::serve(env, &*self.network, shards);
         env.spawn(Detector::new(env.clone(), self.clone(), log.clone(), me).run());
-        env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), me).run(shards));
+        env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), me).run());
     }
 
     /// Records that the incarnation has ended.

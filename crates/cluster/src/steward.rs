@@ -14,11 +14,11 @@ use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{Env, HashMap, HashSet, Incarnation, ShardId};
 use windlass_catalog::{Catalog, Change, MemberState};
 use windlass_log::Log;
-use windlass_shard::Shards;
 
 use crate::placement::{Loads, Planner, inherit};
+use crate::upgrade::raise_after_soak;
 use crate::waves::waves;
-use crate::{Membership, Outlook, UpgradeStatus, survey};
+use crate::{Membership, survey};
 
 /// The pause before a move that could not be committed is planned again.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -46,7 +46,7 @@ impl Steward {
     }
 
     /// Waits for the role and then keeps it, since nobody can become older than the oldest.
-    pub async fn run(self, shards: Shards) {
+    pub async fn run(self) {
         let mut catalogs = self.log.subscribe_topology();
         let is_oldest =
             |catalog: &Arc<Catalog>| catalog.members().next().is_some_and(|m| m.incarnation == self.me);
@@ -58,7 +58,7 @@ impl Steward {
                 self.rescue(),
                 self.evacuate(),
                 self.tidy(succeeds_another),
-                self.raise(&shards)
+                raise_after_soak(&self.log, self.node.config.soak)
             );
         }
     }
@@ -233,22 +233,6 @@ impl Steward {
         let owners = leaving.iter().filter_map(|(owner, shards)| Some((catalog.member(*owner)?, shards)));
         let flushes = owners.map(|(owner, shards)| survey::flush(&*self.node.network, owner, shards));
         !join_all(flushes).await.contains(&false)
-    }
-
-    async fn raise(&self, shards: &Shards) {
-        loop {
-            let status = UpgradeStatus::of(&self.log.current(), self.node.config.soak);
-            // A raise ends the chance to roll back, so this node's clock alone does not decide it.
-            if let Outlook::RisesAt(due) = status.outlook
-                && due <= self.env.wall_nanos()
-                && shards.settled_time().await.is_ok_and(|now| due <= now)
-                && UpgradeStatus::of(&self.log.current(), self.node.config.soak) == status
-            {
-                let raise = Change::Raise { level: status.supported, despite_hold: false };
-                self.commit(vec![raise], "raising the feature level after its soak").await;
-            }
-            sleep(Duration::from_secs(1)).await;
-        }
     }
 
     /// Whether there is nothing left to do about `changes`.

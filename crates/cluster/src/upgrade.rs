@@ -1,9 +1,16 @@
 //! When the feature level may rise.
+//!
+//! A raise ends the chance to roll back. So the soak begins anew whenever a member joins or departs: the last old
+//! node may be away only for a restart, and a new one that restarts has not proved itself.
 
 use std::time::Duration;
 
+use tokio::time::sleep;
 use windlass_base::Level;
-use windlass_catalog::{Blocker, Catalog};
+use windlass_catalog::{Blocker, Catalog, Change};
+use windlass_log::Log;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Where an upgrade stands.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,12 +37,13 @@ pub enum Outlook {
     Held,
     /// It could rise, but that would lock out these absent nodes, which are at least half of the fleet.
     AwaitingOperator { absent: Vec<String> },
-    /// It rises to `supported` at this wall time, in nanoseconds since 1970.
+    /// It rises to `supported` at this wall time, in nanoseconds since 1970, unless the members change first.
     RisesAt(i64),
 }
 
 impl UpgradeStatus {
-    pub fn of(catalog: &Catalog, soak: Duration) -> Self {
+    /// The status of `catalog`, which `log` has given.
+    pub fn of(log: &Log, catalog: &Catalog, soak: Duration) -> Self {
         let committed = catalog.level();
         let levels = || catalog.members().map(|member| member.level);
         let (supported, newest) = (levels().min().unwrap_or(committed), levels().max().unwrap_or(committed));
@@ -50,8 +58,7 @@ impl UpgradeStatus {
         } else if absent.len() >= catalog.members().len() {
             Outlook::AwaitingOperator { absent }
         } else {
-            let present = catalog.roster().filter(|node| node.departure.is_none());
-            let since = present.map(|node| node.level_since).max().unwrap_or_default();
+            let (_, since) = log.members_changed_at();
             Outlook::RisesAt(since.saturating_add(i64::try_from(soak.as_nanos()).unwrap_or(i64::MAX)))
         };
         Self {
@@ -61,6 +68,27 @@ impl UpgradeStatus {
             held: catalog.held(),
             blockers: catalog.blockers(newest),
             outlook,
+        }
+    }
+}
+
+/// Raises the level whenever a soak has passed. The steward times that on its own monotonic clock, from what it saw
+/// itself, so no wall clock can shorten it.
+pub(crate) async fn raise_after_soak(log: &Log, soak: Duration) {
+    let due = |catalog: &Catalog| {
+        let status = UpgradeStatus::of(log, catalog, soak);
+        let soaked = log.members_changed_at().0.elapsed() >= soak;
+        (soaked && matches!(status.outlook, Outlook::RisesAt(_))).then_some(status.supported)
+    };
+    loop {
+        sleep(LOOK_EVERY).await;
+        if due(&log.current()).is_some()
+            && let Some(level) = log.fresh().await.ok().and_then(|catalog| due(&catalog))
+        {
+            match log.commit(Change::Raise { level, despite_hold: false }).await {
+                Ok(_) => tracing::info!(%level, "raised the feature level after its soak"),
+                Err(error) => tracing::info!(%level, %error, "could not raise the feature level"),
+            }
         }
     }
 }

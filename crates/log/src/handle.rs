@@ -157,9 +157,9 @@ impl Log {
         self.0.live()
     }
 
-    /// How long ago this node last saw a member join or depart, and the wall time now.
-    pub fn members_unchanged_for(&self) -> (Duration, i64) {
-        (self.0.members_changed_at().elapsed(), self.0.env.wall_nanos())
+    /// When this node last saw a member join or depart, by its monotonic clock and by its wall clock.
+    pub fn members_changed_at(&self) -> (Instant, i64) {
+        self.0.members_changed_at()
     }
 
     /// A table as of [`Self::current`] at some moment during the call.

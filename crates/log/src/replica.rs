@@ -76,8 +76,8 @@ pub(crate) struct Replica {
 struct Applied {
     /// They end at the current entry.
     recent: Recent,
-    /// When a member last joined or departed, by this node's own clock.
-    members_changed_at: Instant,
+    /// When a member last joined or departed, by this node's own monotonic and wall clocks.
+    members_changed_at: (Instant, i64),
     /// When we last applied an entry that the coordinator put.
     coordinated_at: Option<Instant>,
 }
@@ -121,7 +121,11 @@ impl Replica {
             topology: watch::Sender::new(catalog.clone()),
             halt: watch::Sender::default(),
             current: ArcSwap::new(catalog),
-            applied: Mutex::new(Applied { recent, members_changed_at: Instant::now(), coordinated_at: None }),
+            applied: Mutex::new(Applied {
+                recent,
+                members_changed_at: (Instant::now(), env.wall_nanos()),
+                coordinated_at: None,
+            }),
             sequence_gauge: env.metrics().gauge("catalog_sequence", "The last catalog entry applied"),
             coordinator_gauge: env
                 .metrics()
@@ -163,7 +167,7 @@ impl Replica {
         state.recent.push(entry.clone());
         let roll = |it: &Catalog| (it.members().len(), it.members().next_back().map(|last| last.incarnation));
         if after.topology_sequence() == after.sequence() && roll(&before) != roll(&after) {
-            state.members_changed_at = Instant::now();
+            state.members_changed_at = (Instant::now(), self.env.wall_nanos());
         }
         // What is replayed before joining may be any age.
         if after.coordinator() == Some(entry.author.incarnation) && self.name.get().is_some() {
@@ -203,7 +207,7 @@ impl Replica {
         self.applied.lock().coordinated_at.is_some_and(|at| at.elapsed() < within)
     }
 
-    pub fn members_changed_at(&self) -> Instant {
+    pub fn members_changed_at(&self) -> (Instant, i64) {
         self.applied.lock().members_changed_at
     }
 

@@ -286,7 +286,11 @@ impl Replica {
     }
 
     /// A part as of a root, or else the run that cannot be read, and why.
-    async fn read_part(&self, root: &Root, part: Part) -> Result<Result<PartState, (RunId, String)>, LogError> {
+    async fn read_part(
+        &self,
+        root: &Root,
+        part: Part,
+    ) -> Result<Result<PartState, (RunId, String)>, LogError> {
         let runs = if part.may_exist_in(&root.catalog) { &root.runs[..] } else { &[] };
         let places = runs.iter().filter_map(|run| Some((run.id, run.blocks_between(part, part).first()?)));
         let read = |(run, place)| async move {

@@ -189,7 +189,8 @@ impl Writer {
     fn begin_merge(&mut self, replica: &Arc<Replica>) {
         let runs = &self.root.runs;
         let Some((newest, older)) = runs.split_last() else { return };
-        let first = first_to_merge(older, newest.raw_bytes(), u64::MAX).max(replica.repairs.first_sound_run(&self.root));
+        let first = first_to_merge(older, newest.raw_bytes(), u64::MAX)
+            .max(replica.repairs.first_sound_run(&self.root));
         if self.merging.is_some() || first >= older.len() {
             return;
         }

@@ -93,7 +93,8 @@ pub(crate) async fn repair_checkpoints(replica: Arc<Replica>) {
         damaged.set(outcome.is_err().into());
         if let Err(error) = outcome {
             let beyond_repair = matches!(error, LogError::Halted(Halt::Damaged(_)));
-            let failure = format!("the catalog's checkpoint is damaged ({why}), and cannot be repaired: {error}");
+            let failure =
+                format!("the catalog's checkpoint is damaged ({why}), and cannot be repaired: {error}");
             tracing::error!("{failure}");
             state.send_modify(|state| {
                 state.stage = Stage::Failed(failure);
@@ -151,7 +152,8 @@ impl Replica {
                 Damage::Run(_) => (Vec::new(), replay.through(self, &catalog).await?),
                 Damage::Root | Damage::Entry(_) => (held.runs.clone(), self.sections_of(tail).await?),
             };
-            let merge = Merge { id, inputs: Vec::new(), from_start: runs.is_empty(), catalog: catalog.clone() };
+            let merge =
+                Merge { id, inputs: Vec::new(), from_start: runs.is_empty(), catalog: catalog.clone() };
             runs.extend(merge.write(self, newest).await?);
             let root = Arc::new(Root { catalog, generation, nonce: self.env.random(), runs });
             if self.swap_root(&root, version.as_ref()).await?.is_some() {

@@ -59,6 +59,9 @@ impl Replica {
 
     fn note_repair(&self, what: &str) {
         tracing::warn!("repaired {what}");
-        self.env.metrics().counter("catalog_repairs", "Damaged catalog objects that this node repaired").inc();
+        self.env
+            .metrics()
+            .counter("catalog_repairs", "Damaged catalog objects that this node repaired")
+            .inc();
     }
 }

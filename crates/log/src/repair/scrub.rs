@@ -34,9 +34,10 @@ impl Replica {
         match turn % 3 {
             0 => self.refresh_root().await.map(drop),
             1 => {
-                let reads = root.runs.iter().flat_map(|run| {
-                    run.blocks.chunks(BLOCKS_PER_READ).map(|places| (run.id, places))
-                });
+                let reads = root
+                    .runs
+                    .iter()
+                    .flat_map(|run| run.blocks.chunks(BLOCKS_PER_READ).map(|places| (run.id, places)));
                 let reads: Vec<_> = reads.collect();
                 let Some(&(run, places)) = reads.get(round % reads.len().max(1)) else { return Ok(()) };
                 self.read_or_repair(run, places).await.map(drop)

@@ -12,11 +12,11 @@ use windlass_catalog::Entry;
 use windlass_catalog::wire::Wire;
 use windlass_peer::{Address, Service};
 
+use crate::LogError;
 use crate::message::News;
 use crate::replica::Replica;
 use crate::share::{Permit, peers_first};
 use crate::stored::{entry_key, read_entry};
-use crate::LogError;
 
 /// The most entries that a node which is behind asks for at once.
 const MAX_WINDOW: u64 = 16;

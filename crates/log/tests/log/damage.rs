@@ -65,15 +65,20 @@ async fn assert_has_every_table(node: &Node) {
 #[tokio::test(start_paused = true)]
 async fn a_damaged_checkpoint_is_rebuilt_and_stops_nobody() {
     for level in [RETIRE_DELETES.level(), SUPPORTED_LEVEL] {
-        for (how, which, running) in HARMS.into_iter().flat_map(|how| (0..4).map(move |n| (how, n % 2, n < 2))) {
+        for (how, which, running) in
+            HARMS.into_iter().flat_map(|how| (0..4).map(move |n| (how, n % 2, n < 2)))
+        {
+            println!("level {level}, {how:?} of object {which}, nodes running: {running}");
             let (cluster, mut nodes) = with_history(LogConfig { level, ..LogConfig::default() }).await;
             if !running {
                 nodes.drain(..).for_each(|node| node.env.cancel());
             }
             harm(&cluster, &checkpoint_keys(&cluster).await[which], how).await;
-            nodes.push(cluster.join("n0").await);
-            nodes.retain(|node| node.halt().is_none_or(|halt| !matches!(halt, Halt::Departed(_))));
+            nodes.push(cluster.join("cold").await);
             let cold = nodes.last().unwrap();
+            if !running {
+                cold.suspect(cold.current().members().map(|member| member.incarnation));
+            }
             assert_has_every_table(cold).await;
             for index in 0..70 {
                 cold.commit(column("later", &format!("c{index}"))).await.unwrap();
@@ -83,7 +88,7 @@ async fn a_damaged_checkpoint_is_rebuilt_and_stops_nobody() {
                 assert_has_every_table(node).await;
             }
             let audit = audit(&cluster.bucket()).await.unwrap();
-            assert!(audit.checkpoint.unwrap().0 > 70, "{how:?} {which} {running}");
+            assert!(audit.checkpoint.unwrap().0 > 70);
             cluster.env.cancel();
         }
     }

@@ -28,7 +28,8 @@ async fn fleet(upgraded: u64) -> Fleet {
 }
 
 fn outlook(fleet: &Fleet) -> Outlook {
-    UpgradeStatus::of(&fleet.catalog(), Duration::from_secs(20)).outlook
+    let log = &fleet.processes[&0].node.session().unwrap().log;
+    UpgradeStatus::of(log, &log.current(), Duration::from_secs(20)).outlook
 }
 
 #[tokio::test(start_paused = true)]
@@ -57,4 +58,29 @@ async fn a_canary_that_outlived_the_fleet_waits_for_an_operator() {
     seconds(60.0).await;
     assert_eq!(outlook(&fleet), Outlook::AwaitingOperator { absent: vec!["1".into(), "2".into()] });
     assert!(fleet.start(1, old).joined().await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_soak_counts_from_when_the_last_old_node_went() {
+    let mut fleet = fleet(2).await;
+    seconds(60.0).await;
+    fleet.stop(2).await;
+    seconds(15.0).await;
+    fleet.start(2, old).joined().await.unwrap();
+    fleet.kill(2);
+    seconds(18.0).await;
+    assert_eq!(fleet.catalog().level(), BASE_LEVEL);
+    seconds(10.0).await;
+    assert_eq!(fleet.catalog().level(), SUPPORTED_LEVEL);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_whose_nodes_keep_restarting_is_never_committed() {
+    let mut fleet = fleet(3).await;
+    for _ in 0..5 {
+        seconds(12.0).await;
+        fleet.kill(2);
+        fleet.start(2, new).joined().await.unwrap();
+    }
+    assert_eq!(fleet.catalog().level(), BASE_LEVEL);
 }

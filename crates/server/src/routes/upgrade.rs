@@ -31,9 +31,10 @@ pub(super) async fn act(
         "hold" => Change::Hold,
         "resume" => Change::Resume,
         // The newest level and not the one all support, so that a mixed cluster refuses and names the laggards.
-        "finalize" => {
-            Change::Raise { level: UpgradeStatus::of(&catalog, session.soak).newest, despite_hold: true }
-        }
+        "finalize" => Change::Raise {
+            level: UpgradeStatus::of(&session.log, &catalog, session.soak).newest,
+            despite_hold: true,
+        },
         "forget" => forget(&catalog, parameters::<Named>(&uri)?.name)?,
         _ => return Err(ApiError::not_found("the actions are hold, resume, finalize and forget")),
     };
@@ -53,7 +54,7 @@ fn forget(catalog: &Catalog, name: String) -> ApiResult<Change> {
 
 pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
     let UpgradeStatus { committed, supported, newest, blockers, outlook, .. } =
-        UpgradeStatus::of(catalog, session.soak);
+        UpgradeStatus::of(&session.log, catalog, session.soak);
     let mut blockers: Vec<_> = blockers.into_iter().map(|blocker| blocker.name).collect();
     blockers.sort();
     let rises_at = if let Outlook::RisesAt(time) = outlook { Some(cluster::timestamp(time)) } else { None };
