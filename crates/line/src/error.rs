@@ -13,6 +13,8 @@ pub enum SyntaxError {
     EmptyTagValue(String),
     #[error("expected a field, written name=value, after the table, its tags and a space")]
     NoField,
+    #[error("expected = after '{0}'; write a comma in a name or tag value as \\, and decimals with a point")]
+    StrayComma(String),
     #[error("a name or tag value may not end in a backslash")]
     TrailingBackslash,
     #[error("a name or value is not valid UTF-8")]

@@ -25,6 +25,7 @@ mod error;
 mod layout;
 mod line;
 mod number;
+pub mod spell;
 mod text;
 mod time;
 mod window;
@@ -33,7 +34,7 @@ pub use encoder::{Encoder, Layouts};
 pub use error::SyntaxError;
 pub use layout::{Layout, Twins};
 pub use line::{Column, Line};
-pub use text::{first_line, next_line, skip_line};
+pub use text::{first_line, next_line, skip_line, skip_whole_line};
 pub use time::{Clock, Precision};
 
 /// The longest line.

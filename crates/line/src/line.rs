@@ -16,6 +16,8 @@ use crate::{
 pub struct Column<'a> {
     pub name: Cow<'a, str>,
     pub kind: ColumnKind,
+    /// The offset after its value.
+    pub end: usize,
 }
 
 /// The schema that a well-formed line needs. Its values have been checked, and are not kept.
@@ -84,6 +86,7 @@ impl<'a> Reader<'a> {
             if name.is_empty() {
                 return Err(SyntaxError::EmptyTagName);
             }
+            self.refuse_comma_after(&name)?;
             let value = if self.take(b'=') { self.text(Token::TagValue)? } else { "".into() };
             if value.is_empty() {
                 return Err(SyntaxError::EmptyTagValue(name.into_owned()));
@@ -104,6 +107,7 @@ impl<'a> Reader<'a> {
         self.at = skip_spaces(self.body, self.at);
         loop {
             let name = self.name(Token::ColumnName)?;
+            self.refuse_comma_after(&name)?;
             if name.is_empty() || !self.take(b'=') {
                 return Err(SyntaxError::NoField);
             }
@@ -113,6 +117,10 @@ impl<'a> Reader<'a> {
                 return Ok(());
             }
         }
+    }
+
+    fn refuse_comma_after(&self, name: &str) -> Result<(), SyntaxError> {
+        if byte(self.body, self.at) == b',' { Err(SyntaxError::StrayComma(name.into())) } else { Ok(()) }
     }
 
     fn value(&mut self) -> Result<ColumnKind, BadValue> {
@@ -128,7 +136,7 @@ impl<'a> Reader<'a> {
         if self.columns.len() == MAX_LINE_COLUMNS {
             return Err(SyntaxError::TooManyColumns);
         }
-        self.columns.push(Column { name, kind });
+        self.columns.push(Column { name, kind, end: self.at });
         Ok(())
     }
 

@@ -125,12 +125,12 @@ pub(crate) fn integer(body: &[u8], at: usize) -> Option<(Option<i64>, usize)> {
 /// Reads an unquoted field value. The caller checks that a delimiter follows it.
 #[inline(always)]
 pub(crate) fn unquoted(body: &[u8], at: usize) -> Result<(Value<'static>, usize), BadValue> {
-    let Some(whole) = Whole::read(body, at) else { return boolean(body, at) };
+    let Some(whole) = Whole::read(body, at) else { return without_whole_part(body, at) };
     let (mantissa, end, scale) = match byte(body, whole.end) {
-        b'.' => match digits(body, whole.end + 1, whole.magnitude) {
-            (_, end) if end == whole.end + 1 => return Err(BadValue::Malformed),
-            (mantissa, end) => (mantissa, end, end - whole.end - 1),
-        },
+        b'.' => {
+            let (mantissa, end) = digits(body, whole.end + 1, whole.magnitude);
+            (mantissa, end, end - whole.end - 1)
+        }
         b'i' => return Ok((Value::Integer(whole.signed(body).ok_or(BadValue::OutOfRange)?), whole.end + 1)),
         b'u' => {
             let unsigned = whole.magnitude(body).filter(|_| !whole.negative);
@@ -169,6 +169,15 @@ fn float(body: &[u8], at: usize) -> Result<(f64, usize), BadValue> {
     let (float, length) =
         fast_float2::parse_partial::<f64, _>(&body[at..]).map_err(|_| BadValue::Malformed)?;
     if float.is_finite() { Ok((float, at + length)) } else { Err(BadValue::OutOfRange) }
+}
+
+/// A boolean, or a float such as `.5`.
+#[inline(always)]
+fn without_whole_part(body: &[u8], at: usize) -> Result<(Value<'static>, usize), BadValue> {
+    match byte(body, at + usize::from(byte(body, at) == b'-')) {
+        b'.' => float(body, at).map(|(float, end)| (Value::Float(float), end)),
+        _ => boolean(body, at),
+    }
 }
 
 #[inline(always)]

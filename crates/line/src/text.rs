@@ -60,16 +60,32 @@ pub fn next_line(body: &[u8], mut at: usize) -> Option<usize> {
 /// A string counts only if it closes and a delimiter follows. So a stray quote costs one line and
 /// not the rest of the batch, while text inside a true string is never mistaken for a line.
 pub fn skip_line(body: &[u8], start: usize) -> usize {
+    line_end(body, start).0
+}
+
+/// As [`skip_line`], for a body that may go on. Gives `None` if what follows could move the line's end.
+pub fn skip_whole_line(body: &[u8], start: usize) -> Option<usize> {
+    let (end, settled) = line_end(body, start);
+    settled.then_some(end)
+}
+
+/// Where a line ends, and whether that was found without reaching the end of the body.
+#[inline]
+fn line_end(body: &[u8], start: usize) -> (usize, bool) {
     let newline = memchr2(b'\n', b'"', &body[start..]).map_or(body.len(), |found| start + found);
     let mut at = if byte(body, newline) == b'\n' { newline } else { start };
-    let mut in_fields = false;
+    let (mut in_fields, mut settled) = (false, true);
     loop {
         at += match (byte(body, at), byte(body, at + 1)) {
-            (b'\n', _) => return body.len().min(at + 1),
+            (b'\n', _) => return (body.len().min(at + 1), settled && at < body.len()),
             (b'\\', escaped) if escaped != b'\n' => 2,
             (b'=', b'"') if in_fields => match closing_quote(body, at + 2) {
                 Some((quote, _)) if ends_value(body, quote + 1) => quote + 1 - at,
-                _ => 1,
+                Some(_) => 1,
+                None => {
+                    settled = false;
+                    1
+                }
             },
             (other, _) => {
                 in_fields |= other == b' ';
@@ -94,11 +110,6 @@ pub(crate) enum Token {
 }
 
 impl Token {
-    #[inline(always)]
-    fn delimiter(self) -> u8 {
-        if self == Self::ColumnName { b'=' } else { b',' }
-    }
-
     pub(crate) fn can_escape(self, byte: u8) -> bool {
         matches!(byte, b',' | b' ' | b'\\') || (byte == b'=' && self != Self::Table)
     }
@@ -124,7 +135,8 @@ impl Token {
         let equal = |word: u64, byte: u8| below(word ^ (EACH_BYTE * u64::from(byte)), 1);
         loop {
             let word = word(body, at);
-            let found = below(word, b' ' + 1) | equal(word, self.delimiter()) | equal(word, b'\\');
+            let equals = if self == Self::ColumnName { equal(word, b'=') } else { 0 };
+            let found = below(word, b' ' + 1) | equal(word, b',') | equals | equal(word, b'\\');
             let skipped = (found & (EACH_BYTE * 0x80)).trailing_zeros() as usize / 8;
             at += skipped;
             if skipped < 8 {

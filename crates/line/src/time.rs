@@ -32,7 +32,7 @@ impl Precision {
     }
 
     /// The nanoseconds in one unit of `timestamp`.
-    fn unit(self, timestamp: i64) -> i64 {
+    pub fn unit(self, timestamp: i64) -> i64 {
         match (self, timestamp.unsigned_abs()) {
             (Self::Hours, _) => 3_600_000_000_000,
             (Self::Minutes, _) => 60_000_000_000,

@@ -28,6 +28,13 @@ fn digits(rng: &mut SmallRng) -> String {
 }
 
 #[test]
+fn a_float_needs_digits_on_one_side_of_its_point_only() {
+    for text in [".5", "-.5", "1.", "-0.", "12345678.", "1.e3", ".5E-2"] {
+        check(&mut Database::default(), text);
+    }
+}
+
+#[test]
 fn random_numbers_are_exact() {
     let (mut database, mut rng) = (Database::default(), SmallRng::seed_from_u64(1));
     for _ in 0..cases(100_000) {
@@ -72,6 +79,6 @@ fn every_short_text_of_number_characters_is_judged_alike_on_both_paths() {
             texts.iter().flat_map(|text| "-.07/".chars().map(move |next| format!("{text}{next}"))).collect();
         accepted += texts.iter().filter_map(|text| value(&mut database, text)).count();
     }
-    // Of each length n: 2^n plain numbers and (n - 2) 2^(n - 1) decimals, then the same after a minus sign.
-    assert_eq!(accepted, 1_092);
+    // Of each length n: 2^n plain numbers and from two on, n 2^(n - 1) decimals, then the same after a minus sign.
+    assert_eq!(accepted, 1_468);
 }

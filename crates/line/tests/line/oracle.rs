@@ -106,6 +106,19 @@ fn expected(line: &ParsedLine<'_>) -> Option<Point> {
     })
 }
 
+/// Whether the oracle finds a comma in a name even without the escaped ones.
+fn has_bare_comma(line: &str) -> bool {
+    let line = line.trim_matches([' ', '\t']).replace("\\\\", "%").replace("\\,", "#");
+    let point = parse_lines(&format!("m{line}")).next().and_then(|parsed| expected(&parsed.ok()?));
+    point.is_some_and(|point| point.columns.keys().any(|name| name.contains(',')))
+}
+
+fn has_lone_point(line: &str) -> bool {
+    line.contains("=.")
+        || line.contains("=-.")
+        || line.split('.').skip(1).any(|after| !after.starts_with(|next: char| next.is_ascii_digit()))
+}
+
 #[test]
 fn lines_read_as_the_oracle_reads_them() {
     let (mut accepted, mut refused) = (0, 0);
@@ -116,13 +129,19 @@ fn lines_read_as_the_oracle_reads_them() {
             generator.damage(&mut line);
             let Some(start) = first_line(line.as_bytes()) else { continue };
             let ours = database.read_line(line.as_bytes(), start, CLOCK).ok();
-            // Two quirks: the oracle refuses spaces at the end of a line without a timestamp, and
-            // accepts a comma after a line's only field.
+            // The oracle refuses spaces at the end of a line without a timestamp. Unlike InfluxDB 1, it accepts a
+            // comma after a line's only field or bare in a name, and refuses `.5` and `1.`.
             let theirs = parse_lines(line.trim_end_matches(' ')).next().unwrap();
-            let stray_comma =
-                theirs.as_ref().is_ok_and(|theirs| theirs.field_set.len() == 1) && ours.is_none();
-            if !(stray_comma && (line.contains(", ") || line.ends_with(','))) {
-                assert_eq!(ours, theirs.ok().and_then(|theirs| expected(&theirs)), "seed {seed}: {line:?}");
+            let last_comma = theirs.as_ref().is_ok_and(|theirs| theirs.field_set.len() == 1)
+                && (line.contains(", ") || line.ends_with(','));
+            let theirs = theirs.ok().and_then(|theirs| expected(&theirs));
+            let is_known = match (&ours, &theirs) {
+                (None, Some(_)) => last_comma || has_bare_comma(&line),
+                (Some(_), None) => has_lone_point(&line),
+                _ => false,
+            };
+            if !is_known {
+                assert_eq!(ours, theirs, "seed {seed}: {line:?}");
             }
             *(if ours.is_some() { &mut accepted } else { &mut refused }) += 1;
         }

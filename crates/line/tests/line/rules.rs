@@ -28,6 +28,12 @@ fn each_fault_is_named() {
         ("m,t=a 17", NoField),
         ("m\tf=1", NoField),
         ("m f=1,", NoField),
+        ("m,site=Moor,North,id=a f=1", StrayComma("North".into())),
+        ("m f=7,5,rpm=12", StrayComma("5".into())),
+        ("m,spare,id=a f=1", StrayComma("spare".into())),
+        ("m,,id=a f=1", EmptyTagName),
+        ("m f=7,,rpm=12", StrayComma(String::new())),
+        ("m running,f=7", StrayComma("running".into())),
         ("m,t=a\\\\ f=1", TrailingBackslash),
         ("m,time=a f=1", ReservedName),
         ("m time=1", ReservedName),
@@ -46,7 +52,9 @@ fn each_fault_is_named() {
     for (line, expected) in cases {
         assert_eq!(error(line), Some(expected), "{line}");
     }
-    for value in ["", "NaN", "inf", "-Inf", "+1", ".5", "1.", "1e", "1.5i", "tRUE", "yes", "-", "\"a\"b"] {
+    for value in
+        ["", "NaN", "inf", "-Inf", "+1", ".", "-.", ".e1", "1.i", "1e", "1.5i", "tRUE", "yes", "-", "\"a\"b"]
+    {
         assert_eq!(error(format!("m f={value}")), Some(BadValue(f())), "{value}");
     }
     for line in [&b"m\xff f=1"[..], b"m,t=\xff f=1", b"m \xff=1", b"m s=\"\xff\""] {
