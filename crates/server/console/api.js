@@ -5,7 +5,6 @@ const KEY = 'windlass-token';
 export const token = {
   get: () => sessionStorage.getItem(KEY),
   set: (value) => sessionStorage.setItem(KEY, value),
-  forget: () => sessionStorage.removeItem(KEY),
 };
 
 /** Resolves to the response, or rejects with the node's own reason and its `status`. */

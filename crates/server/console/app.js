@@ -15,8 +15,10 @@ function route() {
   // The link that `up` prints. A fragment is never sent to a server; this keeps it out of the address bar too.
   const linked = new URLSearchParams(location.hash.slice(1)).get('token');
   if (linked) {
+    const other = token.get() !== null && token.get() !== linked;
     token.set(linked);
     history.replaceState(null, '', '#cluster');
+    if (other) return location.reload();
   }
   const signedIn = token.get() !== null;
   $('sign-in').hidden = signedIn;
@@ -31,9 +33,10 @@ function route() {
 }
 
 function signOut(reason = '') {
-  token.forget();
-  $('sign-in-error').textContent = reason;
-  route();
+  sessionStorage.clear();
+  sessionStorage.setItem('windlass-reason', reason);
+  // Only a new page is sure to hold nothing of the last user's.
+  location.reload();
 }
 
 function pulse(text, tone) {
@@ -65,5 +68,6 @@ $('sign-in').addEventListener('submit', (event) => {
 });
 $('sign-out').addEventListener('click', () => signOut());
 addEventListener('hashchange', route);
+$('sign-in-error').textContent = sessionStorage.getItem('windlass-reason') ?? '';
 setInterval(refresh, REFRESH_MS);
 route();
