@@ -13,6 +13,7 @@ mod serve;
 mod up;
 mod upgrade;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -76,25 +77,29 @@ fn main() -> ExitCode {
 }
 
 fn on_this_thread(command: impl Future<Output = Result<()>>) -> Result<()> {
-    exit_quietly_when_stdout_closes();
+    exit_when_printing_fails();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 
-/// `println!` panics once a reader such as `head` has gone. Restoring SIGPIPE would end that too, but would
-/// also end a command whose connection breaks, which should try again.
-fn exit_quietly_when_stdout_closes() {
+/// `println!` panics once a reader such as `head` has gone, or its disk is full. Restoring SIGPIPE would end the
+/// first too, but would also end a command whose connection breaks, which should try again.
+fn exit_when_printing_fails() {
     const KILLED_BY_SIGPIPE: i32 = 141;
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
-        Some(message) if message.starts_with("failed printing to stdout: Broken pipe") => {
-            std::process::exit(KILLED_BY_SIGPIPE)
+        Some(message) if message.starts_with("failed printing to std") => {
+            if message.contains("Broken pipe") {
+                std::process::exit(KILLED_BY_SIGPIPE)
+            }
+            _ = writeln!(std::io::stderr(), "error: {message}");
+            std::process::exit(1)
         }
         _ => report(panic),
     }));
 }
 
 fn report(error: anyhow::Error) -> ExitCode {
-    eprintln!("error: {error:#}");
+    _ = writeln!(std::io::stderr(), "error: {error:#}");
     ExitCode::FAILURE
 }
 

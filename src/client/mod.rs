@@ -1,6 +1,5 @@
 //! The commands that talk to a running cluster, and the HTTP client that they share.
 
-mod chunks;
 pub mod query;
 mod shell;
 pub mod write;

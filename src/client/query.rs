@@ -1,9 +1,11 @@
 //! `windlass query`: runs SQL and streams the result out.
 
+use std::fs::{File, Permissions};
 use std::io::{ErrorKind, IsTerminal, Write};
-use std::path::PathBuf;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use reqwest::Method;
 use serde_json::{Map, Value, json};
 
@@ -64,10 +66,29 @@ pub async fn run(args: Args) -> Result<()> {
         None => std::io::read_to_string(std::io::stdin())?,
     };
     let Some(path) = args.output else { return session.print(&sql).await };
-    // Opened only once the query is accepted, so that a typing mistake does not empty an earlier result.
-    let response = session.start(&sql).await?;
-    let file = std::fs::File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
-    copy(response, file).await
+    save(session.start(&sql).await?, &path).await.with_context(|| path.display().to_string())
+}
+
+/// An earlier file is replaced only by a whole result.
+async fn save(response: reqwest::Response, path: &Path) -> Result<()> {
+    let earlier = std::fs::metadata(path).ok();
+    if earlier.as_ref().is_some_and(|earlier| !earlier.is_file()) {
+        // A device or a named pipe cannot be replaced, and has no contents to keep.
+        return copy(response, File::create(path)?).await;
+    }
+    // A link keeps pointing at the result.
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let mut draft = tempfile::Builder::new()
+        .prefix(".windlass-")
+        .permissions(earlier.map_or(Permissions::from_mode(0o666), |earlier| earlier.permissions()))
+        .tempfile_in(path.parent().context("it is a folder")?)?;
+    tokio::select! {
+        copied = copy(response, &mut draft) => copied?,
+        _ = tokio::signal::ctrl_c() => bail!("cancelled"),
+    }
+    draft.as_file().sync_all()?;
+    draft.persist(&path)?;
+    Ok(())
 }
 
 impl Session {

@@ -8,6 +8,7 @@ mod commands;
 mod editing;
 mod http;
 mod limits;
+mod loading;
 mod promises;
 mod releases;
 mod restarts;

@@ -1,0 +1,151 @@
+//! Sending the chunks of a load, and reporting on them.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use indicatif::{HumanBytes, HumanCount, ProgressBar};
+use reqwest::{Method, StatusCode};
+use serde_json::Value;
+use tokio::sync::mpsc::Receiver;
+
+use super::lines::newlines;
+use super::{Chunk, Step};
+use crate::client::{Client, reason};
+
+const ATTEMPTS: u32 = 30;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const MAX_PRINTED_ERRORS: u64 = 100;
+
+pub struct Load {
+    client: Client,
+    databases: BTreeSet<String>,
+    lines: u64,
+    bytes: u64,
+    refused: u64,
+    printed: u64,
+    /// A field was refused for being an integer where it had been a float, or the reverse.
+    has_mixed_numbers: bool,
+}
+
+impl Load {
+    pub fn new(client: Client) -> Self {
+        let databases = BTreeSet::new();
+        Self { client, databases, lines: 0, bytes: 0, refused: 0, printed: 0, has_mixed_numbers: false }
+    }
+
+    pub async fn file(
+        &mut self,
+        name: &str,
+        mut steps: Receiver<Result<Step>>,
+        bar: &ProgressBar,
+    ) -> Result<()> {
+        let mut next_line = 1;
+        while let Some(step) = steps.recv().await {
+            let stopped = |error: anyhow::Error| match next_line {
+                1 => error,
+                line => error.context(format!("stopped at line {line}, with the lines before it done")),
+            };
+            match step.map_err(stopped)? {
+                Step::Write(chunk) => {
+                    let refusal = self.send(&chunk).await.map_err(stopped)?;
+                    bar.suspend(|| self.report(name, &chunk, &refusal));
+                    next_line = chunk.first_line + newlines(&chunk.text);
+                    self.lines += chunk.lines;
+                    self.bytes += chunk.text.len() as u64;
+                    self.databases.insert(chunk.database);
+                }
+                Step::CreateDatabase { name, default_policy } => {
+                    if let Err(error) = self.create_database(&name, &default_policy).await {
+                        bar.suspend(|| {
+                            warn(format_args!("{default_policy} was not made the default of {name}: {error}"))
+                        });
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, took: Duration) -> Result<()> {
+        let (saved, size) = (HumanCount(self.lines - self.refused), HumanBytes(self.bytes));
+        let names = Vec::from_iter(self.databases).join(", ");
+        let to = if names.is_empty() { names } else { format!(" to {names}") };
+        println!("saved {saved} of {} lines ({size}){to} in {took:.1?}", HumanCount(self.lines));
+        let advice = match self.has_mixed_numbers {
+            true => {
+                "; --floats NAME saves a field's integers as floats, in a table that has not got it as an integer"
+            }
+            false => "",
+        };
+        let refused = HumanCount(self.refused);
+        ensure!(self.refused == 0, "refused lines: {refused}, of which {} are shown{advice}", self.printed);
+        Ok(())
+    }
+
+    async fn create_database(&self, name: &str, policy: &str) -> Result<()> {
+        let quoted = |name: &str| format!("\"{}\"", name.replace('\\', "\\\\").replace('"', "\\\""));
+        let statement = format!("CREATE DATABASE {} WITH NAME {}", quoted(name), quoted(policy));
+        let request = self.client.request(Method::POST, "/query").form(&[("q", statement)]);
+        let answer: Value = self.client.json(request).await?;
+        answer["results"][0]["error"].as_str().map_or(Ok(()), |error| bail!("{error}"))
+    }
+
+    /// Sends a chunk until its outcome is certain, which is safe because every line has a timestamp. Returns the
+    /// answer that lists its refused lines, or null.
+    async fn send(&self, chunk: &Chunk) -> Result<Value> {
+        for attempt in 1.. {
+            let request = self.client.write_request(&chunk.database, chunk.text.clone());
+            let error = match request.query(&[("precision", &chunk.precision)]).send().await {
+                Ok(response) if response.status() == StatusCode::NO_CONTENT => return Ok(Value::Null),
+                Ok(response) => match (response.status(), reason(response).await) {
+                    (StatusCode::BAD_REQUEST, (_, body)) if body["data"].is_array() => return Ok(body),
+                    (status, (message, _)) if !status.is_server_error() => bail!("{message}"),
+                    (_, (message, _)) => anyhow::Error::msg(message),
+                },
+                // A node that was never there is a wrong URL, not a restart.
+                Err(error) if error.is_connect() && self.lines == 0 => {
+                    return Err(self.client.unreachable(error));
+                }
+                Err(error) => self.client.unreachable(error),
+            };
+            if attempt == ATTEMPTS {
+                return Err(error);
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        unreachable!("the last attempt returns")
+    }
+
+    fn report(&mut self, name: &str, chunk: &Chunk, refusal: &Value) {
+        let listed = refusal["data"].as_array().map_or(&[][..], Vec::as_slice);
+        self.refused += refusal["refused_lines"].as_u64().unwrap_or(listed.len() as u64);
+        for line in listed {
+            let number = chunk.first_line + line["line_number"].as_u64().unwrap_or(1) - 1;
+            let [message, text] =
+                ["error_message", "original_line"].map(|key| line[key].as_str().unwrap_or(""));
+            self.has_mixed_numbers |= message.contains("integer") && message.contains("float");
+            self.print(name, number, message, text);
+        }
+    }
+
+    fn print(&mut self, name: &str, number: u64, message: &str, text: &str) {
+        if self.printed < MAX_PRINTED_ERRORS {
+            warn(format_args!("{name}:{number}: {}\n    {}", visible(message), visible(text)));
+            self.printed += 1;
+        }
+    }
+}
+
+/// The load goes on even if nobody reads its messages any more.
+fn warn(message: std::fmt::Arguments) {
+    _ = writeln!(std::io::stderr(), "{message}");
+}
+
+/// Spells out control characters, which are often the very reason that a line was refused.
+fn visible(text: &str) -> String {
+    text.chars()
+        .map(|each| if each.is_control() { each.escape_debug().to_string() } else { each.into() })
+        .collect()
+}
