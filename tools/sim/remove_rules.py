@@ -1,321 +1,158 @@
 #!/usr/bin/env python3
-"""Takes each safety rule out of the product in turn, and reports what notices.
+"""Takes each safety rule out of the product in turn, and fails unless the simulation notices every one.
 
-Run it from the root of a clean checkout. It edits source files and puts them back. Arguments pick
-the rules whose names contain them. It fails if the removal of any rule goes unnoticed.
+A rule is marked in the source with `obeys("its name")`. One build serves for all of them. The staged races come first,
+and random seeds are tried only if none of those fails.
 """
 
+import argparse
+import json
 import os
 import re
 import subprocess
 import sys
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 
-CARGO = os.environ.get("CARGO", "cargo")
-SEEDS = int(os.environ.get("SEEDS", "2000"))
-
-# A file under crates/, the text to find and its replacement. White space matches any white space.
-Edit = tuple[str, str, str]
-
-RULES: dict[str, list[Edit]] = {
-    "A batch names its epoch": [
-        (
-            "shard/src/write.rs",
-            "let checks = async {",
-            (
-                "let mut batch = batch;"
-                "batch.epoch = owner.log.current().shard(batch.shard).map_or(batch.epoch, |it| it.epoch);"
-                "let checks = async {"
-            ),
-        )
-    ],
-    "Put, then check": [
-        (
-            "shard/src/wal/writer.rs",
-            'insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await',
-            "owner.log.current()",
-        )
-    ],
-    "The check demands the same epoch": [
-        (
-            "shard/src/wal/writer.rs",
-            "!owner.holds_in(&catalog, tenure.id())",
-            "catalog.shard(batch.shard).is_none_or(|it| it.owner != Some(owner.me))",
-        )
-    ],
-    "The owner remembers a batch's ID": [
-        (
-            "shard/src/ledger.rs",
-            "if id < self.low_water {",
-            "self.verdicts.remove(&id); if id < self.low_water {",
-        )
-    ],
-    "IDs below the low-water mark are ignored": [
-        ("shard/src/ledger.rs", "if id < self.low_water {", "if false {")
-    ],
-    "A batch resolved again gets a new ID": [
-        (
-            "ingest/src/progress.rs",
-            "deadline: Instant,",
-            "deadline: Instant, pub ids: Mutex<Vec<(u32, u64)>>,",
-        ),
-        (
-            "ingest/src/progress.rs",
-            "Self { deadline,",
-            "Self { ids: Mutex::default(), deadline,",
-        ),
-        (
-            "ingest/src/deliver.rs",
-            "let (id, stamp) = (ticket.id, catalog.sequence());",
-            (
-                "let mut ids = self.progress.ids.lock(); ids.push((shard.id.0, ticket.id.0));"
-                "let id = windlass_batch::BatchId(ids.iter().find(|it| it.0 == shard.id.0).unwrap().1);"
-                "let stamp = catalog.sequence();"
-            ),
-        ),
-        (
-            "ingest/src/deliver.rs",
-            "shared.tickets.low_water()",
-            "windlass_batch::BatchId(0)",
-        ),
-    ],
-    "Only the highest epoch may answer": [
-        (
-            "ingest/src/progress.rs",
-            "deadline: Instant,",
-            "deadline: Instant, pub saved: Arc<tokio::sync::Notify>,",
-        ),
-        (
-            "ingest/src/progress.rs",
-            "Self { deadline,",
-            "Self { saved: Arc::default(), deadline,",
-        ),
-        (
-            "ingest/src/progress.rs",
-            "use std::time::Duration;",
-            "use std::{sync::Arc, time::Duration};",
-        ),
-        (
-            "ingest/src/deliver.rs",
-            "answer = shared.network.call(&address, Service::Write, request.encode()) => answer,",
-            """Ok(answer) = {
-                let (network, saved, address) = (shared.network.clone(), progress.saved.clone(), address);
-                let whole = catalog.database(self.database).is_some_and(|it| it.shards().len() == 1);
-                let (sender, answer) = tokio::sync::oneshot::channel();
-                shared.env.spawn(async move {
-                    let answer = network.call(&address, Service::Write, request.encode()).await;
-                    let reply = answer.as_ref().ok().and_then(|bytes| WriteReply::decode(bytes).ok());
-                    if sender.send(answer).is_err() && whole && reply.is_some_and(|it| it.verdicts == [Verdict::Saved]) {
-                        saved.notify_one();
-                    }
-                });
-                answer
-            } => answer,""",
-        ),
-        (
-            "ingest/src/receiver.rs",
-            "deliver(self, parcel, progress).await",
-            (
-                "(tokio::select! { it = deliver(self, parcel, progress) => it,"
-                "() = progress.saved.notified() => Delivered::Saved })"
-            ),
-        ),
-    ],
-    "After a WAL may have been reached, only 504": [
-        ("ingest/src/progress.rs", ".exposed += batches;", ".exposed = batches;"),
-        (
-            "ingest/src/progress.rs",
-            "self.state.lock().exposed -= batches;",
-            "if batches > 0 { self.state.lock().exposed = 0; }",
-        ),
-    ],
-    "Flush nothing until replay is done": [
-        (
-            "shard/src/flush.rs",
-            "tenure.reached(Phase::Serving)",
-            "tenure.reached(Phase::Replaying)",
-        )
-    ],
-    "Answer only if the claim is still the newest": [
-        (
-            "shard/src/takeover.rs",
-            'insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await',
-            "owner.log.current()",
-        )
-    ],
-    "A scan names its epoch": [
-        (
-            "shard/src/scan/run.rs",
-            "let moved = ||",
-            (
-                "let id = owner.tenures().iter().map(|it| it.id()).find(|it| it.0 == id.0).unwrap_or(id);"
-                "let moved = ||"
-            ),
-        ),
-        # The query's sequence would tell the owner the same.
-        (
-            "shard/src/scan/run.rs",
-            "owner.log.catch_up(sequence)",
-            "owner.log.catch_up(sequence.min(Sequence(1)))",
-        ),
-    ],
-    "A claim marks where earlier WALs end": [
-        (
-            "shard/src/wal/replay.rs",
-            "from..until.expect(",
-            "from..until.map(|_| Slot(u64::MAX)).expect(",
-        )
-    ],
-    "A query begins with a read of the tail": [
-        ("gather/src/query.rs", "self.log.fresh().await?", "self.log.current()")
-    ],
-    "A query catches up with its data's stamp": [
-        ("gather/src/query.rs", "if stamp > planned_at {", "if false {")
-    ],
-    "The tail is read before a line is refused": [
-        ("ingest/src/resolve.rs", "read_tail: false", "read_tail: true")
-    ],
-    "The check notices a drop": [
-        ("shard/src/wal/writer.rs", "is_stale(&catalog, &batch)", "false")
-    ],
-    "A lower epoch never claims over a higher": [
-        ("shard/src/claim.rs", "|| next.claimed() > Some(tenure.epoch)", ""),
-    ],
-    "A split seals the parent": [
-        ("shard/src/claim.rs", "if manifest.sealed {", "if true {")
-    ],
-    "The watermark covers only settled slots": [
-        ("shard/src/flush.rs", "holds.settled()", "holds.next()")
-    ],
-    "A WAL stays until every heir is past it": [
-        (
-            "shard/src/manifest.rs",
-            "self.tenures.first().is_some_and(|oldest|",
-            "self.tenures.last().is_some_and(|oldest|",
-        )
-    ],
-    "An inherited segment stays until every heir lets go": [
-        (
-            "shard/src/sweep.rs",
-            "for heir in heirs {",
-            "for heir in heirs.into_iter().take(1) {",
-        )
-    ],
-    "Expiry needs the store's clock too": [
-        (
-            "shard/src/clock/witnesses.rs",
-            "(store.min(wall), store.max(wall))",
-            "(store.min(wall).max(wall), wall)",
-        ),
-        # The count would stand in for it.
-        ("shard/src/clock/witnesses.rs", "Steady::raise(&mut self.count, nanos);", ""),
-    ],
-    "Expiry never goes back before the recorded time": [
-        (
-            "shard/src/clock/witnesses.rs",
-            "self.count.map_or(early, |count| count.now().min(late))",
-            "early.min(late)",
-        )
-    ],
-    "A jump of both clocks must stand": [
-        (
-            "shard/src/clock/witnesses.rs",
-            "if since.elapsed() <",
-            "if false && since.elapsed() <",
-        )
-    ],
-    "The tail is read before rows are destroyed": [
-        ("shard/src/clock/mod.rs", "self.log.fresh().await?;", "")
-    ],
-    "A deletion is retired only after a purge": [
-        ("shard/src/retire.rs", "query.purge(database).await?;", "")
-    ],
-    "A purge waits for earlier batches": [
-        ("shard/src/retire.rs", "while admitted", "while false && admitted")
-    ],
-    "A snapshot is not scanned past a retirement": [
-        (
-            "shard/src/scan/run.rs",
-            "<= self.purged_at",
-            "<= self.purged_at.max(Sequence(u64::MAX))",
-        ),
-        ("shard/src/scan/run.rs", "> help.sequence", "> Sequence(u64::MAX)"),
-    ],
-    "A join must support the level": [
-        (
-            "catalog/src/draft/cluster.rs",
-            "if level < self.catalog.level {",
-            "if false {",
-        )
-    ],
-}
+ROOT = Path(__file__).resolve().parents[2]
 
 
-def cargo(*arguments: str) -> str:
-    done = subprocess.run(
-        [CARGO, *arguments], capture_output=True, text=True, check=False
+@dataclass(frozen=True)
+class Programs:
+    races: list[str]
+    seeds: str
+
+
+def marked_rules() -> list[str]:
+    sources = (path.read_text() for path in ROOT.glob("crates/*/src/**/*.rs"))
+    code = (re.sub(r"(?m)^\s*//.*", "", source) for source in sources)
+    return sorted(
+        {name for text in code for name in re.findall(r'\bobeys\(\s*"([^"]+)"', text)}
     )
-    if "could not compile" in done.stderr:
-        sys.exit(done.stderr)
-    return done.stdout
 
 
-def apply(edit: Edit) -> None:
-    file, old, new = Path("crates", edit[0]), edit[1], edit[2]
-    pattern = r"\s*".join(map(re.escape, old.split()))
-    text, count = re.subn(pattern, lambda _: new, file.read_text(), count=1)
-    if count == 0:
-        sys.exit(f"{file} no longer holds: {old}")
-    file.write_text(text)
-
-
-def try_without(rule: str) -> bool:
-    """Prints a row of the table, and returns whether anything noticed."""
-    originals = {
-        file: file.read_text()
-        for file in (Path("crates", edit[0]) for edit in RULES[rule])
+def build() -> Programs:
+    """In a folder of its own, so that nothing else can pick up a crate whose rules come out."""
+    target = Path(
+        os.environ.get("CARGO_TARGET_DIR", ROOT / "target"), "removable-rules"
+    )
+    command = [
+        "cargo",
+        "build",
+        "--quiet",
+        "--message-format=json-render-diagnostics",
+        f"--target-dir={target}",
+    ]
+    selection = [
+        "--package=windlass-sim",
+        "--features=windlass-sim/removable-rules",
+        "--package=windlass-shard",
+        "--bins",
+        "--test=shard",
+        "--test=sim",
+    ]
+    output = subprocess.run(
+        command + selection, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True
+    ).stdout
+    built = {
+        it["target"]["name"]: it["executable"]
+        for it in map(json.loads, output.splitlines())
+        if it.get("executable")
     }
-    try:
-        for edit in RULES[rule]:
-            apply(edit)
-        packages = ["-p", "windlass-sim", "-p", "windlass-shard"]
-        targets = ["--test", "sim", "--test", "shard", "--no-fail-fast"]
-        tests = cargo("test", *packages, *targets, "--", "--skip", "seeds::")
-        seeds = cargo(
-            "run",
-            "-p",
-            "windlass-sim",
-            "--",
-            f"--count={SEEDS}",
-            f"--max-failures={SEEDS}",
-            "--threads=4",
-        )
-    finally:
-        for file, text in originals.items():
-            file.write_text(text)
-    failed = sorted(re.findall(r"^test \w+::(\w+) \.\.\. FAILED", tests, re.MULTILINE))
+    return Programs(races=[built["sim"], built["shard"]], seeds=built["windlass-sim"])
+
+
+def run_without(rule: str, *command: str) -> subprocess.CompletedProcess[str]:
+    environment = {**os.environ, "WINDLASS_SIM_WITHOUT": rule}
+    return subprocess.run(
+        command, env=environment, capture_output=True, text=True, check=False
+    )
+
+
+def failing_races(programs: Programs, rule: str) -> list[str]:
+    """Those of the first test program that has any."""
+    for program in programs.races:
+        done = run_without(rule, program, "--test-threads=1", "--skip=seeds::")
+        if "test result:" not in done.stdout:
+            sys.exit(f"{program} did not finish without `{rule}`:\n{done.stderr}")
+        if failed := re.findall(
+            r"(?m)^test (?:\w+::)+(\w+) \.\.\. FAILED", done.stdout
+        ):
+            return sorted(failed)
+    return []
+
+
+def failing_seeds(
+    programs: Programs, rule: str, count: int, enough: int
+) -> Counter[str]:
+    """How many seeds fail, by their first complaint."""
+    done = run_without(
+        rule,
+        programs.seeds,
+        f"--count={count}",
+        f"--max-failures={enough}",
+        "--threads=1",
+    )
     complaints = dict(
-        re.findall(r"^seed (\d+): (?:at \S+ )?([^:\n]*)", seeds, re.MULTILINE)[::-1]
+        reversed(re.findall(r"(?m)^seed (\d+): (?:at \S+ )?([^:\n]*)", done.stdout))
     )
-    kinds = Counter(re.sub(r" \d+", "", complaint) for complaint in complaints.values())
-    counts = ", ".join(f"{kind}: {count}" for kind, count in kinds.most_common())
-    print(
-        f"| {rule} | {', '.join(failed) or 'none'} | {len(complaints)} ({counts}) |",
-        flush=True,
-    )
-    return bool(failed or complaints)
+    return Counter(re.sub(r" \d+", "", complaint) for complaint in complaints.values())
+
+
+def is_noticed(programs: Programs, rule: str, options: argparse.Namespace) -> bool:
+    races, seeds = failing_races(programs, rule), "not tried"
+    noticed = bool(races)
+    if options.all or not noticed:
+        failures = failing_seeds(
+            programs, rule, options.seeds, options.seeds if options.all else 1
+        )
+        seeds = (
+            ", ".join(f"{kind}: {count}" for kind, count in failures.most_common())
+            or "none"
+        )
+        noticed |= bool(failures)
+    print(f"| {rule} | {', '.join(races) or 'none'} | {seeds} |", flush=True)
+    return noticed
 
 
 def main() -> None:
-    print(
-        f"| Rule removed | Staged races that fail | Random seeds of {SEEDS} that fail |\n|---|---|---|"
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "words", nargs="*", help="only the rules whose names contain one of these"
     )
-    chosen = [
-        rule for rule in RULES if any(word in rule for word in sys.argv[1:] or [""])
+    parser.add_argument(
+        "--seeds", type=int, default=2000, help="the most random seeds for each rule"
+    )
+    parser.add_argument(
+        "--all",
+        action="store_true",
+        help="run every seed for every rule, and count the failures",
+    )
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    options = parser.parse_args()
+    rules = [
+        rule
+        for rule in marked_rules()
+        if any(word in rule for word in options.words or [""])
     ]
-    noticed = [try_without(rule) for rule in chosen]
-    sys.exit(not all(noticed))
+    if not rules:
+        sys.exit("no such rule")
+    programs = build()
+    # A race that always fails would seem to notice everything.
+    if broken := failing_races(programs, ""):
+        sys.exit(f"these fail with every rule in place: {', '.join(broken)}")
+    print(
+        "| Rule removed | Staged races that fail | Random seeds that fail |\n|---|---|---|",
+        flush=True,
+    )
+    with ThreadPoolExecutor(options.jobs) as pool:
+        noticed = list(
+            pool.map(lambda rule: is_noticed(programs, rule, options), rules)
+        )
+    if missed := [rule for rule, seen in zip(rules, noticed, strict=True) if not seen]:
+        sys.exit(f"nothing noticed the removal of: {'; '.join(missed)}")
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ mod host;
 mod ids;
 mod kind;
 pub mod metrics;
+mod rules;
 mod seal;
 
 pub use budget::{Budget, Reservation};
@@ -18,6 +19,7 @@ pub use host::{SeededHost, SystemHost};
 pub use ids::{ClusterId, ColumnId, DatabaseId, Epoch, Incarnation, Level, Sequence};
 pub use ids::{ShardId, StreamPosition, TableId};
 pub use kind::ColumnKind;
+pub use rules::obeys;
 pub use seal::{SEAL_HEADER_BYTES, Seal, SealError};
 
 /// The hasher behind [`HashMap`] and [`HashSet`].

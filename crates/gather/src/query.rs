@@ -72,7 +72,8 @@ impl Reader {
 
     /// Begins a query that sees every write acknowledged before this call.
     pub async fn begin(&self) -> Result<Query, Error> {
-        Ok(self.query(self.log.fresh().await?))
+        let fresh = windlass_base::obeys("A query begins with a read of the tail");
+        Ok(self.query(if fresh { self.log.fresh().await? } else { self.log.current() }))
     }
 
     /// Like [`Self::begin`] followed by `attempt`, in the time of the slower of the two.
@@ -158,7 +159,7 @@ impl Query {
         let keep_above = if self.0.overtaken.load(Relaxed) { Sequence(0) } else { planned_at };
         let opened = self.open_all(&self.0.catalog, shards.to_vec(), &scan, keep_above).await?;
         let stamp = opened.iter().map(|(_, page)| page.stamp).fold(planned_at, Ord::max);
-        if stamp > planned_at {
+        if windlass_base::obeys("A query catches up with its data's stamp") && stamp > planned_at {
             self.0.reader.log.catch_up(stamp).await?;
             if let Some((schema, _)) = planned {
                 self.confirm(&schema).await?;

@@ -121,7 +121,7 @@ impl Progress {
     /// The only source of 503 and 504.
     pub fn fail(&self, obstacle: Obstacle) -> Outcome {
         let reason = obstacle.describe();
-        if self.is_exposed() {
+        if windlass_base::obeys("After a WAL may have been reached, only 504") && self.is_exposed() {
             Outcome::Unknown(format!("{reason}; some lines may be saved, and sending them again is safe"))
         } else {
             Outcome::Unavailable(format!("{reason}; nothing was saved, so send it again"))

@@ -72,7 +72,10 @@ impl Manifests<'_> {
         loop {
             let (mut next, base) = self.read_or_inherit(shard.id, &shard.ancestors).await?;
             // A node that slept through its whole tenure must not put itself after its successor.
-            if next.sealed || next.claimed() > Some(tenure.epoch) {
+            if next.sealed
+                || windlass_base::obeys("A lower epoch never claims over a higher")
+                    && next.claimed() > Some(tenure.epoch)
+            {
                 return Ok(Err(Fenced));
             }
             if let Some(version) = base.clone().filter(|_| next.claimed() == Some(tenure.epoch)) {
@@ -105,7 +108,7 @@ impl Manifests<'_> {
     async fn seal(self, shard: ShardId, ancestors: &[ShardId]) -> Result<Manifest, Error> {
         loop {
             let (manifest, base) = self.read_or_inherit(shard, ancestors).await?;
-            if manifest.sealed {
+            if manifest.sealed || !windlass_base::obeys("A split seals the parent") {
                 return Ok(manifest);
             }
             if let Some(stored) = self.write(base.as_ref(), Manifest { sealed: true, ..manifest }).await? {

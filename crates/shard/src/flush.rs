@@ -48,7 +48,13 @@ pub(crate) fn spawn(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Task<Result<(),
 /// Moves the watermark to the end of the settled WAL, even if the shard has had no writes: its next
 /// owner then has nothing to look through. Must run to its end, or until the tenure's.
 async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
-    tenure.reached(Phase::Serving).await?;
+    tenure
+        .reached(if windlass_base::obeys("Flush nothing until replay is done") {
+            Phase::Serving
+        } else {
+            Phase::Replaying
+        })
+        .await?;
     let _alone = tenure.flushing.lock().await;
     let _turn = owner.flushes.acquire().await;
     let (watermark, memtable) = {
@@ -56,7 +62,12 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
         let mut contents = tenure.contents.lock();
         assert!(contents.frozen.is_none(), "an earlier flush was left half done");
         contents.frozen = contents.live.take();
-        (holds.settled(), contents.frozen.as_ref().map(|frozen| frozen.memtable.snapshot()))
+        let end = if windlass_base::obeys("The watermark covers only settled slots") {
+            holds.settled()
+        } else {
+            holds.next()
+        };
+        (end, contents.frozen.as_ref().map(|frozen| frozen.memtable.snapshot()))
     };
     // An urge that came while this flush waited for its turn was about the memtable just frozen.
     let _ = futures::FutureExt::now_or_never(tenure.urged.notified());

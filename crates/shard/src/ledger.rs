@@ -79,10 +79,12 @@ impl Ledger {
 
 impl Account {
     pub fn sight(&mut self, id: BatchId) -> Sighting {
-        if id < self.low_water {
+        if windlass_base::obeys("IDs below the low-water mark are ignored") && id < self.low_water {
             return Sighting::Forgotten;
         }
-        if let Some(verdict) = self.verdicts.get(&id) {
+        if let Some(verdict) =
+            self.verdicts.get(&id).filter(|_| windlass_base::obeys("The owner remembers a batch's ID"))
+        {
             return Sighting::Again(verdict.clone());
         }
         let (judge, verdict) = oneshot::channel();

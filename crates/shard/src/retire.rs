@@ -47,7 +47,9 @@ pub(crate) async fn run(owner: Arc<Owner>) {
 
 async fn retire(owner: &Owner, database: DatabaseId) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
     let query = owner.reader.begin().await?;
-    query.purge(database).await?;
+    if windlass_base::obeys("A deletion is retired only after a purge") {
+        query.purge(database).await?;
+    }
     owner.log.commit(Change::RetireDeletes { database, through: query.catalog().sequence() }).await?;
     owner.env.metrics().counter("delete_retirements", "Times that this node retired row deletions").inc();
     Ok(())
@@ -58,7 +60,9 @@ async fn retire(owner: &Owner, database: DatabaseId) -> Result<(), Box<dyn std::
 pub(crate) async fn purge(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bool, Error> {
     // A batch that was admitted before a deletion can reach the memtable long after it.
     let admitted = owner.ledger.lock().close_cohort();
-    while admitted.iter().any(|cohort| cohort.strong_count() > 0) {
+    while windlass_base::obeys("A purge waits for earlier batches")
+        && admitted.iter().any(|cohort| cohort.strong_count() > 0)
+    {
         sleep(VERDICT_POLL).await;
     }
     let (owner, purged) = (owner.clone(), tenure.clone());

@@ -74,7 +74,12 @@ async fn sweep_ancestor(owner: &Owner, database: DatabaseId, ancestor: ShardId) 
 async fn released(owner: &Owner, database: DatabaseId, ancestor: ShardId) -> Result<Vec<FileId>, Error> {
     let mut files = list(owner, database, ancestor).await?;
     let heirs: Vec<_> = owner.log.current().heirs_of(ancestor).map(|heir| heir.id).collect();
-    for heir in heirs {
+    let asked = if windlass_base::obeys("An inherited segment stays until every heir lets go") {
+        heirs.len()
+    } else {
+        1
+    };
+    for heir in heirs.into_iter().take(asked) {
         if files.is_empty() {
             break;
         }

@@ -101,7 +101,10 @@ async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>, w
     }
     // The log is a stricter witness than the manifest: whoever claims or drops a shard does so after an
     // entry that ends this tenure. And one read of it serves the whole group.
-    let catalog = insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await;
+    let catalog = match windlass_base::obeys("Answer only if the claim is still the newest") {
+        true => insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await,
+        false => owner.log.current(),
+    };
     for (tenure, earlier) in group {
         if owner.holds_in(&catalog, tenure.id()) {
             tenure.advance(Phase::Serving);

@@ -79,7 +79,10 @@ pub(crate) fn is_stale(catalog: &Catalog, batch: &Batch) -> bool {
 }
 
 /// Makes a batch ready for the queue, or refuses it.
-async fn admit(owner: &Arc<Owner>, batch: Batch, judge: Judge, deadline: Instant) -> Option<Waiting> {
+async fn admit(owner: &Arc<Owner>, mut batch: Batch, judge: Judge, deadline: Instant) -> Option<Waiting> {
+    if !windlass_base::obeys("A batch names its epoch") {
+        batch.epoch = owner.log.current().shard(batch.shard).map_or(batch.epoch, |it| it.epoch);
+    }
     let checks = async {
         // A batch that was larger than the whole bound could otherwise never be saved.
         let cost = (batch.rows.as_bytes().len() + BATCH_OVERHEAD_BYTES).min(owner.unflushed.limit() / 2);

@@ -21,7 +21,7 @@ impl Draft<'_> {
         nonce: u64,
     ) -> Step {
         check_length("node", &node.name)?;
-        if level < self.catalog.level {
+        if windlass_base::obeys("A join must support the level") && level < self.catalog.level {
             return Err(Refusal::BinaryTooOld { supported: level, committed: self.catalog.level }.into());
         }
         match self.catalog.member_named(&node.name) {

@@ -139,7 +139,9 @@ impl Clock {
             recorded = decode(self.seal, Some(&self.rewrite(object.as_ref(), Some(count)).await?));
         }
         let settled = self.state.lock().witnesses.settled(self.env.wall_nanos());
-        self.log.fresh().await?;
+        if windlass_base::obeys("The tail is read before rows are destroyed") {
+            self.log.fresh().await?;
+        }
         let mut state = self.state.lock();
         (state.met, state.read_at, state.destroyable) =
             (Some(demands), Some(Instant::now()), recorded.min(settled));

@@ -78,7 +78,9 @@ impl Witnesses {
         if self.recorded.replace(nanos) > Some(nanos) {
             self.count = None;
         }
-        Steady::raise(&mut self.count, nanos);
+        if windlass_base::obeys("Expiry needs the store's clock too") {
+            Steady::raise(&mut self.count, nanos);
+        }
     }
 
     /// Moves the count towards the wall clocks as far as is safe, and returns it.
@@ -98,7 +100,9 @@ impl Witnesses {
                 let first = jump.to.now();
                 (middle, since) = (if forward { first.min(middle) } else { first.max(middle) }, jump.since);
             }
-            if since.elapsed() < LONGEST_DOUBT.min(distance(middle, count)) {
+            if windlass_base::obeys("A jump of both clocks must stand")
+                && since.elapsed() < LONGEST_DOUBT.min(distance(middle, count))
+            {
                 self.jump = Some(Jump { to: Steady::new(middle), forward, since });
                 return Some(count);
             }
@@ -115,7 +119,9 @@ impl Witnesses {
     /// The time for decisions that cannot be undone.
     pub fn settled(&self, wall: i64) -> Option<i64> {
         let (early, late) = self.walls(wall)?;
-        Some(self.count.map_or(early, |count| count.now().min(late)))
+        let count =
+            self.count.filter(|_| windlass_base::obeys("Expiry never goes back before the recorded time"));
+        Some(count.map_or(early, |count| count.now().min(late)))
     }
 
     /// The time for queries. It follows a jump at once if every member's clock had made it by the time that
@@ -126,7 +132,9 @@ impl Witnesses {
     }
 
     fn walls(&self, wall: i64) -> Option<(i64, i64)> {
-        self.store().map(|store| (store.min(wall), store.max(wall)))
+        let store =
+            if windlass_base::obeys("Expiry needs the store's clock too") { self.store()? } else { wall };
+        Some((store.min(wall), store.max(wall)))
     }
 }
 

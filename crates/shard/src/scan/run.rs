@@ -71,7 +71,9 @@ struct Pager<'a> {
 
 /// Scans a shard. An error is the reply that ends the scan.
 pub(super) async fn open(owner: &Arc<Owner>, open: Open, outlet: &Outlet) -> Result<(), Reply> {
-    catch_up(owner, open.sequence).await?;
+    if windlass_base::obeys("A scan names its epoch") {
+        catch_up(owner, open.sequence).await?;
+    }
     let kept = owner.scans.pins.lock().get(&super::pin_key(&open)).map(|(pin, _)| pin.clone());
     let pin = match kept.filter(|kept| kept.suits(&owner.log.current(), open.scan.table)) {
         Some(pin) => pin,
@@ -119,7 +121,9 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, outlet: &Outlet) -> Res
 pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(), Reply> {
     let _turn = owner.scans.helping.try_lock().map_err(|_| Reply::Busy)?;
     let catalog = catch_up(owner, help.sequence).await?;
-    if invalidated(&catalog, help.database, help.scan.table) > help.sequence {
+    if windlass_base::obeys("A snapshot is not scanned past a retirement")
+        && invalidated(&catalog, help.database, help.scan.table) > help.sequence
+    {
         // The segments may need a deletion that this catalog has retired.
         return Err(Reply::Busy);
     }
@@ -162,6 +166,10 @@ async fn catch_up(owner: &Owner, sequence: Sequence) -> Result<Arc<Catalog>, Rep
 
 /// Exactly the tenure that the asker names. An earlier one may lack writes that the query must see.
 pub(super) async fn serving(owner: &Arc<Owner>, id: (ShardId, Epoch)) -> Result<Arc<Tenure>, Reply> {
+    let id = match windlass_base::obeys("A scan names its epoch") {
+        true => id,
+        false => owner.tenures().iter().map(|it| it.id()).find(|it| it.0 == id.0).unwrap_or(id),
+    };
     let moved = || Reply::Moved(owner.log.current().sequence());
     let tenure =
         owner.tenure(id).await.map_err(|error| Reply::Retry(error.to_string()))?.ok_or_else(moved)?;
@@ -204,7 +212,8 @@ impl Pinned {
 
     /// Whether `catalog` is sure to have every deletion that the snapshot needs.
     fn suits(&self, catalog: &Catalog, table: TableId) -> bool {
-        invalidated(catalog, self.pin.shard.database, table) <= self.purged_at
+        !windlass_base::obeys("A snapshot is not scanned past a retirement")
+            || invalidated(catalog, self.pin.shard.database, table) <= self.purged_at
     }
 }
 

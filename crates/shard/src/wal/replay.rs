@@ -30,7 +30,12 @@ pub(crate) async fn run(owner: &Owner, wals: &Survey, tenures: &[(Arc<Tenure>, V
     let mut by_wal = BTreeMap::<Incarnation, Wanted<'_>>::new();
     for (heir, earlier) in tenures {
         for Unflushed { shard, epoch, incarnation, from, until } in earlier.iter().copied() {
-            let slots = from..until.expect("a claim ends the tenures before it");
+            let until = until.expect("a claim ends the tenures before it");
+            let slots = from..if windlass_base::obeys("A claim marks where earlier WALs end") {
+                until
+            } else {
+                Slot(u64::MAX)
+            };
             by_wal.entry(incarnation).or_default().entry((shard, epoch)).or_default().push((heir, slots));
         }
     }

@@ -99,7 +99,10 @@ fn begin(owner: &Owner, hedge: &Mutex<Hedge>, now: Instant) -> Option<impl Futur
         put(owner, hedge, slot, object).await;
         let put_took = now.elapsed();
         hedge.lock().landed(put_took);
-        let catalog = insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await;
+        let catalog = match windlass_base::obeys("Put, then check") {
+            true => insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await,
+            false => owner.log.current(),
+        };
         owner.metrics.wal_seconds.observe(now.elapsed().as_secs_f64());
         Checked { slot, batches, requests, put_took, catalog }
     })
@@ -130,12 +133,15 @@ fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {
     for (Waiting { batch, tenure, judge, memory }, position) in batches.into_iter().zip(0..) {
         // Owning the shard again under a later epoch is not enough: an owner in between may have
         // replayed this WAL before the put landed.
-        if !owner.holds_in(&catalog, tenure.id()) {
+        let owns = || catalog.shard(batch.shard).is_some_and(|it| it.owner == Some(owner.me));
+        if !owner.holds_in(&catalog, tenure.id())
+            && (windlass_base::obeys("The check demands the same epoch") || !owns())
+        {
             verdicts.push((judge, Verdict::Unknown(Cause::Moved)));
             continue;
         }
         // A stale batch is applied all the same, as a replay would apply it.
-        let stale = is_stale(&catalog, &batch);
+        let stale = windlass_base::obeys("The check notices a drop") && is_stale(&catalog, &batch);
         verdicts.push((judge, if stale { Verdict::Unknown(Cause::Stale) } else { Verdict::Saved }));
         tenure.apply(owner, WriteOrder { epoch: batch.epoch, slot: slot.0, position }, &batch);
         if catalog.level() <= LAST_LEVEL_WITHOUT_PACKING {
