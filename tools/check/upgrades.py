@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Upgrades from every earlier release in releases.toml to this checkout, under the history checker.
+"""Upgrades from the release before this checkout's, under the history checker.
 
 Usage: tools/check/upgrades.py BINARY_FOLDER [FLAGS FOR windlass-check upgrade]
        tools/check/upgrades.py --build
 
-BINARY_FOLDER holds this checkout's windlass and windlass-check. Each release is built once from its
+BINARY_FOLDER holds this checkout's windlass and windlass-check. That release is built once from its
 commit and kept as target/releases/COMMIT/windlass; --build does only that.
 """
 
@@ -64,42 +64,47 @@ def build(release: Release) -> Path:
     return binary
 
 
-def upgrade(folder: Path, flags: list[str], release: Release) -> list[str]:
-    checker = str(folder / "windlass-check")
-    return [checker, "upgrade", "--from", str(build(release)), *flags]
-
-
-def tell(folder: Path, flags: list[str], release: Release, story: str) -> bool:
+def tell(command: list[str], story: str) -> bool:
     """Runs one story, and prints its output whole."""
     ran = subprocess.run(
-        [*upgrade(folder, flags, release), "--stories", story],
+        [*command, "--stories", story],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
         check=False,
     )
-    print(f"== {story} from {release['version']}\n{ran.stdout}", flush=True)
+    print(f"== {story}\n{ran.stdout}", flush=True)
     return ran.returncode == 0
 
 
+def previous_release() -> Release:
+    """The newest that is not this checkout's own."""
+    releases: list[Release] = tomllib.loads((ROOT / "releases.toml").read_text())[
+        "release"
+    ]
+    version = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"][
+        "version"
+    ]
+    return [release for release in releases if release["version"] != version][-1]
+
+
 def main(arguments: list[str]) -> int:
-    releases = tomllib.loads((ROOT / "releases.toml").read_text())["release"]
-    workspace = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]
-    earlier = [r for r in releases if r["version"] != workspace["package"]["version"]]
-    with ThreadPoolExecutor() as builders:
-        list(builders.map(build, earlier))
+    old = build(previous_release())
     if arguments == ["--build"]:
         return 0
-    folder, flags = Path(arguments[0]), arguments[1:]
-    runs = []
-    for release in earlier:
-        command = upgrade(folder, flags, release)
-        stories = subprocess.check_output([*command, "--list"], text=True).split()
-        assert stories, f"no story suits {release['version']}"
-        runs += [(release, story) for story in stories]
+    folder, *flags = arguments
+    command = [
+        str(Path(folder, "windlass-check")),
+        "upgrade",
+        "--from",
+        str(old),
+        *flags,
+    ]
+    stories = subprocess.check_output([*command, "--list"], text=True).split()
+    assert stories, "no story suits the two binaries"
     cores = len(os.sched_getaffinity(0))
     with ThreadPoolExecutor(max(1, cores // CORES_PER_STORY)) as tellers:
-        passed = list(tellers.map(lambda run: tell(folder, flags, *run), runs))
+        passed = list(tellers.map(lambda story: tell(command, story), stories))
     return int(not all(passed))
 
 

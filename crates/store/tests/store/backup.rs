@@ -71,7 +71,7 @@ async fn a_snapshot_keeps_what_is_deleted_after_it() {
 
 #[tokio::test]
 async fn an_idle_bucket_moves_from_minio_to_the_store() {
-    let Some(minio) = Minio::start().await else { return eprintln!("skipped: WINDLASS_MINIO is not set") };
+    let Some(minio) = Minio::start().await else { return crate::skip("WINDLASS_MINIO is not set") };
     let cluster = Cluster::running(1).await;
     put_samples(&bucket_at(&minio.args), 0..12).await;
     let folder = cluster.root.path().join("backup");

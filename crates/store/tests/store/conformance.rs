@@ -121,6 +121,6 @@ async fn stores_of_one_three_and_five_processes_conform() {
 async fn minio_conforms() {
     match Minio::start().await {
         Some(minio) => conform(Arc::new(S3::new(&minio.args).unwrap())).await,
-        None => eprintln!("skipped: WINDLASS_MINIO is not set"),
+        None => crate::skip("WINDLASS_MINIO is not set"),
     }
 }

@@ -55,7 +55,7 @@ async fn on_small_disks(count: usize) -> Option<(Cluster, Vec<SmallDisk>)> {
     let mut cluster = Cluster::new(3);
     let disks = (0..count).map(|at| SmallDisk::new(cluster.root.path().join(format!("disk-{at}"))));
     let Some(disks) = disks.collect::<Option<Vec<_>>>() else {
-        eprintln!("skipped: cannot mount a tmpfs in a user namespace");
+        crate::skip("cannot mount a tmpfs in a user namespace");
         return None;
     };
     for (process, disk) in cluster.processes.iter_mut().zip(&disks) {

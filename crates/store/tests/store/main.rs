@@ -23,6 +23,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use windlass_blob::Bucket;
 
+/// For a test that this machine cannot run. CI allows none.
+fn skip(reason: &str) {
+    assert!(std::env::var_os("WINDLASS_NO_SKIPS").is_none(), "this test cannot run: {reason}");
+    eprintln!("skipped: {reason}");
+}
+
 /// `len` bytes that depend only on `seed`.
 fn noise(seed: u64, len: usize) -> Bytes {
     let mut bytes = vec![0; len];

@@ -50,7 +50,7 @@ fn hold_up_disk(pid: u32, period: Duration) -> Option<mpsc::Sender<()>> {
     });
     let allowed = reported.recv().unwrap();
     if !allowed {
-        eprintln!("skipped: cannot trace a child process");
+        crate::skip("cannot trace a child process");
     }
     allowed.then_some(mend)
 }
