@@ -124,6 +124,9 @@ pub struct View {
     pub committed_level: u64,
     pub coordinator: Option<String>,
     pub nodes: Vec<Member>,
+    /// The writers of the open streams.
+    #[serde(default)]
+    pub writers: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use crate::network::{Loss, Network};
 
 /// What tells a node where its bucket is.
 pub(crate) const STORE_FLAGS: [&str; 2] = ["--store", "--store-bucket"];
+pub(crate) const STORE_KEYS: [&str; 2] = ["WINDLASS_STORE_ACCESS_KEY", "WINDLASS_STORE_SECRET_KEY"];
 const MINIO: &str = "minio";
 const READY_WITHIN: Duration = Duration::from_secs(60);
 

@@ -10,11 +10,10 @@ use windlass_load::local::ClusterArgs;
 
 use super::Driver;
 use crate::event::Promise;
-use crate::rig::{Harm, STORE_FLAGS};
+use crate::rig::{Harm, STORE_FLAGS, STORE_KEYS};
 
 /// Longer than a node waits before it takes a silent cluster for dead.
 pub(super) const WATCH: Duration = Duration::from_secs(10);
-const STORE_KEYS: [&str; 2] = ["WINDLASS_STORE_ACCESS_KEY", "WINDLASS_STORE_SECRET_KEY"];
 
 impl Driver {
     /// Restarts a node, with its disk, on the bucket of another cluster whose nodes are stopped.

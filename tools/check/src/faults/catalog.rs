@@ -45,24 +45,28 @@ pub(super) fn aim(fault: Fault, rig: &Rig, nodes: &[String], rng: &mut Rng) -> O
     let outage = |victims: &[String], harms| Blow { survivable: false, ..survivable(victims, harms) };
     let minute = |blow| Blow { lasts: Some(LONG_OUTAGE), ..blow };
     Some(match fault {
-        Fault::Kill | Fault::KillCoordinator => {
+        Fault::Kill | Fault::KillCoordinator | Fault::KillWriter => {
             survivable(one, each(*rng.pick(&[Kill as fn(_) -> _, Destroy]), one))
         }
-        Fault::Pause | Fault::PauseCoordinator => survivable(one, each(Pause, one)),
+        Fault::Pause | Fault::PauseCoordinator | Fault::PauseWriter => survivable(one, each(Pause, one)),
         Fault::KillHalf => survivable(half, each(Destroy, half)),
         Fault::PauseHalf => survivable(half, each(Pause, half)),
         Fault::KillAll => outage(nodes, each(Destroy, nodes)),
-        Fault::Isolate | Fault::IsolateCoordinator => {
+        Fault::Isolate | Fault::IsolateCoordinator | Fault::IsolateWriter => {
             survivable(one, partition(one, &[rest, &stores].concat()))
         }
-        Fault::CutPeers | Fault::CutCoordinatorPeers => survivable(one, partition(one, rest)),
-        Fault::CutStore => survivable(one, partition(one, &stores)),
+        Fault::CutPeers | Fault::CutCoordinatorPeers | Fault::CutWriterPeers => {
+            survivable(one, partition(one, rest))
+        }
+        Fault::CutStore | Fault::CutWriterStore => survivable(one, partition(one, &stores)),
         Fault::OneWayOut => survivable(one, one_way(one, rest, Loss::Everything)),
         Fault::OneWayIn => survivable(one, one_way(rest, one, Loss::Everything)),
         Fault::LosePeerReplies => survivable(one, one_way(one, rest, Loss::Replies)),
-        Fault::LoseStoreReplies => survivable(one, one_way(one, &stores, Loss::Replies)),
+        Fault::LoseStoreReplies | Fault::LoseWriterStoreReplies => {
+            survivable(one, one_way(one, &stores, Loss::Replies))
+        }
         // Either end of the link, or either half, may be the one to go.
-        Fault::CutLink => survivable(&nodes[..2], partition(one, &rest[..1])),
+        Fault::CutLink | Fault::CutWriterLink => survivable(&nodes[..2], partition(one, &rest[..1])),
         Fault::Split => survivable(nodes, partition(half, other_half)),
         Fault::KillStore => survivable(&[], each(Kill, store)),
         Fault::PauseStore => survivable(&[], each(Pause, store)),

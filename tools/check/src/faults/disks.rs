@@ -18,6 +18,8 @@ use crate::rig::{Harm, run};
 /// How long writes go on between two steps of a fault, at most.
 const STEP: Duration = Duration::from_secs(3);
 const FLIPS_PER_FILE: usize = 3;
+const FLIPS_PER_DISK: usize = 2;
+const BLOCK: usize = 4096;
 /// A torn write takes up to this much from the end of a file.
 const LONGEST_TEAR: usize = 200_000;
 /// The store's default for `--min-free`.
@@ -54,6 +56,41 @@ impl Driver {
             self.rig.cluster.spawn(victim)?;
             self.rig.cluster.spawn(laggard)?;
             self.step().await;
+        }
+        Ok(())
+    }
+
+    /// Kills everything, and flips a few bits on each store disk. Each object is all but sure to keep a good copy.
+    pub(super) async fn rot_everywhere(&mut self) -> Result<()> {
+        let kills: Vec<Harm> =
+            self.rig.nodes.iter().chain(&self.rig.stores).cloned().map(Harm::Kill).collect();
+        self.inflict("RotEverywhere", &kills).await?;
+        for store in &self.rig.stores {
+            let mut blocks = Vec::new();
+            find_written_blocks(&self.rig.cluster.process(store)?.dir, &mut blocks)?;
+            for _ in 0..FLIPS_PER_DISK {
+                let (path, start) = self.rng.pick(&blocks);
+                let at = start + self.rng.below(BLOCK) as u64;
+                self.workload.history.note(format!("  flip a bit at {at} of {}", path.display()));
+                flip_bit(&File::options().read(true).write(true).open(path)?, at, &mut self.rng)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Kills the whole store, and starts it with `victims` on empty folders. They must not outvote the others.
+    pub(super) async fn start_without_disks(&mut self, victims: &[String]) -> Result<()> {
+        let kills: Vec<Harm> = self.rig.stores.iter().cloned().map(Harm::Kill).collect();
+        self.inflict(&format!("TwoEmptyReplicas {victims:?}"), &kills).await?;
+        let cluster = &self.rig.cluster;
+        let dirs = victims.iter().map(|name| Ok(cluster.process(name)?.dir)).collect::<Result<Vec<_>>>()?;
+        dirs.iter().try_for_each(|dir| fs::rename(dir, dir.with_extension("kept")))?;
+        self.rig.stores.iter().try_for_each(|store| cluster.spawn(store))?;
+        sleep(2 * STEP).await;
+        self.rig.inflict(&kills).await?;
+        for (name, dir) in victims.iter().zip(&dirs) {
+            cluster.wipe(name)?;
+            fs::rename(dir.with_extension("kept"), dir)?;
         }
         Ok(())
     }
@@ -179,10 +216,26 @@ fn tear(file: &File, length: u64, rng: &mut Rng) -> std::io::Result<()> {
 }
 
 fn flip_bits(file: &File, length: u64, rng: &mut Rng) -> std::io::Result<()> {
-    for _ in 0..FLIPS_PER_FILE {
-        let (at, mut byte) = (rng.below(length as usize) as u64, [0]);
-        file.read_at(&mut byte, at)?;
-        file.write_all_at(&[byte[0] ^ (1 << rng.below(8))], at)?;
+    (0..FLIPS_PER_FILE).try_for_each(|_| flip_bit(file, rng.below(length as usize) as u64, rng))
+}
+
+fn flip_bit(file: &File, at: u64, rng: &mut Rng) -> std::io::Result<()> {
+    let mut byte = [0];
+    file.read_at(&mut byte, at)?;
+    file.write_all_at(&[byte[0] ^ (1 << rng.below(8))], at)
+}
+
+/// Most of a store's files is room that has been set aside, or given back.
+fn find_written_blocks(path: &Path, blocks: &mut Vec<(PathBuf, u64)>) -> Result<()> {
+    if let Ok(entries) = fs::read_dir(path) {
+        return entries.flatten().try_for_each(|entry| find_written_blocks(&entry.path(), blocks));
+    }
+    let (file, mut block) = (File::open(path)?, [0; BLOCK]);
+    for start in (0..).step_by(BLOCK) {
+        if file.read_exact_at(&mut block, start).is_err() {
+            break;
+        }
+        blocks.extend((block != [0; BLOCK]).then(|| (path.to_owned(), start)));
     }
     Ok(())
 }

@@ -17,6 +17,9 @@ pub enum Fault {
     Pause,
     KillCoordinator,
     PauseCoordinator,
+    /// SIGKILL to the writer of a stream
+    KillWriter,
+    PauseWriter,
     /// Half the nodes, rounded up, lose their disks at once
     KillHalf,
     PauseHalf,
@@ -26,11 +29,14 @@ pub enum Fault {
     /// A node reaches neither its peers nor the store
     Isolate,
     IsolateCoordinator,
+    IsolateWriter,
     /// A node reaches the store but not its peers
     CutPeers,
     CutCoordinatorPeers,
+    CutWriterPeers,
     /// A node reaches its peers but not the store
     CutStore,
+    CutWriterStore,
     /// A node cannot call its peers, but they can call it
     OneWayOut,
     /// Its peers cannot call a node, but it can call them
@@ -39,8 +45,11 @@ pub enum Fault {
     LosePeerReplies,
     /// A node's requests to the store are carried out, but the replies are lost
     LoseStoreReplies,
+    LoseWriterStoreReplies,
     /// Two nodes cannot reach each other
     CutLink,
+    /// One node cannot reach the writer of a stream, and all the others can
+    CutWriterLink,
     /// Two halves, both of which reach the store
     Split,
     KillStore,
@@ -55,6 +64,7 @@ pub enum Fault {
     /// A node is paused for 90 s amid writes, commits, a flush and queries, while the others compact
     Stale,
     StaleCoordinator,
+    StaleWriter,
     /// The whole store is down for a minute
     StoreGone,
     /// No packet reaches the store for a minute
@@ -71,6 +81,18 @@ pub enum Fault {
     TornReplica,
     /// A store process comes back with bits flipped in its files
     FlippedReplica,
+    /// After a power cut, every store process has a few bits flipped, each in other places
+    RotEverywhere,
+    /// Two store processes start before their disks are mounted, and later with them
+    TwoEmptyReplicas,
+    /// All nodes start on a bucket that lacks a slot, a manifest, a segment or a checkpoint, until it is put back
+    LostObject,
+    /// The same, with one bit of it flipped
+    GarbledObject,
+    /// Bulk writes beyond what the cluster can take
+    Overload,
+    /// Thousands of new columns, each sent through every node at once
+    RacedStorm,
     /// The file system of one store process fills up, and is freed
     FullDisk,
     /// The same for every store process at once
@@ -104,6 +126,8 @@ impl Fault {
             || matches!(
                 self,
                 RestartStore
+                    | RotEverywhere
+                    | TwoEmptyReplicas
                     | KillStoreMajority
                     | KillEverything
                     | EmptiedBucket
@@ -118,15 +142,26 @@ impl Fault {
 
     /// Whether it takes a minute or more.
     pub fn is_long(self) -> bool {
-        matches!(self, Self::Stale | Self::StaleCoordinator | Self::StoreGone | Self::StoreUnreachable)
+        matches!(
+            self,
+            Self::Stale
+                | Self::StaleCoordinator
+                | Self::StaleWriter
+                | Self::StoreGone
+                | Self::StoreUnreachable
+        )
     }
 
     /// Whether it can strike amid an upgrade. The others take long, start a second cluster, or test what the
     /// earlier releases did not yet do.
     pub fn suits_upgrades(self) -> bool {
         use Fault::*;
-        let later =
-            matches!(self, FullDisk | AllDisksFull | BlockedLog | BlockedStoreLog) || self.fakes_clocks();
+        let later = matches!(self, FullDisk | AllDisksFull | BlockedLog | BlockedStoreLog)
+            || matches!(
+                self,
+                RotEverywhere | TwoEmptyReplicas | LostObject | GarbledObject | Overload | RacedStorm
+            )
+            || self.fakes_clocks();
         !(self.is_long() || later || matches!(self, WrongBucket | EmptiedBucket | Backup))
     }
 
@@ -148,6 +183,21 @@ impl Fault {
         matches!(
             self,
             KillCoordinator | PauseCoordinator | IsolateCoordinator | CutCoordinatorPeers | StaleCoordinator
+        )
+    }
+
+    pub(super) fn strikes_writer(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            KillWriter
+                | PauseWriter
+                | IsolateWriter
+                | CutWriterPeers
+                | CutWriterStore
+                | LoseWriterStoreReplies
+                | CutWriterLink
+                | StaleWriter
         )
     }
 }

@@ -5,8 +5,10 @@ mod bucket;
 mod catalog;
 mod clock;
 mod disks;
+mod floods;
 mod kinds;
 mod logs;
+mod objects;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +62,9 @@ impl Driver {
         if fault.strikes_coordinator() {
             nodes.sort_by_key(|node| Some(node) != before.coordinator.as_ref());
         }
+        if fault.strikes_writer() {
+            nodes.sort_by_key(|node| !before.writers.contains(node));
+        }
         let victims = match catalog::aim(fault, &self.rig, &nodes, &mut self.rng) {
             Some(blow) => self.deal(fault, blow).await?,
             None => self.play(fault, &nodes).await?,
@@ -81,10 +86,17 @@ impl Driver {
         self.rng.shuffle(&mut stores);
         let mut victims = 0;
         match fault {
-            Fault::Stale | Fault::StaleCoordinator => return self.stale(&nodes[0], async |_| Ok(())).await,
+            Fault::Stale | Fault::StaleCoordinator | Fault::StaleWriter => {
+                return self.stale(&nodes[0], async |_| Ok(())).await;
+            }
             Fault::Chain => return self.chain(&nodes[1..]).await,
             Fault::WrongBucket => return self.wrong_bucket(&nodes[0]).await,
             Fault::EmptiedBucket => return self.emptied_bucket().await,
+            Fault::LostObject | Fault::GarbledObject => return self.spoil_object(fault).await,
+            Fault::RotEverywhere => victims = self.rot_everywhere().await.map(|()| nodes.len())?,
+            Fault::TwoEmptyReplicas => self.start_without_disks(&stores[..2]).await?,
+            Fault::Overload => self.overload().await?,
+            Fault::RacedStorm => self.raced_storm().await?,
             Fault::Restart => victims = self.restart(&nodes[0]).await.map(|()| 1)?,
             Fault::BlockedLog => {
                 victims = self.block_log(&nodes[0], &nodes[1..]).await.map(|()| nodes.len())?

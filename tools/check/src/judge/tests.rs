@@ -38,7 +38,7 @@ fn nothing() -> Outcome {
 
 fn view(sequence: u64, digest: &str, committed_level: u64) -> View {
     let nodes = vec![Member { name: "node1".into(), level: 20, incarnation: 2 }];
-    View { sequence, digest: digest.into(), committed_level, coordinator: None, nodes }
+    View { sequence, digest: digest.into(), committed_level, coordinator: None, nodes, writers: Vec::new() }
 }
 
 impl Script {

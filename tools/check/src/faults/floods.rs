@@ -1,0 +1,95 @@
+//! More traffic than the cluster can take. It may refuse some, but must answer in time and evict nobody.
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use reqwest::Method;
+use tokio::time::{Instant, sleep};
+use windlass_load::client::{Body, Nodes, QUERY_TIMEOUT, WRITE_TIMEOUT, rows, send};
+
+use super::{Driver, SERVES_WITHIN};
+use crate::event::Promise;
+use crate::rig::Rig;
+
+const LASTS: Duration = Duration::from_secs(8);
+const DATABASE: &str = "flood";
+
+const BULK_CLIENTS: usize = 128;
+const BULK_LINES: usize = 2_000;
+const BULK_FIELDS: usize = 20;
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(50);
+
+const STORM_GROUPS: usize = 4_000;
+const STORM_GROUPS_AT_ONCE: usize = 100;
+const STORM_TABLES: usize = 200;
+const COLUMNS_PER_GROUP: usize = 4;
+
+impl Driver {
+    /// Many clients send large bodies, each as soon as its last was answered.
+    pub(super) async fn overload(&self) -> Result<()> {
+        self.begin("Overload".into(), Vec::new());
+        let fields: Vec<_> = (0..BULK_FIELDS).map(|field| format!("f{field}={field}i")).collect();
+        let (fields, mut lines) = (fields.join(","), String::new());
+        (0..BULK_LINES).try_for_each(|series| writeln!(lines, "bulk,series=s{series} {fields}"))?;
+        let (body, nodes, end) = (Body::gzip(lines.as_bytes()), &self.workload.nodes, Instant::now() + LASTS);
+        let client = async |_| {
+            let mut saved = 0;
+            while Instant::now() < end {
+                match nodes.write(nodes.pick(), DATABASE, &body, WRITE_TIMEOUT).await {
+                    Ok(()) => saved += BULK_LINES * BULK_FIELDS,
+                    Err(_) => sleep(PAUSE_AFTER_REFUSAL).await,
+                }
+            }
+            saved
+        };
+        let saved: usize = join_all((0..BULK_CLIENTS).map(client)).await.into_iter().sum();
+        self.workload.history.note(format!("  {saved} points of the flood were acknowledged"));
+        if saved == 0 {
+            self.workload.history.broken(Promise::Recovery, "an overloaded cluster takes nothing");
+        }
+        drop_flood(nodes).await
+    }
+
+    /// Each group of new columns is sent through every node at the same moment. What was acknowledged must exist.
+    pub(super) async fn raced_storm(&self) -> Result<()> {
+        self.begin("RacedStorm".into(), Vec::new());
+        let nodes = &self.workload.nodes;
+        let race = async |group: usize| {
+            let fields: Vec<_> =
+                (0..COLUMNS_PER_GROUP).map(|column| format!("g{group}_{column}=1")).collect();
+            let body = Body::plain(format!("storm_{} {}", group % STORM_TABLES, fields.join(",")));
+            let racers = (0..nodes.urls.len()).map(|node| nodes.write(node, DATABASE, &body, WRITE_TIMEOUT));
+            join_all(racers).await.iter().any(Result::is_ok).then(|| format!("g{group}_0"))
+        };
+        let groups = stream::iter(0..STORM_GROUPS).take_until(sleep(LASTS));
+        let acknowledged: Vec<_> = groups.map(race).buffer_unordered(STORM_GROUPS_AT_ONCE).collect().await;
+        let mut missing: BTreeSet<String> = acknowledged.into_iter().flatten().collect();
+        self.workload.history.note(format!("  {} groups of columns were acknowledged", missing.len()));
+
+        let (sql, mut listing) = ("SELECT column_name FROM information_schema.columns", None);
+        let list = async || listing.insert(nodes.query(nodes.pick(), DATABASE, sql).await).is_ok();
+        Rig::until(SERVES_WITHIN, list).await;
+        for row in rows(&listing.context("nothing was tried")?.context("cannot list the storm's columns")?)? {
+            missing.remove(row["column_name"].as_str().unwrap_or_default());
+        }
+        if let Some(first) = missing.first() {
+            let what = format!("{} acknowledged columns do not exist, such as {first}", missing.len());
+            self.workload.history.broken(Promise::P4, what);
+        }
+        drop_flood(nodes).await
+    }
+}
+
+async fn drop_flood(nodes: &Nodes) -> Result<()> {
+    let path = format!("/api/v3/configure/database?db={DATABASE}");
+    let is_gone = async || {
+        let answer =
+            send(nodes.request(nodes.pick(), Method::DELETE, &path).timeout(QUERY_TIMEOUT), 200).await;
+        answer.err().is_none_or(|failure| failure.status == Some(404))
+    };
+    Rig::until(SERVES_WITHIN, is_gone).await.map(drop).context("cannot drop the flood's database")
+}

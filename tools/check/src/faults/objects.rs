@@ -1,0 +1,112 @@
+//! An object that the bucket loses or garbles. Requests that need it may fail, and none may be answered wrongly.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, FromArgMatches};
+use tokio::time::sleep;
+use windlass_blob::s3::{S3, S3Args};
+use windlass_blob::{Backend, BackendError, Condition, Listed};
+use windlass_harness::Process;
+
+use super::{Driver, Fault, SERVES_WITHIN};
+use crate::rig::{Harm, Rig, STORE_FLAGS, STORE_KEYS};
+
+/// Long enough for takeovers, a flush and a sweep.
+const WATCH: Duration = Duration::from_secs(8);
+/// Nothing names the newest slots of a folder yet, so nobody can tell that they are missing.
+const NEWEST_SLOTS: usize = 16;
+/// Nor is a seal, which holds no rows, among the victims.
+const LONGEST_SEAL: u64 = 64;
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Slot,
+    Manifest,
+    Segment,
+    Checkpoint,
+}
+
+impl Kind {
+    fn directory(self) -> &'static str {
+        match self {
+            Self::Slot => "wal/",
+            Self::Manifest | Self::Segment => "shard/",
+            Self::Checkpoint => "catalog/checkpoint/",
+        }
+    }
+
+    /// The keys of this kind in a listing of its directory.
+    fn among(self, listing: &[Listed]) -> Vec<&str> {
+        let folder = |it: &Listed| it.key.rsplit_once('/').map(|(folder, _)| folder.to_owned());
+        let suits = |at: usize, it: &Listed| match self {
+            Self::Slot => {
+                it.size > LONGEST_SEAL
+                    && listing.get(at + NEWEST_SLOTS).is_some_and(|later| folder(later) == folder(it))
+            }
+            Self::Manifest => it.key.contains("manifest"),
+            Self::Segment => !it.key.contains("manifest"),
+            Self::Checkpoint => true,
+        };
+        listing.iter().enumerate().filter(|(at, it)| suits(*at, it)).map(|(_, it)| it.key.as_str()).collect()
+    }
+}
+
+impl Driver {
+    /// Spoils an object while all nodes are down, starts them on it without their caches, and then puts it back.
+    pub(super) async fn spoil_object(&mut self, fault: Fault) -> Result<Vec<String>> {
+        let nodes = self.rig.nodes.clone();
+        let kills: Vec<Harm> = nodes.iter().cloned().map(Harm::Destroy).collect();
+        self.inflict(&format!("{fault:?}"), &kills).await?;
+        let store = connect(&self.rig.cluster.process(&nodes[0])?)?;
+        let kind = *self.rng.pick(&[Kind::Slot, Kind::Slot, Kind::Manifest, Kind::Segment, Kind::Checkpoint]);
+        let listing = insist(async || store.list(kind.directory(), None).await).await?;
+        let keys = kind.among(&listing);
+        if keys.is_empty() {
+            return Ok(nodes);
+        }
+        let key = *self.rng.pick(&keys);
+        let read = async || match store.get(key, None).await {
+            Err(BackendError::NotFound) => Ok(None),
+            found => found.map(|object| Some(object.body)),
+        };
+        // A dead node's last request may have deleted it.
+        let Some(intact) = insist(read).await? else { return Ok(nodes) };
+        let spoiled = (fault == Fault::GarbledObject).then(|| {
+            let mut bytes = intact.to_vec();
+            bytes[self.rng.below(intact.len())] ^= 1 << self.rng.below(8);
+            bytes.into()
+        });
+        self.workload.history.note(format!("  the victim is {key}"));
+        insist(async || match spoiled.clone() {
+            Some(body) => store.put(key, body, Condition::Always).await.map(drop),
+            None => store.delete(key).await,
+        })
+        .await?;
+
+        nodes.iter().try_for_each(|node| self.rig.cluster.spawn(node))?;
+        sleep(WATCH).await;
+        self.rig.inflict(&kills).await?;
+        if insist(read).await? == spoiled {
+            insist(async || store.put(key, intact.clone(), Condition::Always).await).await?;
+        }
+        Ok(nodes)
+    }
+}
+
+/// A client of the bucket that `node` uses.
+fn connect(node: &Process) -> Result<S3> {
+    let flags = STORE_FLAGS.into_iter().map(|flag| (flag, node.flag(flag).unwrap_or_default()));
+    let keys =
+        ["--store-access-key", "--store-secret-key"].into_iter().zip(STORE_KEYS.map(|key| &*node.env[key]));
+    let words = flags.chain(keys).map(|(flag, value)| format!("{flag}={value}"));
+    let matches =
+        S3Args::augment_args(clap::Command::default().no_binary_name(true)).try_get_matches_from(words)?;
+    Ok(S3::new(&S3Args::from_arg_matches(&matches)?)?)
+}
+
+async fn insist<T>(request: impl AsyncFn() -> Result<T, BackendError>) -> Result<T> {
+    let mut last = None;
+    Rig::until(SERVES_WITHIN, async || last.insert(request().await).is_ok()).await;
+    last.context("nothing was tried")?.context("the store does not answer the checker")
+}
