@@ -85,10 +85,10 @@ pub enum Fault {
     RotEverywhere,
     /// Two store processes start before their disks are mounted, and later with them
     TwoEmptyReplicas,
-    /// All nodes start on a bucket that lacks a slot, a manifest, a segment or a checkpoint, until it is put back
-    LostObject,
-    /// The same, with one bit of it flipped
-    GarbledObject,
+    /// All nodes start on a bucket that lacks some slots, manifests, segments or checkpoints, until they are put back
+    LostObjects,
+    /// The same, with one bit of each flipped
+    GarbledObjects,
     /// Bulk writes beyond what the cluster can take
     Overload,
     /// Thousands of new columns, each sent through every node at once
@@ -159,7 +159,7 @@ impl Fault {
         let later = matches!(self, FullDisk | AllDisksFull | BlockedLog | BlockedStoreLog)
             || matches!(
                 self,
-                RotEverywhere | TwoEmptyReplicas | LostObject | GarbledObject | Overload | RacedStorm
+                RotEverywhere | TwoEmptyReplicas | LostObjects | GarbledObjects | Overload | RacedStorm
             )
             || self.fakes_clocks();
         !(self.is_long() || later || matches!(self, WrongBucket | EmptiedBucket | Backup))

@@ -92,7 +92,7 @@ impl Driver {
             Fault::Chain => return self.chain(&nodes[1..]).await,
             Fault::WrongBucket => return self.wrong_bucket(&nodes[0]).await,
             Fault::EmptiedBucket => return self.emptied_bucket().await,
-            Fault::LostObject | Fault::GarbledObject => return self.spoil_object(fault).await,
+            Fault::LostObjects | Fault::GarbledObjects => return self.spoil_objects(fault).await,
             Fault::RotEverywhere => victims = self.rot_everywhere().await.map(|()| nodes.len())?,
             Fault::TwoEmptyReplicas => self.start_without_disks(&stores[..2]).await?,
             Fault::Overload => self.overload().await?,

@@ -1,8 +1,9 @@
-//! An object that the bucket loses or garbles. Requests that need it may fail, and none may be answered wrongly.
+//! Objects that the bucket loses or garbles. Requests that need them may fail, and none may be answered wrongly.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use clap::{Args, FromArgMatches};
 use tokio::time::sleep;
 use windlass_blob::s3::{S3, S3Args};
@@ -14,6 +15,8 @@ use crate::rig::{Harm, Rig, STORE_FLAGS, STORE_KEYS};
 
 /// Long enough for takeovers, a flush and a sweep.
 const WATCH: Duration = Duration::from_secs(8);
+/// One alone is seldom needed by a recorded request, and many may hide one another.
+const VICTIMS: [usize; 3] = [1, 8, 24];
 /// Nothing names the newest slots of a folder yet, so nobody can tell that they are missing.
 const NEWEST_SLOTS: usize = 16;
 /// Nor is a seal, which holds no rows, among the victims.
@@ -53,45 +56,58 @@ impl Kind {
 }
 
 impl Driver {
-    /// Spoils an object while all nodes are down, starts them on it without their caches, and then puts it back.
-    pub(super) async fn spoil_object(&mut self, fault: Fault) -> Result<Vec<String>> {
+    /// Spoils objects while all nodes are down, starts the nodes without their caches, and then puts the objects back.
+    pub(super) async fn spoil_objects(&mut self, fault: Fault) -> Result<Vec<String>> {
         let nodes = self.rig.nodes.clone();
         let kills: Vec<Harm> = nodes.iter().cloned().map(Harm::Destroy).collect();
         self.inflict(&format!("{fault:?}"), &kills).await?;
         let store = connect(&self.rig.cluster.process(&nodes[0])?)?;
         let kind = *self.rng.pick(&[Kind::Slot, Kind::Slot, Kind::Manifest, Kind::Segment, Kind::Checkpoint]);
         let listing = insist(async || store.list(kind.directory(), None).await).await?;
-        let keys = kind.among(&listing);
-        if keys.is_empty() {
-            return Ok(nodes);
+        let mut keys = kind.among(&listing);
+        self.rng.shuffle(&mut keys);
+        keys.truncate(*self.rng.pick(&VICTIMS));
+        self.workload.history.note(format!("  the victims are {keys:?}"));
+        let mut victims = Vec::new();
+        for key in keys {
+            // A dead node's last request may have deleted it.
+            let Some(intact) = read(&store, key).await?.filter(|body| !body.is_empty()) else { continue };
+            let spoiled = (fault == Fault::GarbledObjects).then(|| {
+                let mut bytes = intact.to_vec();
+                bytes[self.rng.below(intact.len())] ^= 1 << self.rng.below(8);
+                Bytes::from(bytes)
+            });
+            write(&store, key, spoiled.clone()).await?;
+            victims.push((key, intact, spoiled));
         }
-        let key = *self.rng.pick(&keys);
-        let read = async || match store.get(key, None).await {
-            Err(BackendError::NotFound) => Ok(None),
-            found => found.map(|object| Some(object.body)),
-        };
-        // A dead node's last request may have deleted it.
-        let Some(intact) = insist(read).await? else { return Ok(nodes) };
-        let spoiled = (fault == Fault::GarbledObject).then(|| {
-            let mut bytes = intact.to_vec();
-            bytes[self.rng.below(intact.len())] ^= 1 << self.rng.below(8);
-            bytes.into()
-        });
-        self.workload.history.note(format!("  the victim is {key}"));
-        insist(async || match spoiled.clone() {
-            Some(body) => store.put(key, body, Condition::Always).await.map(drop),
-            None => store.delete(key).await,
-        })
-        .await?;
 
         nodes.iter().try_for_each(|node| self.rig.cluster.spawn(node))?;
         sleep(WATCH).await;
         self.rig.inflict(&kills).await?;
-        if insist(read).await? == spoiled {
-            insist(async || store.put(key, intact.clone(), Condition::Always).await).await?;
+        for (key, intact, spoiled) in victims {
+            // The cluster may have rebuilt it.
+            if read(&store, key).await? == spoiled {
+                write(&store, key, Some(intact)).await?;
+            }
         }
         Ok(nodes)
     }
+}
+
+async fn read(store: &S3, key: &str) -> Result<Option<Bytes>> {
+    insist(async || match store.get(key, None).await {
+        Err(BackendError::NotFound) => Ok(None),
+        found => found.map(|object| Some(object.body)),
+    })
+    .await
+}
+
+async fn write(store: &S3, key: &str, body: Option<Bytes>) -> Result<()> {
+    insist(async || match body.clone() {
+        Some(body) => store.put(key, body, Condition::Always).await.map(drop),
+        None => store.delete(key).await,
+    })
+    .await
 }
 
 /// A client of the bucket that `node` uses.
