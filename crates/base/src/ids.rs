@@ -73,11 +73,15 @@ number! {
     ShardId(u32)
 }
 
-/// A place in a database's write stream. Of two writes, the one at the later place wins.
+number! {
+    /// A write stream. Never reused.
+    StreamId(u32)
+}
+
+/// A place in the streams that a range of series has been written to. Of two writes, the one at the later place wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamPosition {
-    /// The catalog entry that opened the generation.
-    pub generation: Sequence,
+    pub stream: StreamId,
     pub slot: u64,
 }
 

@@ -9,6 +9,7 @@ mod host;
 mod ids;
 mod kind;
 pub mod metrics;
+mod retry;
 mod rules;
 mod seal;
 
@@ -17,8 +18,9 @@ pub use codec::{DecodeError, Reader, Writer, unzigzag, zigzag};
 pub use env::{Env, Host, Job, Task};
 pub use host::{SeededHost, SystemHost};
 pub use ids::{ClusterId, ColumnId, DatabaseId, Epoch, Incarnation, Level, Sequence};
-pub use ids::{ShardId, StreamPosition, TableId};
+pub use ids::{ShardId, StreamId, StreamPosition, TableId};
 pub use kind::ColumnKind;
+pub use retry::{Backoff, insist};
 pub use rules::obeys;
 pub use seal::{SEAL_HEADER_BYTES, Seal, SealError};
 

@@ -4,10 +4,10 @@ use std::fmt;
 use std::time::Duration;
 
 use windlass_base::{
-    ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, TableId,
+    ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, StreamId, TableId,
 };
 
-use crate::{NodeInfo, Position, Record, RowFilter, Token, TokenHash};
+use crate::{Handoff, NodeInfo, Position, Record, RowFilter, Token, TokenHash};
 
 /// Changes that are granted together, in order, in one log entry, or refused together.
 ///
@@ -141,6 +141,32 @@ pub enum Change {
     CreateToken(Token),
     RevokeToken {
         hash: TokenHash,
+    },
+    /// Sends a shard's writes to a stream from now on. Its owner under `expected` has stopped taking batches for
+    /// good, and has given all their verdicts.
+    SwitchToStream {
+        shard: ShardId,
+        expected: Epoch,
+    },
+    /// Ends a stream's open generation before slot `end`, and opens the next. Either a seal lies there, or its
+    /// writer has stopped with every slot settled. Those of the handoffs that are still possible are made.
+    EndGeneration {
+        stream: StreamId,
+        generation: u64,
+        end: u64,
+        sealed: bool,
+        writer: Incarnation,
+        handoffs: Vec<Handoff>,
+    },
+    /// The writer of the open generation says that every row before `floor` is in a segment.
+    RaiseFloor {
+        stream: StreamId,
+        generation: u64,
+        floor: u64,
+    },
+    /// Removes a stream that carries nothing.
+    CloseStream {
+        stream: StreamId,
     },
 }
 

@@ -34,6 +34,10 @@ wire_enum!(Change {
     20 => CreateToken(token),
     21 => RevokeToken { hash },
     22 => RetireDeletes { database, through },
+    40 => SwitchToStream { shard, expected },
+    41 => EndGeneration { stream, generation, end, sealed, writer, handoffs },
+    42 => RaiseFloor { stream, generation, floor },
+    43 => CloseStream { stream },
 });
 
 wire_enum!(Refusal {
@@ -62,6 +66,10 @@ impl Change {
             Self::DeleteRows { .. } => Some(DELETE_ROWS),
             Self::RetireDeletes { .. } => Some(RETIRE_DELETES),
             Self::CreateToken(_) | Self::RevokeToken { .. } => Some(TOKEN),
+            Self::SwitchToStream { .. }
+            | Self::EndGeneration { .. }
+            | Self::RaiseFloor { .. }
+            | Self::CloseStream { .. } => Some(crate::records::STREAM_V1),
             Self::Attach(record) if !record.skip_safe => Some(record.id),
             _ => None,
         }

@@ -28,6 +28,7 @@ mod rules;
 mod schema;
 mod shard;
 mod state;
+mod stream;
 mod token;
 mod whole;
 pub mod wire;
@@ -49,5 +50,6 @@ pub use rules::{
 pub use schema::{Column, TableSchema};
 pub use shard::{Position, Shard, ShardRange};
 pub use state::Catalog;
+pub use stream::{Destination, Generation, Handoff, Route, Stream};
 pub use token::{Grant, MAX_TOKENS, Token, TokenHash};
 pub use whole::WholeCatalog;

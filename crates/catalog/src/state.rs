@@ -6,6 +6,7 @@ use imbl::OrdMap;
 use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Level, Sequence, ShardId, TableId};
 
 use crate::dropped::DroppedTables;
+use crate::stream::Streams;
 use crate::{Attachments, Blocker, Database, Gate, Member, MemberState, RosterEntry, Shard};
 
 pub(crate) const NO_DATABASE: DecodeError = DecodeError("a record names a database that does not exist");
@@ -34,6 +35,7 @@ pub struct Catalog {
     pub(crate) shards: OrdMap<ShardId, Arc<Shard>>,
     pub(crate) dropped_tables: DroppedTables,
     pub(crate) attachments: Attachments,
+    pub(crate) streams: Streams,
 }
 
 /// IDs count from 1 across the whole cluster and are never reused.
@@ -70,6 +72,7 @@ impl Catalog {
             shards: OrdMap::new(),
             dropped_tables: DroppedTables::default(),
             attachments: Attachments::default(),
+            streams: Streams::default(),
         }
     }
 
@@ -97,7 +100,7 @@ impl Catalog {
         self.held
     }
 
-    /// The last entry that changed anything but the creation of tables and columns.
+    /// The last entry that changed anything but the creation of tables and columns, or a stream's floor.
     pub fn topology_sequence(&self) -> Sequence {
         self.topology
     }

@@ -30,11 +30,21 @@ pub enum Service {
     Scan = 5,
     /// Blocks of the catalog's checkpoint.
     Block = 6,
+    /// Batches for a stream's writer, and fetches from it.
+    Stream = 7,
 }
 
 impl Service {
-    pub const ALL: [Self; 7] =
-        [Self::Probe, Self::Placement, Self::Log, Self::Tail, Self::Write, Self::Scan, Self::Block];
+    pub const ALL: [Self; 8] = [
+        Self::Probe,
+        Self::Placement,
+        Self::Log,
+        Self::Tail,
+        Self::Write,
+        Self::Scan,
+        Self::Block,
+        Self::Stream,
+    ];
 }
 
 /// A request without a reply.

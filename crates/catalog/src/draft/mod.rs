@@ -6,6 +6,7 @@
 mod cluster;
 mod rules;
 mod schema;
+mod streams;
 
 use std::sync::Arc;
 
@@ -168,6 +169,14 @@ impl<'a> Draft<'a> {
             Change::RetireDeletes { database, through } => self.retire_deletes(database, through),
             Change::CreateToken(ref token) => self.create_token(token),
             Change::RevokeToken { ref hash } => self.revoke_token(hash),
+            Change::SwitchToStream { shard, expected } => self.switch_to_stream(shard, expected),
+            Change::EndGeneration { stream, generation, end, sealed, writer, ref handoffs } => {
+                let number = generation.saturating_add(1);
+                let next = crate::Generation { number, first_slot: end, writer, follows_seal: sealed };
+                self.end_generation(stream, generation, next, handoffs)
+            }
+            Change::RaiseFloor { stream, generation, floor } => self.raise_floor(stream, generation, floor),
+            Change::CloseStream { stream } => self.close_stream(stream),
         }
     }
 

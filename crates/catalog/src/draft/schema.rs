@@ -20,7 +20,9 @@ impl Draft<'_> {
         let id = self.catalog.next.database;
         let shard = Child { id: self.catalog.next.shard, owner: self.least_loaded()? };
         self.create_part(Part::directory(id));
+        let first_shard = shard.id;
         self.write(Scope::Database(id), &CreateDatabase { name: name.into(), shard });
+        self.route_new_shard(first_shard);
         Ok(id)
     }
 

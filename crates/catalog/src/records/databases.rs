@@ -46,6 +46,7 @@ impl Event for DropDatabase {
         let Scope::Database(id) = scope else { return Err(WRONG_SCOPE) };
         let database = catalog.databases.remove(&id).ok_or(NO_DATABASE)?;
         catalog.database_names.remove(&database.name);
+        catalog.streams.forget_database(id);
         for shard in database.shards() {
             catalog.shards.remove(&shard.id);
         }

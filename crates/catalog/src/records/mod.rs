@@ -10,6 +10,7 @@ mod membership;
 mod placement;
 mod rules;
 mod snapshot;
+mod streams;
 mod tables;
 
 use std::fmt::Debug;
@@ -23,6 +24,8 @@ pub(crate) use self::placement::{Assign, Child, Split};
 use self::rules::DatabaseRules;
 pub(crate) use self::rules::{DeleteRows, DropField, RenameField, RetireDeletes, SetRetention};
 use self::snapshot::{ClusterState, DatabaseState, MemberEntry, RosterName};
+use self::streams::StreamsState;
+pub(crate) use self::streams::{CloseStream, OpenGeneration, RaiseFloor, RouteShard};
 pub(crate) use self::tables::{AddColumns, CreateTable, DropTable};
 use crate::wire::Wire;
 use crate::{Catalog, Directory, RawRecord, RecordId, Scope, TableSchema};
@@ -101,6 +104,12 @@ registry! {
     // Release 0.3.0 ends here.
     33 PEER_V2         Format                  "the second form of peer messages";
     34 MANIFEST_V2     Format                  "manifests of ranged parts";
+    35 STREAMS_STATE   Snapshot(StreamsState)  "a checkpoint's streams";
+    36 OPEN_GENERATION Event(OpenGeneration)   "giving a stream a writer";
+    37 ROUTE_SHARD     Event(RouteShard)       "sending a shard's writes to a stream";
+    38 RAISE_FLOOR     Event(RaiseFloor)       "trimming a stream";
+    39 CLOSE_STREAM    Event(CloseStream)      "closing a stream";
+    40 STREAM_V1       Format                  "write streams";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

@@ -89,6 +89,11 @@ wire_struct!(RenameField<'a> { name });
 
 impl Event for RenameField<'_> {
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
+        if let Scope::Column(database, table, column) = scope
+            && catalog.level >= super::STREAM_V1.level()
+        {
+            catalog.streams.renamed.insert((database, (table, column)), catalog.sequence);
+        }
         invalidate(catalog, scope, |_, _| {})
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use windlass_base::{DecodeError, Incarnation, Sequence};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{DatabaseRules, Effect, Event, WRONG_SCOPE, ensure, write};
+use super::{DatabaseRules, Effect, Event, StreamsState, WRONG_SCOPE, ensure, write};
 use crate::dropped::DroppedTables;
 use crate::state::NextIds;
 use crate::{Attachments, Catalog, Database, Member, Position, RosterEntry, Scope, Shard, wire_struct};
@@ -42,6 +42,7 @@ impl Catalog {
                 );
             }
         }
+        StreamsState::of(&self.streams).inspect(|streams| write(out, Scope::Cluster, streams));
     }
 
     /// A hash of the whole state, equal on all nodes at one sequence, whatever their release and whether

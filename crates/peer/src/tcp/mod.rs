@@ -61,7 +61,7 @@ impl From<Service> for Lane {
     fn from(service: Service) -> Self {
         match service {
             Service::Probe | Service::Placement | Service::Log | Service::Tail => Self::Control,
-            Service::Write => Self::Write,
+            Service::Write | Service::Stream => Self::Write,
             Service::Scan | Service::Block => Self::Scan,
         }
     }
@@ -137,6 +137,7 @@ fn calls_metric(service: Service) -> &'static str {
         Service::Write => "peer_write_calls",
         Service::Scan => "peer_scan_calls",
         Service::Block => "peer_block_calls",
+        Service::Stream => "peer_stream_calls",
     }
 }
 

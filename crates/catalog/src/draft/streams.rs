@@ -1,0 +1,130 @@
+//! The rules for streams.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use windlass_base::{Epoch, Incarnation, ShardId, StreamId, obeys};
+
+use super::{Draft, Step};
+use crate::records::{CloseStream, OpenGeneration, RaiseFloor, RouteShard, STREAM_V1};
+use crate::{Catalog, Destination, Generation, Handoff, Member, MemberState, Refusal, Scope, Stream};
+
+impl Catalog {
+    /// The members in the order in which they would become a stream's writer.
+    ///
+    /// The coordinator comes late, and so does the member that would succeed it: a failover takes a commit, which
+    /// must not wait for the node that has just failed. Then the newest go first, since a roll has passed them.
+    pub fn possible_writers(&self) -> Vec<&Arc<Member>> {
+        let heir = self.successors().map(|it| it.incarnation).find(|&it| Some(it) != self.coordinator);
+        let mut members: Vec<_> = self.members().collect();
+        members.sort_by_cached_key(|member| {
+            let id = member.incarnation;
+            let streams = self.streams().filter(|stream| stream.writer() == id).count();
+            let roles = (Some(id) == self.coordinator, streams, Some(id) == heir);
+            (member.state != MemberState::Active, roles, Reverse(id))
+        });
+        members
+    }
+}
+
+impl Draft<'_> {
+    pub(super) fn switch_to_stream(&mut self, id: ShardId, expected: Epoch) -> Step {
+        let shard = self.catalog.shard(id).ok_or(Refusal::Moved(id))?;
+        if self.catalog.route(shard).is_some() {
+            return Ok(());
+        }
+        if obeys("Only a shard's present owner switches it")
+            && (shard.epoch != expected || shard.owner.is_none())
+        {
+            return Err(Refusal::Moved(id).into());
+        }
+        self.route_new_shard(id);
+        Ok(())
+    }
+
+    /// Gives a shard its first stream, if the level allows. Its owner is a member.
+    pub(super) fn route_new_shard(&mut self, id: ShardId) {
+        if self.catalog.level < STREAM_V1.level() {
+            return;
+        }
+        let database = self.catalog.shard(id).expect("the caller has seen it").database;
+        // The newest stream is the one into which others are folded.
+        let stream = match self.catalog.streams.open.get_max() {
+            Some(&(newest, _)) => newest,
+            None => self.open_stream(self.catalog.possible_writers()[0].incarnation),
+        };
+        self.write(Scope::Database(database), &RouteShard { shard: id, stream });
+    }
+
+    pub(super) fn end_generation(
+        &mut self,
+        id: StreamId,
+        ended: u64,
+        next: Generation,
+        handoffs: &[Handoff],
+    ) -> Step {
+        let stream = self.stream_at(id, ended)?;
+        // A seal below the floor lies in a hole that trimming made.
+        let lowest = stream.current().first_slot.max(if obeys("No end is below the floor") {
+            stream.floor
+        } else {
+            0
+        });
+        if next.first_slot < lowest {
+            return Err(
+                Refusal::Invalid(format!("stream {id} has no end at slot {}", next.first_slot)).into()
+            );
+        }
+        self.member(next.writer)?;
+        self.write(Scope::Cluster, &OpenGeneration { stream: id, generation: next });
+        handoffs.iter().for_each(|handoff| self.hand_off(id, handoff));
+        Ok(())
+    }
+
+    /// Does as much as is still possible, since the generation has ended whatever has changed meanwhile.
+    fn hand_off(&mut self, from: StreamId, Handoff { shards, to }: &Handoff) {
+        let heirs = shards.iter().flat_map(|&shard| self.catalog.heirs_of(shard));
+        let mut heirs: Vec<_> =
+            heirs.filter(|it| self.catalog.route(it).is_some_and(|it| it.stream == from)).cloned().collect();
+        heirs.sort_by_key(|shard| shard.id);
+        heirs.dedup_by_key(|shard| shard.id);
+        let stream = match *to {
+            _ if heirs.is_empty() => return,
+            Destination::Existing(stream) if stream > from && self.catalog.stream(stream).is_some() => stream,
+            Destination::New(writer) if self.catalog.member(writer).is_some() => self.open_stream(writer),
+            _ => return,
+        };
+        for shard in heirs {
+            self.write(Scope::Database(shard.database), &RouteShard { shard: shard.id, stream });
+        }
+    }
+
+    pub(super) fn raise_floor(&mut self, stream: StreamId, generation: u64, floor: u64) -> Step {
+        if floor > self.stream_at(stream, generation)?.floor {
+            self.write(Scope::Cluster, &RaiseFloor { stream, floor });
+        }
+        Ok(())
+    }
+
+    pub(super) fn close_stream(&mut self, stream: StreamId) -> Step {
+        if self.catalog.is_stream_used(stream) {
+            return Err(Refusal::Invalid(format!("stream {stream} is in use")).into());
+        }
+        if self.catalog.stream(stream).is_some() {
+            self.write(Scope::Cluster, &CloseStream { stream });
+        }
+        Ok(())
+    }
+
+    fn open_stream(&mut self, writer: Incarnation) -> StreamId {
+        let stream = self.catalog.streams.last.next();
+        self.write(Scope::Cluster, &OpenGeneration { stream, generation: Generation::first(writer) });
+        stream
+    }
+
+    /// The stream, if that generation is still open.
+    fn stream_at(&self, id: StreamId, generation: u64) -> Step<&Stream> {
+        let stream = self.catalog.stream(id).filter(|stream| stream.current().number == generation);
+        Ok(stream.ok_or_else(|| Refusal::NotFound(format!("open generation {generation} of stream {id}")))?)
+    }
+}
