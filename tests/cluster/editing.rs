@@ -27,9 +27,10 @@ async fn a_tables_retention_overrides_its_databases() {
     cluster.typed("database create db --retention 30d").await.ok();
     cluster.typed("table create -d db audit --fields age:int64 --retention forever").await.ok();
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
-    for table in ["audit", "plain"] {
+    for (table, status) in [("audit", 204), ("plain", 400)] {
         let lines = [1, 10, 100].map(|days| format!("{table} age={days}i {}", now - days * 86_400));
-        cluster.write(1, "db", lines.join("\n")).await.expect(204);
+        let answer = cluster.write(1, "db", lines.join("\n")).await.expect(status);
+        assert_eq!(answer.text.contains("retention of 30d"), status == 400, "{answer:?}");
     }
     let oldest = async |table| {
         rows(&cluster, &format!("SELECT max(age) AS days FROM {table}")).await[0]["days"].clone()

@@ -41,7 +41,8 @@ async fn measure(name: &str, requests: Vec<Request>) {
     network.serve(&env, Service::Write, Arc::new(move |_| std::future::ready(saved.clone())));
     let log = Log::open(&env, Bucket::in_memory(&env), network.clone(), LogConfig::default()).await.unwrap();
     log.join("node", "", "").await.unwrap();
-    let receiver = Receiver::new(&env, network, log, ReceiverConfig::default());
+    let receiver =
+        Receiver::new(&env, network, log, Arc::new(|| Box::pin(async { Ok(0) })), ReceiverConfig::default());
 
     let mut fastest = vec![Duration::MAX; requests.len()];
     for _ in 0..RUNS {

@@ -18,6 +18,7 @@
 
 mod cache;
 mod deliver;
+mod expiry;
 mod outcome;
 mod plan;
 mod progress;
@@ -26,6 +27,7 @@ mod refusals;
 mod resolve;
 mod tickets;
 
+pub use expiry::TimeSource;
 pub use outcome::{MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, RefusedLine, WriteOptions};
 pub use receiver::{Receiver, ReceiverConfig};
 pub use windlass_line::Precision;

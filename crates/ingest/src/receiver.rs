@@ -14,6 +14,7 @@ use windlass_peer::Network;
 
 use crate::cache::LayoutCache;
 use crate::deliver::{Delivered, deliver};
+use crate::expiry::{ClusterTime, TimeSource};
 use crate::progress::{Obstacle, Progress};
 use crate::resolve::resolve;
 use crate::tickets::Tickets;
@@ -21,6 +22,9 @@ use crate::{Outcome, WriteOptions};
 
 /// What a line may cost besides its text: a row's header, and its entry while it waits for schema.
 const LINE_OVERHEAD_BYTES: usize = 96;
+/// Judging millions of lines takes seconds, and would take as long again if they were sent again. So a request
+/// has a second more for each so many.
+const LINES_PER_EXTRA_SECOND: usize = 200_000;
 
 #[derive(Clone, Debug)]
 pub struct ReceiverConfig {
@@ -47,6 +51,7 @@ pub(crate) struct Shared {
     pub network: Arc<dyn Network>,
     pub log: Log,
     pub layouts: LayoutCache,
+    pub time: ClusterTime,
     pub tickets: Tickets,
     pub counters: Counters,
     pub memory: Budget,
@@ -72,7 +77,13 @@ pub(crate) struct Request<'a> {
 
 impl Receiver {
     /// `log` must have joined the cluster. Writes in progress end when `env` is cancelled.
-    pub fn new(env: &Env, network: Arc<dyn Network>, log: Log, config: ReceiverConfig) -> Self {
+    pub fn new(
+        env: &Env,
+        network: Arc<dyn Network>,
+        log: Log,
+        time: TimeSource,
+        config: ReceiverConfig,
+    ) -> Self {
         let counter = |name, help| env.metrics().counter(name, help);
         let counters = Counters {
             points: counter("points_written", "Field values acknowledged to clients of this node"),
@@ -85,6 +96,7 @@ impl Receiver {
             network,
             log,
             layouts: LayoutCache::new(config.layout_cache_bytes, env.random()),
+            time: ClusterTime::new(time),
             tickets: Tickets::default(),
             counters,
             memory: Budget::new(config.rows_bytes),
@@ -114,9 +126,10 @@ impl Receiver {
         if first_line(&body).is_none() {
             return Outcome::Invalid("the body holds no points".into());
         }
-        let progress = Progress::new(shared.patience, waited);
         // No line is shorter than `m f=1` and its newline.
         let lines = (memchr::memchr_iter(b'\n', &body).count() + 1).min(body.len().div_ceil(6));
+        let extra = Duration::from_secs((lines / LINES_PER_EXTRA_SECOND) as u64);
+        let progress = Progress::new(shared.patience + extra, waited);
         // Capped, so that the largest request can still run when it is alone.
         let cost = body.len() + LINE_OVERHEAD_BYTES * lines;
         let Some(_memory) = shared.memory.try_reserve(cost.min(shared.memory.limit())) else {

@@ -14,11 +14,12 @@ use tokio::time::sleep;
 use windlass_base::{ColumnId, Sequence};
 use windlass_batch::{Row, Rows, RowsBuilder};
 use windlass_catalog::{Catalog, Database, Refusal, TableSchema};
-use windlass_line::{Encoder, Layouts, Line, first_line, next_line, skip_line};
+use windlass_line::{Encoder, Layout, Layouts, Line, first_line, next_line, skip_line};
 use windlass_log::LogError;
 
 use crate::cache::{Cached, Pinned, Scope, WIDE};
 use crate::deliver::Parcel;
+use crate::expiry::{self, Unexpired};
 use crate::plan::{Asks, Need, Plan};
 use crate::progress::{Obstacle, Progress};
 use crate::receiver::{Request, Shared};
@@ -74,6 +75,13 @@ enum State {
     Refused,
 }
 
+/// Why a line cannot be refused yet.
+#[derive(Clone, Copy)]
+enum Doubt {
+    Catalog,
+    Clock,
+}
+
 struct Resolution<'a> {
     shared: &'a Shared,
     request: &'a Request<'a>,
@@ -84,6 +92,8 @@ struct Resolution<'a> {
     database: Option<Arc<Database>>,
     /// Whether the log's tail has been read since this began.
     read_tail: bool,
+    /// The cluster's time as of before that read, once a line has looked expired.
+    cluster_time: Option<i64>,
     /// Set once the catalog refuses a line. Lines that counted on that one must then ask for
     /// themselves, or a thousand alike would take a round each to fail.
     ask_for_each: bool,
@@ -91,6 +101,8 @@ struct Resolution<'a> {
     rows: RowsBuilder,
     late_rows: RowsBuilder,
     deferred: Vec<Deferred>,
+    /// No deferred line before this one is waiting.
+    settled: usize,
     refusals: Refusals,
 }
 
@@ -105,11 +117,13 @@ impl<'a> Resolution<'a> {
             began: catalog.sequence(),
             catalog,
             read_tail: false,
+            cluster_time: None,
             ask_for_each: false,
             encoder: Encoder::default(),
             rows: RowsBuilder::with_capacity(request.body.len() / 3 + request.lines * SMALLEST_ROW_BYTES),
             late_rows: RowsBuilder::default(),
             deferred: Vec::new(),
+            settled: 0,
             refusals: Refusals::default(),
         }
     }
@@ -122,6 +136,8 @@ impl<'a> Resolution<'a> {
                 tracing::debug!(%error, "a write is waiting for the catalog");
                 sleep(self.progress.next_pause(&self.shared.env)).await;
             }
+            self.settled +=
+                self.deferred[self.settled..].iter().take_while(|it| it.state != State::Waiting).count();
         }
         self.advance()?;
         let void = self.is_void();
@@ -135,7 +151,8 @@ impl<'a> Resolution<'a> {
     async fn first_pass(&mut self) {
         let Request { body, clock, .. } = *self.request;
         let scope = self.database.as_deref().map(|database| Scope { catalog: &self.catalog, database });
-        let mut layouts = Cached::new(&self.shared.layouts, scope);
+        let mut layouts =
+            Unexpired::new(Cached::new(&self.shared.layouts, scope), self.database.as_deref(), clock.now);
         let (mut next, mut turn_ends) = (first_line(body), BYTES_PER_TURN);
         while let Some(start) = next {
             let encoded = self.encoder.encode(body, start, clock, &mut layouts, &mut self.rows);
@@ -162,17 +179,16 @@ impl<'a> Resolution<'a> {
     /// Settles some of the waiting lines, or learns or commits something that lets the next round do so.
     async fn round(&mut self) -> Result<Result<(), LogError>, Dropped> {
         self.advance()?;
-        let mut layouts = match self.load().await {
+        let layouts = match self.load().await {
             Ok(layouts) => layouts,
             Err(error) => return Ok(Err(error)),
         };
-        let (asks, doubtful) = self.judge(&mut layouts).await;
-        Ok(if self.is_void() {
-            Ok(())
-        } else if doubtful {
-            self.read_tail().await
-        } else {
-            self.commit(asks).await
+        let (asks, doubt) = self.judge(layouts).await;
+        Ok(match doubt {
+            _ if self.is_void() => Ok(()),
+            Some(Doubt::Catalog) => self.read_tail().await,
+            Some(Doubt::Clock) => self.read_time().await,
+            None => self.commit(asks).await,
         })
     }
 
@@ -232,12 +248,14 @@ impl<'a> Resolution<'a> {
     }
 
     /// Encodes or refuses the waiting lines that it can. Returns what the others need, and whether
-    /// a line would be refused on the word of a catalog that may be out of date.
-    async fn judge(&mut self, layouts: &mut Pinned) -> (Asks<'a>, bool) {
+    /// a line would be refused on the word of a catalog that may be out of date or a clock that may be wrong.
+    async fn judge(&mut self, layouts: Pinned) -> (Asks<'a>, Option<Doubt>) {
         let Request { database, body, clock, accept_partial, .. } = *self.request;
         let (mut plan, mut asks) = (Plan::default(), Asks::new(database, !accept_partial));
         let lines = self.lines_per_round();
-        let waiting = self.deferred.iter_mut().filter(|line| line.state == State::Waiting);
+        let now = self.cluster_time.unwrap_or(clock.now);
+        let layouts = &mut Unexpired::new(layouts, self.database.as_deref(), now);
+        let waiting = self.deferred[self.settled..].iter_mut().filter(|line| line.state == State::Waiting);
         for (index, deferred) in waiting.take(lines).enumerate() {
             if index % DEFERRED_LINES_PER_TURN == DEFERRED_LINES_PER_TURN - 1 {
                 yield_now().await;
@@ -251,9 +269,15 @@ impl<'a> Resolution<'a> {
                 continue;
             }
             let line = Line::parse(body, deferred.start, clock).expect("the first pass parsed it");
-            let refusal = match plan.consider(&line, layouts.get(line.table.as_bytes())) {
-                Need::Conflict(_) if !self.read_tail => return (asks, true),
-                Need::Rival(_) if !accept_partial && !self.read_tail => return (asks, true),
+            let table = layouts.get(line.table.as_bytes()).map(Layout::table);
+            let need = match layouts.exceeded(table, line.time) {
+                Some(_) if self.cluster_time.is_none() => return (asks, Some(Doubt::Clock)),
+                Some(period) => Need::Conflict(Refusal::Invalid(expiry::reason(period))),
+                None => plan.consider(&line, layouts.get(line.table.as_bytes())),
+            };
+            let refusal = match need {
+                Need::Conflict(_) if !self.read_tail => return (asks, Some(Doubt::Catalog)),
+                Need::Rival(_) if !accept_partial && !self.read_tail => return (asks, Some(Doubt::Catalog)),
                 Need::Conflict(refusal) => refusal,
                 Need::Rival(refusal) if !accept_partial => refusal,
                 Need::Rival(_) | Need::Covered if !self.ask_for_each => continue,
@@ -276,7 +300,7 @@ impl<'a> Resolution<'a> {
                 break;
             }
         }
-        (asks, false)
+        (asks, None)
     }
 
     async fn commit(&mut self, asks: Asks<'_>) -> Result<(), LogError> {
@@ -310,12 +334,19 @@ impl<'a> Resolution<'a> {
         Ok(())
     }
 
+    async fn read_time(&mut self) -> Result<(), LogError> {
+        let time = self.shared.time.now().await?;
+        self.read_tail().await?;
+        self.cluster_time = Some(time);
+        Ok(())
+    }
+
     fn lines_per_round(&self) -> usize {
         if self.request.accept_partial { MAX_LINES_PER_ROUND } else { usize::MAX }
     }
 
     fn waiting(&self) -> impl Iterator<Item = &Deferred> {
-        self.deferred.iter().filter(|line| line.state == State::Waiting)
+        self.deferred[self.settled..].iter().filter(|line| line.state == State::Waiting)
     }
 
     /// Whether nothing at all is to be saved.

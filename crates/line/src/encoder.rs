@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use windlass_base::{ColumnId, ColumnKind};
+use windlass_base::{ColumnId, ColumnKind, TableId};
 use windlass_batch::{Fields, RowsBuilder, SeriesKey, Value};
 
 use crate::layout::{Columns, Slot};
@@ -20,6 +20,11 @@ const LESSONS_PER_LINE: u32 = 3;
 pub trait Layouts {
     /// `table` is unescaped and may not be UTF-8.
     fn get(&mut self, table: &[u8]) -> Option<&Layout>;
+
+    /// Whether `table` takes a line at `time`.
+    fn keeps(&self, _table: TableId, _time: i64) -> bool {
+        true
+    }
 }
 
 /// Scratch space for encoding lines.
@@ -39,7 +44,8 @@ impl Encoder {
     /// Appends the line that begins at `start` to `out`, and returns the offset after it.
     ///
     /// Returns `None` and appends nothing if the line is malformed, names a table or column that
-    /// `layouts` lacks, or gives a column another kind. [`Line::parse`](crate::Line::parse) tells which.
+    /// `layouts` lacks, gives a column another kind, or has a time that its table does not keep.
+    /// [`Line::parse`](crate::Line::parse) tells which.
     pub fn encode(
         &mut self,
         body: &[u8],
@@ -57,7 +63,11 @@ impl Encoder {
         if end - start > MAX_LINE_BYTES || self.tags.len() + self.fields.len() > MAX_LINE_COLUMNS {
             return None;
         }
-        out.push_fields(layout.table(), &self.key, time, &self.fields);
+        let table = layout.table();
+        if !layouts.keeps(table, time) {
+            return None;
+        }
+        out.push_fields(table, &self.key, time, &self.fields);
         self.points += self.fields.len() as u64;
         Some(end)
     }

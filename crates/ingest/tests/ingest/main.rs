@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use windlass_base::{Env, Sequence};
+use windlass_base::{Env, SeededHost, Sequence};
 use windlass_batch::{Batch, Cause, Verdict, WriteReply, WriteRequest};
 use windlass_blob::Bucket;
 use windlass_catalog::{Change, Limits};
@@ -17,6 +17,9 @@ use windlass_log::{Log, LogConfig};
 use windlass_peer::{MemoryHub, Service};
 
 const MAX_COLUMNS: usize = 8;
+const HOUR: i64 = 3_600_000_000_000;
+/// The receiver's own clock is ten hours ahead of this.
+const CLUSTER_TIME: i64 = SeededHost::START_NANOS - 10 * HOUR;
 
 /// What the owners do with a message.
 #[derive(Clone, Copy)]
@@ -68,7 +71,13 @@ impl Fixture {
         };
         let ((admin, _), (log, network)) = (start("admin").await, start("receiver").await);
         let receiver_env = env.child();
-        let receiver = Receiver::new(&receiver_env, network, log, config);
+        let receiver = Receiver::new(
+            &receiver_env,
+            network,
+            log,
+            Arc::new(|| Box::pin(async { Ok(CLUSTER_TIME) })),
+            config,
+        );
         Self { hub, receiver_env, receiver, admin, owners }
     }
 

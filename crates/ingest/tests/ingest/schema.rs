@@ -7,7 +7,7 @@ use windlass_ingest::{
     MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, Precision, ReceiverConfig, RefusedLine, WriteOptions,
 };
 
-use crate::{Fixture, refused_numbers};
+use crate::{CLUSTER_TIME, Fixture, HOUR, refused_numbers};
 
 #[tokio::test(start_paused = true)]
 async fn lines_that_wait_for_schema_keep_their_order() {
@@ -145,4 +145,43 @@ async fn a_wide_table_takes_old_and_new_columns_and_refuses_wrong_kinds() {
     let mut ids: Vec<_> = rows.iter().flat_map(|row| row.fields()).map(|(column, _)| column.0).collect();
     ids.sort_unstable();
     assert_eq!((ids, it.columns("m").await.len()), (vec![7, 9, 4999, 5000], 5001));
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_lines_are_refused_by_the_clusters_time_and_the_newest_retention() {
+    let it = Fixture::new().await;
+    it.write("m a=1 0").await;
+    let database = it.admin.fresh().await.unwrap().database_named("db").unwrap().id;
+    let retain = async |hours| {
+        let retention = Some(std::time::Duration::from_hours(hours));
+        it.admin
+            .commit(Change::SetRetention { database, table: None, retention, now: CLUSTER_TIME })
+            .await
+            .unwrap();
+    };
+    retain(2).await;
+    it.write(&format!("m a=1,new=1 {CLUSTER_TIME}")).await;
+    it.batches();
+
+    let (kept, old) = (CLUSTER_TIME - HOUR, CLUSTER_TIME - 3 * HOUR);
+    let outcome = it.write(&format!("m a=1 {old}\nm a=1 {kept}\nm b=1 {old}\nn a=1 {old}")).await;
+    assert!(
+        matches!(&outcome, Outcome::Refused { lines, .. } if lines[0].reason.ends_with("retention of 2h"))
+    );
+    assert_eq!(refused_numbers(outcome), [1, 3, 4]);
+    assert_eq!(it.times(), [kept]);
+    assert_eq!(it.columns("m").await, ["a float", "new float"]);
+    assert!(it.columns("n").await.is_empty());
+
+    retain(4).await;
+    assert_eq!(it.write(&format!("m a=1 {old}")).await, Outcome::Saved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_rounds_of_mistyped_lines_are_all_counted_and_the_good_one_saved() {
+    let it = Fixture::new().await;
+    it.write("m a=1 0").await;
+    let outcome = it.write(&("m a=1i\n".repeat(45_000) + "m a=2 2")).await;
+    assert!(matches!(outcome, Outcome::Refused { count: 45_000, .. }), "{outcome:?}");
+    assert_eq!(it.times(), [0, 2]);
 }

@@ -90,9 +90,10 @@ impl Driver {
         let lines =
             format!("t live=false {}\nt live=true {}", (now - EXPIRED_AGE).as_nanos(), now.as_nanos());
         for database in databases {
-            let settings = json!({ "db": database, "retention_period": RETENTION });
-            send(nodes.post(nodes.pick(), "/api/v3/configure/database").json(&settings), 200).await?;
             nodes.write(nodes.pick(), database, &Body::plain(lines.clone()), QUERY_TIMEOUT).await?;
+            let settings = json!({ "db": database, "retention_period": RETENTION });
+            let retain = nodes.request(nodes.pick(), reqwest::Method::PUT, "/api/v3/configure/database");
+            send(retain.json(&settings), 200).await?;
         }
         settle(nodes).await
     }

@@ -134,9 +134,6 @@ impl Workload {
             if keeps_x { json!({ "x": 2 }) } else { json!({ "x": "another type" }) },
         )
         .await?;
-        if round.erasure == Erasure::Retention {
-            round.model.retain(|&(_, time), _| time >= TIMES[2]);
-        }
         self.compare(self.nodes.pick(), round, false).await;
         Ok(())
     }
@@ -225,7 +222,10 @@ impl Workload {
             format!("{name}={value}{}", if value.is_i64() { "i" } else { "" })
         };
         let (text, mut body) = (fields.iter().map(spell).collect::<Vec<_>>().join(","), String::new());
-        for (series, time) in (0..series).flat_map(|series| TIMES.map(|time| (series, time))) {
+        // Lines that have expired would be refused.
+        let is_expiring = round.erasure == Erasure::Retention && !round.model.is_empty();
+        let times = if is_expiring { &TIMES[2..] } else { &TIMES[..] };
+        for (series, time) in (0..series).flat_map(|series| times.iter().map(move |&time| (series, time))) {
             body += &format!("{},series=s{series} {text} {}\n", round.table, time * SECOND);
             round.model.entry((series, time)).or_default().extend(fields.clone());
         }

@@ -7,7 +7,9 @@ pub(super) fn check(facts: &Facts<'_>, reads: &[&Read]) -> Vec<String> {
     let mut violations = Vec::new();
     for sent in &facts.sent {
         let mut rivals = facts.sent.iter().filter(|other| clashes(sent.line, other.line).next().is_some());
+        let may_have_expired = facts.expiry.maybe_takes(sent.line.place.time, sent.span.start, sent.span.end);
         let fault = match sent.fate {
+            Fate::Refused if may_have_expired => continue,
             Fate::Saved if sent.line.malformed => "204: a malformed line was accepted",
             Fate::Saved if facts.removals.is_empty() && rivals.any(|rival| rival.fate == Fate::Saved) => {
                 "204: a column took values of two kinds"

@@ -1,0 +1,85 @@
+//! Refusing lines that are older than their table's retention.
+//!
+//! Agents drop what gets a 400, so a node whose clock is ahead must not refuse by that clock. It only picks
+//! out the lines to look at. They are refused by the cluster's time, under a catalog that was read after it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+use windlass_base::TableId;
+use windlass_catalog::Database;
+use windlass_line::{Layout, Layouts};
+use windlass_log::LogError;
+
+/// Gives a time that has certainly passed, in nanoseconds since 1970, or the reason why it cannot.
+pub type TimeSource = Arc<dyn Fn() -> BoxFuture<'static, Result<i64, String>> + Send + Sync>;
+
+/// A reading costs a request to the store, so it is carried forward for this long.
+const READING_LASTS: Duration = Duration::from_secs(10);
+
+pub(crate) struct ClusterTime {
+    source: TimeSource,
+    last: Mutex<Option<(Instant, i64)>>,
+}
+
+impl ClusterTime {
+    pub fn new(source: TimeSource) -> Self {
+        Self { source, last: Mutex::default() }
+    }
+
+    pub async fn now(&self) -> Result<i64, LogError> {
+        let mut last = self.last.lock().await;
+        if let Some((read, time)) = last.filter(|(read, _)| read.elapsed() < READING_LASTS) {
+            return Ok(time.saturating_add(read.elapsed().as_nanos() as i64));
+        }
+        let time = (self.source)().await.map_err(LogError::Unavailable)?;
+        *last = Some((Instant::now(), time));
+        Ok(time)
+    }
+}
+
+/// Layouts that fit only the lines which their tables still keep at `now`.
+pub(crate) struct Unexpired<'a, L> {
+    layouts: L,
+    /// `None` if nothing in it expires.
+    database: Option<&'a Database>,
+    now: i64,
+}
+
+impl<'a, L> Unexpired<'a, L> {
+    pub fn new(layouts: L, database: Option<&'a Database>, now: i64) -> Self {
+        Self { layouts, database: database.filter(|it| it.shortest_retention().is_some()), now }
+    }
+
+    /// The retention that rules out a line at `time`. A table that does not exist yet will have its database's.
+    pub fn exceeded(&self, table: Option<TableId>, time: i64) -> Option<Duration> {
+        let database = self.database?;
+        let period = table.map_or(database.retention, |table| database.retention_of(table))?;
+        (i128::from(time) < i128::from(self.now) - period.as_nanos() as i128).then_some(period)
+    }
+}
+
+impl<L: Layouts> Layouts for Unexpired<'_, L> {
+    fn get(&mut self, table: &[u8]) -> Option<&Layout> {
+        self.layouts.get(table)
+    }
+
+    fn keeps(&self, table: TableId, time: i64) -> bool {
+        self.exceeded(Some(table), time).is_none()
+    }
+}
+
+/// InfluxDB's words, which Telegraf knows, and the period in the largest unit that divides it.
+pub(crate) fn reason(period: Duration) -> String {
+    let seconds = period.as_secs();
+    let units = [(86_400, 'd'), (3_600, 'h'), (60, 'm')];
+    let (length, unit) =
+        units.into_iter().find(|(length, _)| seconds.is_multiple_of(*length)).unwrap_or((1, 's'));
+    format!(
+        "points beyond retention policy: the line is older than its table's retention of {}{unit}",
+        seconds / length
+    )
+}
