@@ -144,7 +144,7 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_QUERY_TIMEOUT", value_parser = interval)]
     pub query_timeout: Option<Duration>,
 
-    /// Threads that serve requests. Bulk work has others [default: one for each GiB of --memory, at least 2]
+    /// Threads that requests spread over when one cannot keep up [default: one for each core and 128MiB of --memory]
     #[arg(long, env = "WINDLASS_THREADS")]
     pub threads: Option<NonZeroUsize>,
 }

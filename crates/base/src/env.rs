@@ -31,7 +31,9 @@ pub trait Host: Send + Sync + 'static {
 
 /// A [`Host`] and a scope for tasks. Cancelling the scope drops its tasks and those of its children.
 #[derive(Clone)]
-pub struct Env {
+pub struct Env(Arc<Shared>);
+
+struct Shared {
     host: Arc<dyn Host>,
     scope: CancellationToken,
     metrics: Arc<Metrics>,
@@ -42,12 +44,17 @@ pub type Task<T> = oneshot::Receiver<T>;
 
 impl Env {
     pub fn new(host: Arc<dyn Host>) -> Self {
-        Self { host, scope: CancellationToken::new(), metrics: Arc::default() }
+        Self(Arc::new(Shared { host, scope: CancellationToken::new(), metrics: Arc::default() }))
     }
 
     /// The real machine. Call this inside the runtime that is to run the tasks.
     pub fn system() -> Self {
-        Self::new(Arc::new(SystemHost::new()))
+        Self::with_threads(1)
+    }
+
+    /// [`Self::system`], whose tasks spread over this many threads when the runtime's own cannot keep up.
+    pub fn with_threads(threads: usize) -> Self {
+        Self::new(Arc::new(SystemHost::new(threads)))
     }
 
     /// A repeatable environment for tests.
@@ -58,26 +65,27 @@ impl Env {
     /// A scope that ends with this one, and can also be cancelled alone.
     #[must_use]
     pub fn child(&self) -> Self {
-        Self { scope: self.scope.child_token(), ..self.clone() }
+        let Shared { host, scope, metrics } = &*self.0;
+        Self(Arc::new(Shared { host: host.clone(), scope: scope.child_token(), metrics: metrics.clone() }))
     }
 
     pub fn cancel(&self) {
-        self.scope.cancel();
+        self.0.scope.cancel();
     }
 
     pub fn is_cancelled(&self) -> bool {
-        self.scope.is_cancelled()
+        self.0.scope.is_cancelled()
     }
 
     pub async fn cancelled(&self) {
-        self.scope.cancelled().await;
+        self.0.scope.cancelled().await;
     }
 
     /// Runs `work` here and now, or gives `None` once the scope is cancelled.
     pub async fn run<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
-            () = self.scope.cancelled() => None,
+            () = self.0.scope.cancelled() => None,
             result = work => Some(result),
         }
     }
@@ -86,7 +94,7 @@ impl Env {
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let (sender, task) = oneshot::channel();
         let env = self.clone();
-        self.host.spawn(Box::pin(async move {
+        self.0.host.spawn(Box::pin(async move {
             if let Some(result) = env.run(work).await {
                 let _ = sender.send(result);
             }
@@ -94,10 +102,15 @@ impl Env {
         task
     }
 
+    /// Runs `work` in the background to its end, whatever becomes of the scope.
+    pub fn detach(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.0.host.spawn(Box::pin(work));
+    }
+
     /// Runs CPU-heavy work on the low-priority pool. Work whose caller has gone before it starts is skipped.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, result) = oneshot::channel();
-        self.host.compute(Box::new(move || {
+        self.0.host.compute(Box::new(move || {
             if !sender.is_closed() {
                 let _ = sender.send(work());
             }
@@ -107,16 +120,16 @@ impl Env {
 
     /// How many [`Self::compute`] jobs run at once.
     pub fn parallelism(&self) -> usize {
-        self.host.parallelism()
+        self.0.host.parallelism()
     }
 
     /// Nanoseconds since 1970. May jump either way; no promise may rest on it.
     pub fn wall_nanos(&self) -> i64 {
-        self.host.wall_nanos()
+        self.0.host.wall_nanos()
     }
 
     pub fn random(&self) -> u64 {
-        self.host.random()
+        self.0.host.random()
     }
 
     /// A random duration between a half and one and a half times `mean`.
@@ -125,7 +138,7 @@ impl Env {
     }
 
     pub fn metrics(&self) -> &Metrics {
-        &self.metrics
+        &self.0.metrics
     }
 }
 

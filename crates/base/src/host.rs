@@ -3,6 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "this is where the real machine comes in")]
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -12,37 +13,30 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Runtime};
 use tokio::time::Instant;
 
+use crate::threads::{Threads, lower_priority};
 use crate::{Host, Job};
-
-/// How much less the kernel favours compute threads than the threads that acknowledge writes.
-#[cfg(target_os = "linux")]
-const COMPUTE_NICENESS: i32 = 5;
 
 /// The real clock, randomness and threads.
 pub struct SystemHost {
-    tasks: Handle,
+    tasks: Arc<Threads>,
     compute: Option<Runtime>,
     parallelism: usize,
 }
 
 impl SystemHost {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(threads: usize) -> Self {
         // Two at least, so that one long compaction on a one-core machine does not hold up every scan.
         let parallelism = std::thread::available_parallelism().map_or(1, usize::from).max(2);
         let compute = Builder::new_current_thread()
             .max_blocking_threads(parallelism)
             .thread_name("compute")
-            .on_thread_start(|| {
-                // Only Linux keeps a niceness for each thread.
-                #[cfg(target_os = "linux")]
-                let _ = rustix::process::nice(COMPUTE_NICENESS);
-            })
+            .on_thread_start(lower_priority)
             .build()
             .expect("a runtime without drivers needs no resources");
-        Self { tasks: Handle::current(), compute: Some(compute), parallelism }
+        Self { tasks: Threads::new(threads), compute: Some(compute), parallelism }
     }
 }
 
@@ -62,8 +56,9 @@ impl Host for SystemHost {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.tasks
-            .spawn(AssertUnwindSafe(task).catch_unwind().map(|result| result.unwrap_or_else(|_| halt())));
+        self.tasks.spawn(
+            AssertUnwindSafe(task).catch_unwind().map(|result| result.unwrap_or_else(|_| halt())).boxed(),
+        );
     }
 
     fn compute(&self, job: Job) {

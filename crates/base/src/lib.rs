@@ -12,6 +12,7 @@ pub mod metrics;
 mod retry;
 mod rules;
 mod seal;
+mod threads;
 
 pub use budget::{Budget, Reservation};
 pub use codec::{DecodeError, Reader, Writer, unzigzag, zigzag};
@@ -23,6 +24,7 @@ pub use kind::ColumnKind;
 pub use retry::{Backoff, insist};
 pub use rules::obeys;
 pub use seal::{SEAL_HEADER_BYTES, Seal, SealError};
+pub use threads::{Aside, step_aside};
 
 /// The hasher behind [`HashMap`] and [`HashSet`].
 pub type Hasher = foldhash::fast::FixedState;

@@ -1,0 +1,266 @@
+//! Which thread runs a task.
+//!
+//! Waking a thread costs more than most requests do, so a node runs every task on its **event loop**, where one
+//! task hands to the next without the kernel. Two things take a task elsewhere:
+//!
+//! - While the loop is nearly always busy, all tasks run on a pool of **workers**. Those are then busy too, so
+//!   they are seldom woken. The tasks come back when one thread would do again.
+//! - A task that holds an [`Aside`] runs on a pool of low priority, where long work delays nobody else.
+//!
+//! A task moves between two polls, by being spawned anew. Its sockets and timers always belong to the loop.
+//! `journal/request-threads.md` has the measurements.
+
+#![expect(clippy::disallowed_methods, reason = "only the real machine has threads")]
+
+use std::cell::Cell;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use rustix::process::{getpid, getpriority_process, setpriority_process};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+/// How much less the kernel favours long work than the threads that acknowledge writes.
+const LOW_PRIORITY: i32 = 5;
+/// Tasks spread when they keep the loop busy for this share of [`SPREAD_AFTER`]. The rest of its time goes to
+/// polling sockets and to the tasks of libraries.
+const SPREAD_ABOVE: f64 = 0.7;
+const SPREAD_AFTER: Duration = Duration::from_millis(50);
+/// They gather when all of them together take less than this share of one thread for [`GATHER_AFTER`].
+const GATHER_BELOW: f64 = 0.5;
+const GATHER_AFTER: Duration = Duration::from_millis(200);
+
+thread_local! {
+    /// Set while a task is polled. It is alive while that task holds an [`Aside`].
+    static ASIDE: Cell<Option<Weak<()>>> = const { Cell::new(None) };
+}
+
+/// Keeps the task that took it off the event loop. It does nothing in a simulation.
+#[must_use]
+pub struct Aside(#[expect(dead_code, reason = "it is held, not read")] Arc<()>);
+
+impl Aside {
+    /// Takes effect when the task next waits.
+    pub fn from_next_poll() -> Self {
+        Self::take().0
+    }
+
+    /// Also says whether the task has yet to move.
+    fn take() -> (Self, bool) {
+        let task = ASIDE.take();
+        let held = task.as_ref().and_then(Weak::upgrade);
+        let must_move = task.is_some() && held.is_none();
+        let held = held.unwrap_or_default();
+        ASIDE.set(task.map(|_| Arc::downgrade(&held)));
+        (Self(held), must_move)
+    }
+}
+
+/// Moves this task off the event loop, for work that takes a millisecond or more.
+pub async fn step_aside() -> Aside {
+    let (aside, must_move) = Aside::take();
+    if must_move {
+        tokio::task::yield_now().await;
+    }
+    aside
+}
+
+/// Call this at the start of a thread whose work can wait.
+pub(crate) fn lower_priority() {
+    // Counted from the main thread's, since a thread may be started by one that is already low.
+    let base = getpriority_process(Some(getpid())).unwrap_or(0);
+    let _ = setpriority_process(None, base + LOW_PRIORITY);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Place {
+    Loop,
+    Workers,
+    Aside,
+}
+
+pub(crate) struct Threads {
+    event_loop: Handle,
+    /// The size of each pool. Its threads start when it is first needed.
+    count: usize,
+    workers: OnceLock<Runtime>,
+    aside: OnceLock<Runtime>,
+    load: Load,
+}
+
+impl Threads {
+    /// The runtime that this is called in becomes the event loop.
+    pub fn new(count: usize) -> Arc<Self> {
+        let (workers, aside) = Default::default();
+        Arc::new(Self { event_loop: Handle::current(), count, workers, aside, load: Load::new() })
+    }
+
+    pub fn spawn(self: &Arc<Self>, work: BoxFuture<'static, ()>) {
+        self.start(work, Weak::new());
+    }
+
+    fn start(self: &Arc<Self>, work: BoxFuture<'static, ()>, aside: Weak<()>) {
+        let place = self.place(&aside);
+        let runtime = match place {
+            Place::Loop => &self.event_loop,
+            Place::Workers => self.workers(),
+            Place::Aside => {
+                // A thread inherits the priority of the one that starts it, so the workers must come first.
+                self.workers();
+                self.aside.get_or_init(|| self.pool("aside", lower_priority)).handle()
+            }
+        };
+        runtime.spawn(Task { threads: self.clone(), place, aside, work: Some(work) });
+    }
+
+    fn workers(&self) -> &Handle {
+        self.workers.get_or_init(|| self.pool("worker", || ())).handle()
+    }
+
+    fn pool(&self, name: &str, on_start: fn()) -> Runtime {
+        let mut pool = Builder::new_multi_thread();
+        pool.worker_threads(self.count).thread_name(name).on_thread_start(on_start);
+        pool.build().expect("the system has room for a few threads")
+    }
+
+    fn place(&self, aside: &Weak<()>) -> Place {
+        if aside.strong_count() > 0 {
+            Place::Aside
+        } else if self.count > 1 && self.load.is_high.load(Relaxed) {
+            Place::Workers
+        } else {
+            Place::Loop
+        }
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        // A plain drop would block, which a task may not do.
+        [self.workers.take(), self.aside.take()].into_iter().flatten().for_each(Runtime::shutdown_background);
+    }
+}
+
+/// One stay of a task in one place.
+struct Task {
+    threads: Arc<Threads>,
+    place: Place,
+    aside: Weak<()>,
+    work: Option<BoxFuture<'static, ()>>,
+}
+
+impl Future for Task {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        let Self { threads, place, aside, work } = self.get_mut();
+        if threads.place(aside) == *place {
+            let _on_the_loop = (*place != Place::Loop).then(|| threads.event_loop.enter());
+            ASIDE.set(Some(std::mem::take(aside)));
+            let began = Instant::now();
+            let polled = work.as_mut().expect("a task is not polled after its end").as_mut().poll(context);
+            if *place != Place::Aside {
+                threads.load.add(began, Instant::now());
+            }
+            *aside = ASIDE.take().unwrap_or_default();
+            if polled.is_ready() || threads.place(aside) == *place {
+                return polled;
+            }
+        }
+        let work = work.take().expect("a task moves once");
+        threads.start(work, std::mem::take(aside));
+        Poll::Ready(())
+    }
+}
+
+/// How long the tasks that are not aside have been running.
+struct Load {
+    origin: Instant,
+    /// When the present period began, and how much of it tasks have run for. Both are in nanoseconds.
+    period: AtomicU64,
+    busy: AtomicU64,
+    is_high: AtomicBool,
+}
+
+impl Load {
+    fn new() -> Self {
+        Self { origin: Instant::now(), period: 0.into(), busy: 0.into(), is_high: false.into() }
+    }
+
+    fn add(&self, began: Instant, ended: Instant) {
+        self.busy.fetch_add((ended - began).as_nanos() as u64, Relaxed);
+        let (length, bar) = if self.is_high.load(Relaxed) {
+            (GATHER_AFTER, GATHER_BELOW)
+        } else {
+            (SPREAD_AFTER, SPREAD_ABOVE)
+        };
+        let (period, now) = (self.period.load(Relaxed), (ended - self.origin).as_nanos() as u64);
+        let elapsed = now.saturating_sub(period);
+        if elapsed >= length.as_nanos() as u64
+            && self.period.compare_exchange(period, now, Relaxed, Relaxed).is_ok()
+        {
+            self.is_high.store(self.busy.swap(0, Relaxed) as f64 >= bar * elapsed as f64, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::{mpsc, oneshot};
+
+    use super::*;
+
+    fn thread_name() -> String {
+        std::thread::current().name().unwrap_or_default().into()
+    }
+
+    #[tokio::test]
+    async fn a_task_is_aside_for_as_long_as_it_holds_the_guard() {
+        let (done, names) = oneshot::channel();
+        Threads::new(1).spawn(Box::pin(async move {
+            let (before, aside) = (thread_name(), step_aside().await);
+            drop(step_aside().await);
+            // The pool has no timers of its own.
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            let during = thread_name();
+            drop(aside);
+            tokio::task::yield_now().await;
+            done.send([before, during, thread_name()]).unwrap();
+        }));
+        assert_eq!(names.await.unwrap(), [thread_name(), "aside".into(), thread_name()]);
+    }
+
+    #[tokio::test]
+    async fn a_waiting_task_follows_the_load_to_the_workers_and_back() {
+        let threads = Threads::new(2);
+        // A period that never ends, so that only this test decides.
+        threads.load.period.store(u64::MAX, Relaxed);
+        let (ask, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<String>>();
+        threads.spawn(Box::pin(async move {
+            while let Some(answer) = asked.recv().await {
+                answer.send(thread_name()).unwrap();
+            }
+        }));
+        for (is_high, expected) in [(false, thread_name()), (true, "worker".into()), (false, thread_name())] {
+            threads.load.is_high.store(is_high, Relaxed);
+            let (answer, name) = oneshot::channel();
+            ask.send(answer).unwrap();
+            assert_eq!(name.await.unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn the_load_is_high_from_a_busy_period_until_a_quiet_one() {
+        let load = Load::new();
+        let at = |millis| load.origin + Duration::from_millis(millis);
+        for (began, ended, is_high) in
+            [(20, 50, false), (55, 100, true), (180, 300, true), (340, 350, true), (490, 500, false)]
+        {
+            load.add(at(began), at(ended));
+            assert_eq!(load.is_high.load(Relaxed), is_high, "at {ended} ms");
+        }
+    }
+}
