@@ -29,6 +29,7 @@ pub type Row = serde_json::Map<String, serde_json::Value>;
 pub struct Failure {
     /// Absent if no answer came.
     pub status: Option<u16>,
+    pub retry_after: Option<Duration>,
     pub detail: String,
 }
 
@@ -149,13 +150,21 @@ pub fn rows(result: &[u8]) -> Result<Vec<Row>> {
 
 /// Sends a request and returns the answer's body if it has the `expected` status.
 pub async fn send(request: RequestBuilder, expected: u16) -> Result<Bytes, Failure> {
-    let lost =
-        |error: reqwest::Error| Failure { status: None, detail: format!("{:#}", anyhow::Error::from(error)) };
+    let lost = |error: reqwest::Error| Failure {
+        status: None,
+        retry_after: None,
+        detail: format!("{:#}", anyhow::Error::from(error)),
+    };
     let answer = request.send().await.map_err(lost)?;
     let status = answer.status().as_u16();
+    let retry_after = answer.headers().get("retry-after").and_then(|value| value.to_str().ok()?.parse().ok());
     let body = answer.bytes().await.map_err(lost)?;
     if status == expected {
         return Ok(body);
     }
-    Err(Failure { status: Some(status), detail: String::from_utf8_lossy(&body).into_owned() })
+    Err(Failure {
+        status: Some(status),
+        retry_after: retry_after.map(Duration::from_secs),
+        detail: String::from_utf8_lossy(&body).into_owned(),
+    })
 }

@@ -4,6 +4,7 @@
 //! - [`mix`] offers the Brightwater mix to any list of URLs and judges the result.
 //! - [`scenario`] runs the mix on a local cluster while its processes are restarted or killed.
 //! - [`peers`] runs the simpler workload on which other databases were measured.
+//! - [`stress`] pushes a cluster past what it can take.
 
 pub mod answer;
 pub mod client;
@@ -12,3 +13,4 @@ pub mod local;
 pub mod mix;
 pub mod peers;
 pub mod scenario;
+pub mod stress;

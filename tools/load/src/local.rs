@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use tokio::time::{Instant, sleep};
 use windlass_harness::{Cluster, Minio, Options, Role};
 
@@ -85,9 +86,45 @@ impl ClusterArgs {
 
 /// Has every node flush and compact all that it owns.
 pub async fn settle(nodes: &Nodes) -> Result<()> {
+    order_all(nodes, COMPACT_PATH).await.context("cannot flush and compact")
+}
+
+pub async fn flush(nodes: &Nodes) -> Result<()> {
+    order_all(nodes, FLUSH_PATH).await.context("cannot flush")
+}
+
+async fn order_all(nodes: &Nodes, path: &str) -> Result<()> {
     let requests =
-        (0..nodes.urls.len()).map(|node| send(nodes.post(node, COMPACT_PATH).timeout(SETTLE_TIMEOUT), 200));
-    futures::future::try_join_all(requests).await.context("cannot flush and compact")?;
+        (0..nodes.urls.len()).map(|node| send(nodes.post(node, path).timeout(SETTLE_TIMEOUT), 200));
+    futures::future::try_join_all(requests).await?;
+    Ok(())
+}
+
+/// Starts a cluster on the last `cores` cores that this tool may use, and keeps the tool to the others.
+pub async fn start_confined(options: Options, cores: Option<usize>) -> Result<Cluster> {
+    let Some(cores) = cores else { return Cluster::start(options).await };
+    let allowed = sched_getaffinity(None)?;
+    let allowed: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    ensure!(
+        (1..allowed.len()).contains(&cores),
+        "--cores must leave one of the {} to this tool",
+        allowed.len()
+    );
+    let (own, clusters) = allowed.split_at(allowed.len() - cores);
+    // Processes inherit the cores of the thread that starts them.
+    confine_threads(clusters)?;
+    let cluster = Cluster::start(options).await;
+    confine_threads(own)?;
+    cluster
+}
+
+fn confine_threads(cores: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    for thread in std::fs::read_dir("/proc/self/task")? {
+        // It may have ended meanwhile.
+        let _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), &set);
+    }
     Ok(())
 }
 

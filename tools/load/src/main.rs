@@ -8,10 +8,11 @@ use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use windlass_harness::Cluster;
 use windlass_load::client::Nodes;
-use windlass_load::local::{ClusterArgs, raise_file_limit};
+use windlass_load::local::{ClusterArgs, raise_file_limit, start_confined};
 use windlass_load::mix::{MixArgs, Report, Run};
 use windlass_load::peers::{self, PeerArgs};
 use windlass_load::scenario::{self, Plan};
+use windlass_load::stress::{self, StressArgs};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,6 +46,21 @@ enum Command {
         #[command(flatten)]
         mix: MixArgs,
     },
+    /// Push a cluster past what it can take: one that this starts, or the one at --url
+    Stress {
+        #[command(flatten)]
+        stress: StressArgs,
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// Keep the whole cluster to this many cores, and this tool to the others
+        #[arg(long)]
+        cores: Option<usize>,
+        /// The nodes of a running cluster, separated by commas
+        #[arg(long, value_delimiter = ',', requires = "token")]
+        url: Vec<String>,
+        #[arg(long, env = "WINDLASS_TOKEN", hide_env_values = true)]
+        token: Option<String>,
+    },
     /// Measure ingest at saturation, stored bytes and four queries, beside other databases
     Peers {
         #[command(flatten)]
@@ -76,6 +92,17 @@ async fn main() -> Result<ExitCode> {
     let report = match cli.command {
         Command::Run { cluster, mix, plan } => scenario::run(&cluster, mix, &plan).await?,
         Command::Mix { existing, mix } => on_existing(existing, mix).await?,
+        Command::Stress { stress, cluster, cores, url, token } => {
+            let figures = if url.is_empty() {
+                let (options, _minio) = cluster.options().await?;
+                let cluster = Arc::new(start_confined(options, cores).await?);
+                stress::run(stress, Nodes::new(cluster.urls(), cluster.token()), Some(cluster)).await?
+            } else {
+                stress::run(stress, Nodes::new(url, &token.unwrap_or_default()), None).await?
+            };
+            save(&cli.json, &figures)?;
+            return Ok(if figures.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+        }
         Command::Peers { peers, cluster } => {
             save(&cli.json, &peers::run(&cluster, &peers).await?)?;
             None

@@ -14,6 +14,8 @@ use crate::mix::{BytesPerPoint, MixArgs, Phase, Report, Run, segment_bytes};
 
 /// A killed node stays away long enough to be evicted.
 const DOWN_TIME: Duration = Duration::from_secs(5);
+/// Long enough for that too.
+const PAUSE_TIME: Duration = Duration::from_secs(3);
 /// Shards move back for a moment after a node is ready; that still belongs to its restart.
 const AFTERMATH: Duration = Duration::from_secs(2);
 /// Replaced files may be kept for 90 s.
@@ -37,6 +39,9 @@ pub struct Plan {
     /// Then kill one node, delete its disk and start it again
     #[arg(long)]
     pub kill: bool,
+    /// Then pause each node in turn for three seconds, and time the writes at the others
+    #[arg(long)]
+    pub pause: bool,
     /// After the audit, stop everything, run `up` again and repeat the audit
     #[arg(long)]
     pub reopen: bool,
@@ -48,6 +53,7 @@ pub struct Plan {
 enum Step {
     Restart { name: String, binary: PathBuf },
     Kill { node: usize },
+    Pause { node: usize },
 }
 
 /// Starts a cluster and runs the mix on it. There is no report if only the preload was asked for.
@@ -83,6 +89,7 @@ impl Plan {
     fn steps(&self, cluster: &Cluster, first_binary: PathBuf, seed: u64) -> Result<Vec<Step>> {
         let mut names = cluster.names(Role::Node);
         let victim = seed as usize % names.len();
+        let pauses = (0..names.len()).filter(|_| self.pause).map(|node| Step::Pause { node });
         if self.roll_store {
             names.extend(cluster.names(Role::Store));
         }
@@ -91,7 +98,7 @@ impl Plan {
         let restarts = binaries.flat_map(|binary| {
             names.iter().map(move |name| Step::Restart { name: name.clone(), binary: binary.clone() })
         });
-        Ok(restarts.chain(self.kill.then_some(Step::Kill { node: victim })).collect())
+        Ok(restarts.chain(self.kill.then_some(Step::Kill { node: victim })).chain(pauses).collect())
     }
 }
 
@@ -106,6 +113,17 @@ async fn operate(cluster: &Cluster, run: &Run, steps: Vec<Step>) -> Result<()> {
                 run.enter(Phase::RESTART, None);
                 cluster.restart_with(&name, &binary).await?;
                 eprintln!("restarted {name} in {:.1?}", began.elapsed());
+            }
+            Step::Pause { node } => {
+                let name = &cluster.names(Role::Node)[node];
+                run.enter(Phase::PAUSE, Some(node));
+                cluster.pause(name)?;
+                sleep(PAUSE_TIME).await;
+                cluster.resume(name)?;
+                // It says that it is ready until it has read of its eviction.
+                sleep(AFTERMATH / 4).await;
+                cluster.wait_ready(name).await?;
+                eprintln!("paused {name}; it was back in {:.1?}", began.elapsed());
             }
             Step::Kill { node } => {
                 let name = &cluster.names(Role::Node)[node];

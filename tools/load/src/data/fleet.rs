@@ -11,6 +11,7 @@ const MEAN_FIELDS: f64 = 51.23;
 const FIELDS: Range<usize> = 5..201;
 const MEAN_COLUMNS: f64 = 62.5;
 const DEVICES_PER_SENDER: usize = 100;
+pub const SMALL_SENDER_DEVICES: usize = 5;
 
 const NODES: [&str; 12] =
     ["WMET", "WTUR", "WROT", "WGEN", "WCNV", "WNAC", "WYAW", "WTRM", "WTRF", "WTOW", "MMXU", "WGDC"];
@@ -50,6 +51,8 @@ pub struct Shape {
     pub new_columns_per_second: f64,
     /// Puts half of the devices in the first database.
     pub hot_database: bool,
+    /// Every sender is a gateway of [`SMALL_SENDER_DEVICES`].
+    pub small_requests: bool,
     /// The Unix second of sample 0. Later samples are live, one a second; earlier ones are history.
     pub origin: i64,
     pub history_samples: i64,
@@ -68,10 +71,17 @@ impl Shape {
             devices: scaled(60_000.0),
             new_columns_per_second: 50.0 * scale,
             hot_database: false,
+            small_requests: false,
             origin,
             history_samples: 360,
             history_interval: 60,
         }
+    }
+
+    /// In place of each 60,000 devices, 17,000 senders of five.
+    #[must_use]
+    pub fn with_small_requests(self) -> Self {
+        Self { devices: self.devices * 17 * SMALL_SENDER_DEVICES / 60, small_requests: true, ..self }
     }
 }
 
@@ -276,23 +286,22 @@ impl Fleet {
             let behind = kinds.iter_mut().min_by(|a, b| f64::total_cmp(&(a.2 / a.1), &(b.2 / b.1)));
             let (kind, _, points) = behind.expect("there are three kinds");
             *points += table.fields.len() as f64;
-            let room = if *kind == SenderKind::Lone { 1 } else { DEVICES_PER_SENDER };
+            let (kind, room) = match *kind {
+                _ if self.shape.small_requests => (SenderKind::Gateway, SMALL_SENDER_DEVICES),
+                SenderKind::Lone => (SenderKind::Lone, 1),
+                kind => (kind, DEVICES_PER_SENDER),
+            };
             let next = self.senders.len();
-            let sender = filling.entry((table.database, *kind)).or_insert(next);
+            let sender = filling.entry((table.database, kind)).or_insert(next);
             if *sender == next || self.senders[*sender].devices.len() == room {
                 *sender = next;
                 let site = format!("site-{next:04}");
-                self.senders.push(Sender {
-                    kind: *kind,
-                    database: table.database,
-                    site,
-                    devices: Vec::new(),
-                });
+                self.senders.push(Sender { kind, database: table.database, site, devices: Vec::new() });
             }
             self.senders[*sender].devices.push(number);
             device.sender = *sender;
             // Agents round to the second, as Telegraf does; the others stamp milliseconds.
-            device.offset = if *kind == SenderKind::Agent { 0 } else { rng.below(1000) as i64 * 1_000_000 };
+            device.offset = if kind == SenderKind::Agent { 0 } else { rng.below(1000) as i64 * 1_000_000 };
         }
     }
 

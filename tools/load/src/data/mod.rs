@@ -16,7 +16,7 @@ mod peer;
 mod random;
 mod values;
 
-pub use fleet::{Device, Field, Fleet, Sender, SenderKind, Shape, Table};
+pub use fleet::{Device, Field, Fleet, SMALL_SENDER_DEVICES, Sender, SenderKind, Shape, Table};
 pub use lines::{CORRECTED_FIELD, HEADLINE_FIELD, Line, Written};
 pub use peer::{PEER_FIELDS, PEER_INTERVAL_SECONDS, PEER_SITES, PeerBatch, PeerData};
 pub use random::{Rng, Zipf, hash};

@@ -34,7 +34,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use windlass_harness::Cluster;
 
 use self::backlog::Backlog;
-pub(crate) use self::monitor::segment_bytes;
+pub(crate) use self::monitor::{metric_sum, segment_bytes};
 use self::recorder::Recorder;
 pub use self::recorder::{Class, Latency, Phase, PhaseKind, Tally};
 pub use self::report::{BytesPerPoint, Report};
@@ -82,6 +82,9 @@ pub struct MixArgs {
     /// Put half of all traffic in one database
     #[arg(long)]
     pub hot_database: bool,
+    /// A fleet whose devices write for themselves: at scale 1, 17,000 requests a second of five lines each
+    #[arg(long)]
+    pub small_requests: bool,
     /// Add this many more columns a second, with writers racing for them
     #[arg(long, default_value_t = 0.0)]
     pub storm: f64,
@@ -142,6 +145,7 @@ impl MixArgs {
             history_interval: interval,
             ..full
         };
+        let shape = if self.small_requests { shape.with_small_requests() } else { shape };
         ensure!((1..=shape.tables).contains(&shape.databases), "every database needs a table");
         Ok(shape)
     }

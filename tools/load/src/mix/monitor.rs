@@ -127,10 +127,14 @@ impl Second {
 
 /// The size of all segments that the nodes list, or nothing if one does not say.
 pub(crate) async fn segment_bytes(nodes: &Nodes) -> Option<f64> {
+    metric_sum(nodes, SEGMENT_BYTES).await
+}
+
+pub(crate) async fn metric_sum(nodes: &Nodes, name: &str) -> Option<f64> {
     let mut total = 0.0;
     for node in 0..nodes.urls.len() {
         let page = send(nodes.get(node, "/metrics").timeout(SCRAPE_TIMEOUT), 200).await.ok()?;
-        total += samples(&String::from_utf8_lossy(&page)).find(|(series, _)| *series == SEGMENT_BYTES)?.1;
+        total += samples(&String::from_utf8_lossy(&page)).find(|(series, _)| *series == name)?.1;
     }
     Some(total)
 }

@@ -58,6 +58,7 @@ impl Phase {
     pub const WARM_UP: Self = Self { kind: PhaseKind::WarmUp, name: "warm-up" };
     pub const STEADY: Self = Self { kind: PhaseKind::Steady, name: "steady" };
     pub const RESTART: Self = Self { kind: PhaseKind::Planned, name: "restart" };
+    pub const PAUSE: Self = Self::fault("paused node");
 
     pub const fn fault(name: &'static str) -> Self {
         Self { kind: PhaseKind::Fault, name }

@@ -138,6 +138,7 @@ impl Report {
                 .filter(|latency| latency.count() > 0)
                 .map(|latency| latency.millis(quantile))
         };
+        let beside_pause = |classes| at(self.phases.get(&Phase::PAUSE)?, classes, 1.0);
         let growth =
             |name| self.growth.get(name).copied().filter(|_| self.seconds >= SECONDS_TO_JUDGE_GROWTH);
         let bill = |dollars: Option<f64>| dollars.filter(|dollars| s3_like && *dollars > 0.0);
@@ -151,6 +152,13 @@ impl Report {
                 "slowest acknowledgement in restarts, ms",
                 at(&planned, &[Write, SchemaWrite], 1.0),
                 limit(1e3, 2e3),
+            ),
+            ("slowest write beside a paused node, ms", beside_pause(&[Write]).filter(|_| !s3_like), 500.0),
+            ("the same with new schema, ms", beside_pause(&[SchemaWrite]).filter(|_| !s3_like), 1e3),
+            (
+                "slowest query beside it, ms",
+                beside_pause(&[Latest, Buckets, Site, TableWide]).filter(|_| !s3_like),
+                1e3,
             ),
             ("device query p99, ms", at(&calm, &[Latest, Buckets], 0.99), limit(50.0, 150.0)),
             ("site or table-wide query p99, ms", at(&calm, &[Site, TableWide], 0.99), limit(500.0, 1e3)),

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 use super::backlog::Owed;
 use super::{Class, LEAD, Run};
 use crate::client::{Body, WRITE_TIMEOUT};
-use crate::data::{Rng, SenderKind, Written, hash};
+use crate::data::{Rng, SMALL_SENDER_DEVICES, SenderKind, Written, hash};
 
 const RESENT_SHARE: f64 = 0.005;
 const CORRECTED_SHARE: f64 = 0.001;
@@ -54,7 +54,7 @@ impl Run {
         turn: (OwnedSemaphorePermit, Owed),
     ) {
         // A large body takes milliseconds, which would delay the timers of the task's neighbours.
-        let (body, written) = if self.fleet.senders[sender].devices.len() > 1 {
+        let (body, written) = if self.fleet.senders[sender].devices.len() > SMALL_SENDER_DEVICES {
             let run = self.clone();
             super::background::run(move || run.batch_body(sender, batch)).await
         } else {
