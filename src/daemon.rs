@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::{SigHandler, Signal, signal};
 use windlass_local::PidFile;
 
 use crate::logging;
@@ -30,6 +31,7 @@ impl<Own: clap::Args> Args<Own> {
             return crate::report(error);
         }
         raise_open_file_limit();
+        ignore_hangups();
         // Never released, so that the lock lasts until the process is gone.
         let claimed = self.pid_file.as_deref().map(PidFile::claim).transpose().map(std::mem::forget);
         match claimed.and_then(|()| main(self.own)) {
@@ -40,6 +42,12 @@ impl<Own: clap::Args> Args<Own> {
             }
         }
     }
+}
+
+/// Log rotation and `systemctl reload` send SIGHUP by habit, and there is nothing to read again.
+fn ignore_hangups() {
+    // SAFETY: no handler runs for a signal that is ignored.
+    unsafe { signal(Signal::SIGHUP, SigHandler::SigIgn) }.expect("SIGHUP can be ignored");
 }
 
 /// The usual soft limit of 1,024 is fewer than the agents of a small site.

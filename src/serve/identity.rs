@@ -13,6 +13,8 @@ use windlass_base::ClusterId;
 /// The cluster that this node must find in its bucket, if any.
 pub struct Identity {
     pub expected: Option<ClusterId>,
+    /// False if it was in a cluster and cannot tell which. An empty bucket is then the wrong one.
+    pub may_found: bool,
     /// What to do if it finds another.
     pub advice: String,
     file: Option<PathBuf>,
@@ -26,22 +28,22 @@ pub fn parse(text: &str) -> Result<ClusterId> {
 
 impl Identity {
     /// The operator's word comes before the node's memory.
-    pub fn recall(given: Option<ClusterId>, dir: Option<&Path>) -> Result<Self> {
+    pub fn recall(given: Option<ClusterId>, dir: Option<&Path>) -> Self {
         let file = dir.map(|dir| dir.join("cluster-id"));
-        let (expected, advice) = match (given, &file) {
-            (None, Some(file)) => {
-                let remembered = read(file).with_context(|| format!("cannot read {}", file.display()))?;
-                (
-                    remembered,
-                    format!(
-                        "check --store, or delete {} to move this node to another cluster",
-                        file.display()
-                    ),
-                )
-            }
-            _ => (given, "check --store and --cluster-id".into()),
+        let Some(path) = file.as_deref().filter(|_| given.is_none()) else {
+            return Self {
+                expected: given,
+                may_found: true,
+                advice: "check --store and --cluster-id".into(),
+                file,
+            };
         };
-        Ok(Self { expected, advice, file })
+        let remembered = read(path).inspect_err(|error| {
+            tracing::warn!(%error, file = %path.display(), "this node no longer knows its cluster, and will join the one in its bucket");
+        });
+        let advice =
+            format!("check --store, or delete {} to move this node to another cluster", path.display());
+        Self { may_found: remembered.is_ok(), expected: remembered.ok().flatten(), advice, file }
     }
 
     /// A node needs no disk, so failing to write is no reason to stop.

@@ -29,6 +29,7 @@ use self::identity::Identity;
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const PEER_PORT_OFFSET: u16 = 400;
 const KEEP_FREED_PAGES: Duration = Duration::from_secs(10);
+const MEMORY_PER_THREAD: ByteSize = ByteSize::mib(128);
 const MIN_SECRET_BYTES: usize = 16;
 
 /// How `--memory` is shared out. The rest is for code, stacks, connections and the allocator's slack.
@@ -56,25 +57,24 @@ pub fn run(args: Args) -> Result<()> {
     if args.memory >= Memory::ROOMY {
         windlass_quota::keep_freed_for(KEEP_FREED_PAGES);
     }
-    let threads = args.tuning.threads.map_or(default_threads(args.memory), NonZeroUsize::get);
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    // On a worker, the accept loop hands a connection over without waking another thread.
-    let outcome = runtime.block_on(runtime.spawn(serve(args)));
+    let event_loop = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // As a task, it is polled only when it has been woken.
+    let outcome = event_loop.block_on(event_loop.spawn(serve(args)));
     // Whatever still runs is background work that is safe to lose, as in a crash.
-    runtime.shutdown_background();
+    event_loop.shutdown_background();
     outcome?
 }
 
-/// Bulk work has threads of its own, and each further worker adds wake-ups to every request. So the number
-/// follows the node's size, which its memory states better than the cores of a shared machine do.
+/// One for each core, but no more than a small node has the memory to keep busy.
 fn default_threads(memory: ByteSize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    ((memory.as_u64() >> 30) as usize).max(2).min(cores)
+    ((memory.as_u64() / MEMORY_PER_THREAD.as_u64()) as usize).clamp(1, cores)
 }
 
 async fn serve(args: Args) -> Result<()> {
     let (stop, hurry) = (stop_signal(args.grace)?, second_interrupt()?);
-    let (env, memory) = (Env::system(), Memory::share(args.memory)?);
+    let threads = args.tuning.threads.map_or(default_threads(args.memory), NonZeroUsize::get);
+    let (env, memory) = (Env::with_threads(threads), Memory::share(args.memory)?);
     let tokens = Tokens::new(args.token.clone())?;
     let bucket = Bucket::new(&env, Arc::new(S3::new(&args.store)?));
     let (listener, url) = listen_for_clients(&args)?;
@@ -85,8 +85,8 @@ async fn serve(args: Args) -> Result<()> {
     tracing::info!(name, url, version = VERSION, "starting");
     let mut config = NodeConfig::new(name, url, VERSION.into(), memory.node);
     config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));
-    let identity = Identity::recall(args.cluster_id, args.dir.as_deref())?;
-    config.log.cluster = identity.expected;
+    let identity = Identity::recall(args.cluster_id, args.dir.as_deref());
+    (config.log.cluster, config.log.create) = (identity.expected, identity.may_found);
     let familiar = Familiar::new(args.dir.as_deref());
     config.familiar = familiar.take();
     args.tuning.apply(&mut config);
@@ -100,8 +100,13 @@ async fn serve(args: Args) -> Result<()> {
     let mut limits = Limits::with_memory(memory.queries);
     limits.time = args.tuning.query_timeout.unwrap_or(limits.time);
     let memory_limit = args.memory.as_u64() as usize;
-    let config =
-        Config { tokens, version: VERSION.into(), request_memory_bytes: memory.requests, memory_limit };
+    let config = Config {
+        tokens,
+        version: VERSION.into(),
+        request_memory_bytes: memory.requests,
+        memory_limit,
+        query_time: limits.time,
+    };
     let server = Server::new(&env, node.clone(), Engine::new(&env, limits), config);
     tokio::select! {
         () = server.run(listener, stop) => Ok(()),
@@ -117,6 +122,7 @@ async fn watch(node: &Node, identity: &Identity) -> anyhow::Error {
         (Err(fatal), Some(cluster)) if fatal.0.contains(&cluster.to_string()) => {
             return anyhow::anyhow!("{fatal}; {}", identity.advice);
         }
+        (Err(fatal), None) if !identity.may_found => return anyhow::anyhow!("{fatal}; {}", identity.advice),
         (Err(_), _) => {}
     }
     node.fatal().await.into()

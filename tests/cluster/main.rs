@@ -5,6 +5,7 @@
 mod buckets;
 mod cases;
 mod commands;
+mod connections;
 mod editing;
 mod http;
 mod limits;

@@ -83,6 +83,13 @@ impl Node {
         }
     }
 
+    /// Waits for the scans that began here before the shards moved, for as long as their queries read them.
+    pub async fn scans_finished(&self) {
+        if let Some(session) = self.session() {
+            session.shards.scans_finished().await;
+        }
+    }
+
     /// The second half of a drain, for when the last client has been answered.
     pub async fn leave(&self) {
         self.state.send_modify(|state| state.draining = true);

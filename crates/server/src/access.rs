@@ -48,12 +48,12 @@ impl Caller {
         let refuse = |message| ApiError::new(StatusCode::UNAUTHORIZED, message);
         let presented = auth::presented(&head.headers, &head.uri)
             .ok_or_else(|| refuse("no token was sent: add the header `Authorization: Bearer TOKEN`"))?;
-        if server.tokens.contains(&presented) {
+        if auth::readings(&presented).any(|token| server.tokens.contains(token)) {
             return Ok(Self::Operator);
-        } else if !presented.starts_with(SCOPED_PREFIX.as_bytes()) {
-            return Err(refuse(NOT_VALID));
         }
-        let hash = Sha256::digest(&presented).into();
+        let scoped =
+            auth::readings(&presented).filter(|token| token.starts_with(SCOPED_PREFIX.as_bytes())).last();
+        let hash = Sha256::digest(scoped.ok_or_else(|| refuse(NOT_VALID))?).into();
         let token = match server.session().await?.log.current().token(&hash) {
             Some(token) if confirm == Confirm::WhenReading => Some(token),
             _ => server.fresh().await?.1.token(&hash),

@@ -32,6 +32,11 @@ impl Tokens {
     }
 }
 
+/// What may be the token in `presented`. Clients of InfluxDB 2 that are set up for 1.8 send `USER:PASSWORD`.
+pub(crate) fn readings(presented: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::once(presented).chain(presented.splitn(2, |byte| *byte == b':').skip(1))
+}
+
 pub(crate) fn presented<'a>(headers: &'a HeaderMap, uri: &Uri) -> Option<Cow<'a, [u8]>> {
     // The parameter wins, because the v1 Python client adds `root:root` to every request.
     from_v1_parameter(uri).map(Cow::Owned).or_else(|| from_header(headers))
@@ -71,7 +76,8 @@ mod tests {
             headers.insert(header::AUTHORIZATION, authorization.parse().unwrap());
         }
         let tokens = Tokens::new(vec!["the-token-being-retired".into(), TOKEN.into()]).unwrap();
-        presented(&headers, &uri.parse().unwrap()).is_some_and(|token| tokens.contains(&token))
+        presented(&headers, &uri.parse().unwrap())
+            .is_some_and(|token| readings(&token).any(|it| tokens.contains(it)))
     }
 
     #[test]
@@ -79,13 +85,14 @@ mod tests {
         let basic = |pair: &str| format!("Basic {}", BASE64_STANDARD.encode(pair));
         assert!(accepts(&format!("Bearer {TOKEN}"), "/api/v3/write_lp"));
         assert!(accepts(&format!("token {TOKEN}"), "/api/v2/write"));
+        assert!(accepts(&format!("Token anyone:{TOKEN}"), "/api/v2/write"));
         assert!(accepts(&basic(&format!("anyone:{TOKEN}")), "/write?db=x"));
         assert!(accepts(&basic("root:root"), "/write?db=x&u=me&p=0123456789%3Aabcdef"));
     }
 
     #[test]
     fn refuses_everything_else() {
-        for header in ["", "Bearer", "Bearer ", "Bearer 0123456789", "Basic !", TOKEN] {
+        for header in ["", "Bearer", "Bearer ", "Bearer 0123456789", "Basic !", "Token me:", TOKEN] {
             assert!(!accepts(header, "/write?p="), "{header}");
         }
         assert!(!accepts("", &format!("/api/v3/query_sql?p={TOKEN}")));

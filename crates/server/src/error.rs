@@ -10,8 +10,8 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 
-/// Failovers and restarts take about this many seconds.
-const RETRY_AFTER: HeaderValue = HeaderValue::from_static("1");
+/// Failovers and restarts take up to about this many seconds.
+const RETRY_WITHIN: u64 = 2;
 
 #[derive(Debug)]
 pub(crate) struct ApiError {
@@ -19,13 +19,15 @@ pub(crate) struct ApiError {
     pub message: String,
     /// Further keys of the body, such as the refused lines.
     pub details: Vec<(&'static str, Value)>,
+    /// `Retry-After` is drawn from 1 to this, so that clients who failed together do not come back together.
+    pub retry_within: u64,
 }
 
 pub(crate) type ApiResult<T = Response> = Result<T, ApiError>;
 
 impl ApiError {
     pub fn new(status: StatusCode, message: impl Display) -> Self {
-        Self { status, message: message.to_string(), details: Vec::new() }
+        Self { status, message: message.to_string(), details: Vec::new(), retry_within: RETRY_WITHIN }
     }
 
     pub fn invalid(message: impl Display) -> Self {
@@ -70,7 +72,8 @@ impl ApiError {
         }
         let mut response = (self.status, Json(body)).into_response();
         if matches!(self.status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT) {
-            response.headers_mut().insert(header::RETRY_AFTER, RETRY_AFTER);
+            let seconds = rand::random_range(1..=self.retry_within);
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(seconds));
         }
         response
     }

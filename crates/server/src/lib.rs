@@ -4,11 +4,13 @@
 //! statuses and bodies that InfluxDB's clients expect. It knows nothing of shards, the WAL or the store.
 
 mod access;
+mod admission;
 pub mod api;
 mod auth;
 mod body;
 mod error;
 mod listener;
+mod meter;
 mod pressure;
 mod process;
 mod routes;
@@ -24,10 +26,12 @@ use windlass_log::LogError;
 use windlass_node::{Node, Session};
 use windlass_sql::Engine;
 
+use crate::admission::Admission;
 pub use crate::auth::Tokens;
 use crate::error::{ApiError, ApiResult};
 pub use crate::listener::Listener;
 use crate::listener::Slots;
+use crate::routes::Routes;
 use crate::traffic::Traffic;
 
 /// The largest body, before or after decompression, if memory allows.
@@ -41,6 +45,9 @@ const REJOIN_PATIENCE: Duration = Duration::from_millis(400);
 /// How long a request waits for the catalog log.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(4);
 
+/// How much longer than a query may run a stopping node waits for its last rows to be taken.
+const FINISH_MARGIN: Duration = Duration::from_secs(5);
+
 pub struct Config {
     pub tokens: Tokens,
     /// The release, as `/ping` reports it.
@@ -49,6 +56,8 @@ pub struct Config {
     pub request_memory_bytes: usize,
     /// For the whole process, in bytes.
     pub memory_limit: usize,
+    /// How long a query may run. A node that is stopping waits that long for those in progress.
+    pub query_time: Duration,
 }
 
 /// A node as its clients see it.
@@ -59,6 +68,8 @@ pub struct Server {
     tokens: Tokens,
     version: String,
     bodies: body::Limits,
+    admission: Admission,
+    query_time: Duration,
     slots: Slots,
     traffic: Traffic,
     draining: AtomicBool,
@@ -66,7 +77,7 @@ pub struct Server {
 
 impl Server {
     pub fn new(env: &Env, node: Node, engine: Engine, config: Config) -> Self {
-        let Config { tokens, version, request_memory_bytes, memory_limit } = config;
+        let Config { tokens, version, request_memory_bytes, memory_limit, query_time } = config;
         // The largest body must fit an idle node, or its sender would be told to retry for ever.
         let max_bytes = MAX_BODY_BYTES.min(request_memory_bytes / LARGEST_BODIES_AT_ONCE);
         let bodies = body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) };
@@ -79,6 +90,8 @@ impl Server {
             tokens,
             version,
             bodies,
+            admission: Admission::new(env.metrics(), request_memory_bytes),
+            query_time,
             slots,
             traffic,
             draining: false.into(),
@@ -89,7 +102,7 @@ impl Server {
     ///
     /// 1. `/ready` turns off, and every answer asks its client to close the connection.
     /// 2. The shards are handed over. Requests are served meanwhile, and for at least the grace time.
-    /// 3. The port closes, and open requests finish.
+    /// 3. The port closes, and open requests finish. So do the scans that this node runs for other nodes' queries.
     /// 4. The node leaves the cluster.
     pub async fn run(self, listener: Listener, stop: impl Future<Output = Duration>) {
         let server = Arc::new(self);
@@ -99,7 +112,16 @@ impl Server {
             server.draining.store(true, Relaxed);
             tokio::join!(server.node.hand_over(), tokio::time::sleep(grace));
         };
-        listener.serve(routes::all(server.clone()), server.slots.clone(), drained).await;
+        tokio::select! {
+            never = listener.accept(&server.env, &server.slots, Routes::new(server.clone())) => match never {},
+            never = server.slots.sweep() => match never {},
+            () = drained => {}
+        }
+        let deadline = tokio::time::Instant::now() + server.query_time + FINISH_MARGIN;
+        if tokio::time::timeout_at(deadline, server.slots.finish()).await.is_err() {
+            tracing::warn!("some requests have run for longer than a query may, and are cut off");
+        }
+        let _ = tokio::time::timeout_at(deadline, server.node.scans_finished()).await;
         server.node.leave().await;
         tracing::info!("drained");
     }

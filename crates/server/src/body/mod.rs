@@ -4,27 +4,29 @@
 //! what it has sent. A spent budget means 503, which every writer retries.
 
 mod gzip;
+mod sent;
 
+use std::fmt::Display;
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use bytesize::ByteSize;
+use futures::FutureExt;
 use http_body_util::BodyExt;
-use hyper::body::Body as _;
+use hyper::body::Body;
 use tokio::time::timeout;
 use windlass_base::{Budget, Reservation};
 
+pub(crate) use self::sent::Sent;
 use crate::error::{ApiError, ApiResult};
 
 /// For the whole body. It allows 10 MiB at 1 Mbit/s.
 const READ_TIMEOUT: Duration = Duration::from_secs(90);
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// What a request costs besides its body: buffers, headers and its task.
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
-/// This much inflates in about a millisecond. More would hold up the other requests on the thread.
-const INLINE_INFLATE_BYTES: usize = 2 << 20;
+/// This much text is inflated and parsed in about a millisecond. More would hold up the event loop.
+pub(crate) const LARGE_BYTES: usize = 512 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Limits {
@@ -33,24 +35,67 @@ pub(crate) struct Limits {
     pub budget: Budget,
 }
 
-/// A buffer that is charged to the budget for as long as anything refers to it. That can be longer than its
-/// request lasts, if the client hangs up while another thread is parsing.
+/// One database's part of the memory that all have for the bodies of their writes.
+pub(crate) struct Share {
+    pub all: Budget,
+    /// It only counts.
+    pub own: Budget,
+}
+
+impl Share {
+    /// A database may add a body while it holds less than twice what is free. So however many flood the node,
+    /// there is room for one that does not.
+    fn grow(&self, held: &mut Option<[Reservation; 2]>, more: usize) -> bool {
+        let [all, own] = held.get_or_insert_with(|| [self.all.reserve_anyway(0), self.own.reserve_anyway(0)]);
+        let free = self.all.limit().saturating_sub(self.all.used());
+        self.own.used() - own.bytes() <= 2 * free && all.try_grow(more) && own.try_grow(more)
+    }
+}
+
+/// Why a body was not read.
+#[derive(Debug)]
+pub(crate) enum Unread {
+    NoMemory,
+    Refused(ApiError),
+}
+
+impl From<ApiError> for Unread {
+    fn from(refusal: ApiError) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<Unread> for ApiError {
+    fn from(unread: Unread) -> Self {
+        match unread {
+            Unread::NoMemory => {
+                Self::unavailable("this node has no memory free for more requests; send it again shortly")
+            }
+            Unread::Refused(refusal) => refusal,
+        }
+    }
+}
+
+/// A buffer that is charged to the budget for as long as anything refers to it.
 struct Charged {
     bytes: Vec<u8>,
     reservation: Reservation,
+    shared: Option<[Reservation; 2]>,
 }
 
 impl Charged {
-    fn new(budget: &Budget) -> ApiResult<Self> {
-        Ok(Self {
-            bytes: Vec::new(),
-            reservation: budget.try_reserve(REQUEST_OVERHEAD_BYTES).ok_or_else(overloaded)?,
-        })
+    fn new(budget: &Budget) -> Result<Self, Unread> {
+        let reservation = budget.try_reserve(REQUEST_OVERHEAD_BYTES).ok_or(Unread::NoMemory)?;
+        Ok(Self { bytes: Vec::new(), reservation, shared: None })
     }
 
-    fn grow_to(&mut self, capacity: usize) -> ApiResult<()> {
-        if !self.reservation.try_grow(capacity - self.bytes.capacity()) {
-            return Err(overloaded());
+    fn grow_to(&mut self, capacity: usize, share: Option<&Share>) -> Result<(), Unread> {
+        let more = capacity - self.bytes.capacity();
+        let overhead = if self.shared.is_none() { REQUEST_OVERHEAD_BYTES } else { 0 };
+        if !(share.is_none_or(|share| share.grow(&mut self.shared, more + overhead))
+            && self.reservation.try_grow(more))
+        {
+            return Err(Unread::NoMemory);
         }
         self.bytes.reserve_exact(capacity - self.bytes.len());
         Ok(())
@@ -63,35 +108,54 @@ impl AsRef<[u8]> for Charged {
     }
 }
 
+/// A whole body as it was sent.
+pub(crate) struct Received {
+    sent: Charged,
+    is_gzipped: bool,
+}
+
 impl Limits {
     /// Reads the whole body, and inflates it if the headers say so.
-    pub async fn read(&self, headers: &HeaderMap, body: &mut Body) -> ApiResult<Bytes> {
-        let encoding =
-            headers.get(header::CONTENT_ENCODING).map(|value| value.as_bytes().to_ascii_lowercase());
-        let gzipped = match encoding.as_deref() {
-            None | Some(b"" | b"identity") => false,
-            Some(b"gzip" | b"x-gzip") => true,
-            Some(other) => {
-                let message = format!("Content-Encoding {} is not supported: use gzip", other.escape_ascii());
-                return Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
-            }
-        };
-        let sent = timeout(READ_TIMEOUT, self.collect(body)).await.map_err(|_| {
-            ApiError::unavailable(format!("the body did not arrive within {READ_TIMEOUT:?}"))
-        })??;
-        if !gzipped {
-            Ok(sent)
-        } else if gzip::size_hint(&sent).max(sent.len() * 4) <= INLINE_INFLATE_BYTES {
-            self.inflate(&sent)
-        } else {
-            let limits = self.clone();
-            tokio::task::spawn_blocking(move || limits.inflate(&sent))
-                .await
-                .expect("inflating does not panic")
-        }
+    pub async fn read(&self, headers: &HeaderMap, body: impl Source) -> ApiResult<Bytes> {
+        Ok(self.open(self.receive(headers, body, None).await?)?)
     }
 
-    async fn collect(&self, body: &mut Body) -> ApiResult<Bytes> {
+    pub async fn receive(
+        &self,
+        headers: &HeaderMap,
+        body: impl Source,
+        share: Option<&Share>,
+    ) -> Result<Received, Unread> {
+        let encoding = headers.get(header::CONTENT_ENCODING).map_or(&[][..], |value| value.as_bytes());
+        let is_any =
+            |names: [&str; 2]| names.iter().any(|name| encoding.eq_ignore_ascii_case(name.as_bytes()));
+        let is_gzipped = is_any(["gzip", "x-gzip"]);
+        if !is_gzipped && !is_any(["", "identity"]) {
+            let message = format!("Content-Encoding {} is not supported: use gzip", encoding.escape_ascii());
+            return Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message).into());
+        }
+        let late = |_| ApiError::unavailable(format!("the body did not arrive within {READ_TIMEOUT:?}"));
+        let mut collect = std::pin::pin!(self.collect(body, share));
+        // A small body comes with its head, and needs no timer.
+        let sent = match collect.as_mut().now_or_never() {
+            Some(sent) => sent?,
+            None => timeout(READ_TIMEOUT, collect).await.map_err(late)??,
+        };
+        Ok(Received { sent, is_gzipped })
+    }
+
+    /// About what [`Self::open`] will give.
+    pub fn text_bytes(&self, Received { sent, is_gzipped }: &Received) -> usize {
+        // The trailer tells only of the last member, and of nothing if the sender lies.
+        let inflated = || gzip::size_hint(&sent.bytes).max(sent.bytes.len() * 2).min(self.max_bytes);
+        if *is_gzipped { inflated() } else { sent.bytes.len() }
+    }
+
+    pub fn open(&self, Received { sent, is_gzipped }: Received) -> Result<Bytes, Unread> {
+        Ok(Bytes::from_owner(if is_gzipped { self.inflate(&sent.bytes)? } else { sent }))
+    }
+
+    async fn collect(&self, mut body: impl Source, share: Option<&Share>) -> Result<Charged, Unread> {
         if body.size_hint().lower() > self.max_bytes as u64 {
             return Err(self.too_large());
         }
@@ -108,53 +172,49 @@ impl Limits {
             }
             if length > received.bytes.capacity() {
                 let capacity = (length * 4).min(declared.unwrap_or(self.max_bytes)).max(length);
-                received.grow_to(capacity)?;
+                received.grow_to(capacity, share)?;
             }
             received.bytes.extend_from_slice(&chunk);
         }
-        Ok(Bytes::from_owner(received))
+        Ok(received)
     }
 
-    fn inflate(&self, mut input: &[u8]) -> ApiResult<Bytes> {
+    fn inflate(&self, mut input: &[u8]) -> Result<Charged, Unread> {
         let mut output = Charged::new(&self.budget)?;
-        output.grow_to(gzip::size_hint(input).min(self.max_bytes))?;
+        output.grow_to(gzip::size_hint(input).min(self.max_bytes), None)?;
         while !input.is_empty() {
             match gzip::inflate_member(input, &mut output.bytes) {
                 Ok(rest) => input = rest,
                 Err(gzip::Failure::Damaged) => {
                     return Err(ApiError::invalid(
                         "the body is labelled gzip, but is not gzip or is damaged",
-                    ));
+                    )
+                    .into());
                 }
                 Err(gzip::Failure::NeedsRoom) if output.bytes.capacity() >= self.max_bytes => {
                     return Err(self.too_large());
                 }
                 Err(gzip::Failure::NeedsRoom) => {
                     let capacity = ((output.bytes.capacity() + input.len()) * 4).min(self.max_bytes);
-                    output.grow_to(capacity)?;
+                    output.grow_to(capacity, None)?;
                 }
             }
         }
-        Ok(Bytes::from_owner(output))
+        Ok(output)
     }
 
-    fn too_large(&self) -> ApiError {
+    fn too_large(&self) -> Unread {
         let limit = ByteSize(self.max_bytes as u64);
         let message =
             format!("the body is larger than {limit}, before or after decompression: send it in parts");
-        ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message)
+        ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message).into()
     }
 }
 
-fn overloaded() -> ApiError {
-    ApiError::unavailable("this node has no memory free for more requests; send it again shortly")
-}
+/// Any body of a request.
+pub(crate) trait Source: Body<Data = Bytes, Error: Display> + Unpin {}
 
-/// Reads and drops the rest of a refused body. Most clients send all of it before they read the answer, and
-/// would see a reset connection and never the reason.
-pub(crate) async fn discard(mut body: Body) {
-    let _ = timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
-}
+impl<B: Body<Data = Bytes, Error: Display> + Unpin> Source for B {}
 
 #[cfg(test)]
 mod tests {
@@ -173,8 +233,8 @@ mod tests {
         let headers = HeaderMap::from_iter([(header::CONTENT_ENCODING, encoding.parse().unwrap())]);
         let chunks: Vec<_> =
             bytes.chunks(1000).map(|chunk| Ok::<_, std::io::Error>(chunk.to_vec())).collect();
-        let mut body = Body::from_stream(futures::stream::iter(chunks));
-        limits.read(&headers, &mut body).await.map_err(|error| error.status.as_u16())
+        let body = axum::body::Body::from_stream(futures::stream::iter(chunks));
+        limits.read(&headers, body).await.map_err(|error| error.status.as_u16())
     }
 
     fn limits(max_bytes: usize, budget: usize) -> Limits {
@@ -207,6 +267,21 @@ mod tests {
         }
         assert_eq!(read(&limits, "gzip", &[&good[..], b"junk"].concat()).await.unwrap_err(), 400);
         assert_eq!(read(&limits, "br", &good).await.unwrap_err(), 415);
+    }
+
+    #[tokio::test]
+    async fn a_database_that_floods_the_node_leaves_memory_for_another() {
+        let (limits, all) = (limits(1 << 20, 64 << 20), Budget::new(16 << 20));
+        let [flood, other] = [(); 2].map(|()| Share { all: all.clone(), own: Budget::new(usize::MAX) });
+        let receive = async |share| {
+            limits.receive(&HeaderMap::new(), axum::body::Body::from(vec![b'x'; 1 << 20]), Some(share)).await
+        };
+        let mut held = Vec::new();
+        while let Ok(body) = receive(&flood).await {
+            held.push(body);
+        }
+        assert_eq!(held.len(), 11);
+        assert!(receive(&other).await.is_ok());
     }
 
     #[tokio::test]

@@ -49,11 +49,7 @@ pub(super) fn parameters<T: DeserializeOwned>(uri: &Uri) -> ApiResult<T> {
 }
 
 pub(super) async fn small_body(server: &Server, request: Request) -> ApiResult<Bytes> {
-    let (head, mut body) = request.into_parts();
+    let (head, body) = request.into_parts();
     let limits = body::Limits { max_bytes: MAX_DOCUMENT_BYTES, budget: server.bodies.budget.clone() };
-    let read = limits.read(&head.headers, &mut body).await;
-    if read.is_err() {
-        body::discard(body).await;
-    }
-    read
+    limits.read(&head.headers, body).await
 }

@@ -1,9 +1,10 @@
-//! Which path does what, and what every request passes through.
+//! Which path does what.
 
 mod cluster;
 mod configure;
 mod console;
 mod flight;
+mod front;
 mod input;
 mod legacy;
 mod observe;
@@ -12,40 +13,36 @@ mod upgrade;
 mod write;
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode, Version, header};
+use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
-use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use tokio::time::timeout;
 use windlass_catalog::{Catalog, Intent, Refusal};
 use windlass_log::CommitError;
 use windlass_node::Session;
 
+pub(crate) use self::front::Routes;
 use crate::access::{Caller, Confirm};
 use crate::error::{ApiError, ApiResult};
-use crate::{CATALOG_PATIENCE, Server, body};
+use crate::{CATALOG_PATIENCE, Server};
 
 type Shared = State<Arc<Server>>;
 
 /// Who may use a group of routes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Need {
     /// The handler checks the grants of the [`Caller`], which it finds in the request's extensions.
-    AnyToken(Confirm),
+    AnyToken,
     Operator,
 }
 
-pub(crate) fn all(server: Arc<Server>) -> Router {
+/// Everything but writes and SQL, which [`Routes`] takes out first.
+fn router(server: Arc<Server>) -> Router {
     let guard = |need| from_fn_with_state((server.clone(), need), admit);
-    let queries = Router::new().route("/api/v3/query_sql", get(query::sql).post(query::sql));
     let for_any_token = configure::listings()
-        .route("/api/v3/write_lp", post(write::v3))
-        .route(write::V2_PATH, post(write::v2))
-        .route("/write", post(write::v1))
         .route("/query", get(legacy::query).post(legacy::query))
         .route("/api/cluster", get(cluster::view))
         .route("/metrics", get(observe::metrics));
@@ -54,69 +51,39 @@ pub(crate) fn all(server: Arc<Server>) -> Router {
         .route("/api/node/flush", post(cluster::flush))
         .route("/api/node/compact", post(cluster::compact));
     console::routes()
-        .route("/health", get(async || "OK"))
+        .route("/health", get(observe::health))
         .route("/ready", get(observe::ready))
         .route("/ping", get(observe::ping).post(observe::ping))
         // These two check the token themselves, because they must word the refusal for a browser or for gRPC.
         .route("/api/traffic", observe::traffic())
         .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))
-        .merge(queries.route_layer(guard(Need::AnyToken(Confirm::WhenReading))))
-        .merge(for_any_token.route_layer(guard(Need::AnyToken(Confirm::Now))))
+        .merge(for_any_token.route_layer(guard(Need::AnyToken)))
         .merge(for_the_operator.route_layer(guard(Need::Operator)))
         .fallback(unknown_path)
         .method_not_allowed_fallback(unknown_method)
-        .layer(from_fn_with_state(server.clone(), shed_connections))
         .with_state(server)
 }
 
-async fn admit(State((server, need)): State<(Arc<Server>, Need)>, request: Request, next: Next) -> Response {
-    let (arrived, (mut head, body)) = (Instant::now(), request.into_parts());
-    let confirm = if let Need::AnyToken(confirm) = need { confirm } else { Confirm::Now };
-    let caller = match tokio::time::timeout(CATALOG_PATIENCE, Caller::identify(&server, &head, confirm)).await
-    {
-        Ok(Ok(caller)) if matches!(need, Need::Operator) => caller.check_operator().map(|()| caller),
-        Ok(identified) => identified,
-        Err(_) => Err(ApiError::unavailable("the catalog cannot be read: the store is not answering")),
-    };
-    match caller {
-        Ok(caller) => {
-            head.extensions.insert(caller);
-            head.extensions.insert(write::Admission(arrived.elapsed()));
-            next.run(Request::from_parts(head, body)).await
-        }
-        Err(refusal) => {
-            body::discard(body).await;
-            if head.uri.path() == write::V2_PATH {
-                refusal.into_v2_response()
-            } else {
-                refusal.into_response()
-            }
-        }
+async fn admit(State((server, need)): State<(Arc<Server>, Need)>, request: Request, next: Next) -> ApiResult {
+    let (mut head, body) = request.into_parts();
+    let caller = Caller::identify(&server, &head, Confirm::Now).await?;
+    if need == Need::Operator {
+        caller.check_operator()?;
     }
-}
-
-/// Moves clients off their kept-alive connections while that is harmless. Closing an idle connection later
-/// would race with its next request.
-async fn shed_connections(State(server): Shared, request: Request, next: Next) -> Response {
-    let version = request.version();
-    let mut response = next.run(request).await;
-    if (server.is_draining() || server.slots.are_scarce()) && version < Version::HTTP_2 {
-        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-    }
-    response
+    head.extensions.insert(caller);
+    Ok(next.run(Request::from_parts(head, body)).await)
 }
 
 async fn unknown_path(State(server): Shared, request: Request) -> ApiError {
-    let refusal = match request.uri().path() {
+    let (method, path) = (request.method(), request.uri().path());
+    let message = format!("this node, of version {}, has no endpoint {method} {path}", server.version);
+    match path {
         "/api/v2/query" => ApiError::not_found("Flux is not supported: send SQL to /api/v3/query_sql"),
-        path => ApiError::not_found(format!(
-            "this node, of version {}, has no endpoint {} {path}",
-            server.version,
-            request.method()
-        )),
-    };
-    body::discard(request.into_body()).await;
-    refusal
+        _ if path == query::PATH || write::Api::at(path).is_some() => {
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, message)
+        }
+        _ => ApiError::not_found(message),
+    }
 }
 
 async fn unknown_method(server: Shared, request: Request) -> ApiError {

@@ -19,6 +19,15 @@ use crate::access::{Caller, Confirm};
 use crate::error::{ApiError, ApiResult};
 use crate::{Server, process};
 
+pub(super) async fn health(State(server): Shared, headers: HeaderMap) -> Response {
+    // Clients of InfluxDB 2 ask for JSON, and report a failure unless they can read this.
+    if headers.get(header::ACCEPT).is_some_and(|accepted| accepted == "application/json") {
+        let health = json!({"name": "windlass", "message": "OK", "status": "pass", "checks": [], "version": server.version});
+        return Json(health).into_response();
+    }
+    "OK".into_response()
+}
+
 pub(super) async fn ready(State(server): Shared) -> ApiResult<&'static str> {
     if server.is_draining() {
         Err(ApiError::unavailable("draining"))
@@ -49,6 +58,7 @@ pub(super) async fn metrics(State(server): Shared) -> Response {
     set("http_connections", "Open connections from clients", server.slots.open());
     set("request_bytes", "Memory reserved for requests in progress", server.bodies.budget.used());
     set("request_limit_bytes", "The most that requests may reserve", server.bodies.budget.limit());
+    server.admission.publish(metrics);
     let cpu = metrics.metric("cpu_seconds", "User and system time", Counter::<f64, AtomicU64>::default);
     cpu.inner().store(process::cpu_seconds().to_bits(), std::sync::atomic::Ordering::Relaxed);
     if let Some(session) = server.node.session() {

@@ -1,10 +1,10 @@
 //! `/api/v3/query_sql`.
 
+use std::sync::Arc;
 use std::time::Instant;
 
-use axum::Extension;
 use axum::body::Body;
-use axum::extract::{FromRequest, Request, State};
+use axum::extract::{FromRequest, Request};
 use axum::http::{HeaderMap, Method, header};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
@@ -12,11 +12,13 @@ use serde::Deserialize;
 use serde_json::Value;
 use windlass_sql::{Format, Params};
 
-use super::Shared;
 use super::input::{Document, parameters};
-use crate::access::{Caller, Reading};
+use crate::Server;
+use crate::access::{Caller, Confirm, Reading};
 use crate::error::{ApiError, ApiResult};
 use crate::traffic::Kind;
+
+pub(super) const PATH: &str = "/api/v3/query_sql";
 
 #[derive(Deserialize)]
 struct Query {
@@ -27,12 +29,13 @@ struct Query {
     params: Value,
 }
 
-pub(super) async fn sql(
-    State(server): Shared,
-    Extension(caller): Extension<Caller>,
-    request: Request,
-) -> Response {
-    let (started, reading) = (Instant::now(), Reading { server, caller });
+pub(super) async fn sql(server: Arc<Server>, request: Request) -> Response {
+    let (started, (head, body)) = (Instant::now(), request.into_parts());
+    let reading = match Caller::identify(&server, &head, Confirm::WhenReading).await {
+        Ok(caller) => Reading { server, caller },
+        Err(refusal) => return refusal.into_response(),
+    };
+    let request = Request::from_parts(head, body);
     let response = match answer(&reading, request).await {
         Ok(response) => response,
         Err(refusal) => reading.explain(refusal).await.into_response(),

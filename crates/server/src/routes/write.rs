@@ -1,35 +1,44 @@
 //! The three write endpoints. They differ only in their parameters and in how they word a refusal.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use axum::body::Body;
-use axum::extract::{Request, State};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, Uri};
+use axum::http::{Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use windlass_base::step_aside;
 use windlass_ingest::{Outcome, Precision, RefusedLine, WriteOptions};
 
 use super::input::parameters;
-use super::{Shared, with_retention_policy};
-use crate::access::Caller;
+use super::with_retention_policy;
+use crate::Server;
+use crate::access::{Caller, Confirm};
+use crate::body::{LARGE_BYTES, Sent, Unread};
 use crate::error::{ApiError, ApiResult};
+use crate::listener::Exchange;
 use crate::traffic::Kind;
-use crate::{CATALOG_PATIENCE, Server, body};
-
-pub(super) const V2_PATH: &str = "/api/v2/write";
-
-/// How long the check of a request's token took. A write has one time limit, and that counts against it.
-#[derive(Clone, Copy)]
-pub(super) struct Admission(pub Duration);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Api {
+pub(super) enum Api {
     V1,
     V2,
     V3,
+}
+
+impl Api {
+    pub fn of(head: &Parts) -> Option<Self> {
+        Self::at(head.uri.path()).filter(|_| head.method == Method::POST)
+    }
+
+    pub fn at(path: &str) -> Option<Self> {
+        match path {
+            "/write" => Some(Self::V1),
+            "/api/v2/write" => Some(Self::V2),
+            "/api/v3/write_lp" => Some(Self::V3),
+            _ => None,
+        }
+    }
 }
 
 /// Others, such as `org`, `consistency` and `no_sync`, are ignored: every write is synced.
@@ -42,43 +51,70 @@ struct Parameters {
     accept_partial: Option<String>,
 }
 
-pub(super) async fn v1(State(server): Shared, request: Request) -> Response {
-    respond(&server, Api::V1, request).await
-}
-
-pub(super) async fn v2(State(server): Shared, request: Request) -> Response {
-    respond(&server, Api::V2, request).await
-}
-
-pub(super) async fn v3(State(server): Shared, request: Request) -> Response {
-    respond(&server, Api::V3, request).await
-}
-
-async fn respond(server: &Server, api: Api, request: Request) -> Response {
-    let (started, (head, mut body)) = (Instant::now(), request.into_parts());
-    let response = match write(server, api, &head, &mut body).await {
-        Ok(()) => StatusCode::NO_CONTENT.into_response(),
-        Err(refusal) => {
-            body::discard(body).await;
-            if api == Api::V2 { refusal.into_v2_response() } else { refusal.into_response() }
-        }
+pub(super) async fn respond(
+    server: &Server,
+    api: Api,
+    head: &Parts,
+    body: Sent,
+    exchange: &Exchange,
+) -> Response {
+    let caller = match Caller::identify(server, head, Confirm::Now).await {
+        Ok(caller) => caller,
+        Err(refusal) => return word(api, refusal),
     };
-    server.traffic.answered(Kind::Write, response.status(), started.elapsed());
+    let response = match write(server, api, head, &caller, body, exchange).await {
+        Ok(()) => StatusCode::NO_CONTENT.into_response(),
+        Err(refusal) => word(api, refusal),
+    };
+    server.traffic.answered(Kind::Write, response.status(), exchange.arrived.elapsed());
     response
 }
 
-async fn write(server: &Server, api: Api, head: &Parts, body: &mut Body) -> ApiResult<()> {
+fn word(api: Api, mut refusal: ApiError) -> Response {
+    // Telegraf's `influxdb` output takes these words for ours, even in a quoted line, and resends for ever.
+    refusal.message = refusal.message.replace("database not found", "database_not_found");
+    if api == Api::V2 { refusal.into_v2_response() } else { refusal.into_response() }
+}
+
+async fn write(
+    server: &Server,
+    api: Api,
+    head: &Parts,
+    caller: &Caller,
+    body: Sent,
+    exchange: &Exchange,
+) -> ApiResult<()> {
     let (database, options) = target(api, &head.uri)?;
-    head.extensions.get::<Caller>().expect("the route is guarded").check_write(&database)?;
-    let body = server.bodies.read(&head.headers, body).await?;
-    let &Admission(admission) = head.extensions.get().expect("the route is guarded");
-    let read = Instant::now();
-    let session = timeout(CATALOG_PATIENCE.saturating_sub(admission), server.session()).await;
-    let session =
-        session.map_err(|_| ApiError::unavailable("this node could not take the write in time"))??;
-    match session.receiver.write_after(admission + read.elapsed(), &database, body, options).await {
-        Outcome::Saved => Ok(()),
-        Outcome::Refused { lines, count } => Err(refusal(api, options, &lines, count)),
+    caller.check_write(&database)?;
+    let mut ticket = server.admission.enter(&database)?;
+    // A write has one time limit. All but the time that its body takes to arrive counts against it.
+    let waited = exchange.arrived.elapsed();
+    let received = match server.bodies.receive(&head.headers, body, Some(&ticket.share)).await {
+        Err(Unread::NoMemory) => return Err(ticket.shed()),
+        received => received?,
+    };
+    let (read, bytes) = (Instant::now(), server.bodies.text_bytes(&received));
+    ticket.wait(bytes).await?;
+    let _aside = if bytes >= LARGE_BYTES { Some(step_aside().await) } else { None };
+    let session = server.session().await?;
+    // Its client may since have written a newer value through another node, which this one would replace.
+    if exchange.connection.is_abandoned().await {
+        return Err(ApiError::unavailable("the client has closed the connection, so nothing was saved"));
+    }
+    let text = server.bodies.open(received)?;
+    // Clients of InfluxDB 1 test their settings with an empty write.
+    if api == Api::V1 && windlass_line::first_line(&text).is_none() {
+        return Ok(());
+    }
+    match session.receiver.write_after(waited + read.elapsed(), &database, text, options).await {
+        Outcome::Saved => {
+            ticket.saved();
+            Ok(())
+        }
+        Outcome::Refused { lines, count } => {
+            ticket.partly_saved();
+            Err(refusal(api, options, &lines, count))
+        }
         Outcome::Invalid(message) => Err(ApiError::invalid(message)),
         Outcome::Unavailable(message) => Err(ApiError::unavailable(message)),
         Outcome::Unknown(message) => Err(ApiError::unknown_outcome(message)),

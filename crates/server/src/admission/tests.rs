@@ -1,0 +1,125 @@
+//! Admission before a model of a cluster, in simulated time.
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::*;
+
+const MEGABYTE: usize = 1_000_000;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Saves `rate` bytes a second in the order of their arrival, each after `latency`.
+struct Cluster {
+    admission: Admission,
+    rate: usize,
+    latency: Duration,
+    free_at: Mutex<Instant>,
+}
+
+/// When a write was sent, how long its answer took, and the refusal if it was one.
+type Answer = (Duration, Duration, Option<ApiError>);
+
+impl Cluster {
+    fn new(rate: usize, latency: Duration) -> Self {
+        let admission = Admission::new(&Metrics::default(), 256 << 20);
+        Self { admission, rate, latency, free_at: Mutex::new(Instant::now()) }
+    }
+
+    async fn write(&self, database: &str, bytes: usize) -> ApiResult<()> {
+        let mut ticket = self.admission.enter(database)?;
+        ticket.wait(bytes).await?;
+        if database == "stuck" {
+            sleep(4 * SECOND).await;
+            return Err(ApiError::unavailable("its shard does not answer"));
+        }
+        let done = {
+            let mut free_at = self.free_at.lock();
+            *free_at = free_at.max(Instant::now()) + SECOND.mul_f64(bytes as f64 / self.rate as f64);
+            *free_at
+        };
+        tokio::time::sleep_until(done + self.latency).await;
+        ticket.saved();
+        Ok(())
+    }
+
+    /// Sends writes of `bytes` on a fixed schedule for 20 seconds.
+    async fn offer(&self, database: &str, bytes: usize, each_second: u32) -> Vec<Answer> {
+        let send = async |due| {
+            sleep(due).await;
+            let sent = Instant::now();
+            let refusal = self.write(database, bytes).await.err();
+            (due, sent.elapsed(), refusal)
+        };
+        join_all((0..20 * each_second).map(|number| send(SECOND * number / each_second))).await
+    }
+
+    fn assert_idle(&self) {
+        let queue = self.admission.queue.lock();
+        assert_eq!((queue.running_bytes, queue.waiting()), (0, 0));
+    }
+}
+
+fn saved(answers: &[Answer]) -> usize {
+    answers.iter().filter(|(.., refusal)| refusal.is_none()).count()
+}
+
+fn slowest(answers: &[Answer]) -> Duration {
+    answers.iter().map(|(_, took, _)| *took).max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_fivefold_load_capacity_is_saved_in_time_and_the_rest_refused_at_once() {
+    let cluster = Cluster::new(50 * MEGABYTE, SECOND / 200);
+    let (flood, small) =
+        tokio::join!(cluster.offer("flood", MEGABYTE, 250), cluster.offer("small", 1000, 100));
+    assert!(saved(&flood) >= 20 * 50 && slowest(&flood) < 4 * SECOND, "{}", saved(&flood));
+    let late: Vec<_> = flood.iter().filter(|(due, ..)| *due > 8 * SECOND).collect();
+    assert!(late.iter().all(|(_, took, refusal)| refusal.is_none() || took.is_zero()));
+    assert!(late.iter().flat_map(|(.., refusal)| refusal).all(|it| it.status == 503 && it.retry_within > 4));
+    assert!(saved(&small) == small.len() && slowest(&small) < SECOND / 5, "{:?}", slowest(&small));
+    cluster.assert_idle();
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_floods_get_equal_bytes_whatever_the_size_of_their_requests() {
+    let cluster = Cluster::new(50 * MEGABYTE, SECOND / 200);
+    let (large, small) =
+        tokio::join!(cluster.offer("a", MEGABYTE, 200), cluster.offer("b", MEGABYTE / 5, 250));
+    let ratio = 5.0 * saved(&large) as f64 / saved(&small) as f64;
+    assert!((0.85..1.15).contains(&ratio), "{ratio}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_store_with_room_to_spare_sheds_nothing() {
+    let cluster = Cluster::new(500 * MEGABYTE, SECOND / 5);
+    let answers = cluster.offer("a", MEGABYTE, 100).await;
+    assert_eq!(saved(&answers), answers.len());
+    assert!(slowest(&answers[500..]) < SECOND / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_sheds_nothing() {
+    let cluster = Cluster::new(100 * MEGABYTE, SECOND / 200);
+    let stall = async {
+        sleep(5 * SECOND).await;
+        *cluster.free_at.lock() = Instant::now() + Duration::from_millis(2200);
+    };
+    let (answers, ()) = tokio::join!(cluster.offer("a", MEGABYTE / 10, 300), stall);
+    assert_eq!(saved(&answers), answers.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_are_stuck_delay_no_other_database() {
+    let cluster = Cluster::new(100 * MEGABYTE, SECOND / 200);
+    let (_, others) =
+        tokio::join!(cluster.offer("stuck", 10 * MEGABYTE, 20), cluster.offer("a", 10_000, 200));
+    assert!(saved(&others) == others.len() && slowest(&others) < SECOND / 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_who_leaves_gives_up_its_place() {
+    let cluster = Cluster::new(MEGABYTE, SECOND);
+    let impatient = (0..20).map(|_| timeout(SECOND / 2, cluster.write("a", MEGABYTE)));
+    assert!(join_all(impatient).await.iter().all(Result::is_err));
+    cluster.assert_idle();
+}

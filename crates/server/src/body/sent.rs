@@ -1,0 +1,87 @@
+//! A request's body as it arrives, and what becomes of the part that nobody reads.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::{HeaderMap, header};
+use tokio::time::timeout;
+use windlass_base::Env;
+
+use super::READ_TIMEOUT;
+use crate::listener::Connection;
+
+/// Most clients send all of a body before they read the answer. If the node stopped reading, they would see a
+/// broken pipe and never the reason for a refusal. So when this is dropped, the rest is read and thrown away
+/// while the answer goes out.
+pub(crate) struct Sent {
+    /// Until it has ended.
+    rest: Option<(Incoming, Arc<Connection>)>,
+    env: Env,
+    /// A client that expects `100 Continue` sends nothing until the body is first read.
+    is_coming: bool,
+    /// A gRPC client may keep its stream open until it has an answer.
+    is_grpc: bool,
+}
+
+impl Sent {
+    pub fn new(env: &Env, headers: &HeaderMap, body: Incoming, connection: &Arc<Connection>) -> Self {
+        let content_type = headers.get(header::CONTENT_TYPE);
+        Self {
+            rest: (!body.is_end_stream()).then(|| (body, connection.clone())),
+            env: env.clone(),
+            is_coming: !headers.contains_key(header::EXPECT),
+            is_grpc: content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc")),
+        }
+    }
+
+    fn end(&mut self) -> Option<Incoming> {
+        let (body, connection) = self.rest.take()?;
+        connection.body_ended();
+        Some(body)
+    }
+}
+
+impl Body for Sent {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        self.is_coming = true;
+        let Some((body, _)) = &mut self.rest else { return Poll::Ready(None) };
+        let frame = ready!(Pin::new(&mut *body).poll_frame(context));
+        if !matches!(frame, Some(Ok(_))) || body.is_end_stream() {
+            self.end();
+        }
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_none()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.rest.as_ref().map_or(SizeHint::with_exact(0), |(body, _)| body.size_hint())
+    }
+}
+
+impl Drop for Sent {
+    fn drop(&mut self) {
+        if let Some(body) = self.end().filter(|_| self.is_coming && !self.is_grpc) {
+            self.env.detach(discard(body));
+        }
+    }
+}
+
+async fn discard(mut body: Incoming) {
+    const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+    let read = async { while let Ok(Some(Ok(_))) = timeout(LONGEST_SILENCE, body.frame()).await {} };
+    let _ = timeout(READ_TIMEOUT, read).await;
+}

@@ -1,0 +1,192 @@
+//! One client's connection: what it is doing, and whether the client is still there.
+
+use std::future::{pending, poll_fn};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use hyper::body::{Body, Incoming};
+use hyper::{Request, Version};
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+use super::socket::{Peer, Stream};
+
+/// A client that has only finished sending acknowledges a byte within this.
+const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+const PROBE_POLL: Duration = Duration::from_millis(5);
+/// Such a client closes its side right after its request. One that does so later than this has left.
+const HALF_CLOSE_WITHIN: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Order {
+    /// Take no more requests.
+    Finish,
+    Close,
+}
+
+/// How a connection is keeping the node waiting. Those that it does least harm to close come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Wait {
+    /// It has never sent a whole request head.
+    Silent,
+    BetweenRequests,
+    /// It has yet to send a body, or to take an answer.
+    Slow,
+}
+
+pub(crate) struct Connection {
+    pub client: SocketAddr,
+    has_tls: bool,
+    pub(super) stream: Mutex<Stream>,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// When it opened, or a request last began or ended.
+    since: Instant,
+    /// That of its last request.
+    version: Option<Version>,
+    requests: usize,
+    /// How many of them have not been read to their end.
+    arriving: usize,
+    is_streaming: bool,
+    order: Option<Order>,
+    task: Waker,
+}
+
+impl Connection {
+    pub(super) fn new(tcp: TcpStream, client: SocketAddr, has_tls: bool) -> Arc<Self> {
+        let state = State {
+            since: Instant::now(),
+            version: None,
+            requests: 0,
+            arriving: 0,
+            is_streaming: false,
+            order: None,
+            task: Waker::noop().clone(),
+        };
+        Arc::new(Self { client, has_tls, stream: Mutex::new(Stream::new(tcp)), state: Mutex::new(state) })
+    }
+
+    pub(super) fn begin(self: &Arc<Self>, request: &Request<Incoming>) -> Exchange {
+        let (arrived, has_body) = (Instant::now(), !request.body().is_end_stream());
+        let mut state = self.state.lock();
+        (state.since, state.version, state.is_streaming) = (arrived, Some(request.version()), false);
+        state.requests += 1;
+        state.arriving += usize::from(has_body);
+        Exchange { connection: self.clone(), arrived, version: request.version() }
+    }
+
+    /// Call this once for each request that had a body.
+    pub fn body_ended(&self) {
+        self.state.lock().arriving -= 1;
+    }
+
+    /// What the node is waiting for from this client, and since when.
+    pub(super) fn wait(&self) -> Option<(Wait, Instant)> {
+        let blocked_since = self.stream.lock().blocked_since;
+        let state = self.state.lock();
+        match (blocked_since, state.version) {
+            (Some(since), _) => Some((Wait::Slow, since)),
+            (None, None) => Some((Wait::Silent, state.since)),
+            _ if state.requests == 0 => Some((Wait::BetweenRequests, state.since)),
+            _ => (state.arriving == state.requests).then_some((Wait::Slow, state.since)),
+        }
+    }
+
+    pub(super) fn order(&self, order: Order) {
+        let mut state = self.state.lock();
+        state.order = state.order.max(Some(order));
+        state.task.wake_by_ref();
+    }
+
+    pub(super) fn take_order(&self, context: &Context<'_>) -> Option<Order> {
+        let mut state = self.state.lock();
+        state.task.clone_from(context.waker());
+        state.order.take()
+    }
+
+    /// Waits for any order. Either ends a connection that has no request yet.
+    pub(super) async fn ordered(&self) {
+        poll_fn(|context| self.take_order(context).map_or(Poll::Pending, |_| Poll::Ready(()))).await;
+    }
+
+    /// Resolves once the client of a plain HTTP/1 request has gone. HTTP/2 and TLS say so themselves.
+    pub(super) async fn hung_up(&self) {
+        poll_fn(|context| {
+            let state = self.state.lock();
+            let is_watched = state.requests > state.arriving && self.can_probe(&state);
+            drop(state);
+            if is_watched { self.stream.lock().poll_end(context) } else { Poll::Pending }
+        })
+        .await;
+        let (is_streaming, since) = {
+            let state = self.state.lock();
+            (state.is_streaming, state.since)
+        };
+        let has_gone =
+            if is_streaming { since.elapsed() > HALF_CLOSE_WITHIN } else { self.is_abandoned().await };
+        if !has_gone {
+            pending().await
+        }
+    }
+
+    /// Whether nobody waits for the answer. Ask only before it begins.
+    ///
+    /// A client that has gone and one that has closed only its sending side, as `nc` does, send the same packet.
+    /// So the answer's first byte is sent ahead, which the one resets and the other acknowledges.
+    pub async fn is_abandoned(&self) -> bool {
+        if self.peer() == Peer::Open {
+            return false;
+        }
+        let can_probe = self.can_probe(&self.state.lock());
+        if !(can_probe && self.stream.lock().send_ahead()) {
+            return true;
+        }
+        let sent = Instant::now();
+        loop {
+            match self.peer() {
+                Peer::Finished { has_taken_all: true } => return false,
+                Peer::Finished { .. } if sent.elapsed() < PROBE_PATIENCE => sleep(PROBE_POLL).await,
+                _ => return true,
+            }
+        }
+    }
+
+    fn peer(&self) -> Peer {
+        self.stream.lock().peer()
+    }
+
+    fn can_probe(&self, state: &State) -> bool {
+        !self.has_tls && state.version < Some(Version::HTTP_2)
+    }
+}
+
+/// One request, from its head until its answer has been handed over.
+pub(crate) struct Exchange {
+    pub connection: Arc<Connection>,
+    pub arrived: Instant,
+    pub version: Version,
+}
+
+impl Exchange {
+    /// Notes that the answer has no length, and may yet fail.
+    pub fn stream(&self) {
+        self.connection.state.lock().is_streaming = true;
+        // HTTP/1.0 has no chunks, so a plain close would tell the client that it has the whole answer.
+        if self.version < Version::HTTP_11 {
+            self.connection.stream.lock().reset_unless_shut_down();
+        }
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        let mut state = self.connection.state.lock();
+        state.requests -= 1;
+        state.since = Instant::now();
+    }
+}

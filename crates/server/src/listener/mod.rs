@@ -1,0 +1,159 @@
+//! Accepting connections: HTTP/1.1 and HTTP/2 on one port, with TLS or without.
+
+mod connection;
+mod slots;
+mod socket;
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::panic::AssertUnwindSafe;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::FutureExt;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use hyper_util::server::conn::auto::Builder;
+use rustls::ServerConfig;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::time::sleep;
+use tokio_rustls::TlsAcceptor;
+use windlass_base::Env;
+
+use self::connection::Order;
+pub(crate) use self::connection::{Connection, Exchange};
+pub(crate) use self::slots::Slots;
+use self::socket::Socket;
+use crate::routes::Routes;
+
+const BACKLOG: u32 = 4096;
+/// Also the limit on a request's headers.
+const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
+const ACCEPT_FAILURE_PAUSE: Duration = Duration::from_millis(100);
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+/// A bound port.
+pub struct Listener {
+    socket: TcpListener,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Listener {
+    pub fn bind(address: SocketAddr, tls: Option<ServerConfig>) -> anyhow::Result<Self> {
+        let tls = tls.map(|mut config| {
+            config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+            Arc::new(config).into()
+        });
+        let listen = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            // Each connection inherits these two. The second frees the slot of a device that lost power.
+            socket.set_nodelay(true)?;
+            socket.set_keepalive(true)?;
+            socket.bind(address)?;
+            socket.listen(BACKLOG)
+        };
+        Ok(Self { socket: listen().with_context(|| format!("cannot listen on {address}"))?, tls })
+    }
+
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Takes connections for as long as it is polled. Dropping it closes the port, and none of them.
+    pub(crate) async fn accept(self, env: &Env, slots: &Slots, routes: Routes) -> Infallible {
+        let mut http = Builder::new(Tasks(env.clone()));
+        // Without TLS, `Connection::hung_up` tells a client that has gone from one that has only finished sending.
+        http.http1().half_close(self.tls.is_none()).max_buf_size(CONNECTION_BUFFER_BYTES);
+        let port = Arc::new(Port { http, tls: self.tls, routes });
+        loop {
+            slots.make_room().await;
+            match self.socket.accept().await {
+                Ok((stream, client)) => {
+                    let (port, slot) =
+                        (port.clone(), slots.take(Connection::new(stream, client, port.tls.is_some())));
+                    Tasks::spawn(env, async move {
+                        if let Err(error) = port.converse(&slot.connection).await {
+                            tracing::debug!(%client, %error, "a connection failed");
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_FAILURE_PAUSE).await;
+                }
+            }
+        }
+    }
+}
+
+struct Port {
+    http: Builder<Tasks>,
+    tls: Option<TlsAcceptor>,
+    routes: Routes,
+}
+
+impl Port {
+    async fn converse(&self, connection: &Arc<Connection>) -> Result<(), Failure> {
+        let socket = Socket(connection.clone());
+        let Some(tls) = &self.tls else { return self.serve(connection, socket).await };
+        // Boxed, so that a plain connection does not carry the room for it.
+        Box::pin(async {
+            let stream = tokio::select! {
+                stream = tls.accept(socket) => stream?,
+                () = connection.ordered() => return Ok(()),
+            };
+            self.serve(connection, stream).await
+        })
+        .await
+    }
+
+    async fn serve(
+        &self,
+        connection: &Arc<Connection>,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> Result<(), Failure> {
+        let service = service_fn(|request| {
+            let exchange = connection.begin(&request);
+            self.routes.answer(request, exchange).map(Ok::<_, Infallible>)
+        });
+        let mut serving = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        let mut hung_up = pin!(connection.hung_up());
+        poll_fn(|context| {
+            match connection.take_order(context) {
+                Some(Order::Close) => return Poll::Ready(Ok(())),
+                Some(Order::Finish) => serving.as_mut().graceful_shutdown(),
+                None => {}
+            }
+            match serving.as_mut().poll(context) {
+                Poll::Pending => hung_up.as_mut().poll(context).map(Ok),
+                ended => ended,
+            }
+        })
+        .await
+    }
+}
+
+/// Runs connections, and the requests of HTTP/2.
+#[derive(Clone)]
+struct Tasks(Env);
+
+impl Tasks {
+    /// A panic ends only this task, since a request holds nothing that others rely on.
+    fn spawn(env: &Env, task: impl Future + Send + 'static) {
+        env.detach(AssertUnwindSafe(task).catch_unwind().map(drop));
+    }
+}
+
+impl<F: Future + Send + 'static> hyper::rt::Executor<F> for Tasks {
+    fn execute(&self, task: F) {
+        Self::spawn(&self.0, task);
+    }
+}

@@ -1,0 +1,150 @@
+//! Room for open connections, and which of them to close when there is none.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use windlass_base::HashMap;
+
+use super::CONNECTION_BUFFER_BYTES;
+use super::connection::{Connection, Order, Wait};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a full node, or one that is stopping, looks for connections to close.
+const URGENT_INTERVAL: Duration = Duration::from_millis(50);
+/// A full node closes up to one in so many of its connections at a time, since finding them reads all.
+const CLOSED_AT_ONCE: usize = 16;
+
+/// How long a connection may keep a node waiting that has room.
+fn patience(wait: Wait) -> Duration {
+    match wait {
+        Wait::Silent => Duration::from_secs(60),
+        // Longer than clients and load balancers keep an idle connection, so that it is they who close it. A
+        // server that closes first races with the next request, and that request fails.
+        Wait::BetweenRequests | Wait::Slow => Duration::from_secs(15 * 60),
+    }
+}
+
+/// The same, when others wait to be let in.
+fn patience_when_full(wait: Wait) -> Duration {
+    Duration::from_secs(if wait == Wait::Slow { 10 } else { 1 })
+}
+
+#[derive(Clone)]
+pub(crate) struct Slots(Arc<Shared>);
+
+struct Shared {
+    limit: usize,
+    /// By their addresses in memory.
+    open: Mutex<HashMap<usize, Arc<Connection>>>,
+    count: AtomicUsize,
+    freed: Notify,
+}
+
+/// A connection's place, until this is dropped.
+pub(super) struct Slot {
+    slots: Slots,
+    pub connection: Arc<Connection>,
+}
+
+impl Slots {
+    /// Connections are kept alive while their buffers fit in `memory_bytes`. As many again are let in for one
+    /// request each, so that a fleet's idle connections never lock a probe out. Half of the file descriptors are
+    /// left for the store, other nodes and the cache.
+    pub fn new(memory_bytes: usize) -> Self {
+        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let limit = (2 * memory_bytes / CONNECTION_BUFFER_BYTES).min(descriptors / 2);
+        Self(Arc::new(Shared { limit, open: Mutex::default(), count: 0.into(), freed: Notify::new() }))
+    }
+
+    pub fn open(&self) -> usize {
+        self.0.count.load(Relaxed)
+    }
+
+    pub fn are_scarce(&self) -> bool {
+        self.open() > self.0.limit / 2
+    }
+
+    pub(super) fn take(&self, connection: Arc<Connection>) -> Slot {
+        self.0.open.lock().insert(Arc::as_ptr(&connection).addr(), connection.clone());
+        self.0.count.fetch_add(1, Relaxed);
+        Slot { slots: self.clone(), connection }
+    }
+
+    /// Waits for a free slot. New connections wait in the kernel meanwhile.
+    pub(super) async fn make_room(&self) {
+        let mut searched: Option<Instant> = None;
+        while self.open() >= self.0.limit {
+            if searched.is_none_or(|at| at.elapsed() >= URGENT_INTERVAL) {
+                searched = Some(Instant::now());
+                self.close_some();
+            }
+            let _ = timeout(URGENT_INTERVAL, self.0.freed.notified()).await;
+        }
+    }
+
+    /// Closes the connections that have kept the node waiting for too long.
+    pub async fn sweep(&self) -> Infallible {
+        loop {
+            sleep(SWEEP_INTERVAL).await;
+            // Silent connections must not cost the others their keep-alive.
+            let is_scarce = self.are_scarce();
+            self.close_all(|wait| match wait {
+                Wait::Silent if is_scarce => SWEEP_INTERVAL,
+                _ => patience(wait),
+            });
+        }
+    }
+
+    /// Lets the requests in progress end, and returns when every connection has closed.
+    pub async fn finish(&self) {
+        self.0.open.lock().values().for_each(|connection| connection.order(Order::Finish));
+        let mut searched = Instant::now();
+        while self.open() > 0 {
+            let _ = timeout(URGENT_INTERVAL, self.0.freed.notified()).await;
+            // Half a request head, or a client of HTTP/2 that does not answer, would hold the node up.
+            if searched.elapsed() >= patience_when_full(Wait::Silent) {
+                searched = Instant::now();
+                self.close_all(
+                    |wait| if wait == Wait::Slow { Duration::MAX } else { patience_when_full(wait) },
+                );
+            }
+        }
+    }
+
+    /// Closes some of the kind that it does least harm to close, the longest waiting first.
+    fn close_some(&self) {
+        let mut overdue = self.overdue(patience_when_full);
+        overdue.sort_unstable_by_key(|(wait, _)| *wait);
+        let kind = overdue.chunk_by(|((a, _), _), ((b, _), _)| a == b).next().unwrap_or_default();
+        let some = kind.iter().take(self.0.limit.div_ceil(CLOSED_AT_ONCE));
+        some.for_each(|(_, connection)| connection.order(Order::Close));
+    }
+
+    fn close_all(&self, patience: impl Fn(Wait) -> Duration) {
+        self.overdue(patience).iter().for_each(|(_, connection)| connection.order(Order::Close));
+    }
+
+    fn overdue(&self, patience: impl Fn(Wait) -> Duration) -> Vec<((Wait, Instant), Arc<Connection>)> {
+        let (now, open) = (Instant::now(), self.0.open.lock());
+        let overdue = |connection: &Arc<Connection>| {
+            let wait = connection.wait().filter(|&(wait, since)| now - since >= patience(wait))?;
+            Some((wait, connection.clone()))
+        };
+        open.values().filter_map(overdue).collect()
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let slots = &self.slots.0;
+        slots.open.lock().remove(&Arc::as_ptr(&self.connection).addr());
+        slots.count.fetch_sub(1, Relaxed);
+        slots.freed.notify_one();
+    }
+}

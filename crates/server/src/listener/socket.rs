@@ -1,0 +1,141 @@
+//! A connection's bytes, and what the kernel knows about its other end.
+
+use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use nix::libc;
+use rustix::net::sockopt::set_socket_linger;
+use rustix::net::{SendFlags, send};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::Connection;
+
+/// The client's end of a connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Peer {
+    Open,
+    /// It sends no more. Only a byte sent to it can tell whether it still reads.
+    Finished {
+        has_taken_all: bool,
+    },
+    Gone,
+}
+
+pub(super) struct Stream {
+    tcp: TcpStream,
+    /// Since when the client has not been taking what is sent to it.
+    pub blocked_since: Option<Instant>,
+    /// The first byte of the next answer has gone out already.
+    is_ahead: bool,
+    resets: bool,
+}
+
+impl Stream {
+    pub fn new(tcp: TcpStream) -> Self {
+        Self { tcp, blocked_since: None, is_ahead: false, resets: false }
+    }
+
+    pub fn peer(&self) -> Peer {
+        const ESTABLISHED: u8 = 1;
+        const CLOSE_WAIT: u8 = 8;
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the struct is all integers, and the kernel writes at most `length` bytes of it.
+        let (status, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let into = (&raw mut info).cast();
+            (
+                libc::getsockopt(self.tcp.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, into, &mut length),
+                info,
+            )
+        };
+        match (status, info.tcpi_state) {
+            (0, CLOSE_WAIT) => Peer::Finished { has_taken_all: info.tcpi_unacked == 0 },
+            (0, state) if state != ESTABLISHED => Peer::Gone,
+            _ => Peer::Open,
+        }
+    }
+
+    /// Sends the `H` with which every answer of HTTP/1 begins, unless an earlier answer is still going out.
+    pub fn send_ahead(&mut self) -> bool {
+        self.is_ahead = self.is_ahead
+            || self.blocked_since.is_none() && send(&self.tcp, b"H", SendFlags::NOSIGNAL).is_ok();
+        self.is_ahead
+    }
+
+    /// Makes any end but an orderly shutdown a reset, even the death of this process.
+    pub fn reset_unless_shut_down(&mut self) {
+        self.resets = set_socket_linger(&self.tcp, Some(Duration::ZERO)).is_ok();
+    }
+
+    /// Ready once the client has closed its side, and nothing that it sent is unread.
+    pub fn poll_end(&self, context: &mut Context<'_>) -> Poll<()> {
+        match self.tcp.poll_peek(context, &mut ReadBuf::new(&mut [0])) {
+            Poll::Ready(Ok(0) | Err(_)) => Poll::Ready(()),
+            _ => Poll::Pending,
+        }
+    }
+
+    fn poll_send(
+        &mut self,
+        send: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        if std::mem::take(&mut self.is_ahead) {
+            return Poll::Ready(Ok(1));
+        }
+        let sent = send(Pin::new(&mut self.tcp));
+        self.blocked_since = sent.is_pending().then(|| self.blocked_since.unwrap_or_else(Instant::now));
+        sent
+    }
+}
+
+/// What HTTP and TLS read and write.
+pub(super) struct Socket(pub Arc<Connection>);
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0.stream.lock().tcp).poll_read(context, into)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.0.stream.lock().poll_send(|tcp| tcp.poll_write(context, bytes))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        parts: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.0.stream.lock().poll_send(|tcp| match parts {
+            // `send` takes a shorter way through the kernel than `writev`.
+            [bytes] => tcp.poll_write(context, bytes),
+            _ => tcp.poll_write_vectored(context, parts),
+        })
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut stream = self.0.stream.lock();
+        if stream.resets {
+            set_socket_linger(&stream.tcp, None)?;
+        }
+        Pin::new(&mut stream.tcp).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,38 @@
+//! How long a request has run, so that a long one leaves the event loop to the others.
+
+use std::future::poll_fn;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use windlass_base::Aside;
+
+/// Moving a task costs about a hundredth of this.
+const ASIDE_AFTER: Duration = Duration::from_millis(3);
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    nanos: AtomicU64,
+    aside: OnceLock<Aside>,
+}
+
+impl Meter {
+    pub async fn run<T>(&self, mut work: impl Future<Output = T> + Unpin) -> T {
+        poll_fn(|context| self.count(|| work.poll_unpin(context))).await
+    }
+
+    pub fn count<T>(&self, poll: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        let polled = poll();
+        self.nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+        if self.total() >= ASIDE_AFTER {
+            self.aside.get_or_init(Aside::from_next_poll);
+        }
+        polled
+    }
+
+    pub fn total(&self) -> Duration {
+        Duration::from_nanos(self.nanos.load(Relaxed))
+    }
+}

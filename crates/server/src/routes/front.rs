@@ -1,0 +1,91 @@
+//! What every request passes through. Writes and SQL go straight to their handlers, and the rest to the router.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use axum::Router;
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::{HeaderValue, Method, Request, Version, header};
+use axum::response::Response;
+use hyper::body::{Frame, Incoming};
+use tower::ServiceExt;
+
+use super::write::Api;
+use super::{query, write};
+use crate::Server;
+use crate::body::Sent;
+use crate::listener::Exchange;
+use crate::meter::Meter;
+
+#[derive(Clone)]
+pub(crate) struct Routes(Arc<(Arc<Server>, Router)>);
+
+impl Routes {
+    pub fn new(server: Arc<Server>) -> Self {
+        Self(Arc::new((server.clone(), super::router(server))))
+    }
+
+    pub fn answer(
+        &self,
+        request: Request<Incoming>,
+        exchange: Exchange,
+    ) -> impl Future<Output = Response> + use<> {
+        let routes = self.0.clone();
+        let (mut head, body) = request.into_parts();
+        let body = Sent::new(&routes.0.env, &head.headers, body, &exchange.connection);
+        // Boxed, because a connection would otherwise keep the room for it while it is idle.
+        Box::pin(async move {
+            let (server, router) = &*routes;
+            let meter = Meter::default();
+            let mut response = if let Some(api) = Api::of(&head) {
+                meter.run(pin!(write::respond(server, api, &head, body, &exchange))).await
+            } else {
+                head.extensions.insert(exchange.connection.client);
+                let is_sql =
+                    head.uri.path() == query::PATH && matches!(head.method, Method::GET | Method::POST);
+                let request = Request::from_parts(head, Body::new(body));
+                if is_sql {
+                    meter.run(Box::pin(query::sql(server.clone(), request))).await
+                } else {
+                    let Ok(response) = meter.run(Box::pin(router.clone().oneshot(request))).await;
+                    response
+                }
+            };
+            // Moves clients off their kept-alive connections while that is harmless. Closing an idle connection
+            // later would race with its next request.
+            if (server.is_draining() || server.slots.are_scarce()) && exchange.version < Version::HTTP_2 {
+                response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            if response.body().size_hint().exact().is_some() {
+                return response;
+            }
+            exchange.stream();
+            response.map(|body| Body::new(Streamed { body, meter, _exchange: exchange }))
+        })
+    }
+}
+
+/// An answer that is still being computed while it goes out.
+struct Streamed {
+    body: Body,
+    meter: Meter,
+    _exchange: Exchange,
+}
+
+impl HttpBody for Streamed {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let Self { body, meter, .. } = self.get_mut();
+        meter.count(|| Pin::new(body).poll_frame(context))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+}

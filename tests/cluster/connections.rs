@@ -1,0 +1,177 @@
+//! Clients that are slow, silent, old or gone.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+use windlass_harness::{Role, Signal};
+
+use crate::support::{Fixture, send};
+
+const EXPORT: &str = "GET /api/v3/query_sql?db=db&format=csv&q=SELECT+*+FROM+t";
+const EXPORT_ROWS: usize = 100_000;
+
+/// Sends a request's head to a node, with the token unless `headers` has another.
+async fn begin(cluster: &Fixture, node: &str, line: &str, headers: &str) -> TcpStream {
+    let url = cluster.process(node).unwrap().url;
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    let head = format!("{line}\r\nHost: x\r\n{headers}Authorization: Bearer {}\r\n\r\n", cluster.token());
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream
+}
+
+async fn write(cluster: &Fixture, node: &str, lines: &str) -> TcpStream {
+    let length = format!("Content-Length: {}\r\n", lines.len());
+    let mut stream = begin(cluster, node, "POST /write?db=db HTTP/1.1", &length).await;
+    stream.write_all(lines.as_bytes()).await.unwrap();
+    stream
+}
+
+async fn status(stream: &mut TcpStream) -> String {
+    let mut line = [0; 12];
+    stream.read_exact(&mut line).await.unwrap();
+    String::from_utf8_lossy(&line).into()
+}
+
+/// Writes an export that is larger than any buffer on its way, and returns its owner and another node.
+async fn fill(cluster: &Fixture) -> (String, String) {
+    for first in (0..EXPORT_ROWS).step_by(10_000) {
+        let lines: String =
+            (first..first + 10_000).map(|at| format!("t note=\"{at:0>500}\" {at}\n")).collect();
+        cluster.post(0, "/write?db=db", lines).await.expect(204);
+    }
+    let shards = cluster.sql(0, "db", "SELECT owner FROM system.shards").await.expect(200).json();
+    let owner = shards[0]["owner"].as_str().unwrap().to_owned();
+    let other = cluster.names(Role::Node).into_iter().find(|node| *node != owner).unwrap();
+    (owner, other)
+}
+
+#[tokio::test]
+async fn a_write_is_dropped_if_its_client_has_gone_and_answered_if_it_has_only_finished_sending() {
+    let cluster = Fixture::start(1, &[]).await;
+    cluster.write(0, "db", "t v=0 0").await.expect(204);
+    cluster.pause("node1").unwrap();
+    for at in 1..=20 {
+        drop(write(&cluster, "node1", &format!("t v=1 {at}")).await);
+    }
+    let mut waiting = write(&cluster, "node1", "t v=2 21").await;
+    let mut asking = begin(&cluster, "node1", "GET /api/v3/query_sql?db=db&q=SELECT+1 HTTP/1.1", "").await;
+    for stream in [&mut waiting, &mut asking] {
+        stream.shutdown().await.unwrap();
+    }
+    cluster.resume("node1").unwrap();
+    assert_eq!([status(&mut waiting).await, status(&mut asking).await], ["HTTP/1.1 204", "HTTP/1.1 200"]);
+    assert_eq!(cluster.count(0, "db", "t").await, 2);
+}
+
+#[tokio::test]
+async fn an_export_over_http_1_0_ends_in_a_reset_unless_it_is_whole() {
+    let cluster = Fixture::start(3, &[]).await;
+    let (owner, asked) = fill(&cluster).await;
+    for victim in [None, Some(&owner), Some(&asked)] {
+        cluster.count(0, "db", "t").await;
+        let (mut export, mut text) =
+            (begin(&cluster, &asked, &format!("{EXPORT} HTTP/1.0"), "").await, Vec::new());
+        assert_eq!(status(&mut export).await, "HTTP/1.0 200");
+        if let Some(victim) = victim {
+            cluster.kill(victim).await.unwrap();
+        }
+        let ended = export.read_to_end(&mut text).await;
+        let rows = text.split(|byte| *byte == b'\n').filter(|line| line.len() > 500).count();
+        assert_eq!((ended.is_ok(), rows == EXPORT_ROWS), (victim.is_none(), victim.is_none()), "{victim:?}");
+        if let Some(victim) = victim {
+            cluster.launch(victim).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stopping_node_waits_for_a_long_export_whether_it_was_asked_or_owns_the_rows() {
+    let cluster = Fixture::start(3, &[]).await;
+    let (owner, asked) = fill(&cluster).await;
+    let mut export = begin(&cluster, &asked, &format!("{EXPORT} HTTP/1.1"), "").await;
+    assert_eq!(status(&mut export).await, "HTTP/1.1 200");
+    [&owner, &asked].into_iter().for_each(|node| cluster.signal(node, Signal::SIGTERM).unwrap());
+    for _ in 0..25 {
+        export.read_exact(&mut vec![0; 1 << 20]).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    let mut rest = Vec::new();
+    export.read_to_end(&mut rest).await.unwrap();
+    assert!(rest.ends_with(b"\r\n0\r\n\r\n"), "the export was cut off");
+    for node in [&owner, &asked] {
+        cluster.wait_exit(node).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn silent_connections_make_way_and_the_node_keeps_descriptors_for_itself() {
+    let cluster = Fixture::start(1, &[]).await;
+    let limited = ["/bin/sh", "-c", "ulimit -n 256 && exec \"$@\"", "sh"].map(String::from);
+    cluster.edit("node1", |node| drop(node.argv.splice(..0, limited))).unwrap();
+    cluster.restart("node1").await.unwrap();
+    let mut silent = Vec::new();
+    for _ in 0..300 {
+        silent.push(TcpStream::connect(cluster.urls()[0].trim_start_matches("http://")).await.unwrap());
+    }
+    assert_eq!(status(&mut write(&cluster, "node1", "t v=1 1").await).await, "HTTP/1.1 204");
+    assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0);
+    assert_eq!(cluster.count(0, "db", "t").await, 1);
+}
+
+#[tokio::test]
+async fn a_refusal_comes_before_the_body_and_the_body_is_still_taken() {
+    let cluster = Fixture::start(1, &[]).await;
+    let too_large = "Content-Length: 40000000\r\n";
+    let mut expecting = begin(
+        &cluster,
+        "node1",
+        "POST /write?db=db HTTP/1.1",
+        &format!("{too_large}Expect: 100-continue\r\n"),
+    )
+    .await;
+    assert_eq!(status(&mut expecting).await, "HTTP/1.1 413");
+    for closing in ["", "Connection: close\r\n"] {
+        let mut slow =
+            begin(&cluster, "node1", "POST /write?db=db HTTP/1.1", &format!("{too_large}{closing}")).await;
+        assert_eq!(status(&mut slow).await, "HTTP/1.1 413");
+        slow.write_all(&vec![b'\n'; 40_000_000]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn older_clients_can_start_and_are_not_told_to_resend_bad_lines() {
+    let cluster = Fixture::start(1, &[]).await;
+    cluster.post(0, "/write?db=db", "\n").await.expect(204);
+    let login = cluster.anonymous(0, reqwest::Method::POST, "/api/v2/write?bucket=db");
+    send(login.header("authorization", format!("Token me:{}", cluster.token())).body("t v=1"))
+        .await
+        .expect(204);
+    let health = cluster.anonymous(0, reqwest::Method::GET, "/health").header("accept", "application/json");
+    assert_eq!(send(health).await.json()["status"], "pass");
+
+    let refusal = cluster.post(0, "/write?db=db", "t v=\"database not found\"").await.expect(400).json();
+    assert!(!refusal["error"].as_str().unwrap().contains("database not found"), "{refusal}");
+    assert_eq!(refusal["data"]["original_line"], "t v=\"database not found\"");
+}
+
+#[tokio::test]
+async fn a_node_outlives_sighup_and_a_spoiled_folder_but_founds_no_cluster_from_one() {
+    let mut cluster = Fixture::start(1, &[]).await;
+    cluster.processes().iter().for_each(|process| cluster.signal(&process.name, Signal::SIGHUP).unwrap());
+    cluster.write(0, "db", "t v=1 1").await.expect(204);
+    let spoil =
+        |cluster: &Fixture| std::fs::write(cluster.process("node1").unwrap().dir.join("cluster-id"), [0; 37]);
+
+    cluster.kill("node1").await.unwrap();
+    spoil(&cluster).unwrap();
+    cluster.launch("node1").await.unwrap();
+    assert_eq!(cluster.count(0, "db", "t").await, 1);
+
+    cluster.stop().await.unwrap();
+    spoil(&cluster).unwrap();
+    cluster.start_empty_store().await;
+    let refusal = cluster.launch("node1").await.unwrap_err();
+    assert!(format!("{refusal:#}").contains("cluster-id"), "{refusal:#}");
+}
