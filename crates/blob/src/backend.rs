@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use windlass_base::metrics::Metrics;
 
 /// An object's ETag. It may be a hash of the content, so an object that is swapped must carry a counter.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +25,15 @@ pub struct Object {
 pub struct Listed {
     pub key: String,
     pub size: u64,
+    pub version: Version,
+}
+
+/// As much of a listing as one request brings.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    pub listed: Vec<Listed>,
+    /// What to ask for the next page with, unless this is the last.
+    pub next: Option<String>,
 }
 
 /// When a put may take effect.
@@ -47,6 +57,9 @@ pub enum BackendError {
     /// A put or delete may have been applied, or may yet be.
     #[error("{0}")]
     Unavailable(String),
+    /// As [`Self::Unavailable`], and the store wants fewer requests.
+    #[error("{0}")]
+    Throttled(String),
     /// Trying again cannot help: wrong credentials, a missing bucket or a range past the end.
     #[error("{0}")]
     Refused(String),
@@ -74,4 +87,27 @@ pub trait Backend: Send + Sync + 'static {
     /// Lists, in key order, the keys at any depth under `directory` (which ends in `/`, or is empty) that
     /// sort after the whole key `after`. Every key present throughout the call is listed.
     async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError>;
+
+    /// One request's worth of [`Self::list`]: the first, or the one that an earlier [`Page::next`] names.
+    async fn list_page(
+        &self,
+        directory: &str,
+        after: Option<&str>,
+        _page: Option<&str>,
+    ) -> Result<Page, BackendError> {
+        Ok(Page { listed: self.list(directory, after).await?, next: None })
+    }
+
+    /// Whether an attempt ends by itself once it stops making progress, and so needs no limit on its time.
+    fn notices_stalls(&self) -> bool {
+        false
+    }
+
+    /// Whether the store has said that it is `windlass store`, with what that adds to S3 turned on.
+    fn is_bundled(&self) -> bool {
+        false
+    }
+
+    /// Gives the backend somewhere to count the requests that it makes of its own accord.
+    fn count_in(&self, _metrics: &Metrics) {}
 }

@@ -10,11 +10,13 @@ use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Env;
 use windlass_base::metrics::Counter;
 
-use crate::{Backend, BackendError, Condition, Listed, MemoryBackend, Object, Version};
+use crate::kind::Distance;
+use crate::throttle::Throttle;
+use crate::{Backend, BackendError, Condition, Listed, MemoryBackend, Object, StoreKind, Version, trial};
 
 /// How long a request is retried unless [`Bucket::with_patience`] says otherwise.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(20);
-/// An attempt that takes longer is given up. A backend that knows its endpoints fails over sooner.
+/// An attempt that takes longer is given up, unless its backend can tell slow progress from none.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A put or ranged get is allowed a further second for each this many bytes.
 const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
@@ -22,6 +24,9 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
 const KEYS_PER_DELETE: usize = 1000;
 const FIRST_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
+/// The same two after the store has asked for fewer requests.
+const FIRST_THROTTLED_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_THROTTLED_BACKOFF: Duration = Duration::from_secs(2);
 
 /// A request that got no answer. A put or delete may have been applied, or may yet be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,6 +67,8 @@ struct Shared {
     backend: Arc<dyn Backend>,
     /// When the oldest request began that no answer, to it or to any other, has followed.
     unanswered_since: Mutex<Option<Instant>>,
+    throttle: Throttle,
+    distance: Distance,
     gets: Counter,
     puts: Counter,
     lists: Counter,
@@ -73,10 +80,13 @@ struct Shared {
 impl Bucket {
     pub fn new(env: &Env, backend: Arc<dyn Backend>) -> Self {
         let metrics = env.metrics();
+        backend.count_in(metrics);
         let shared = Shared {
             env: env.clone(),
             backend,
             unanswered_since: Mutex::default(),
+            throttle: Throttle::default(),
+            distance: Distance::default(),
             gets: metrics.counter("blob_gets", "Get requests sent to the blob store"),
             puts: metrics.counter("blob_puts", "Put requests sent to the blob store"),
             lists: metrics.counter("blob_lists", "List requests sent to the blob store"),
@@ -98,9 +108,14 @@ impl Bucket {
         Self { shared: self.shared.clone(), patience }
     }
 
-    /// How long this node has been asking the store without getting any answer.
+    /// How long this node has been asking the store without getting any answer. A refusal is no answer.
     pub fn silence(&self) -> Duration {
         self.shared.unanswered_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// What kind of store this is. It is cheap to ask, and is known once [`Self::test_conditions`] has passed.
+    pub fn kind(&self) -> StoreKind {
+        if self.shared.backend.is_bundled() { StoreKind::Bundled } else { self.shared.distance.kind() }
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Object>, StoreError> {
@@ -148,25 +163,25 @@ impl Bucket {
 
     /// See [`Backend::list`].
     pub async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, StoreError> {
-        let listed = self.retry(&self.shared.lists, 0, || self.shared.backend.list(directory, after)).await?;
-        // An empty listing would read as "nothing to replay".
-        listed.ok_or_else(|| StoreError::Refused(format!("{directory} cannot be listed: no such bucket")))
+        let (mut listed, mut next) = (Vec::new(), None);
+        loop {
+            let page = || self.shared.backend.list_page(directory, after, next.as_deref());
+            // An empty listing would read as "nothing to replay".
+            let page = self.retry(&self.shared.lists, 0, page).await?;
+            let page = page.ok_or_else(|| {
+                StoreError::Refused(format!("{directory} cannot be listed: no such bucket"))
+            })?;
+            listed.extend(page.listed);
+            next = page.next;
+            if next.is_none() {
+                return Ok(listed);
+            }
+        }
     }
 
-    /// Refuses a store that ignores the conditions of a put, as some S3 look-alikes silently do.
+    /// Refuses a store whose conditional put is ignored or is not atomic, as in some S3 look-alikes.
     pub async fn test_conditions(&self) -> Result<(), StoreError> {
-        let key = format!("cluster/trial-{:016x}", self.shared.env.random());
-        self.put(&key, "first".into()).await?;
-        let (second, stale) = ("second".into(), Condition::Holds(Version(format!("\"{:032}\"", 0).into())));
-        let puts = tokio::try_join!(biased; self.put_if(&key, &second, Condition::Absent), self.put_if(&key, &second, stale));
-        let bucket = self.clone();
-        self.shared.env.spawn(async move { bucket.delete(&key).await });
-        match puts? {
-            (None, None) => Ok(()),
-            _ => Err(StoreError::Refused(
-                "it ignores If-None-Match or If-Match, and Windlass needs both".into(),
-            )),
-        }
+        trial::run(self, &self.shared.env).await
     }
 
     async fn settle(
@@ -194,11 +209,24 @@ impl Bucket {
         }
     }
 
-    async fn put_if(&self, key: &str, body: &Bytes, when: Condition) -> Result<Option<Version>, StoreError> {
-        let bytes = body.len() as u64;
-        self.shared.put_bytes.inc_by(bytes);
-        self.retry(&self.shared.puts, bytes, || self.shared.backend.put(key, body.clone(), when.clone()))
-            .await
+    /// Puts until the store answers. `None` if the attempt that it answered did nothing.
+    pub(crate) async fn put_if(
+        &self,
+        key: &str,
+        body: &Bytes,
+        when: Condition,
+    ) -> Result<Option<Version>, StoreError> {
+        let Shared { backend, puts, put_bytes, distance, .. } = &*self.shared;
+        let put = || async {
+            let began = Instant::now();
+            put_bytes.inc_by(body.len() as u64);
+            let outcome = backend.put(key, body.clone(), when.clone()).await;
+            if matches!(outcome, Ok(_) | Err(BackendError::Precondition)) {
+                distance.note_put(body.len(), began.elapsed());
+            }
+            outcome
+        };
+        self.retry(puts, body.len() as u64, put).await
     }
 
     /// Repeats `attempt` until the store answers. `None` is a missing key or a failed condition.
@@ -211,29 +239,48 @@ impl Bucket {
     where
         F: Future<Output = Result<T, BackendError>>,
     {
+        let Shared { env, throttle, unanswered_since, failures, .. } = &*self.shared;
         let started = Instant::now();
-        let allowed = ATTEMPT_TIMEOUT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND);
         let mut backoff = FIRST_BACKOFF;
-        loop {
+        let answer = loop {
+            if !throttle.wait_turn(self.patience.saturating_sub(started.elapsed())).await {
+                return Err(StoreError::Unavailable("it has asked for fewer requests".into()));
+            }
             requests.inc();
-            self.shared.unanswered_since.lock().get_or_insert_with(Instant::now);
-            let timed_out = |_| Err(BackendError::Unavailable(format!("no answer in {allowed:?}")));
-            let answer = match timeout(allowed, attempt()).await.unwrap_or_else(timed_out) {
-                Ok(value) => Some(value),
-                Err(BackendError::NotFound | BackendError::Precondition) => None,
+            unanswered_since.lock().get_or_insert_with(Instant::now);
+            let (reason, longest_backoff) = match self.in_time(bytes, attempt()).await {
+                Ok(value) => break Some(value),
+                Err(BackendError::NotFound | BackendError::Precondition) => break None,
                 Err(BackendError::Refused(reason)) => return Err(StoreError::Refused(reason)),
-                Err(BackendError::Unavailable(reason)) => {
-                    self.shared.failures.inc();
-                    if started.elapsed() >= self.patience {
-                        return Err(StoreError::Unavailable(reason));
-                    }
-                    sleep(self.shared.env.jitter(backoff)).await;
-                    backoff = MAX_BACKOFF.min(backoff * 2);
-                    continue;
+                Err(BackendError::Unavailable(reason)) => (reason, MAX_BACKOFF),
+                Err(BackendError::Throttled(reason)) => {
+                    throttle.slow_down();
+                    backoff = backoff.max(FIRST_THROTTLED_BACKOFF);
+                    (reason, MAX_THROTTLED_BACKOFF)
                 }
             };
-            *self.shared.unanswered_since.lock() = None;
-            return Ok(answer);
+            failures.inc();
+            if started.elapsed() >= self.patience {
+                return Err(StoreError::Unavailable(reason));
+            }
+            sleep(env.jitter(backoff)).await;
+            backoff = longest_backoff.min(backoff * 2);
+        };
+        *unanswered_since.lock() = None;
+        throttle.speed_up();
+        Ok(answer)
+    }
+
+    async fn in_time<T>(
+        &self,
+        bytes: u64,
+        attempt: impl Future<Output = Result<T, BackendError>>,
+    ) -> Result<T, BackendError> {
+        if self.shared.backend.notices_stalls() {
+            return attempt.await;
         }
+        let allowed = ATTEMPT_TIMEOUT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND);
+        let timed_out = |_| Err(BackendError::Unavailable(format!("no answer in {allowed:?}")));
+        timeout(allowed, attempt).await.unwrap_or_else(timed_out)
     }
 }

@@ -74,7 +74,11 @@ impl Backend for MemoryBackend {
             .range(directory.max(after.unwrap_or_default()).to_owned()..)
             .take_while(|(key, _)| key.starts_with(directory))
             .filter(|(key, _)| Some(key.as_str()) != after)
-            .map(|(key, object)| Listed { key: key.clone(), size: object.body.len() as u64 });
+            .map(|(key, object)| Listed {
+                key: key.clone(),
+                size: object.body.len() as u64,
+                version: object.version.clone(),
+            });
         Ok(listed.collect())
     }
 }

@@ -15,6 +15,9 @@ enum Fault {
     LandsButFails,
     Fails,
     OverlapsRival,
+    TestsThenWrites,
+    Refuses,
+    Throttles,
     IgnoresCondition,
 }
 
@@ -33,6 +36,16 @@ impl Backend for Scripted {
             None => self.0.put(key, body, condition).await,
             Some(Fault::LandsButFails) => self.0.put(key, body, condition).await.and(failure),
             Some(Fault::IgnoresCondition) => self.0.put(key, body, Condition::Always).await,
+            Some(Fault::TestsThenWrites) => {
+                let found = self.0.get(key, None).await.ok().map(|object| Condition::Holds(object.version));
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                if condition != found.unwrap_or(Condition::Absent) {
+                    return Err(BackendError::Precondition);
+                }
+                self.0.put(key, body, Condition::Always).await
+            }
+            Some(Fault::Refuses) => Err(BackendError::Refused("403".into())),
+            Some(Fault::Throttles) => Err(BackendError::Throttled("SlowDown".into())),
             Some(Fault::Fails) => failure,
             Some(Fault::OverlapsRival) => Err(BackendError::Precondition),
         }
@@ -80,9 +93,45 @@ async fn an_outage_ends_in_an_error_and_counts_as_silence_until_an_answer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_store_that_ignores_conditions_is_refused() {
+async fn a_store_whose_conditions_are_ignored_or_racy_is_refused() {
+    for fault in [Fault::IgnoresCondition, Fault::TestsThenWrites] {
+        let (backend, bucket) = scripted();
+        assert_eq!(bucket.test_conditions().await, Ok(()));
+        backend.1.lock().extend([fault; 100]);
+        assert!(matches!(bucket.test_conditions().await, Err(StoreError::Refused(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_trial_outlasts_a_stray_refusal_and_a_lasting_one_counts_as_silence() {
     let (backend, bucket) = scripted();
+    backend.1.lock().extend([Fault::Refuses; 2]);
     assert_eq!(bucket.test_conditions().await, Ok(()));
-    backend.1.lock().extend([Fault::IgnoresCondition; 3]);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    backend.1.lock().extend([Fault::Refuses; 100]);
+    assert!(matches!(bucket.put("k", "x".into()).await, Err(StoreError::Refused(_))));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(bucket.silence(), Duration::from_secs(1));
     assert!(matches!(bucket.test_conditions().await, Err(StoreError::Refused(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_asks_for_fewer_requests_gets_fewer_until_it_answers_again() {
+    const OFFERED: usize = 1000;
+    let (backend, bucket) = scripted();
+    backend.1.lock().extend([Fault::Throttles; 10 * OFFERED]);
+    let put = |n: usize| {
+        let bucket = bucket.clone();
+        async move {
+            tokio::time::sleep(Duration::from_millis(10) * n as u32).await;
+            bucket.put("k", "x".into()).await
+        }
+    };
+    let relent = async {
+        tokio::time::sleep(Duration::from_millis(10) * OFFERED as u32).await;
+        10 * OFFERED - std::mem::take(&mut *backend.1.lock()).len()
+    };
+    let (puts, sent) = tokio::join!(futures::future::join_all((0..OFFERED).map(put)), relent);
+    assert!(sent < OFFERED / 5, "{sent}");
+    assert!(puts.iter().all(Result::is_ok));
 }

@@ -51,6 +51,16 @@ pub struct S3Args {
     )]
     pub secret_key: Option<String>,
 
+    /// Session token that goes with temporary keys.
+    #[arg(
+        id = "store-session-token",
+        long,
+        env = "WINDLASS_STORE_SESSION_TOKEN",
+        value_name = "TOKEN",
+        hide_env_values = true
+    )]
+    pub session_token: Option<String>,
+
     /// In place of keys, use AWS_* variables, or the role of this pod, task or instance.
     #[arg(id = "store-instance-credentials", long, env = "WINDLASS_STORE_INSTANCE_CREDENTIALS")]
     pub instance_credentials: bool,
@@ -69,6 +79,7 @@ impl S3Args {
             region: "us-east-1".into(),
             access_key: Some(access_key.into()),
             secret_key: Some(secret_key.into()),
+            session_token: None,
             instance_credentials: false,
             ca: None,
         }

@@ -46,17 +46,20 @@ impl Liveness {
         *self.endpoints[endpoint].heard.lock() = Instant::now();
     }
 
+    pub fn quiet_for(&self, endpoint: usize) -> Duration {
+        self.endpoints[endpoint].heard.lock().elapsed()
+    }
+
     /// Returns once the endpoint is found silent. `probe` says whether it got any response from an endpoint.
     pub async fn silence<F: Future<Output = bool>>(&self, at: usize, probe: impl Fn(usize) -> F) {
         let (endpoint, began) = (&self.endpoints[at], Instant::now());
-        let quiet_for = |time| endpoint.heard.lock().elapsed() >= time;
         loop {
             sleep(PROBE_AFTER).await;
             let mut silent_at = endpoint.silent_at.lock().await;
             if *silent_at >= Some(began) {
                 return;
             }
-            if !quiet_for(PROBE_AFTER) {
+            if self.quiet_for(at) < PROBE_AFTER {
                 continue;
             }
             let (raised, until) = *self.raised.lock();

@@ -1,7 +1,7 @@
 //! How two nodes prove to each other that they belong together. It never changes.
 //!
 //! Each side sends `magic (4) | level (2) | cluster (16) | nonce (16)`, and then an HMAC-SHA256, keyed by the
-//! peer secret, of its role and both greetings.
+//! peer secret, of its role and both greetings. The caller's comes first.
 
 use std::io;
 
@@ -45,18 +45,35 @@ pub(super) async fn shake(endpoint: &Endpoint, stream: &mut dyn Stream, role: Ro
         let mac = Hmac::<Sha256>::new_from_slice(endpoint.config.secret.as_bytes());
         mac.expect("HMAC takes any key").chain_update([role as u8]).chain_update(first).chain_update(second)
     };
-    let other = match role {
-        Role::Caller => Role::Listener,
-        Role::Listener => Role::Caller,
+    let show = proof(role, &ours, &theirs).finalize().into_bytes();
+    let check = |other, shown: [u8; PROOF_BYTES]| {
+        proof(other, &theirs, &ours)
+            .verify_slice(&shown)
+            .map_err(|_| denied("its peer secret differs".into()))
     };
-    let shown: [u8; PROOF_BYTES] =
-        exchange(stream, &proof(role, &ours, &theirs).finalize().into_bytes()).await?;
-    proof(other, &theirs, &ours).verify_slice(&shown).map_err(|_| denied("its peer secret differs".into()))
+    match role {
+        Role::Caller => check(Role::Listener, exchange(stream, &show).await?),
+        Role::Listener => {
+            // Anybody can call, so a caller proves itself first. One that fails gets zeros: they tell it why,
+            // and give it nothing to try guesses against.
+            let checked = check(Role::Caller, receive(stream).await?);
+            send(stream, if checked.is_ok() { &show } else { &[0; PROOF_BYTES] }).await?;
+            checked
+        }
+    }
 }
 
 async fn exchange<const N: usize>(stream: &mut dyn Stream, ours: &[u8]) -> io::Result<[u8; N]> {
+    send(stream, ours).await?;
+    receive(stream).await
+}
+
+async fn send(stream: &mut dyn Stream, ours: &[u8]) -> io::Result<()> {
     stream.write_all(ours).await?;
-    stream.flush().await?;
+    stream.flush().await
+}
+
+async fn receive<const N: usize>(stream: &mut dyn Stream) -> io::Result<[u8; N]> {
     let mut theirs = [0; N];
     stream.read_exact(&mut theirs).await?;
     Ok(theirs)

@@ -11,10 +11,11 @@ pub use self::status::RESERVED_NAMES;
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use http::{HeaderValue, Method, Request, Response, StatusCode};
+use http::header::UPGRADE;
+use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -26,8 +27,8 @@ use tokio::io::AsyncBufReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
-use windlass_blob::s3::LEADER_HEADER;
 use windlass_blob::s3::lookup::wire;
+use windlass_blob::s3::{LEADER_HEADER, STORE_HEADER, StoreName};
 
 use self::lookup::{Lookups, Opening};
 use crate::args::{Args, Latency};
@@ -55,6 +56,8 @@ pub struct Front {
     s3: S3Service,
     /// `None` while the store stands in for S3, which has no such thing.
     lookups: Option<Lookups>,
+    /// The value of [`STORE_HEADER`], once this process knows which store it is of.
+    name: OnceLock<HeaderValue>,
     tls: Tls,
     bucket_path: String,
     latency: Latency,
@@ -72,6 +75,7 @@ impl Front {
             lookups: is_itself.then(|| Lookups::start(args, &router)).transpose()?,
             router,
             s3: s3.build(),
+            name: OnceLock::new(),
             tls,
             bucket_path: format!("/{}/", args.bucket),
             latency: args.latency.unwrap_or_default(),
@@ -137,12 +141,14 @@ impl Front {
     /// Returns when the connection ends, or when it has become the lookup channel left in `opening`.
     async fn serve_http(&self, stream: Stream, opening: &Mutex<Option<Opening>>) -> hyper::Result<()> {
         let service = hyper::service::service_fn(|request: Request<Incoming>| async move {
-            let Some(lookups) = self.lookups.as_ref().filter(|_| request.uri().path() == wire::PATH) else {
-                return Ok::<_, Infallible>(self.respond(request).await);
-            };
-            let response;
-            (response, *opening.lock()) = lookups.open(request);
-            Ok(response)
+            let mut response;
+            match self.lookups.as_ref().filter(|_| request.uri().path() == wire::PATH) {
+                _ if let Some(refusal) = self.refuse_if_misdirected(&request) => response = refusal,
+                Some(lookups) => (response, *opening.lock()) = lookups.open(request),
+                None => response = self.respond(request).await,
+            }
+            self.introduce(response.headers_mut());
+            Ok::<_, Infallible>(response)
         });
         let http = hyper::server::conn::http1::Builder::new();
         let connection = http.serve_connection(TokioIo::new(stream), service).with_upgrades();
@@ -154,6 +160,40 @@ impl Front {
             _ = closing.wait_for(|closing| *closing) => connection.as_mut().graceful_shutdown(),
         }
         connection.await
+    }
+
+    fn name(&self) -> Option<&HeaderValue> {
+        self.name.get().or_else(|| {
+            let roster = self.router.peers.roster();
+            let name = StoreName { id: roster.store?, is_lone: roster.members.len() == 1 };
+            Some(self.name.get_or_init(|| name.to_string().try_into().expect("it is plain text")))
+        })
+    }
+
+    /// Says which store this is, and what it adds to S3.
+    fn introduce(&self, headers: &mut HeaderMap) {
+        if let Some(name) = self.name() {
+            headers.insert(STORE_HEADER, name.clone());
+        }
+        if self.lookups.is_some() {
+            headers.insert(wire::OFFER_HEADER, HeaderValue::from_static("1"));
+        }
+    }
+
+    /// A put or delete that is meant for another store must not touch this one's keys. And until this process
+    /// can say which store it is of, it opens no channel, since the client could never check that later.
+    fn refuse_if_misdirected(&self, request: &Request<Incoming>) -> Option<Response<Body>> {
+        let meant_for = request.headers().get(STORE_HEADER);
+        let (status, text) = match self.name() {
+            Some(name) if meant_for.is_some_and(|meant_for| meant_for != name) => {
+                (StatusCode::MISDIRECTED_REQUEST, "this process is of another store\n")
+            }
+            None if meant_for.is_some() || request.headers().contains_key(UPGRADE) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "this process has not joined a store yet\n")
+            }
+            _ => return None,
+        };
+        Some(status::text(status, text.into()))
     }
 
     async fn respond(&self, request: Request<Incoming>) -> Response<Body> {
@@ -170,11 +210,8 @@ impl Front {
                 status::text(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:?}"))
             });
         lag(delay / 2).await;
-        if let Some(leader) = self.better_address(uri.path()) {
+        if let Some(leader) = self.better_address(uri.path()).filter(|_| self.lookups.is_some()) {
             response.headers_mut().insert(LEADER_HEADER, leader);
-        }
-        if self.lookups.is_some() {
-            response.headers_mut().insert(wire::OFFER_HEADER, HeaderValue::from_static("1"));
         }
         METRICS.observe(&method, response.status(), started.elapsed());
         response

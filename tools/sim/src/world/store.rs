@@ -231,10 +231,10 @@ impl Backend for Connection {
             let second = world.store.objects.list(&directory, after.as_deref()).await?;
             let mut seen = BTreeMap::new();
             for listed in first.into_iter().chain(second) {
-                seen.entry(listed.key).or_insert((listed.size, 0)).1 += 1;
+                seen.entry(listed.key.clone()).or_insert((listed, 0)).1 += 1;
             }
             let kept = seen.into_iter().filter(|(_, (_, times))| *times == 2 || world.chance(0.5));
-            Ok(kept.map(|(key, (size, _))| Listed { key, size }).collect())
+            Ok(kept.map(|(_, (listed, _))| listed).collect())
         };
         self.request(Step::List, directory, list).await
     }

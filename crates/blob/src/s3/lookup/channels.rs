@@ -9,13 +9,11 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, SinkExt, StreamExt};
-use parking_lot::Mutex;
-use reqwest::header::{CONNECTION, UPGRADE};
-use reqwest::{Client, StatusCode, Upgraded};
+use reqwest::{StatusCode, Upgraded};
 use tokio::time::{Instant, timeout};
 
-use super::wire::{self, Frames, Identity, Reply, Standing};
-use crate::s3::routes::Routes;
+use super::wire::{self, Frames, Identity, Reply, Role, Standing};
+use crate::s3::endpoints::Endpoints;
 
 const REPLICAS: usize = 3;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,18 +30,16 @@ const SILENCE: Duration = Duration::from_millis(750);
 /// What it takes to open a channel.
 #[derive(Clone)]
 pub struct Dialer {
-    pub client: Client,
-    pub urls: Arc<[String]>,
+    pub endpoints: Arc<Endpoints>,
     pub identity: Identity,
-    pub routes: Arc<Mutex<Routes>>,
 }
 
 impl Dialer {
     /// Fails with the time to wait before trying again.
     async fn dial(&self, endpoint: usize) -> Result<Channel, Duration> {
-        let request = self.client.get(format!("{}{}", self.urls[endpoint], wire::PATH));
-        let request = request.header(CONNECTION, "upgrade").header(UPGRADE, wire::PROTOCOL);
-        let response = request.send().await.map_err(|_| REST_UNREACHABLE)?;
+        let response = self.endpoints.upgrade(endpoint, wire::PATH, wire::PROTOCOL).await;
+        let response =
+            response.map_err(|fault| if fault.is_silence() { REST_UNREACHABLE } else { REST_UNWILLING })?;
         if response.status() == StatusCode::MISDIRECTED_REQUEST {
             return Err(REST_UNINVOLVED);
         }
@@ -53,6 +49,10 @@ impl Dialer {
         frames.send(proof).await.map_err(|_| REST_UNREACHABLE)?;
         let reply = frames.next().await.and_then(|frame| Reply::decode(&frame.ok()?).ok());
         let standing = reply.ok_or(REST_UNWILLING)?.standing;
+        // One process among several that takes itself for a whole store would be believed with no witness.
+        if standing.role == Role::Sole && self.endpoints.count() > 1 {
+            return Err(REST_UNWILLING);
+        }
         Ok(Channel { endpoint, standing, frames, owed: VecDeque::new(), quiet_since: Instant::now() })
     }
 }
@@ -101,7 +101,7 @@ pub struct Channels {
 
 impl Channels {
     pub fn new(dialer: Dialer) -> Self {
-        let dial_at = vec![Some(Instant::now()); dialer.urls.len()];
+        let dial_at = vec![Some(Instant::now()); dialer.endpoints.count()];
         Self { dialer, open: Vec::new(), opening: FuturesUnordered::new(), dial_at }
     }
 
@@ -125,7 +125,7 @@ impl Channels {
     pub fn close_silent(&mut self) {
         let silent = |channel: &Channel| !channel.owed.is_empty() && channel.quiet_since.elapsed() >= SILENCE;
         while let Some(at) = self.open.iter().position(silent) {
-            self.dialer.routes.lock().failed(self.open[at].endpoint);
+            self.dialer.endpoints.routes.lock().failed(self.open[at].endpoint);
             self.close(at);
         }
     }

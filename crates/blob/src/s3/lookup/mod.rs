@@ -23,9 +23,6 @@ use crate::{BackendError, Object};
 /// Further callers wait for a place.
 const MAX_QUEUED_GETS: usize = 1024;
 
-/// S3's limit.
-const MAX_KEY_BYTES: usize = 1024;
-
 /// A get, and where its answer goes.
 type Asked = (Get, oneshot::Sender<Answer>);
 
@@ -51,7 +48,7 @@ impl Lookups {
 
     /// `None` if the get is to be made as an S3 request.
     pub async fn get(&self, key: &str, range: Option<Range<u64>>) -> Option<Result<Object, BackendError>> {
-        let queue = self.queue.get().filter(|_| key.len() <= MAX_KEY_BYTES)?;
+        let queue = self.queue.get()?;
         let (answer, answered) = oneshot::channel();
         queue.send((Get { key: key.to_owned(), range }, answer)).await.ok()?;
         match answered.await.ok()? {

@@ -1,0 +1,263 @@
+//! The addresses of one store: which to ask, how many requests each may have, and when to leave one.
+
+use std::hash::{BuildHasher, RandomState};
+use std::pin::pin;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use reqwest::header::{CONNECTION, HeaderMap, UPGRADE};
+use reqwest::{Certificate, Client, Response, Url};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+use windlass_base::metrics::Counter;
+
+use super::fault::{Fault, describe};
+use super::keys::{CHECKPOINTS, LANES, MANIFEST_LANE, lane};
+use super::liveness::Liveness;
+use super::lookup::wire::OFFER_HEADER;
+use super::routes::Routes;
+use super::store_name::{OwnStore, STORE_HEADER, StoreName};
+use super::{LEADER_HEADER, S3Args};
+use crate::BackendError;
+
+/// Requests in flight to one endpoint, in each lane. Each is a connection, and when the store slows down every
+/// node fills its lanes, so this bounds the store's load and descriptors.
+const LANE_WIDTH: usize = 16;
+
+/// The same where one endpoint stands for a whole service, such as S3.
+const SOLE_LANE_WIDTH: usize = 128;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// S3 closes a connection after about 20 idle seconds, and a put that races with that is an unknown.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// A request is given up when none of its bytes have moved for this long. One that moves may take any time.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long an endpoint is given to say which store it is of.
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct Endpoint {
+    url: String,
+    /// As [`LEADER_HEADER`] gives it.
+    address: String,
+    lanes: [Semaphore; LANES],
+}
+
+pub struct Endpoints {
+    all: Vec<Endpoint>,
+    pub client: Client,
+    pub routes: Mutex<Routes>,
+    pub liveness: Liveness,
+    pub own_store: OwnStore,
+    /// Counts the requests that no caller asked for.
+    pub probes: OnceLock<Counter>,
+    is_bundled: AtomicBool,
+}
+
+impl Endpoint {
+    fn new(text: &str, width: usize) -> Result<Self, String> {
+        let url =
+            Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https") && url.path() == "/");
+        let address = |url: &Url| Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?));
+        let (address, url) = url
+            .and_then(|url| Some((address(&url)?, url.origin().ascii_serialization())))
+            .ok_or(format!("--store takes http(s)://HOST:PORT, not {text:?}"))?;
+        let lane = |lane| Semaphore::new(if lane == MANIFEST_LANE { SOLE_LANE_WIDTH } else { width });
+        Ok(Self { url, address, lanes: std::array::from_fn(lane) })
+    }
+}
+
+fn client(args: &S3Args) -> Result<Client, String> {
+    let client = Client::builder()
+        .http1_only()
+        .redirect(reqwest::redirect::Policy::none())
+        .retry(reqwest::retry::never())
+        .connect_timeout(CONNECT_TIMEOUT)
+        .pool_idle_timeout(IDLE_TIMEOUT);
+    let is_public = args.instance_credentials || args.endpoints.iter().any(|url| url.starts_with("https:"));
+    let client = if is_public { client } else { client.no_proxy() };
+    let client = match &args.ca {
+        Some(path) => {
+            let pem =
+                std::fs::read(path).map_err(|error| format!("cannot read {}: {error}", path.display()))?;
+            let roots = Certificate::from_pem_bundle(&pem).ok().filter(|roots| !roots.is_empty());
+            client.tls_certs_only(roots.ok_or(format!("{} holds no PEM certificate", path.display()))?)
+        }
+        None if is_public => client,
+        // Loading the system's roots would slow every start for nothing.
+        None => client.tls_certs_only([]),
+    };
+    client.build().map_err(|error| describe(&error))
+}
+
+fn store_named_in(headers: &HeaderMap) -> Option<StoreName> {
+    headers.get(STORE_HEADER)?.to_str().ok()?.parse().ok()
+}
+
+impl Endpoints {
+    pub fn new(args: &S3Args) -> Result<Self, String> {
+        let width = if args.endpoints.len() == 1 { SOLE_LANE_WIDTH } else { LANE_WIDTH };
+        let all =
+            args.endpoints.iter().map(|url| Endpoint::new(url, width)).collect::<Result<Vec<_>, _>>()?;
+        if all.is_empty() {
+            return Err("--store names no endpoint".into());
+        }
+        // Random, or every node that starts would send its first requests to the same process.
+        let first = RandomState::new().hash_one(()) as usize % all.len();
+        Ok(Self {
+            client: client(args)?,
+            routes: Mutex::new(Routes::new(all.len(), first)),
+            liveness: Liveness::new(all.len()),
+            own_store: OwnStore::default(),
+            probes: OnceLock::new(),
+            is_bundled: AtomicBool::new(false),
+            all,
+        })
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn url(&self, at: usize) -> &str {
+        &self.all[at].url
+    }
+
+    pub fn is_bundled(&self) -> bool {
+        self.is_bundled.load(Ordering::Relaxed)
+    }
+
+    /// Makes a request of the best endpoint for `key` and, for as long as they turn out unfit, of the others.
+    /// It is refused only if all are unfit.
+    pub async fn attempt<T, F>(&self, key: &str, request: impl Fn(usize) -> F) -> Result<T, BackendError>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        let first = self.routes.lock().choose(key);
+        let mut refusal: Option<String> = None;
+        for at in (first..self.count()).chain(0..first) {
+            if at != first {
+                self.count_probe();
+            }
+            match self.attempt_at(at, key, request(at)).await {
+                Ok(answer) => return Ok(answer),
+                Err(Fault::Store(error)) => {
+                    if matches!(error, BackendError::Unavailable(_)) {
+                        self.routes.lock().refused(key, at);
+                    }
+                    return Err(error);
+                }
+                Err(Fault::Silence(reason)) => {
+                    self.routes.lock().failed(at);
+                    let refusal = refusal.map(|refusal| format!("; {refusal}")).unwrap_or_default();
+                    return Err(BackendError::Unavailable(reason + &refusal));
+                }
+                Err(Fault::Unfit(reason)) => {
+                    self.routes.lock().failed(at);
+                    refusal = Some(reason);
+                }
+            }
+        }
+        Err(BackendError::Refused(refusal.expect("there is an endpoint")))
+    }
+
+    async fn attempt_at<T>(
+        &self,
+        at: usize,
+        key: &str,
+        request: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<T, Fault> {
+        let send = async {
+            let _place = self.place_in_lane(at, key).await?;
+            request.await
+        };
+        let probe = |at| self.probe(at).map(|answer| answer.is_some());
+        tokio::select! {
+            biased;
+            result = send => result,
+            () = self.liveness.silence(at, probe), if self.count() > 1 => Err(self.silence_of(at)),
+        }
+    }
+
+    pub fn silence_of(&self, at: usize) -> Fault {
+        Fault::Silence(format!("{} does not answer", self.url(at)))
+    }
+
+    /// Waits for as long as the requests ahead are moving.
+    async fn place_in_lane(&self, at: usize, key: &str) -> Result<SemaphorePermit<'_>, Fault> {
+        let mut place = pin!(self.all[at].lanes[lane(key)].acquire());
+        loop {
+            match timeout(STALL_TIMEOUT, &mut place).await {
+                Ok(place) => return Ok(place.expect("lanes are never closed")),
+                Err(_) if self.liveness.quiet_for(at) >= STALL_TIMEOUT => return Err(self.silence_of(at)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn count_probe(&self) {
+        self.probes.get().map(Counter::inc);
+    }
+
+    async fn probe(&self, at: usize) -> Option<Response> {
+        self.count_probe();
+        self.client.head(format!("{}/health", self.url(at))).send().await.ok()
+    }
+
+    /// Takes in what the headers of a response say about the store, and fails if that is not ours.
+    pub async fn hear(&self, at: usize, key: &str, headers: &HeaderMap) -> Result<(), Fault> {
+        self.liveness.heard(at);
+        let named = store_named_in(headers);
+        if let Some(named) = named {
+            let ask = |at| async move {
+                store_named_in(timeout(POLL_TIMEOUT, self.probe(at)).await.ok()??.headers())
+            };
+            let poll = || (0..self.count()).map(ask).collect::<FuturesUnordered<_>>();
+            if !self.own_store.is(named, self.count(), poll).await {
+                let url = self.url(at);
+                return Err(match self.own_store.name() {
+                    Some(own) => Fault::Unfit(format!(
+                        "{url} is of the store {named}, but this process began with {own}"
+                    )),
+                    None => Fault::Silence(format!(
+                        "{url} is of the store {named}, which no other endpoint bears out"
+                    )),
+                });
+            }
+        }
+        let offers = headers.contains_key(OFFER_HEADER);
+        if offers || named.is_some() {
+            self.is_bundled.store(offers, Ordering::Relaxed);
+        }
+        if let Some(leader) = headers.get(LEADER_HEADER) {
+            self.advise(key, leader.as_bytes());
+        }
+        Ok(())
+    }
+
+    /// Notes that the process at the address `leader` serves `key` without forwarding.
+    pub fn advise(&self, key: &str, leader: &[u8]) {
+        // Every node wants the same checkpoint at once. Any process reads it out, so the leader is spared.
+        if let Some(leader) = self.all.iter().position(|it| it.address.as_bytes() == leader)
+            && !key.starts_with(CHECKPOINTS)
+        {
+            self.routes.lock().advise(key, leader);
+        }
+    }
+
+    /// Asks an endpoint of our store to turn a connection into a channel of `protocol`.
+    pub async fn upgrade(&self, at: usize, path: &str, protocol: &str) -> Result<Response, Fault> {
+        self.count_probe();
+        let request = self.client.get(format!("{}{path}", self.url(at)));
+        let request = request.header(CONNECTION, "upgrade").header(UPGRADE, protocol);
+        let response = request.send().await.map_err(Fault::silence)?;
+        self.hear(at, "", response.headers()).await?;
+        Ok(response)
+    }
+}

@@ -1,0 +1,212 @@
+//! Making one S3 request of one endpoint. `object_store` signs it; its own client is not used, since that takes
+//! any 404 for a missing key and any 200 for a listing.
+
+use std::fmt::Write;
+use std::ops::Range;
+use std::sync::Arc;
+
+use base64::Engine;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE, IF_MATCH, IF_NONE_MATCH, RANGE};
+use http::{HeaderValue, Method};
+use md5::Md5;
+use object_store::aws::AwsAuthorizer;
+use object_store::client::HttpRequestBody;
+use parking_lot::Mutex;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use sha2::{Digest, Sha256};
+use tokio::time::{Instant, sleep_until};
+
+use super::credentials::Credentials;
+use super::endpoints::{Endpoints, STALL_TIMEOUT};
+use super::fault::{Fault, describe};
+use super::response::Response;
+use super::{CHECKSUM_HEADER, S3Args, STORE_HEADER};
+use crate::{BackendError, Condition};
+
+/// What Signature V4 escapes in a query, and in a path.
+const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
+
+/// A body is hashed and sent in pieces of this size: other tasks run in between, and each piece is progress.
+const PIECE_BYTES: usize = 512 << 10;
+
+/// Memory for a response is taken up front to this size, and beyond it only as the bytes come.
+const TRUSTED_LENGTH: u64 = 64 << 20;
+
+pub struct Request<'a> {
+    method: Method,
+    /// The key or directory that it is about.
+    pub key: &'a str,
+    /// What follows the bucket's name in the URL.
+    target: String,
+    headers: Vec<(&'static str, String)>,
+    body: Bytes,
+}
+
+impl<'a> Request<'a> {
+    fn of_object(method: Method, key: &'a str, headers: Vec<(&'static str, String)>, body: Bytes) -> Self {
+        Self { method, key, target: format!("/{}", utf8_percent_encode(key, IN_PATH)), headers, body }
+    }
+
+    pub fn get(key: &'a str, range: Option<&Range<u64>>) -> Self {
+        let range = range.map(|range| (RANGE.as_str(), format!("bytes={}-{}", range.start, range.end - 1)));
+        Self::of_object(Method::GET, key, range.into_iter().collect(), Bytes::new())
+    }
+
+    pub fn put(key: &'a str, body: Bytes, checksum: u128, condition: &Condition) -> Self {
+        let mut headers = vec![(CHECKSUM_HEADER, format!("{checksum:032x}"))];
+        match condition {
+            Condition::Always => {}
+            Condition::Absent => headers.push((IF_NONE_MATCH.as_str(), "*".into())),
+            Condition::Holds(version) => headers.push((IF_MATCH.as_str(), version.0.to_string())),
+        }
+        Self::of_object(Method::PUT, key, headers, body)
+    }
+
+    pub fn delete(keys: &'a [String]) -> Self {
+        let mut body =
+            r#"<Delete xmlns="http://s3.amazonaws.com/doc/2006-03-01/"><Quiet>true</Quiet>"#.to_owned();
+        for key in keys {
+            _ = write!(body, "<Object><Key>{}</Key></Object>", quick_xml::escape::escape(key));
+        }
+        body += "</Delete>";
+        let md5 = base64::engine::general_purpose::STANDARD.encode(Md5::digest(&body));
+        let headers = vec![("content-md5", md5), (CONTENT_TYPE.as_str(), "application/xml".into())];
+        Self { method: Method::POST, key: &keys[0], target: "?delete".into(), headers, body: body.into() }
+    }
+
+    pub fn list(directory: &'a str, after: Option<&str>, page: Option<&str>) -> Self {
+        let mut target = "?list-type=2".to_owned();
+        for (name, value) in
+            [("prefix", Some(directory)), ("start-after", after), ("continuation-token", page)]
+        {
+            if let Some(value) = value.filter(|value| !value.is_empty()) {
+                _ = write!(target, "&{name}={}", utf8_percent_encode(value, IN_QUERY));
+            }
+        }
+        Self { method: Method::GET, key: directory, target, headers: Vec::new(), body: Bytes::new() }
+    }
+}
+
+/// Signs requests for one bucket, and sends them.
+pub struct Sender {
+    endpoints: Arc<Endpoints>,
+    credentials: Credentials,
+    bucket: String,
+    region: String,
+}
+
+impl Sender {
+    pub fn new(args: &S3Args, endpoints: Arc<Endpoints>) -> Result<Self, String> {
+        let S3Args { bucket, region, .. } = args.clone();
+        let is_plain = |name: &str| {
+            name.starts_with(|first: char| first.is_ascii_alphanumeric())
+                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
+        };
+        if !is_plain(&bucket) {
+            return Err(format!(
+                "--store-bucket takes the name of a whole bucket, with no folder, not {bucket:?}"
+            ));
+        }
+        if !is_plain(&region) {
+            return Err(format!("--store-region takes a name such as us-east-1, not {region:?}"));
+        }
+        Ok(Self { credentials: Credentials::new(args, &endpoints.client)?, endpoints, bucket, region })
+    }
+
+    /// Returns a whole response of our own store, whatever its status.
+    pub async fn send(&self, at: usize, request: &Request<'_>) -> Result<Response, Fault> {
+        let moved = Arc::new(Mutex::new(Instant::now()));
+        let signed = self.sign(at, request, &moved).await?;
+        let exchange = async {
+            let mut response = self.endpoints.client.execute(signed).await.map_err(Fault::silence)?;
+            self.endpoints.hear(at, request.key, response.headers()).await?;
+            let mut body =
+                Vec::with_capacity(response.content_length().unwrap_or(0).min(TRUSTED_LENGTH) as usize);
+            while let Some(piece) = response.chunk().await.map_err(Fault::silence)? {
+                body.extend_from_slice(&piece);
+                *moved.lock() = Instant::now();
+                self.endpoints.liveness.heard(at);
+            }
+            let headers = std::mem::take(response.headers_mut());
+            let asked =
+                format!("{} {}/{}{}", request.method, self.endpoints.url(at), self.bucket, request.target);
+            Ok(Response { asked, status: response.status(), headers, body: body.into() })
+        };
+        let stalled = async {
+            let due = || *moved.lock() + STALL_TIMEOUT;
+            while due() > Instant::now() {
+                sleep_until(due()).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            response = exchange => response,
+            () = stalled => Err(self.endpoints.silence_of(at)),
+        }
+    }
+
+    async fn sign(
+        &self,
+        at: usize,
+        Request { method, target, headers, body, .. }: &Request<'_>,
+        moved: &Arc<Mutex<Instant>>,
+    ) -> Result<reqwest::Request, Fault> {
+        let malformed = |error: &dyn std::error::Error| Fault::Store(BackendError::Refused(describe(error)));
+        let url = format!("{}/{}{target}", self.endpoints.url(at), self.bucket);
+        let mut head = http::Request::builder().method(method).uri(url);
+        for (name, value) in headers {
+            head = head.header(*name, value);
+        }
+        let mut head = head.body(HttpRequestBody::empty()).map_err(|error| malformed(&error))?;
+        // Every S3 store checks a body against the SHA-256 in its signature. Ours checks a cheaper sum.
+        let is_hashed = method != Method::PUT || !self.endpoints.is_bundled();
+        let digest = if is_hashed { Some(sha256(body).await) } else { None };
+        let keys = self.credentials.get().await.map_err(Fault::unavailable)?;
+        if [&keys.key_id].into_iter().chain(&keys.token).any(|text| HeaderValue::from_str(text).is_err()) {
+            return Err(Fault::Unfit("the access key or session token holds a control character".into()));
+        }
+        AwsAuthorizer::new(&keys, "s3", &self.region)
+            .with_sign_payload(is_hashed)
+            .try_authorize(&mut head, digest.as_ref().map(|digest| &digest[..]))
+            .map_err(|error| malformed(&error))?;
+        if let Some(name) = self.endpoints.own_store.name() {
+            head.headers_mut().insert(STORE_HEADER, name.to_string().try_into().expect("it is plain text"));
+        }
+        if method != Method::GET {
+            head.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+        }
+        head.map(|_| self.watched(at, body, moved.clone())).try_into().map_err(|error| malformed(&error))
+    }
+
+    /// A body that notes in `moved` whenever the connection takes a piece of it.
+    fn watched(&self, at: usize, body: &Bytes, moved: Arc<Mutex<Instant>>) -> reqwest::Body {
+        *moved.lock() = Instant::now();
+        if body.len() <= PIECE_BYTES {
+            return body.clone().into();
+        }
+        let pieces: Vec<Bytes> = body.chunks(PIECE_BYTES).map(|piece| body.slice_ref(piece)).collect();
+        let (endpoints, is_sole) = (self.endpoints.clone(), self.endpoints.count() == 1);
+        reqwest::Body::wrap_stream(stream::iter(pieces).map(move |piece| {
+            *moved.lock() = Instant::now();
+            // A stopped process's kernel takes megabytes, which must not put off the move to another endpoint.
+            if is_sole {
+                endpoints.liveness.heard(at);
+            }
+            Ok::<_, std::convert::Infallible>(piece)
+        }))
+    }
+}
+
+async fn sha256(body: &[u8]) -> [u8; 32] {
+    let mut hash = Sha256::new();
+    for piece in body.chunks(PIECE_BYTES) {
+        hash.update(piece);
+        if piece.len() == PIECE_BYTES {
+            tokio::task::yield_now().await;
+        }
+    }
+    hash.finalize().into()
+}
