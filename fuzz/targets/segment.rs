@@ -18,7 +18,7 @@ async fn stored(seed: u64) -> Vec<u8> {
     let (mut generator, mut shard) = (Generator::new(seed), Shard::new(seed));
     (0..=seed % 3).for_each(|_| shard.write(small_batch(&mut generator)));
     shard.flush().await;
-    let Some(Segment { summary, reader }) = shard.segments.pop() else { return Vec::new() };
+    let Some(Segment { summary, reader, .. }) = shard.segments.pop() else { return Vec::new() };
     let bytes = reader.read(std::slice::from_ref(&(0..summary.bytes))).await.unwrap();
     [&[seed as u8], &encoded(&summary, Summary::encode)[..], &bytes[0]].concat()
 }
@@ -29,7 +29,7 @@ async fn check(input: &[u8]) -> Option<()> {
     let mut generator = Generator::new(choice.into());
     let summary = Summary::decode(&mut input).ok()?;
     let mut shard = Shard::new(u64::MAX);
-    shard.segments.push(Segment { summary, reader: Arc::new(Bytes::copy_from_slice(input.rest())) });
+    shard.segments.push(Segment { summary, reader: Arc::new(Bytes::copy_from_slice(input.rest())), visible: None });
     if choice % 4 == 0 {
         scan_all(&shard).await;
         return Some(());

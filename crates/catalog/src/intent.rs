@@ -90,6 +90,13 @@ pub enum Change {
         at: Position,
         owners: [Incarnation; 2],
     },
+    /// Replaces adjoining shards, each at an expected epoch, with children that begin at the given positions and are
+    /// at home with their owners. The requester must know that no parent's manifest names any of `forgotten`.
+    Reshard {
+        parents: Vec<(ShardId, Epoch)>,
+        forgotten: Vec<ShardId>,
+        children: Vec<(Position, Incarnation)>,
+    },
     /// Raises the committed level, if every member supports it. A hold refuses it unless
     /// `despite_hold`, which is for an operator's explicit order.
     Raise {

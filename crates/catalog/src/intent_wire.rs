@@ -38,6 +38,7 @@ wire_enum!(Change {
     41 => EndGeneration { stream, generation, end, sealed, writer, handoffs },
     42 => RaiseFloor { stream, generation, floor },
     43 => CloseStream { stream },
+    50 => Reshard { parents, forgotten, children },
 });
 
 wire_enum!(Refusal {
@@ -60,6 +61,7 @@ impl Change {
     pub fn gated_by(&self) -> Option<RecordId> {
         match self {
             Self::Split { .. } => Some(SPLIT),
+            Self::Reshard { .. } => Some(crate::records::RESHARD),
             Self::SetRetention { .. } => Some(SET_RETENTION),
             Self::DropField { .. } => Some(DROP_FIELD),
             Self::RenameField { .. } => Some(RENAME_FIELD),

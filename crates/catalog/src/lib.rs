@@ -48,7 +48,7 @@ pub use rules::{
     MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE, RowDelete, RowFilter, TableRules,
 };
 pub use schema::{Column, TableSchema};
-pub use shard::{Position, Shard, ShardRange};
+pub use shard::{Manifested, Position, Shard, ShardRange};
 pub use state::Catalog;
 pub use stream::{Destination, Generation, Handoff, Route, Stream};
 pub use token::{Grant, MAX_TOKENS, Token, TokenHash};

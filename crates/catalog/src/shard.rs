@@ -1,6 +1,11 @@
 //! Shards: the ranges of series that nodes own.
 
+use bytes::Bytes;
 use windlass_base::{DatabaseId, Epoch, Incarnation, ShardId, TableId};
+
+use crate::records::MANIFESTED;
+use crate::wire::Wire;
+use crate::{Catalog, Change, Record, Scope, wire_struct};
 
 /// A place in the order by which a database's series are divided: by table, then by series hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,6 +47,23 @@ impl ShardRange {
         inside.then_some((Self { end: Some(at), ..*self }, Self { start: at, ..*self }))
     }
 
+    /// The positions that lie in both ranges, if any do.
+    pub fn intersect(self, other: Self) -> Option<Self> {
+        let (start, end) = (self.start.max(other.start), self.end.into_iter().chain(other.end).min());
+        end.is_none_or(|end| start < end).then_some(Self { start, end })
+    }
+
+    /// What is left of this range below `other`, and above it.
+    pub fn without(self, other: Self) -> impl Iterator<Item = Self> {
+        let below = self.intersect(Self { start: Position::MIN, end: Some(other.start) });
+        below.into_iter().chain(other.end.and_then(|start| self.intersect(Self { start, end: None })))
+    }
+
+    /// This range and the one that begins where it ends, if `upper` does.
+    pub fn join(self, upper: Self) -> Option<Self> {
+        (self.end == Some(upper.start)).then_some(Self { end: upper.end, ..self })
+    }
+
     /// The series hashes of `table` that lie in the range, if any do.
     pub fn hashes_of(&self, table: TableId) -> Option<std::ops::RangeInclusive<u64>> {
         let first = if self.start.table == table { self.start.hash } else { 0 };
@@ -66,7 +88,8 @@ pub struct Shard {
     pub epoch: Epoch,
     /// The name of the node that should have it whenever that node is up.
     pub home: String,
-    /// The shards it was split from, oldest first. A split makes two new IDs and ends the parent's.
+    /// The shards that it came of, oldest first, less some whose objects it no longer needs. A split or a merge
+    /// makes new IDs and ends the parents'.
     pub ancestors: Vec<ShardId>,
 }
 
@@ -74,5 +97,51 @@ impl Shard {
     /// Whether the tenure that `owner` began at `epoch` still lasts.
     pub fn is_held_by(&self, owner: Incarnation, epoch: Epoch) -> bool {
         self.owner == Some(owner) && self.epoch == epoch
+    }
+}
+
+/// The shards that are known to have stored a manifest with its range. If one of them has none, it was lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Manifested {
+    /// It says nothing of this shard and later ones,
+    below: ShardId,
+    /// nor of these, which are in order.
+    except: Vec<ShardId>,
+}
+
+wire_struct!(Manifested { below, except });
+
+impl Manifested {
+    /// Keeps the record well within the size of a catalog value.
+    const MAX_EXCEPTIONS: usize = 4096;
+
+    /// Every shard of `catalog` but those that are `lacking`. Their ancestors may never have had an owner, so
+    /// they count only if they did before.
+    pub fn all_but(catalog: &Catalog, mut lacking: Vec<ShardId>) -> Self {
+        let known = catalog.manifested();
+        let ancestors = lacking.iter().filter_map(|&id| catalog.shard(id)).flat_map(|it| &it.ancestors);
+        lacking.extend(ancestors.filter(|&&id| !known.contains(id)).collect::<Vec<_>>());
+        lacking.sort_unstable();
+        lacking.dedup();
+        let below = lacking.get(Self::MAX_EXCEPTIONS).copied().unwrap_or(catalog.next.shard);
+        lacking.truncate(Self::MAX_EXCEPTIONS);
+        Self { below, except: lacking }
+    }
+
+    pub fn contains(&self, shard: ShardId) -> bool {
+        shard < self.below && self.except.binary_search(&shard).is_err()
+    }
+
+    /// The change that records this.
+    pub fn change(&self) -> Change {
+        let (scope, key, body) = (Scope::Cluster, Bytes::new(), self.encode().into());
+        Change::Attach(Record { id: MANIFESTED, skip_safe: false, tombstone: false, scope, key, body })
+    }
+}
+
+impl Catalog {
+    pub fn manifested(&self) -> Manifested {
+        let body = self.attachments.get(MANIFESTED, Scope::Cluster, &[]);
+        body.and_then(|body| Manifested::decode(body).ok()).unwrap_or_default()
     }
 }

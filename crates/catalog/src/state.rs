@@ -209,7 +209,7 @@ impl Catalog {
         self.shards().filter(move |shard| shard.owner == Some(owner))
     }
 
-    /// The shards that hold what `id` held: itself, or those it was split into.
+    /// The shards that may need `id`'s segments or WALs: itself, or those that it was split or merged into.
     pub fn heirs_of(&self, id: ShardId) -> impl Iterator<Item = &Arc<Shard>> {
         let descendants = (!self.shards.contains_key(&id)).then(|| self.shards.range(id..));
         let descendants = descendants.into_iter().flatten().map(|(_, shard)| shard);
@@ -254,8 +254,8 @@ impl Catalog {
             && !self.dropped_tables.contains(table)
     }
 
-    /// Whether the shard's data is unwanted, because its database was dropped. False for a shard that
-    /// was only split, and for an ID that is newer than this snapshot.
+    /// Whether the shard's objects are unwanted, because its database was dropped or it has no heir left. False
+    /// for an ID that is newer than this snapshot.
     pub fn is_shard_dropped(&self, id: ShardId) -> bool {
         id < self.next.shard && self.heirs_of(id).next().is_none()
     }
@@ -276,18 +276,14 @@ impl Catalog {
         distinct.then_some(()).ok_or(DecodeError("a database's name, ID or shards are taken"))
     }
 
-    /// Puts shards that cover the same range in the place of one.
-    pub(crate) fn replace_shard<const N: usize>(
-        &mut self,
-        id: ShardId,
-        with: [Shard; N],
-    ) -> Result<(), DecodeError> {
-        let old = self.shards.remove(&id).ok_or(NO_SHARD)?;
-        let with = with.map(Arc::new);
+    /// Puts shards in the place of adjoining ones that cover the same range. Both lists are in range order.
+    pub(crate) fn replace_shards(&mut self, old: &[ShardId], with: Vec<Shard>) -> Result<(), DecodeError> {
+        old.iter().try_for_each(|id| self.shards.remove(id).map(drop).ok_or(NO_SHARD))?;
+        let with: Vec<_> = with.into_iter().map(Arc::new).collect();
         self.shards.extend(with.iter().map(|shard| (shard.id, shard.clone())));
-        let database = self.database_mut(old.database)?;
-        let index = database.shard_index(old.range.start);
-        Arc::make_mut(&mut database.shards).splice(index..=index, with);
+        let database = self.database_mut(with[0].database)?;
+        let index = database.shard_index(with[0].range.start);
+        Arc::make_mut(&mut database.shards).splice(index..index + old.len(), with);
         Ok(())
     }
 }

@@ -155,9 +155,15 @@ impl Query {
     pub async fn scan(&self, database: DatabaseId, scan: Scan) -> Result<Frames, Error> {
         let planned = self.0.tables.lock().get(&scan.table).cloned();
         let planned_at = planned.as_ref().map_or(self.0.catalog.sequence(), |&(_, as_of)| as_of);
-        let shards = self.0.catalog.database(database).ok_or(Error::Dropped)?.shards_of_table(scan.table);
         let keep_above = if self.0.overtaken.load(Relaxed) { Sequence(0) } else { planned_at };
-        let opened = self.open_all(&self.0.catalog, shards.to_vec(), &scan, keep_above).await?;
+        let mut catalog = self.0.catalog.clone();
+        let opened = loop {
+            let shards = catalog.database(database).ok_or(Error::Dropped)?.shards_of_table(scan.table);
+            match self.open_all(&catalog, shards.to_vec(), &scan, keep_above).await? {
+                Some(opened) => break opened,
+                None => catalog = self.0.reader.log.current(),
+            }
+        };
         let stamp = opened.iter().map(|(_, page)| page.stamp).fold(planned_at, Ord::max);
         if windlass_base::obeys("A query catches up with its data's stamp") && stamp > planned_at {
             self.0.reader.log.catch_up(stamp).await?;
@@ -238,15 +244,17 @@ impl Query {
         if unchanged { Ok(()) } else { Err(Error::Replan) }
     }
 
+    /// `None` if one of the shards has been merged. Its heir would send again what its neighbour has sent.
     async fn open_all(
         &self,
         catalog: &Arc<Catalog>,
         shards: Vec<Arc<Shard>>,
         scan: &Scan,
         keep_above: Sequence,
-    ) -> Result<Vec<(Cursor, Page)>, Error> {
+    ) -> Result<Option<Opened>, Error> {
         let opens = shards.into_iter().map(|shard| self.open(catalog.clone(), shard, scan, keep_above));
-        Ok(try_join_all(opens).await?.into_iter().flatten().collect())
+        let opened: Option<Vec<_>> = try_join_all(opens).await?.into_iter().collect();
+        Ok(opened.map(|opened| opened.into_iter().flatten().collect()))
     }
 
     /// What an owner must know. A schema may be newer than the query's catalog, and an owner that had not heard of
@@ -295,13 +303,13 @@ impl Query {
         mut shard: Arc<Shard>,
         scan: &'a Scan,
         keep_above: Sequence,
-    ) -> futures::future::BoxFuture<'a, Result<Vec<(Cursor, Page)>, Error>> {
+    ) -> futures::future::BoxFuture<'a, Result<Option<Opened>, Error>> {
         let reader = &self.0.reader;
         let opening = async move {
             let (mut pause, mut deadline) = (FIRST_PAUSE, None);
             loop {
                 let reason = match self.try_open(&catalog, &shard, scan, keep_above).await {
-                    Ok(opened) => return Ok(vec![opened]),
+                    Ok(opened) => return Ok(Some(vec![opened])),
                     Err(Setback::Final(error)) => return Err(error),
                     Err(Setback::Passing(reason)) => reason,
                 };
@@ -316,17 +324,24 @@ impl Query {
                 catalog = reader.log.current();
                 match catalog.shard(shard.id) {
                     Some(current) => shard = current.clone(),
-                    None if catalog.is_shard_dropped(shard.id) => return Err(Error::Dropped),
+                    None if catalog.is_database_dropped(shard.database) => return Err(Error::Dropped),
                     None => break,
                 }
             }
-            let heirs = catalog.heirs_of(shard.id).filter(|heir| heir.range.hashes_of(scan.table).is_some());
-            let heirs = heirs.cloned().collect();
+            let heirs = catalog.database(shard.database).ok_or(Error::Dropped)?.shards_in(shard.range);
+            let heirs: Vec<_> =
+                heirs.iter().filter(|it| it.range.hashes_of(scan.table).is_some()).cloned().collect();
+            if heirs.iter().any(|heir| !shard.range.covers(&heir.range)) {
+                return Ok(None);
+            }
             self.open_all(&catalog, heirs, scan, keep_above).await
         };
         opening.boxed()
     }
 }
+
+/// Cursors, each with its first page.
+type Opened = Vec<(Cursor, Page)>;
 
 /// Waits until this node's catalog shows the shard with another owner or epoch, or not at all.
 async fn reassigned(log: &Log, shard: &Shard) {

@@ -105,7 +105,12 @@ impl Engine {
 
     /// What compacting `segment` would remove. Reads only its root.
     pub async fn waste(&self, segment: &Segment, keep: &Keep) -> Result<Waste, SegmentError> {
-        Ok(Waste::of(&segment.summary, &*self.root(segment).await?, keep, self.erase.as_ref()))
+        Ok(Waste::of(
+            &segment.summary,
+            &*self.root(segment).await?,
+            &segment.narrow(keep),
+            self.erase.as_ref(),
+        ))
     }
 
     /// Writes `memtables`, which are oldest first, as one set of segments.
@@ -168,7 +173,8 @@ impl Engine {
         let load = async {
             let (bytes, entry) = (segment.read_one(entry.index.clone()).await?, entry.clone());
             let heavy = bytes.len() > INLINE_INDEX_BYTES;
-            let index = self.run(heavy, move || TableIndex::decode(&bytes, &entry)).await?;
+            let index = self.run(heavy, move || TableIndex::decode(&bytes, &entry)).await;
+            let index = index.inspect_err(|_| segment.reader.suspect())?;
             Ok::<_, SegmentError>(Decoded::Table(Arc::new(index)))
         };
         // Scans that miss together share one read.
@@ -181,7 +187,8 @@ impl Engine {
     async fn root(&self, segment: &Segment) -> Result<Arc<Root>, SegmentError> {
         let load = async {
             let bytes = segment.read_one(Root::range(&segment.summary)).await?;
-            Root::decode(&bytes, self.cluster, &segment.summary).map(|root| Decoded::Root(Arc::new(root)))
+            let root = Root::decode(&bytes, self.cluster, &segment.summary);
+            root.map(|root| Decoded::Root(Arc::new(root))).inspect_err(|_| segment.reader.suspect())
         };
         match self.cache.get_or_insert_async(&(segment.summary.id, None), load).await? {
             Decoded::Root(root) => Ok(root),

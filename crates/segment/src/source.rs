@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use windlass_base::{DecodeError, SealError};
 
-use crate::{Built, Summary};
+use crate::{Built, Keep, Summary};
 
 /// Why a scan or a compaction stopped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +36,9 @@ pub trait RangeReader: Send + Sync {
     fn read_resident(&self, _ranges: &[Range<u64>]) -> Option<Vec<Bytes>> {
         None
     }
+
+    /// Bytes that may have come from this segment were found to be wrong.
+    fn suspect(&self) {}
 }
 
 /// A stored segment.
@@ -43,9 +46,20 @@ pub trait RangeReader: Send + Sync {
 pub struct Segment {
     pub summary: Summary,
     pub reader: Arc<dyn RangeReader>,
+    /// The series that count, if not all do. A list may hold one segment twice, for different series.
+    pub visible: Option<Keep>,
 }
 
 impl Segment {
+    /// What `keep` keeps of the series that count.
+    pub(crate) fn narrow(&self, keep: &Keep) -> Keep {
+        let (Some(visible), keep) = (self.visible.clone(), keep.clone()) else { return keep.clone() };
+        Arc::new(move |table| {
+            let (a, b) = (visible(table)?, keep(table)?);
+            Some(*a.start().max(b.start())..=*a.end().min(b.end())).filter(|both| !both.is_empty())
+        })
+    }
+
     /// As [`RangeReader::read`], checked.
     pub(crate) async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError> {
         if !self.holds(ranges) {
@@ -78,7 +92,7 @@ fn are_whole(buffers: &[Bytes], ranges: &[Range<u64>]) -> bool {
 impl From<Built> for Segment {
     /// A segment that stays in memory.
     fn from(built: Built) -> Self {
-        Self { summary: built.summary, reader: Arc::new(built.bytes) }
+        Self { summary: built.summary, reader: Arc::new(built.bytes), visible: None }
     }
 }
 

@@ -1,17 +1,20 @@
 //! Reading and changing manifests in the store.
 //!
 //! Every change is a compare-and-set. A new owner *claims* a manifest by adding its tenure, after
-//! which the old owner's next change fails: that is what stops a stale node from flushing. The owner
-//! of a split's child *seals* the parent's manifest, to the same effect, and starts from a copy.
+//! which the old owner's next change fails: that is what stops a stale node from flushing. The first owner
+//! of a shard that comes of a split or a merge *seals* its parents' manifests, to the same effect, and starts
+//! from what they hold of its range.
 
-use windlass_base::{ClusterId, DatabaseId, ShardId};
+use windlass_base::{ClusterId, DatabaseId, ShardId, obeys};
 use windlass_blob::{Bucket, Created, StoreError, Swapped, Version};
-use windlass_catalog::Shard;
+use windlass_catalog::records::MANIFEST_V2;
+use windlass_catalog::{Catalog, Manifested, Shard, ShardRange};
+use windlass_manifest::{Edit, FileId, Manifest, Unflushed};
 
 use crate::Error;
+use crate::damage::Damage;
 use crate::error::Fenced;
-use crate::layout::manifest_key;
-use crate::manifest::{Manifest, Unflushed};
+use crate::layout::{manifest_key, shard_directory};
 use crate::wal::Survey;
 
 /// A manifest, and the version under which the store holds it.
@@ -29,15 +32,38 @@ pub(crate) struct Manifests<'a> {
     pub database: DatabaseId,
 }
 
+/// Gives a shard's manifest the second form, if the level allows.
+pub(crate) fn upgrade(manifest: &mut Manifest, shard: &Shard, catalog: &Catalog) {
+    if catalog.level() >= MANIFEST_V2.level() {
+        manifest.range = Some(shard.range);
+    }
+}
+
 impl Manifests<'_> {
     pub async fn read(self, shard: ShardId) -> Result<Option<Stored>, Error> {
-        let Some(object) = self.bucket.get(&manifest_key(self.database, shard)).await? else {
-            return Ok(None);
-        };
-        Ok(Some(Stored {
-            manifest: Manifest::decode(self.cluster, shard, &object.body)?,
-            version: object.version,
-        }))
+        let key = manifest_key(self.database, shard);
+        let Some(object) = self.bucket.get(&key).await? else { return Ok(None) };
+        let manifest = Manifest::decode(self.cluster, shard, &object.body);
+        let manifest = manifest.map_err(|error| Damage::unreadable(key, error))?;
+        Ok(Some(Stored { manifest, version: object.version }))
+    }
+
+    /// As [`Self::read`], but `None` means that the shard never had one. `known` must be older than the call.
+    pub async fn read_unless_new(self, shard: ShardId, known: &Manifested) -> Result<Option<Stored>, Error> {
+        let lost = || Damage::missing(manifest_key(self.database, shard)).into();
+        if known.contains(shard) {
+            return self.read(shard).await?.ok_or_else(lost).map(Some);
+        }
+        // Only an owner that has stored the manifest writes segments.
+        let directory = shard_directory(self.database, shard);
+        let (stored, listed) = futures::join!(self.read(shard), self.bucket.list(&directory, None));
+        match stored? {
+            None if listed?.iter().any(|listed| FileId::parse(&listed.key).is_some()) => {
+                // A rival may have made both after the first read.
+                self.read(shard).await?.ok_or_else(lost).map(Some)
+            }
+            stored => Ok(stored),
+        }
     }
 
     /// Puts the successor of the manifest at `base`, or a shard's first. `None` if a rival came first.
@@ -48,7 +74,7 @@ impl Manifests<'_> {
         mut next: Manifest,
     ) -> Result<Option<Stored>, StoreError> {
         next.counter += 1;
-        let (key, body) = (manifest_key(self.database, next.shard), next.encode(self.cluster));
+        let (key, body) = (manifest_key(self.database, next.shard), next.encode(self.cluster).into());
         let version = match base {
             Some(base) => match self.bucket.swap(&key, base, body).await? {
                 Swapped::Won(version) => version,
@@ -62,53 +88,84 @@ impl Manifests<'_> {
         Ok(Some(Stored { manifest: next, version }))
     }
 
-    /// Adds a tenure to a shard's manifest, and marks where the one before ends. After an error the call may be repeated.
+    /// Adds a tenure, with its log if it has one, to a shard's manifest, and marks where the logs before it end.
+    /// After an error the call may be repeated.
     pub async fn claim(
         self,
+        catalog: &Catalog,
         shard: &Shard,
-        tenure: Unflushed,
+        log: Option<Unflushed>,
         wals: &Survey,
     ) -> Result<Result<Stored, Fenced>, Error> {
+        let known = catalog.manifested();
         loop {
-            let (mut next, base) = self.read_or_inherit(shard.id, &shard.ancestors).await?;
+            let (mut next, base) = match self.read_unless_new(shard.id, &known).await? {
+                Some(Stored { manifest, version }) => (manifest, Some(version)),
+                None => (self.inherit(shard, &known).await?, None),
+            };
             // A node that slept through its whole tenure must not put itself after its successor.
-            if next.sealed
-                || windlass_base::obeys("A lower epoch never claims over a higher")
-                    && next.claimed() > Some(tenure.epoch)
-            {
+            let is_overtaken =
+                obeys("A lower epoch never claims over a higher") && next.claimed > Some(shard.epoch);
+            if next.sealed || is_overtaken {
                 return Ok(Err(Fenced));
             }
-            if let Some(version) = base.clone().filter(|_| next.claimed() == Some(tenure.epoch)) {
+            if let Some(version) = base.clone().filter(|_| next.claimed == Some(shard.epoch)) {
                 return Ok(Ok(Stored { manifest: next, version }));
             }
-            for earlier in next.tenures.iter_mut().filter(|earlier| earlier.until.is_none()) {
+            for earlier in next.logs.iter_mut().filter(|earlier| earlier.until.is_none()) {
                 earlier.until = Some(wals.end(earlier.incarnation, earlier.from).await?);
             }
-            next.tenures.push(tenure);
+            upgrade(&mut next, shard, catalog);
+            next.apply(&Edit::Claim { epoch: shard.epoch, log }).expect("a claim names no part");
             if let Some(stored) = self.write(base.as_ref(), next).await? {
                 return Ok(Ok(stored));
             }
         }
     }
 
-    /// A shard's manifest and its version, or else what the shard starts from.
-    async fn read_or_inherit(self, shard: ShardId, ancestors: &[ShardId]) -> Result<Base, Error> {
-        if let Some(Stored { manifest, version }) = self.read(shard).await? {
-            return Ok((manifest, Some(version)));
+    /// What a shard starts from. Each of its positions was last held by the newest ancestor whose range has it.
+    pub async fn inherit(self, shard: &Shard, known: &Manifested) -> Result<Manifest, Error> {
+        let (mut wanted, mut pieces) = (vec![shard.range], Vec::new());
+        let mut ancestors = &shard.ancestors[..];
+        while !wanted.is_empty()
+            && let Some((&parent, earlier)) = ancestors.split_last()
+        {
+            let parent = self.seal(parent, earlier, known).await?;
+            let held = parent.range.unwrap_or(ShardRange::ALL);
+            for piece in wanted.iter().filter_map(|range| range.intersect(held)) {
+                pieces.push((piece.start, parent.project(shard.id, piece)));
+            }
+            wanted = wanted.iter().flat_map(|range| range.without(held)).collect();
+            ancestors = earlier;
         }
-        let Some((&parent, earlier)) = ancestors.split_last() else {
-            return Ok((Manifest::empty(shard), None));
+        pieces.sort_by_key(|&(start, _)| start);
+        let mut pieces = pieces.into_iter().map(|(_, piece)| piece);
+        let whole = match pieces.next() {
+            Some(first) => pieces.try_fold(first, Manifest::union).filter(|_| wanted.is_empty()),
+            None => shard.ancestors.is_empty().then(|| Manifest::empty(shard.id)),
         };
-        let parent = Box::pin(self.seal(parent, earlier)).await?;
-        Ok((Manifest { shard, counter: 0, sealed: false, ..parent }, None))
+        let key = manifest_key(self.database, shard.id);
+        Ok(whole.ok_or_else(|| Damage::unreadable(key, "its parents' manifests do not cover its range"))?)
     }
 
-    /// Ends a split shard's manifest. One that was never claimed gets a sealed manifest too, or its
-    /// owner could still make one that the children know nothing of.
-    async fn seal(self, shard: ShardId, ancestors: &[ShardId]) -> Result<Manifest, Error> {
+    /// Ends the manifest of a shard that was split or merged. One that was never claimed gets a sealed copy of its
+    /// parent's, or its owner could still make one that the children know nothing of.
+    async fn seal(
+        self,
+        shard: ShardId,
+        ancestors: &[ShardId],
+        known: &Manifested,
+    ) -> Result<Manifest, Error> {
         loop {
-            let (manifest, base) = self.read_or_inherit(shard, ancestors).await?;
-            if manifest.sealed || !windlass_base::obeys("A split seals the parent") {
+            let (manifest, base) = match (self.read_unless_new(shard, known).await?, ancestors.split_last()) {
+                (Some(Stored { manifest, version }), _) => (manifest, Some(version)),
+                (None, None) => (Manifest::empty(shard), None),
+                (None, Some((&parent, earlier))) => {
+                    let parent = Box::pin(self.seal(parent, earlier, known)).await?;
+                    (Manifest { shard, counter: 0, sealed: false, ..parent }, None)
+                }
+            };
+            if manifest.sealed || !obeys("A split seals the parent") {
                 return Ok(manifest);
             }
             if let Some(stored) = self.write(base.as_ref(), Manifest { sealed: true, ..manifest }).await? {
@@ -117,5 +174,3 @@ impl Manifests<'_> {
         }
     }
 }
-
-type Base = (Manifest, Option<Version>);

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use windlass_segment::{Effort, Plan, plan_compaction};
+use windlass_segment::{Effort, Plan, RangeReader, SegmentError, Summary, plan_compaction};
 
 use crate::cache::{StoredSegment, warm};
-use crate::manifest::{Listing, Manifest};
 use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
 use crate::{Error, sweep};
+use windlass_manifest::{Edit, Part, Rank};
 
 /// A shard that has not flushed for this many flush intervals is idle.
 const IDLE_INTERVALS: u32 = 10;
@@ -83,8 +83,8 @@ impl Turns {
 
     /// A merge holds one segment of each input set, and about as much again of output as the largest.
     async fn reserve(&self, inputs: &[Arc<StoredSegment>]) -> impl Sized {
-        let sets = inputs.chunk_by(|a, b| a.listing.summary.id.set == b.listing.summary.id.set);
-        let held = sets.filter_map(|set| set.iter().map(|segment| segment.listing.summary.bytes).max());
+        let sets = inputs.chunk_by(|a, b| a.part.summary.id.set == b.part.summary.id.set);
+        let held = sets.filter_map(|set| set.iter().map(|segment| segment.part.summary.bytes).max());
         let bytes = held.clone().sum::<u64>() + held.max().unwrap_or(0);
         self.mebibytes.acquire_many((bytes >> 20).min(self.largest_charge.into()) as u32).await
     }
@@ -96,20 +96,35 @@ pub(crate) fn inputs(segments: &[Arc<StoredSegment>], plan: &Plan) -> Vec<Arc<St
 
 /// The bytes that a plan reads.
 fn cost(segments: &[Arc<StoredSegment>], plan: &Plan) -> u64 {
-    plan.inputs.iter().map(|&index| segments[index].listing.summary.bytes).sum()
+    plan.inputs.iter().map(|&index| segments[index].part.summary.bytes).sum()
 }
 
+/// No merge takes a segment that is missing or damaged, or moves another past it.
 fn plan(segments: &[Arc<StoredSegment>], effort: Effort) -> Option<Plan> {
-    plan_compaction(&segments.iter().map(|segment| &segment.listing.summary).collect::<Vec<_>>(), effort)
+    let mut start = 0;
+    segments.split(|segment| segment.damage().is_some()).find_map(|run| {
+        let offset = start;
+        start += run.len() + 1;
+        let Plan { inputs, anchor } = plan_compaction(&summaries(run), effort)?;
+        Some(Plan {
+            inputs: inputs.into_iter().map(|index| offset + index).collect(),
+            anchor: offset + anchor,
+        })
+    })
+}
+
+fn summaries(segments: &[Arc<StoredSegment>]) -> Vec<&Summary> {
+    segments.iter().map(|segment| &segment.part.summary).collect()
 }
 
 /// The bytes of all the routine merges that are due. The next one alone is bounded, so it would stop growing
 /// however far compaction fell behind.
 pub(crate) fn backlog(segments: &[Arc<StoredSegment>]) -> u64 {
-    let mut left: Vec<_> = segments.iter().map(|segment| &segment.listing.summary).collect();
     let mut bytes = 0;
-    while let Some(due) = plan_compaction(&left, Effort::Routine) {
-        bytes += due.inputs.iter().rev().map(|&index| left.remove(index).bytes).sum::<u64>();
+    for mut left in segments.split(|segment| segment.damage().is_some()).map(summaries) {
+        while let Some(due) = plan_compaction(&left, Effort::Routine) {
+            bytes += due.inputs.iter().rev().map(|&index| left.remove(index).bytes).sum::<u64>();
+        }
     }
     bytes
 }
@@ -132,9 +147,13 @@ pub(crate) async fn compact(
         let Some(plan) = plan(&segments, effort).filter(affordable) else { break };
         rewritten += cost(&segments, &plan);
         let inputs = inputs(&segments, &plan);
+        let rank = segments[plan.anchor].part.rank;
         drop(segments);
-        let outputs = merge(owner, tenure, &inputs).await?;
-        replace(owner, tenure, &plan, inputs, outputs).await;
+        match merge(owner, tenure, &inputs, rank).await {
+            Ok(outputs) => replace(owner, tenure, &plan, inputs, outputs).await,
+            Err(Error::Damage(_)) => {}
+            Err(error) => return Err(error),
+        }
     }
     Ok(rewritten)
 }
@@ -143,7 +162,8 @@ pub(crate) async fn merge(
     owner: &Owner,
     tenure: &Tenure,
     inputs: &[Arc<StoredSegment>],
-) -> Result<Vec<Listing>, Error> {
+    rank: Rank,
+) -> Result<Vec<Part>, Error> {
     let _memory = owner.compactions.reserve(inputs).await;
     let segments = inputs.iter().map(StoredSegment::for_engine).collect();
     let (engine, keep) = tenure.rewriter(owner);
@@ -153,44 +173,36 @@ pub(crate) async fn merge(
         match compaction.next().await {
             Ok(Some(built)) => {
                 owner.metrics.compacted_bytes.inc_by(built.summary.bytes);
-                outputs.push(tenure.store(owner, built).await);
+                outputs.push(tenure.store(owner, built, rank).await);
             }
             Ok(None) => {
                 // The planner finds a set only if its segments are listed together.
-                outputs.sort_by_key(|listing| listing.summary.id);
+                outputs.sort_by_key(|part| part.summary.id);
                 return Ok(outputs);
             }
             Err(error) => {
-                StoredSegment::distrust(inputs, &error).await;
                 // No manifest was ever asked to list these.
-                sweep::delete_segments(owner, tenure.shard.database, outputs.iter().map(Listing::file)).await;
-                return Err(error.into());
+                sweep::delete_segments(owner, tenure.shard.database, outputs.iter().map(Part::file)).await;
+                if matches!(error, SegmentError::Damaged(_) | SegmentError::Refused(_)) {
+                    inputs.iter().for_each(|input| input.suspect());
+                }
+                return Err(StoredSegment::blame(inputs).await.map_or(error.into(), Error::Damage));
             }
         }
     }
 }
 
-/// Lists `outputs` in place of a plan's `inputs`, which are then deleted. The plan's positions still hold,
-/// since the caller has the tenure's `compacting` lock and a flush only appends.
+/// Lists `outputs` in place of a plan's `inputs`, which are then deleted.
 pub(crate) async fn replace(
     owner: &Arc<Owner>,
     tenure: &Arc<Tenure>,
     plan: &Plan,
     inputs: Vec<Arc<StoredSegment>>,
-    mut outputs: Vec<Listing>,
+    outputs: Vec<Part>,
 ) {
-    let change = |manifest: &mut Manifest| {
-        for (index, listing) in std::mem::take(&mut manifest.segments).into_iter().enumerate() {
-            if index == plan.anchor {
-                manifest.segments.append(&mut outputs);
-            }
-            if plan.inputs.binary_search(&index).is_err() {
-                manifest.segments.push(listing);
-            }
-        }
-        assert!(outputs.is_empty(), "a plan's anchor lies within the manifest");
-    };
-    if tenure.commit(owner, change, |_| {}).await.is_ok() {
+    let anchor = plan.inputs.binary_search(&plan.anchor).expect("a plan's anchor is one of its inputs");
+    let edit = Edit::Replace { inputs: inputs.iter().map(|it| it.part.clone()).collect(), anchor, outputs };
+    if tenure.commit(owner, edit, |_| {}).await == Ok(true) {
         warm::replaced(owner, tenure, &inputs);
         owner.env.spawn(sweep::after_compaction(owner.clone(), tenure.shard.clone(), inputs));
     }

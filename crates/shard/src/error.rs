@@ -18,11 +18,15 @@ pub(crate) enum Error {
     #[error(transparent)]
     Log(#[from] LogError),
     #[error(transparent)]
+    Commit(#[from] windlass_log::CommitError),
+    #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]
     Seal(#[from] SealError),
     #[error(transparent)]
     Segment(#[from] windlass_segment::SegmentError),
+    #[error("{}", .0.with_advice())]
+    Damage(#[from] crate::Damage),
 }
 
 /// A later owner has claimed the shard, or it was split or dropped.

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Task;
 
-use crate::error::Fenced;
-use crate::manifest::{Manifest, Unflushed};
+use crate::error::{Fenced, insist};
 use crate::owner::Owner;
 use crate::takeover::Legacy;
 use crate::tenure::{Phase, Tenure};
+use windlass_catalog::records::MANIFEST_V2;
+use windlass_manifest::{Edit, Part, Unflushed};
+use windlass_segment::Snapshot;
 
 /// About how soon after a takeover the earlier tenures are flushed, which frees their WALs.
 const AFTER_TAKEOVER: Duration = Duration::from_secs(10);
@@ -39,10 +41,15 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>, legacy: Legacy) 
     }
 }
 
-/// Flushes now. Dropping the task does not stop it.
+/// Flushes now, unless the shard lacks an object. Dropping the task does not stop it.
 pub(crate) fn spawn(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Task<Result<(), Fenced>> {
     let (owner, tenure, env) = (owner.clone(), tenure.clone(), &tenure.env);
-    env.spawn(async move { flush(&owner, &tenure).await })
+    env.spawn(async move {
+        if windlass_base::obeys("Flush nothing until replay is done") {
+            tenure.settled().await.map_err(|_| Fenced)?;
+        }
+        flush(&owner, &tenure).await
+    })
 }
 
 /// Moves the watermark to the end of the settled WAL, even if the shard has had no writes: its next
@@ -57,44 +64,71 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
         .await?;
     let _alone = tenure.flushing.lock().await;
     let _turn = owner.flushes.acquire().await;
-    let (watermark, memtable) = {
+    let (watermark, memtables) = {
         let holds = owner.holds.lock();
         let mut contents = tenure.contents.lock();
-        assert!(contents.frozen.is_none(), "an earlier flush was left half done");
+        if contents.frozen.is_some() {
+            // Only the tenure's end leaves a flush half done.
+            return Err(Fenced);
+        }
         contents.frozen = contents.live.take();
         let end = if windlass_base::obeys("The watermark covers only settled slots") {
             holds.settled()
         } else {
             holds.next()
         };
-        (end, contents.frozen.as_ref().map(|frozen| frozen.memtable.snapshot()))
+        (end, contents.buffers().map(|buffer| buffer.memtable.snapshot()).collect())
     };
     // An urge that came while this flush waited for its turn was about the memtable just frozen.
     let _ = futures::FutureExt::now_or_never(tenure.urged.notified());
-    let (engine, keep) = tenure.rewriter(owner);
-    let mut listings = Vec::new();
-    if let Some(memtable) = memtable {
-        let mut flush = engine.flush(vec![memtable], keep);
-        let mut next = flush.next().await;
-        while let Some(built) = next {
-            let listing;
-            (listing, next) = futures::join!(tenure.store(owner, built), flush.next());
-            listings.push(listing);
-        }
-    }
-    let bytes = listings.iter().map(|listing| listing.summary.bytes).sum();
-    let change = |manifest: &mut Manifest| {
-        let mine = *manifest.tenures.last().expect("a claimed manifest ends with its owner's tenure");
-        manifest.tenures = vec![Unflushed { from: mine.from.max(watermark), ..mine }];
-        manifest.segments.extend(listings);
-    };
-    let mut flushed = None;
-    tenure.commit(owner, change, |contents| flushed = contents.frozen.take()).await?;
+    let parts = write(owner, tenure, memtables).await;
+    let bytes: u64 = parts.iter().map(|part| part.summary.bytes).sum();
+    let edit = Edit::Flush { parts, wal: Some(watermark), streamed: None };
+    let mut flushed = [None, None];
+    tenure
+        .commit(owner, edit, |contents| flushed = [contents.replayed.take(), contents.frozen.take()])
+        .await?;
     owner.holds.lock().flushed(tenure.id(), watermark);
-    owner.metrics.flushed_bytes.inc_by(bytes);
     tenure.flushed.send_modify(|total| *total += bytes);
-    if let Some(flushed) = flushed {
-        crate::scan::release(owner, tenure.shard.id, flushed).await;
+    for buffer in flushed.into_iter().flatten() {
+        crate::scan::release(owner, tenure.shard.id, buffer).await;
     }
     Ok(())
+}
+
+/// Flushes what a tenure that is not serving yet has replayed. `rest` is what it has not.
+pub(crate) async fn replayed(owner: &Owner, tenure: &Tenure, rest: Vec<Unflushed>) -> Result<(), Fenced> {
+    let Some(memtable) = tenure.contents.lock().replayed.as_ref().map(|it| it.memtable.snapshot()) else {
+        return Ok(());
+    };
+    insist(&owner.env, "catch up with the catalog", || owner.log.catch_up(memtable.stamp())).await;
+    let edit = Edit::Replayed { parts: write(owner, tenure, vec![memtable]).await, rest };
+    tenure.commit(owner, edit, |contents| contents.replayed = None).await.map(drop)
+}
+
+/// Stores memtables, which are oldest first, as segments that no manifest lists yet.
+async fn write(owner: &Owner, tenure: &Tenure, memtables: Vec<Snapshot>) -> Vec<Part> {
+    let mut parts = Vec::new();
+    if memtables.is_empty() {
+        return parts;
+    }
+    let ((engine, keep), rank) = (tenure.rewriter(owner), tenure.next_rank(owner));
+    let mut flush = engine.flush(memtables, keep);
+    let mut next = flush.next().await;
+    while let Some(built) = next {
+        owner.metrics.flushed_bytes.inc_by(built.summary.bytes);
+        let part;
+        (part, next) = futures::join!(tenure.store(owner, built, rank), flush.next());
+        parts.push(part);
+    }
+    parts
+}
+
+/// Rewrites the manifest in the second form once the level has risen, even if the shard is idle.
+pub(crate) async fn upgrade(owner: Arc<Owner>, tenure: Arc<Tenure>) {
+    let mut catalogs = owner.log.subscribe_topology();
+    if catalogs.wait_for(|catalog| catalog.level() >= MANIFEST_V2.level()).await.is_ok() {
+        sleep(owner.env.jitter(AFTER_TAKEOVER.min(owner.config.flush_interval))).await;
+        let _ = tenure.commit(&owner, Edit::Touch, |_| {}).await;
+    }
 }

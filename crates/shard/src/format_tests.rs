@@ -11,8 +11,9 @@ use windlass_scan::{Column, Frame, Scan, TimeRange};
 use windlass_segment::{SegmentId, Summary};
 
 use crate::layout::Slot;
-use crate::manifest::{Listing, Manifest, Unflushed};
 use crate::wal::format::{self, Identity};
+use windlass_catalog::ShardRange;
+use windlass_manifest::{Manifest, Part, Rank, Unflushed};
 
 const CLUSTER: ClusterId = ClusterId(0x0102);
 const WAL_ID: Identity = Identity { cluster: CLUSTER, incarnation: Incarnation(3), slot: Slot(300) };
@@ -62,21 +63,24 @@ fn manifest() -> Manifest {
         shard: ShardId(5),
         counter: 12,
         sealed: true,
-        tenures: vec![Unflushed {
+        claimed: Some(Epoch(70)),
+        logs: vec![Unflushed {
             shard: ShardId(4),
             epoch: Epoch(70),
             incarnation: Incarnation(3),
             from: Slot(300),
             until: Some(Slot(310)),
+            visible: ShardRange::ALL,
         }],
-        segments: vec![Listing { shard: ShardId(4), epoch: Epoch(60), summary }],
+        parts: vec![Part::new(ShardId(4), Epoch(60), Rank::NONE, summary)],
+        ..Manifest::empty(ShardId(5))
     }
 }
 
 fn requests() -> [Request; 5] {
     let (cursor, shard, epoch) = (CursorId(0x11), ShardId(5), Epoch(70));
     let scan = Scan::rows(TableId(1), vec![Column::tag(ColumnId(0))]);
-    let segments = Listing::encode_all(manifest().segments.iter());
+    let segments = Part::encode_all(manifest().parts.iter());
     let sequence = Sequence(199);
     let (query, asker, keep_above) = (QueryId(0x22), Incarnation(3), Sequence(200));
     [

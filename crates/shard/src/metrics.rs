@@ -20,6 +20,7 @@ pub(crate) struct ShardMetrics {
     pub segments: Gauge,
     pub segment_bytes: Gauge,
     pub cache_bytes: Gauge,
+    pub damaged_objects: Gauge,
 }
 
 impl ShardMetrics {
@@ -43,6 +44,10 @@ impl ShardMetrics {
             compaction_backlog: metrics.gauge("compaction_backlog", "Bytes of segments waiting to be merged"),
             segments: metrics.gauge("segments", "Segments of this node's shards"),
             segment_bytes: metrics.gauge("segment_bytes", "Bytes of the segments of this node's shards"),
+            damaged_objects: metrics.gauge(
+                "damaged_objects",
+                "Objects that this node's shards need, and found missing or damaged",
+            ),
             cache_bytes: metrics
                 .gauge("segment_cache_bytes", "Bytes of segments cached on disk or in memory"),
         }

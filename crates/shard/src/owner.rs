@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
-use windlass_base::{Budget, ClusterId, DatabaseId, Env, Epoch, Incarnation, Sequence, ShardId};
+use windlass_base::{Budget, ClusterId, DatabaseId, Env, Epoch, HashSet, Incarnation, Sequence, ShardId};
 use windlass_batch::Verdict;
 use windlass_blob::Bucket;
 use windlass_catalog::Catalog;
@@ -21,6 +21,7 @@ use crate::ledger::{Judge, Ledger};
 use crate::metrics::ShardMetrics;
 use crate::scan::Scans;
 use crate::tenure::Tenure;
+use crate::wal::replay::Fetches;
 use crate::wal::{Holds, Queue};
 use crate::{Config, compact, takeover};
 
@@ -43,6 +44,7 @@ pub(crate) struct Owner {
     pub cache: Arc<Cache>,
     pub metrics: ShardMetrics,
     pub unflushed: Budget,
+    pub replay_fetches: Fetches,
     pub ledger: Mutex<Ledger>,
     pub queue: Queue,
     pub holds: Mutex<Holds>,
@@ -74,6 +76,7 @@ impl Owner {
             cache: Arc::new(Cache::new(env, bucket.clone(), cluster, &config)),
             metrics: ShardMetrics::new(env.metrics()),
             unflushed: Budget::new(config.unflushed_bytes),
+            replay_fetches: Fetches::new(config.unflushed_bytes),
             ledger: Mutex::default(),
             queue: Queue::default(),
             holds: Mutex::new(Holds::new()),
@@ -182,12 +185,21 @@ impl Owner {
     pub fn refresh_gauges(&self) {
         let tenures = self.tenures();
         let (mut count, mut bytes, mut backlog) = (0, 0, 0);
+        let mut damaged = HashSet::default();
         for tenure in &tenures {
             let segments = tenure.segments();
             count += segments.len();
-            bytes += segments.iter().map(|segment| tenure.share_of(&segment.listing)).sum::<u64>();
+            bytes += segments.iter().map(|segment| segment.part.bytes_in(tenure.shard.range)).sum::<u64>();
             backlog += compact::backlog(&segments);
+            damaged.extend(
+                segments
+                    .iter()
+                    .filter_map(|segment| segment.damage())
+                    .chain(tenure.damage())
+                    .map(|it| it.key),
+            );
         }
+        self.metrics.damaged_objects.set(damaged.len() as i64);
         self.metrics.shards.set(tenures.len() as i64);
         self.metrics.segments.set(count as i64);
         self.metrics.segment_bytes.set(bytes as i64);

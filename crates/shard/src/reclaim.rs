@@ -7,22 +7,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
-use windlass_base::{HashSet, Sequence};
-use windlass_catalog::Catalog;
-use windlass_segment::Plan;
+use windlass_base::{HashSet, Sequence, TableId};
+use windlass_catalog::{Catalog, Position};
+use windlass_segment::{Plan, SegmentError, Summary};
 
 use crate::cache::StoredSegment;
 use crate::layout::FileId;
-use crate::manifest::Listing;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::{Error, compact};
+use windlass_manifest::Part;
 
 /// A segment is rewritten once one part in this many is waste, so freeing a byte costs at most three.
 const WASTE_SHARE: u64 = 4;
 /// A shard looks for expired rows this many times in its shortest retention, and at least hourly.
 const LOOKS_PER_RETENTION: u32 = 16;
 const MAX_BETWEEN_LOOKS: Duration = Duration::from_secs(3600);
+
+/// Tells a shard's parts apart.
+type Name = (FileId, Position);
+
+fn name(part: &Part) -> Name {
+    (part.file(), part.visible.start)
+}
 
 /// What decides which of a database's rows are erased, apart from the time.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -36,6 +43,8 @@ enum Fate {
     Keep,
     Rewrite,
     Unlist,
+    /// It is missing or damaged, and may hold rows that are wanted.
+    Unknown,
 }
 
 impl Terms {
@@ -60,7 +69,9 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
         let mut seen = HashSet::default();
         loop {
             flushes.mark_unchanged();
-            while let Err(error) = reclaim(&owner, &tenure, &mut seen).await {
+            while let Err(error) = reclaim(&owner, &tenure, &mut seen).await
+                && !matches!(error, Error::Damage(_))
+            {
                 tracing::warn!(shard = %tenure.shard.id, %error, "cannot free erased rows yet");
                 sleep(owner.env.jitter(compact::RETRY_AFTER)).await;
             }
@@ -75,31 +86,38 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     }
 }
 
-/// Deals with every segment that is not in `seen`. Only the tenure's end may cut this short.
+/// Deals with every segment that is not in `seen`. Only the tenure's end may cut this short. One that is
+/// missing or damaged is left for the next call, and is the error once the others are done.
 pub(crate) async fn reclaim(
     owner: &Arc<Owner>,
     tenure: &Arc<Tenure>,
-    seen: &mut HashSet<FileId>,
+    seen: &mut HashSet<Name>,
 ) -> Result<(), Error> {
     if Terms::of(&owner.log.current(), tenure).shortest_retention.is_some() {
         owner.clock.catch_up().await?;
     }
     let _alone = tenure.compacting.lock().await;
-    *seen = tenure.segments().iter().map(|it| it.listing.file()).filter(|file| seen.contains(file)).collect();
+    *seen = tenure.segments().iter().map(|it| name(&it.part)).filter(|name| seen.contains(name)).collect();
     while !tenure.has_ended() {
         let segments = tenure.segments();
         let Some((fate, plan)) = first_wasteful_run(owner, tenure, &segments, seen).await? else { break };
         let inputs = compact::inputs(&segments, &plan);
+        let rank = segments[plan.anchor].part.rank;
         drop(segments);
         let mut outputs = Vec::new();
         if fate == Fate::Rewrite {
             let _turn = owner.compactions.wait().await;
-            outputs = compact::merge(owner, tenure, &inputs).await?;
+            outputs = match compact::merge(owner, tenure, &inputs, rank).await {
+                Err(Error::Damage(_)) => continue,
+                merged => merged?,
+            };
         }
-        seen.extend(outputs.iter().map(Listing::file));
+        seen.extend(outputs.iter().map(name));
         compact::replace(owner, tenure, &plan, inputs, outputs).await;
     }
-    Ok(())
+    let segments = tenure.segments();
+    let passed_over = segments.iter().filter(|segment| !seen.contains(&name(&segment.part)));
+    passed_over.filter_map(|segment| segment.damage()).next().map_or(Ok(()), |damage| Err(damage.into()))
 }
 
 /// Adjacent segments with one fate. Those to rewrite are of one set, which bounds their size.
@@ -107,15 +125,16 @@ async fn first_wasteful_run(
     owner: &Owner,
     tenure: &Tenure,
     segments: &[Arc<StoredSegment>],
-    seen: &mut HashSet<FileId>,
+    seen: &mut HashSet<Name>,
 ) -> Result<Option<(Fate, Plan)>, Error> {
-    let set_of = |index: usize| segments[index].listing.summary.id.set;
+    let set_of = |index: usize| segments[index].part.summary.id.set;
     let mut run: Option<(Fate, Plan)> = None;
     for (index, segment) in segments.iter().enumerate() {
-        let file = segment.listing.file();
+        let file = name(&segment.part);
         let fate = if seen.contains(&file) { Fate::Keep } else { judge(owner, tenure, segment).await? };
         match &mut run {
             None if fate == Fate::Keep => drop(seen.insert(file)),
+            None if fate == Fate::Unknown => {}
             None => run = Some((fate, Plan { inputs: vec![index], anchor: index })),
             Some((same, plan))
                 if fate == *same && (fate == Fate::Unlist || set_of(index) == set_of(plan.anchor)) =>
@@ -129,7 +148,7 @@ async fn first_wasteful_run(
 }
 
 async fn judge(owner: &Owner, tenure: &Tenure, segment: &Arc<StoredSegment>) -> Result<Fate, Error> {
-    let (terms, summary) = (Terms::of(&owner.log.current(), tenure), &segment.listing.summary);
+    let (terms, summary) = (Terms::of(&owner.log.current(), tenure), &segment.part.summary);
     let age =
         Duration::from_nanos(owner.clock.for_destroying().saturating_sub(summary.time.min).max(0) as u64);
     // A shard with nothing to erase makes no request.
@@ -137,10 +156,30 @@ async fn judge(owner: &Owner, tenure: &Tenure, segment: &Arc<StoredSegment>) -> 
         return Ok(Fate::Keep);
     }
     let (engine, keep) = tenure.rewriter(owner);
-    let waste = engine.waste(&segment.for_engine(), &keep).await?;
+    let waste = match segment.damage() {
+        None => engine.waste(&segment.for_engine(), &keep).await,
+        Some(_) => Err(SegmentError::Gone),
+    };
+    let waste = match waste {
+        Ok(waste) => waste,
+        Err(error) => {
+            StoredSegment::blame(std::slice::from_ref(segment)).await.or(segment.damage()).ok_or(error)?;
+            return Ok(if is_all_erased(owner, tenure, summary) { Fate::Unlist } else { Fate::Unknown });
+        }
+    };
     Ok(match waste.masked || waste.expired_bytes * WASTE_SHARE >= summary.bytes {
         _ if waste.all => Fate::Unlist,
         true => Fate::Rewrite,
         false => Fate::Keep,
     })
+}
+
+/// Whether the summary alone shows that a segment holds nothing that is wanted.
+fn is_all_erased(owner: &Owner, tenure: &Tenure, summary: &Summary) -> bool {
+    let (now, catalog) = (owner.clock.for_destroying(), owner.log.current());
+    let Some(database) = catalog.database(tenure.shard.database) else { return false };
+    let is_erased = |table| {
+        catalog.is_table_dropped(database.id, table) || summary.time.max < database.kept_from(table, now)
+    };
+    (summary.tables.start().0..=summary.tables.end().0).map(TableId).all(is_erased)
 }

@@ -17,7 +17,7 @@ use windlass_segment::Effort;
 
 use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
-use crate::{Config, clock, compact, flush, janitor, reclaim, scan, wal, write};
+use crate::{Config, clock, compact, damage, flush, janitor, reclaim, scan, vouch, wal, write};
 
 /// Flushing this many bytes of rows a second takes about a third of a core.
 const GENTLE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
@@ -62,6 +62,8 @@ impl Shards {
         env.spawn(wal::writer::run(owner.clone()));
         env.spawn(janitor::trim_own_wal(owner.clone()));
         env.spawn(janitor::patrol(owner.clone()));
+        env.spawn(vouch::run(owner.clone()));
+        env.spawn(damage::watch(owner.clone()));
         env.spawn(clock::run(owner.clone()));
         env.spawn(scan::expire(owner.clone()));
         // The network outlives an incarnation, and must not keep its memtables alive.
@@ -87,15 +89,15 @@ impl Shards {
         Self(owner)
     }
 
-    /// Whether every shard that is assigned to this node answers queries.
+    /// Whether every shard that is assigned to this node answers queries, or lacks an object.
     pub fn all_serving(&self) -> bool {
-        self.tenures().iter().all(|tenure| tenure.phase() == Phase::Serving)
+        self.tenures().iter().all(|tenure| tenure.phase() == Phase::Serving || tenure.damage().is_some())
     }
 
-    /// Waits until each shard that is assigned now answers queries, or has moved on.
+    /// Waits until each shard that is assigned now answers queries, lacks an object, or has moved on.
     pub async fn serving(&self) {
         for tenure in self.tenures() {
-            let _ = tenure.reached(Phase::Serving).await;
+            let _ = tenure.settled().await;
         }
     }
 
@@ -131,6 +133,7 @@ impl Shards {
             let (owner, shard) = (self.0.clone(), tenure.shard.id);
             tenure.env.clone().spawn(async move {
                 let done = async {
+                    tenure.settled().await?;
                     compact::compact(&owner, &tenure, Effort::Full, u64::MAX).await?;
                     reclaim::reclaim(&owner, &tenure, &mut HashSet::default()).await
                 };

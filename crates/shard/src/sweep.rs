@@ -5,7 +5,7 @@
 //! - A compare-and-set that this node **won** removed it from the shard that wrote it.
 //! - Its epoch is below this node's claim and the claimed manifest does not list it. Its writer is
 //!   fenced. This collects what a crash left behind, before or after a compare-and-set.
-//! - Its shard was split, and every shard that descends from it has a manifest without it.
+//! - Its shard was split or merged, and every shard that descends from it has a manifest without it.
 //!
 //! A deletion that is missed costs only space, and the next takeover's sweep makes up for it.
 
@@ -15,14 +15,15 @@ use std::time::Duration;
 use tokio::time::sleep;
 use windlass_base::{DatabaseId, HashSet, ShardId};
 use windlass_catalog::Shard;
+use windlass_segment::RangeReader;
 
 use crate::Error;
 use crate::cache::StoredSegment;
 use crate::error::insist;
 use crate::layout::{FileId, shard_directory};
-use crate::manifest::Listing;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
+use windlass_manifest::Part;
 
 /// How often replaced segments are checked for scans that still read them.
 const SCAN_POLL: Duration = Duration::from_millis(500);
@@ -30,14 +31,14 @@ const SCAN_POLL: Duration = Duration::from_millis(500);
 /// Deletes the inputs of a committed compaction, once no scan reads them.
 pub(crate) async fn after_compaction(owner: Arc<Owner>, shard: Arc<Shard>, inputs: Vec<Arc<StoredSegment>>) {
     // A former owner's scans may be reading what an earlier tenure wrote, and they are not known here.
-    if inputs.iter().any(|input| input.listing.epoch < shard.epoch) {
+    if inputs.iter().any(|input| input.part.epoch < shard.epoch) {
         sleep(owner.config.deletion_delay).await;
     }
     while inputs.iter().any(|input| Arc::strong_count(input) > 1) {
         sleep(SCAN_POLL).await;
     }
     let (own, inherited): (Vec<_>, Vec<_>) =
-        inputs.iter().map(|input| input.listing.file()).partition(|file| file.shard == shard.id);
+        inputs.iter().map(|input| input.part.file()).partition(|file| file.shard == shard.id);
     delete_segments(&owner, shard.database, own.into_iter()).await;
     for &ancestor in &shard.ancestors {
         if inherited.iter().any(|file| file.shard == ancestor) {
@@ -50,9 +51,19 @@ pub(crate) async fn after_compaction(owner: Arc<Owner>, shard: Arc<Shard>, input
 pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let shard = &tenure.shard;
     // What this tenure removes later is left to `after_compaction`, which waits for its scans.
-    let listed: HashSet<_> = tenure.segments().iter().map(|segment| segment.listing.file()).collect();
+    let listed: HashSet<_> = tenure.segments().iter().map(|segment| segment.part.file()).collect();
     sleep(owner.config.deletion_delay + owner.env.jitter(owner.config.flush_interval)).await;
+    let before = tenure.segments();
     let stored = insist(&owner.env, "list segments", || list(&owner, shard.database, shard.id)).await;
+    // These handles keep their segments from being deleted, so one that is not there was lost. The manifest may then
+    // be an old copy, and what it does not list may be all that is left of those rows.
+    let found: HashSet<_> = stored.iter().collect();
+    let own = before.iter().filter(|segment| segment.part.shard == shard.id);
+    own.filter(|segment| !found.contains(&segment.part.file())).for_each(|segment| segment.suspect());
+    if StoredSegment::blame(&before).await.is_some() {
+        return;
+    }
+    drop(before);
     let garbage = stored.into_iter().filter(|file| file.epoch < shard.epoch && !listed.contains(file));
     delete_segments(&owner, shard.database, garbage).await;
     for &ancestor in &shard.ancestors {
@@ -83,8 +94,12 @@ async fn released(owner: &Owner, database: DatabaseId, ancestor: ShardId) -> Res
         if files.is_empty() {
             break;
         }
-        let Some(stored) = owner.manifests(database).read(heir).await? else { return Ok(Vec::new()) };
-        let listed: HashSet<_> = stored.manifest.segments.iter().map(Listing::file).collect();
+        let stored = match owner.manifests(database).read(heir).await {
+            Ok(None) | Err(Error::Damage(_)) => return Ok(Vec::new()),
+            Ok(Some(stored)) => stored,
+            Err(error) => return Err(error),
+        };
+        let listed: HashSet<_> = stored.manifest.parts.iter().map(Part::file).collect();
         files.retain(|file| !listed.contains(file));
     }
     Ok(files)

@@ -7,21 +7,26 @@
 //!    while this node was reading them, and then the replay has missed acknowledged writes.
 //! 4. Answer queries and start to flush. A flush before the replay was done would move the watermark
 //!    past writes that are in no segment.
+//!
+//! A shard that lacks an object for step 1 or 2 waits there for it, and the others go on.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::cache::warm;
+use crate::damage::LOOK_AGAIN;
 use crate::error::{Fenced, insist};
-use crate::manifest::Unflushed;
 use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
-use crate::wal::{Survey, replay};
-use crate::{compact, flush, reclaim, sweep};
+use crate::wal::Survey;
+use crate::wal::replay::{self, Heir};
+use crate::{Error, compact, flush, reclaim, sweep};
+use windlass_catalog::ShardRange;
+use windlass_manifest::Unflushed;
 
 /// How long a claimed shard waits for others' claims, so as to share their replay.
 const GATHER_CLAIMS: Duration = Duration::from_millis(300);
@@ -78,14 +83,24 @@ async fn claim(
 ) -> Result<(Arc<Tenure>, Vec<Unflushed>), Fenced> {
     let shard = &tenure.shard;
     let from = owner.holds.lock().next();
-    let mine = Unflushed { shard: shard.id, epoch: shard.epoch, incarnation: owner.me, from, until: None };
-    let claim = || owner.manifests(shard.database).claim(shard, mine, &wals);
-    let stored = {
+    let (id, epoch, visible) = (shard.id, shard.epoch, ShardRange::ALL);
+    let mine = Some(Unflushed { shard: id, epoch, incarnation: owner.me, from, until: None, visible });
+    let claim = || async {
         let _turn = owner.claims.acquire().await;
-        insist(&owner.env, &format!("claim shard {}", shard.id), claim).await
+        match owner.manifests(shard.database).claim(&owner.log.current(), shard, mine, &wals).await {
+            Err(Error::Damage(damage)) => Ok(Err(damage)),
+            claimed => claimed.map(Ok),
+        }
     };
-    let stored = stored.inspect_err(|_| tenure.end())?;
-    let earlier = stored.manifest.tenures.iter().filter(|&&listed| listed != mine).copied().collect();
+    let stored = loop {
+        match insist(&owner.env, &format!("claim shard {id}"), claim).await {
+            Ok(claimed) => break claimed.inspect_err(|_| tenure.end())?,
+            Err(damage) => tenure.damaged(damage),
+        }
+        sleep(owner.env.jitter(LOOK_AGAIN)).await;
+    };
+    tenure.mended();
+    let earlier = stored.manifest.logs.iter().filter(|log| log.epoch != epoch).copied().collect();
     tenure.claimed(&owner, stored).await;
     Ok((tenure, earlier))
 }
@@ -93,29 +108,48 @@ async fn claim(
 async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>, wals: Arc<Survey>) {
     // The earlier owners are fenced now, but may have destroyed rows by a later time than this node knows.
     owner.clock.outdate();
-    let all_ended = futures::future::join_all(group.iter().map(|(tenure, _)| tenure.env.cancelled()));
-    tokio::select! {
-        biased;
-        _ = all_ended => return,
-        () = replay::run(&owner, &wals, &group) => {}
-    }
-    // The log is a stricter witness than the manifest: whoever claims or drops a shard does so after an
-    // entry that ends this tenure. And one read of it serves the whole group.
-    let catalog = match windlass_base::obeys("Answer only if the claim is still the newest") {
-        true => insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await,
-        false => owner.log.current(),
-    };
-    for (tenure, earlier) in group {
-        if owner.holds_in(&catalog, tenure.id()) {
-            tenure.advance(Phase::Serving);
-            owner.metrics.takeover_seconds.observe(tenure.began.elapsed().as_secs_f64());
-            tenure.env.spawn(flush::run(owner.clone(), tenure.clone(), Legacy::of(&earlier)));
-            tenure.env.spawn(compact::run(owner.clone(), tenure.clone()));
-            tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));
-            if !earlier.is_empty() {
-                tenure.env.spawn(sweep::after_takeover(owner.clone(), tenure.clone()));
-                tenure.env.spawn(warm::inherited(owner.clone(), tenure.clone()));
-            }
+    let heir = |(tenure, earlier): (_, Vec<_>)| (Heir::new(tenure, &earlier), Legacy::of(&earlier));
+    let (mut heirs, mut legacies): (Vec<_>, Vec<_>) = group.into_iter().map(heir).unzip();
+    loop {
+        let tenures: Vec<_> = heirs.iter().map(|heir| heir.tenure.clone()).collect();
+        tokio::select! {
+            biased;
+            _ = futures::future::join_all(tenures.iter().map(|tenure| tenure.env.cancelled())) => return,
+            () = replay::run(&owner, &wals, &mut heirs) => {}
         }
+        // The log is a stricter witness than the manifest: whoever claims or drops a shard does so after an
+        // entry that ends this tenure. And one read of it serves the whole group.
+        let catalog = match windlass_base::obeys("Answer only if the claim is still the newest") {
+            true => insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await,
+            false => owner.log.current(),
+        };
+        let group = std::iter::zip(std::mem::take(&mut heirs), std::mem::take(&mut legacies));
+        for (mut heir, legacy) in group.filter(|(heir, _)| owner.holds_in(&catalog, heir.tenure.id())) {
+            let Some(damage) = heir.damage.take() else {
+                serve(&owner, &heir.tenure, legacy);
+                continue;
+            };
+            heir.tenure.damaged(damage);
+            heirs.push(heir);
+            legacies.push(legacy);
+        }
+        if heirs.is_empty() {
+            return;
+        }
+        sleep(owner.env.jitter(LOOK_AGAIN)).await;
+    }
+}
+
+fn serve(owner: &Arc<Owner>, tenure: &Arc<Tenure>, legacy: Legacy) {
+    tenure.mended();
+    tenure.advance(Phase::Serving);
+    owner.metrics.takeover_seconds.observe(tenure.began.elapsed().as_secs_f64());
+    tenure.env.spawn(flush::run(owner.clone(), tenure.clone(), legacy));
+    tenure.env.spawn(flush::upgrade(owner.clone(), tenure.clone()));
+    tenure.env.spawn(compact::run(owner.clone(), tenure.clone()));
+    tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));
+    if legacy != Legacy::Nothing || !tenure.segments().is_empty() {
+        tenure.env.spawn(sweep::after_takeover(owner.clone(), tenure.clone()));
+        tenure.env.spawn(warm::inherited(owner.clone(), tenure.clone()));
     }
 }

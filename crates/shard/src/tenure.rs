@@ -9,21 +9,24 @@ use tokio::time::Instant;
 use windlass_base::{Env, Epoch, Reservation, Sequence, ShardId};
 use windlass_batch::{Batch, Rows};
 use windlass_catalog::Shard;
+use windlass_catalog::records::MANIFEST_V2;
 use windlass_gather::SegmentInfo;
 use windlass_segment::{Built, Engine, Keep, Memtable, Snapshot, Summary, WriteOrder};
 
 use crate::cache::StoredSegment;
-use crate::claim::Stored;
+use crate::claim::{Stored, upgrade};
+use crate::damage::Damage;
 use crate::erase::erasures;
 use crate::error::{Fenced, insist};
-use crate::manifest::{Listing, Manifest};
+use crate::layout::manifest_key;
 use crate::meter::Meter;
 use crate::owner::Owner;
+use windlass_manifest::{Edit, Manifest, Part, Rank};
 
 /// How far a takeover has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Phase {
-    /// Writes and queries wait.
+    /// Writes and queries wait. A tenure that lacks its manifest or a WAL object stays here, or comes back.
     Claiming,
     /// Writes are taken, and queries wait.
     Replaying,
@@ -38,6 +41,8 @@ pub(crate) struct Tenure {
     pub env: Env,
     pub began: Instant,
     phase: watch::Sender<Phase>,
+    /// The object for want of which the takeover has stopped.
+    damage: watch::Sender<Option<Damage>>,
     pub contents: Mutex<Contents>,
     /// The manifest as last written. Held across each change, so that only a rival can make one fail.
     manifest: tokio::sync::Mutex<Option<Stored>>,
@@ -58,6 +63,8 @@ pub(crate) struct Tenure {
 pub(crate) struct Contents {
     /// Oldest first, as in the manifest.
     pub segments: Arc<[Arc<StoredSegment>]>,
+    /// The earlier tenures' rows. They are apart so that a long replay can flush them beside newer writes.
+    pub replayed: Option<Buffer>,
     /// What the running flush is writing.
     pub frozen: Option<Buffer>,
     pub live: Option<Buffer>,
@@ -89,7 +96,15 @@ impl Tenure {
             env: env.child(),
             began: Instant::now(),
             phase: watch::Sender::new(Phase::Claiming),
-            contents: Mutex::new(Contents { segments: Arc::new([]), frozen: None, live: None, stamp, meter }),
+            damage: watch::Sender::new(None),
+            contents: Mutex::new(Contents {
+                segments: Arc::new([]),
+                replayed: None,
+                frozen: None,
+                live: None,
+                stamp,
+                meter,
+            }),
             manifest: Default::default(),
             flushing: Default::default(),
             compacting: Default::default(),
@@ -129,6 +144,37 @@ impl Tenure {
         if self.has_ended() { Err(Fenced) } else { Ok(()) }
     }
 
+    pub fn damage(&self) -> Option<Damage> {
+        self.damage.borrow().clone()
+    }
+
+    /// Stops taking writes, until [`Self::mended`].
+    pub fn damaged(&self, damage: Damage) {
+        self.phase.send_if_modified(|phase| {
+            *phase == Phase::Replaying && {
+                *phase = Phase::Claiming;
+                true
+            }
+        });
+        if self.damage.send_replace(Some(damage.clone())).as_ref() != Some(&damage) {
+            tracing::error!(shard = %self.shard.id, "a shard cannot be served: {}", damage.with_advice());
+        }
+    }
+
+    pub fn mended(&self) {
+        self.damage.send_replace(None);
+    }
+
+    /// Waits until it answers queries or has ended, unless it lacks an object.
+    pub async fn settled(&self) -> Result<(), Damage> {
+        let mut damage = self.damage.subscribe();
+        tokio::select! {
+            biased;
+            _ = self.reached(Phase::Serving) => Ok(()),
+            Ok(damage) = damage.wait_for(Option::is_some) => damage.clone().map_or(Ok(()), Err),
+        }
+    }
+
     pub async fn claimed(&self, owner: &Owner, stored: Stored) {
         self.contents.lock().show(owner, &self.shard, &stored.manifest);
         *self.manifest.lock().await = Some(stored);
@@ -144,45 +190,49 @@ impl Tenure {
         }
     }
 
-    /// Adds a batch of any tenure to the live memtable, and returns what that memtable takes in the WAL.
+    /// Adds a batch of an earlier tenure. They come in write order.
+    pub fn replay(&self, owner: &Owner, stamp: Sequence, rows: &Rows) {
+        let mut contents = self.contents.lock();
+        contents.stamp = contents.stamp.max(stamp);
+        let order = WriteOrder { epoch: Epoch(0), slot: 0, position: 0 };
+        contents.replayed.get_or_insert_with(|| self.new_buffer(owner)).append(owner, order, stamp, rows);
+    }
+
+    /// Adds a batch to the live memtable, and returns what that memtable takes in the WAL.
     pub fn restore(&self, owner: &Owner, order: WriteOrder, stamp: Sequence, rows: &Rows) -> usize {
         let mut contents = self.contents.lock();
         contents.stamp = contents.stamp.max(stamp);
-        let live = contents.live.get_or_insert_with(|| {
-            self.written.notify_one();
-            Buffer { memtable: Memtable::default(), memory: owner.unflushed.reserve_anyway(0) }
-        });
-        live.memtable.append(order, stamp, rows);
-        // Mostly far less than the batch was admitted with, but new series may take more.
-        let added = live.memtable.bytes().saturating_sub(live.memory.bytes());
-        live.memory.absorb(owner.unflushed.reserve_anyway(added));
+        let live = contents.live.get_or_insert_with(|| self.new_buffer(owner));
+        live.append(owner, order, stamp, rows);
         live.memtable.row_bytes()
     }
 
-    /// The memory of the live memtable.
-    pub fn live_bytes(&self) -> usize {
-        self.contents.lock().live.as_ref().map_or(0, |live| live.memory.bytes())
+    fn new_buffer(&self, owner: &Owner) -> Buffer {
+        self.written.notify_one();
+        Buffer { memtable: Memtable::default(), memory: owner.unflushed.reserve_anyway(0) }
     }
 
-    /// What a successor would have to replay for the live memtable.
+    /// The memory that the next flush would free.
+    pub fn live_bytes(&self) -> usize {
+        self.contents.lock().unfrozen().map(|buffer| buffer.memory.bytes()).sum()
+    }
+
+    /// What a successor would have to replay of that.
     pub fn live_wal_bytes(&self) -> usize {
-        self.contents.lock().live.as_ref().map_or(0, |live| live.memtable.row_bytes())
+        self.contents.lock().unfrozen().map(|buffer| buffer.memtable.row_bytes()).sum()
+    }
+
+    pub fn replayed_bytes(&self) -> usize {
+        self.contents.lock().replayed.as_ref().map_or(0, |replayed| replayed.memory.bytes())
     }
 
     pub fn segments(&self) -> Arc<[Arc<StoredSegment>]> {
         self.contents.lock().segments.clone()
     }
 
-    /// The bytes of a segment that count as this shard's. Each split since it was written halves them, so
-    /// that a sum over its heirs counts it once.
-    pub fn share_of(&self, listing: &Listing) -> u64 {
-        let splits = self.shard.ancestors.iter().rev().position(|&ancestor| ancestor == listing.shard);
-        listing.summary.bytes.unbounded_shr(splits.map_or(0, |before_last| before_last as u32 + 1))
-    }
-
     pub fn segment_infos(&self) -> Vec<SegmentInfo> {
         let info = |segment: &Arc<StoredSegment>| {
-            let Summary { bytes, series, points, time, .. } = segment.listing.summary;
+            let Summary { bytes, series, points, time, .. } = segment.part.summary;
             SegmentInfo { shard: self.shard.id, key: segment.key.clone(), bytes, series, points, time }
         };
         self.segments().iter().map(info).collect()
@@ -209,58 +259,131 @@ impl Tenure {
         (engine, Arc::new(keep))
     }
 
+    /// The rank of the next flush's segments.
+    pub fn next_rank(&self, owner: &Owner) -> Rank {
+        let highest = self.segments().last().map_or(Rank::NONE, |segment| segment.part.rank);
+        let is_ranked = highest > Rank::NONE || owner.log.current().level() >= MANIFEST_V2.level();
+        if is_ranked { highest.next(self.shard.epoch) } else { Rank::NONE }
+    }
+
     /// Puts a segment in the store and the cache. It is garbage until a manifest lists it.
-    pub async fn store(&self, owner: &Owner, built: Built) -> Listing {
+    pub async fn store(&self, owner: &Owner, built: Built, rank: Rank) -> Part {
         let Built { bytes, summary } = built.clone();
-        let listing = Listing { shard: self.shard.id, epoch: self.shard.epoch, summary };
-        let key = listing.file().key(self.shard.database);
+        let part = Part::new(self.shard.id, self.shard.epoch, rank, summary);
+        let key = part.file().key(self.shard.database);
         let put = insist(&self.env, "store a segment", || owner.bucket.put(&key, bytes.clone()));
         futures::join!(
             put,
             owner.cache.insert(&key, 0, bytes.clone()),
             crate::cache::warm::written(owner, self, built)
         );
-        listing
+        part
     }
 
-    /// Changes the manifest, and then what queries see, together with whatever `also` does.
+    /// Changes the manifest, and then what queries see, together with whatever `also` does. Returns false, having
+    /// done neither, if a repair has removed a part that the edit names.
     pub async fn commit(
         &self,
         owner: &Owner,
-        change: impl FnOnce(&mut Manifest),
+        edit: Edit,
         also: impl FnOnce(&mut Contents),
-    ) -> Result<(), Fenced> {
+    ) -> Result<bool, Fenced> {
         let mut stored = self.manifest.lock().await;
         let stored = stored.as_mut().expect("only a claimed manifest is changed");
-        let mut next = stored.manifest.clone();
-        change(&mut next);
-        if next != stored.manifest {
+        loop {
+            let mut next = stored.manifest.clone();
+            upgrade(&mut next, &self.shard, &owner.log.current());
+            if next.apply(&edit).is_err() {
+                return Ok(false);
+            }
+            if next == stored.manifest {
+                break;
+            }
             let write = || owner.manifests(self.shard.database).write(Some(&stored.version), next.clone());
-            let written = insist(&self.env, "write a manifest", write).await;
-            *stored = written.ok_or(Fenced).inspect_err(|_| self.end())?;
+            match insist(&self.env, "write a manifest", write).await {
+                Some(written) => break *stored = written,
+                None => self.read_again(owner, stored).await?,
+            }
         }
         let mut contents = self.contents.lock();
         contents.show(owner, &self.shard, &stored.manifest);
         also(&mut contents);
+        Ok(true)
+    }
+
+    /// Takes up what a repair has done to the manifest, and restores it if it was lost.
+    pub async fn reload(&self, owner: &Owner) -> Result<(), Fenced> {
+        let mut stored = self.manifest.lock().await;
+        let Some(stored) = stored.as_mut() else { return Ok(()) };
+        self.read_again(owner, stored).await?;
+        self.contents.lock().show(owner, &self.shard, &stored.manifest);
         Ok(())
+    }
+
+    async fn read_again(&self, owner: &Owner, stored: &mut Stored) -> Result<(), Fenced> {
+        let (key, id) = (manifest_key(self.shard.database, self.shard.id), self.shard.id);
+        loop {
+            let object = insist(&self.env, "read a manifest", || owner.bucket.get(&key)).await;
+            let decode = |body| Manifest::decode(owner.cluster, id, body).ok();
+            if let Some(object) = &object
+                && let Some(manifest) = decode(&object.body)
+            {
+                if manifest.sealed || manifest.claimed > Some(self.shard.epoch) {
+                    self.end();
+                    return Err(Fenced);
+                }
+                if manifest.counter >= stored.manifest.counter && manifest.claimed == Some(self.shard.epoch) {
+                    *stored = Stored { manifest, version: object.version.clone() };
+                    return Ok(());
+                }
+            }
+            // It is lost, damaged or an old copy. Nobody else has changed it if the tenure still lasts.
+            let catalog = insist(&self.env, "read the catalog tail", || owner.log.fresh()).await;
+            if !owner.holds_in(&catalog, self.id()) {
+                self.end();
+                return Err(Fenced);
+            }
+            tracing::error!(key, "a manifest was lost or damaged, and is written again from memory");
+            let base = object.map(|object| object.version);
+            let write = || owner.manifests(self.shard.database).write(base.as_ref(), stored.manifest.clone());
+            if let Some(written) = insist(&self.env, "write a manifest", write).await {
+                *stored = written;
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Buffer {
+    fn append(&mut self, owner: &Owner, order: WriteOrder, stamp: Sequence, rows: &Rows) {
+        self.memtable.append(order, stamp, rows);
+        // Mostly far less than the batch was admitted with, but new series may take more.
+        let added = self.memtable.bytes().saturating_sub(self.memory.bytes());
+        self.memory.absorb(owner.unflushed.reserve_anyway(added));
     }
 }
 
 impl Contents {
+    /// Oldest first.
     pub fn buffers(&self) -> impl Iterator<Item = &Buffer> {
-        self.frozen.iter().chain(&self.live)
+        self.replayed.iter().chain(&self.frozen).chain(&self.live)
     }
 
-    /// Takes the manifest's list of segments. Those that stay keep their handles, whose counts tell
+    fn unfrozen(&self) -> impl Iterator<Item = &Buffer> {
+        self.replayed.iter().chain(&self.live)
+    }
+
+    /// Takes the manifest's list of parts. Those that stay keep their handles, whose counts tell
     /// whether a scan is still reading them.
     fn show(&mut self, owner: &Owner, shard: &Shard, manifest: &Manifest) {
+        let name = |part: &Part| (part.file(), part.visible.start);
         let known: windlass_base::HashMap<_, _> =
-            self.segments.iter().map(|segment| (segment.listing.file(), segment)).collect();
-        let handle = |listing: &Listing| match known.get(&listing.file()) {
-            Some(&segment) => segment.clone(),
-            None => Arc::new(StoredSegment::new(owner.cache.clone(), shard.database, listing.clone())),
+            self.segments.iter().map(|segment| (name(&segment.part), segment)).collect();
+        let handle = |part: &Part| match known.get(&name(part)) {
+            Some(&segment) if segment.part == *part => segment.clone(),
+            _ => Arc::new(StoredSegment::new(owner.cache.clone(), shard.database, part.clone())),
         };
-        self.segments = manifest.segments.iter().map(handle).collect();
-        self.stamp = manifest.segments.iter().map(|listing| listing.summary.stamp).fold(self.stamp, Ord::max);
+        self.segments = manifest.parts.iter().map(handle).collect();
+        self.stamp = manifest.parts.iter().map(|part| part.summary.stamp).fold(self.stamp, Ord::max);
     }
 }

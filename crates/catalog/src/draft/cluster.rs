@@ -4,7 +4,7 @@ use windlass_base::{Epoch, Incarnation, Level, ShardId};
 
 use super::{Draft, Step};
 use crate::names::check_length;
-use crate::records::{Assign, Child, Depart, Drain, Forget, Join, Raise, SetHold, Split};
+use crate::records::{Assign, Child, Depart, Drain, Forget, Join, Raise, Reshard, SetHold, Split};
 use crate::{Departure, Member, MemberState, NodeInfo, Position, Refusal, Scope, Shard};
 
 impl Draft<'_> {
@@ -92,6 +92,41 @@ impl Draft<'_> {
         let id = self.catalog.next.shard;
         let (low, high) = (Child { id, owner: owners[0] }, Child { id: id.next(), owner: owners[1] });
         self.write(Scope::Database(shard.database), &Split { parent, at, low, high });
+        Ok(())
+    }
+
+    pub(super) fn reshard(
+        &mut self,
+        parents: &[(ShardId, Epoch)],
+        forgotten: &[ShardId],
+        children: &[(Position, Incarnation)],
+    ) -> Step {
+        let invalid = |why: &str| Refusal::Invalid(why.into());
+        let shards: Vec<_> =
+            parents.iter().map(|&(id, epoch)| self.shard_at(id, epoch)).collect::<Step<_>>()?;
+        let starts: Vec<_> = children.iter().map(|&(start, _)| start).collect();
+        Reshard::ranges(&shards, &starts).ok_or_else(|| invalid("the new shards do not cover the old"))?;
+        if shards.iter().any(|shard| self.catalog.route(shard) != self.catalog.route(shards[0])) {
+            return Err(invalid("shards whose writes take different routes cannot be merged").into());
+        }
+        // A child finds out which parent had which range from their manifests, and may look no further back.
+        let manifested = self.catalog.manifested();
+        if (shards.len() > 1 || !forgotten.is_empty()) && !shards.iter().all(|it| manifested.contains(it.id))
+        {
+            return Err(invalid("a shard is not yet known to have a manifest").into());
+        }
+        children.iter().try_for_each(|&(_, owner)| self.member(owner).map(drop))?;
+        let ids = (self.catalog.next.shard.0..).map(ShardId);
+        let record = Reshard {
+            parents: shards.iter().map(|shard| shard.id).collect(),
+            forgotten: forgotten.to_vec(),
+            children: children
+                .iter()
+                .zip(ids)
+                .map(|(&(start, owner), id)| (start, Child { id, owner }))
+                .collect(),
+        };
+        self.write(Scope::Database(shards[0].database), &record);
         Ok(())
     }
 

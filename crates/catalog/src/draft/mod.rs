@@ -152,6 +152,9 @@ impl<'a> Draft<'a> {
             Change::Forget { ref name } => self.forget(name),
             Change::Assign { shard, expected, owner, ref home } => self.assign(shard, expected, owner, home),
             Change::Split { shard, expected, at, owners } => self.split(shard, expected, at, owners),
+            Change::Reshard { ref parents, ref forgotten, ref children } => {
+                self.reshard(parents, forgotten, children)
+            }
             Change::Raise { level, despite_hold } => self.raise(level, despite_hold),
             Change::Hold => self.set_hold(true),
             Change::Resume => self.set_hold(false),

@@ -74,7 +74,7 @@ impl Event for Depart {
         catalog.roster.get_mut(&member.name).ok_or(NO_MEMBER)?.departure = Some(self.how);
         let orphans: Vec<_> = catalog.shards_of(self.member).cloned().collect();
         orphans.iter().try_for_each(|shard| {
-            catalog.replace_shard(shard.id, [Shard { owner: None, ..Shard::clone(shard) }])
+            catalog.replace_shards(&[shard.id], vec![Shard { owner: None, ..Shard::clone(shard) }])
         })
     }
 }

@@ -20,7 +20,7 @@ use windlass_base::{DecodeError, Level};
 pub(crate) use self::databases::{CreateDatabase, DropDatabase};
 pub(crate) use self::level::{Raise, SetHold};
 pub(crate) use self::membership::{Depart, Drain, Forget, Join};
-pub(crate) use self::placement::{Assign, Child, Split};
+pub(crate) use self::placement::{Assign, Child, Reshard, Split};
 use self::rules::DatabaseRules;
 pub(crate) use self::rules::{DeleteRows, DropField, RenameField, RetireDeletes, SetRetention};
 use self::snapshot::{ClusterState, DatabaseState, MemberEntry, RosterName};
@@ -110,6 +110,8 @@ registry! {
     38 RAISE_FLOOR     Event(RaiseFloor)       "trimming a stream";
     39 CLOSE_STREAM    Event(CloseStream)      "closing a stream";
     40 STREAM_V1       Format                  "write streams";
+    41 MANIFESTED      Setting                 "recording which shards have a manifest";
+    42 RESHARD         Event(Reshard)          "merging shards, or splitting one many ways";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

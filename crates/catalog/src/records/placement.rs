@@ -1,4 +1,4 @@
-//! Shards changing hands and dividing.
+//! Shards changing hands, dividing and merging.
 
 use windlass_base::{DatabaseId, DecodeError, Epoch, Incarnation, ShardId};
 
@@ -60,7 +60,7 @@ impl Event for Assign {
         shard.owner = Some(self.owner);
         shard.epoch = Epoch(catalog.sequence.0);
         shard.home = self.home.unwrap_or(shard.home);
-        catalog.replace_shard(self.shard, [shard])
+        catalog.replace_shards(&[self.shard], vec![shard])
     }
 }
 
@@ -83,6 +83,57 @@ impl Event for Split {
         let ancestors = [&parent.ancestors[..], &[parent.id]].concat();
         let low = self.low.create(catalog, parent.database, below, ancestors.clone())?;
         let high = self.high.create(catalog, parent.database, above, ancestors)?;
-        catalog.replace_shard(parent.id, [low, high])
+        catalog.replace_shards(&[parent.id], vec![low, high])
+    }
+}
+
+/// Replaces adjoining shards with others that cover the same range.
+#[derive(Debug)]
+pub(crate) struct Reshard {
+    /// In range order.
+    pub parents: Vec<ShardId>,
+    /// Ancestors of theirs that the children are not to have.
+    pub forgotten: Vec<ShardId>,
+    /// In order, each with its start.
+    pub children: Vec<(Position, Child)>,
+}
+
+wire_struct!(Reshard { parents, forgotten, children });
+
+impl Reshard {
+    /// The children's ranges, if the parents adjoin and the `starts` divide all of theirs.
+    pub fn ranges(parents: &[&Shard], starts: &[Position]) -> Option<Vec<ShardRange>> {
+        let (first, others) = parents.split_first()?;
+        let join = |range: ShardRange, next: &&Shard| {
+            range.join(next.range).filter(|_| next.database == first.database)
+        };
+        let mut rest = others.iter().try_fold(first.range, join)?;
+        let cuts = starts.strip_prefix(&[rest.start])?;
+        let mut ranges = Vec::new();
+        for &cut in cuts {
+            let (below, above) = rest.split(cut)?;
+            ranges.push(below);
+            rest = above;
+        }
+        ranges.push(rest);
+        Some(ranges)
+    }
+}
+
+impl Event for Reshard {
+    fn apply(self, _: Scope, catalog: &mut Catalog) -> Effect {
+        let parents = self.parents.iter().map(|&id| catalog.shard(id).map(|shard| &**shard).ok_or(NO_SHARD));
+        let parents: Vec<_> = parents.collect::<Result<_, _>>()?;
+        let starts: Vec<_> = self.children.iter().map(|&(start, _)| start).collect();
+        let ranges = Self::ranges(&parents, &starts).ok_or(DecodeError("new shards do not cover the old"))?;
+        let inherited = parents.iter().flat_map(|it| &it.ancestors).filter(|id| !self.forgotten.contains(id));
+        let mut ancestors: Vec<_> = inherited.chain(&self.parents).copied().collect();
+        ancestors.sort_unstable();
+        ancestors.dedup();
+        let database = parents[0].database;
+        let create =
+            |((_, child), range): ((_, Child), _)| child.create(catalog, database, range, ancestors.clone());
+        let children = self.children.into_iter().zip(ranges).map(create).collect::<Result<_, _>>()?;
+        catalog.replace_shards(&self.parents, children)
     }
 }

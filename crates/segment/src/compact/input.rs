@@ -15,6 +15,7 @@ const TIMES: u32 = u32::MAX;
 pub struct Input {
     stamp: Sequence,
     bytes: Bytes,
+    keep: Keep,
     remaining: std::vec::IntoIter<TableEntry>,
     /// `None` at the end.
     pub table: Option<Table>,
@@ -50,22 +51,23 @@ impl Input {
         bytes: Bytes,
         cluster: ClusterId,
         summary: &Summary,
-        keep: &Keep,
+        keep: Keep,
     ) -> Result<Self, SegmentError> {
         let root = Root::decode(&bytes[Root::range(summary).start as usize..], cluster, summary)?;
-        let mut input = Self { stamp: summary.stamp, bytes, remaining: root.tables.into_iter(), table: None };
-        input.advance(keep)?;
+        let mut input =
+            Self { stamp: summary.stamp, bytes, keep, remaining: root.tables.into_iter(), table: None };
+        input.advance()?;
         Ok(input)
     }
 
     /// Moves to the next series that is kept.
-    pub fn advance(&mut self, keep: &Keep) -> Result<(), DecodeError> {
+    pub fn advance(&mut self) -> Result<(), DecodeError> {
         if self.table.as_mut().is_some_and(|table| table.seek(table.series + 1)) {
             return Ok(());
         }
         self.table = None;
         for entry in self.remaining.by_ref() {
-            let Some(hashes) = keep(entry.table) else { continue };
+            let Some(hashes) = (self.keep)(entry.table) else { continue };
             let index = TableIndex::decode(
                 &self.bytes[entry.index.start as usize..entry.index.end as usize],
                 &entry,

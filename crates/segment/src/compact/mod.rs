@@ -116,7 +116,7 @@ impl State {
         if let Some((set, bytes)) = arrived {
             let set = &mut self.sets[set];
             let segment = set.unread.pop_front().expect("only unread segments are read");
-            set.input = Some(Input::open(bytes, self.cluster, &segment.summary, &self.keep)?);
+            set.input = Some(Input::open(bytes, self.cluster, &segment.summary, segment.narrow(&self.keep))?);
         }
         // The timely writer gets nearly all. Memory that is reserved and never touched costs nothing.
         let timely = &mut self.rewriter.writers[1];
@@ -159,7 +159,7 @@ impl State {
         }
         series::merge(&mut self.rewriter, &tables)?;
         for position in positions {
-            self.sets[position].input.as_mut().expect("it is at a table").advance(&self.keep)?;
+            self.sets[position].input.as_mut().expect("it is at a table").advance()?;
         }
         Ok(true)
     }

@@ -62,16 +62,20 @@ pub(super) struct Set {
 /// The sets among `segments`, oldest first.
 ///
 /// Parts that are listed apart count as separate sets. Were `a0 b a1` taken for `a` and then `b`, a
-/// merge of `b` with newer sets could move those in front of `a1` unnoticed, and lose overwrites.
+/// merge of `b` with newer sets could move those in front of `a1` unnoticed, and lose overwrites. So does a part
+/// that is listed again, for other series, since a set is read as one run of keys.
 pub(super) fn sets<'a>(segments: impl Iterator<Item = &'a Summary>) -> Vec<Set> {
     let mut sets: Vec<Set> = Vec::new();
+    let mut parts = Vec::new();
     for (position, summary) in segments.enumerate() {
-        if sets.last().is_none_or(|set| set.id != summary.id.set) {
+        if sets.last().is_none_or(|set| set.id != summary.id.set) || parts.contains(&summary.id.part) {
+            parts.clear();
             let (id, none) = (summary.id.set, TimeRange::EMPTY);
             sets.push(Set { positions: Vec::new(), id, bytes: 0, series: 0, time: none, bulk: none });
         }
         let set = sets.last_mut().expect("one has been added");
         set.positions.push(position);
+        parts.push(summary.id.part);
         (set.bytes, set.series) = (set.bytes + summary.bytes, set.series + summary.series);
         (set.time, set.bulk) = (set.time.union(summary.time), set.bulk.union(summary.bulk));
     }

@@ -63,7 +63,8 @@ impl Job {
     }
 
     fn walk(&self, pages: Vec<Pages>) -> Result<Option<Frame>, DecodeError> {
-        walk::run(&self.query, &self.sources, &self.slice, pages)
+        let frame = walk::run(&self.query, &self.sources, &self.slice, pages);
+        frame.inspect_err(|_| self.stored().for_each(|(segment, ..)| segment.reader.suspect()))
     }
 
     /// The slice's segments, each with its index and its series.

@@ -46,6 +46,12 @@ impl Origin {
                 if query.hashes != (0..=u64::MAX) {
                     series.retain(|&series| query.hashes.contains(&index.hash(series as usize)));
                 }
+                if let Some(visible) = &segment.visible {
+                    let hashes = visible(query.table);
+                    series.retain(|&series| {
+                        hashes.as_ref().is_some_and(|it| it.contains(&index.hash(series as usize)))
+                    });
+                }
                 if !time.covers(index.time) {
                     series.retain(|&series| chunks_in(&index, series as usize, time).next().is_some());
                 }

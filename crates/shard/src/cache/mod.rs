@@ -4,25 +4,29 @@
 //! it writes, and fetches what it lacks in aligned blocks.
 
 mod disk;
+mod examine;
 pub(crate) mod warm;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use windlass_base::metrics::Counter;
 use windlass_base::{ClusterId, DatabaseId, DecodeError, Env, Hasher};
 use windlass_blob::Bucket;
-use windlass_segment::{RangeReader, Segment, SegmentError};
+use windlass_catalog::ShardRange;
+use windlass_segment::{Keep, RangeReader, Segment, SegmentError};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use self::disk::{Disk, Name, PAGE_CONTENT, Wait};
-use crate::Config;
-use crate::manifest::Listing;
+use crate::{Config, Damage};
+use windlass_manifest::Part;
 
 /// The unit of fetching, and of the cache in memory: about 128 kB.
 const BLOCK_BYTES: usize = 32 * PAGE_CONTENT;
@@ -33,12 +37,15 @@ const MAX_WHOLE_KEPT: usize = BLOCK_BYTES;
 const FETCHES_AT_ONCE: usize = 16;
 
 pub(crate) struct Cache {
+    env: Env,
     bucket: Bucket,
     cluster: ClusterId,
     memory: quick_cache::sync::Cache<(Name, usize), Bytes, ByLength, Hasher>,
     disk: Option<Arc<Disk>>,
     /// Held while a shard's segments are fetched unasked.
     warming: tokio::sync::Mutex<()>,
+    /// Held while a whole segment is examined, which bounds the memory for that.
+    examining: tokio::sync::Mutex<()>,
     read_bytes: Counter,
     fetched_bytes: Counter,
 }
@@ -69,11 +76,13 @@ impl Cache {
             .expect("both capacities are given");
         let lifecycle = DefaultLifecycle::default();
         Self {
+            env: env.clone(),
             bucket,
             cluster,
             memory: quick_cache::sync::Cache::with_options(options, ByLength, Hasher::default(), lifecycle),
             disk: disk.map(Arc::new),
             warming: Default::default(),
+            examining: Default::default(),
             read_bytes: env.metrics().counter("segment_read_bytes", "Bytes of segments read"),
             fetched_bytes: env
                 .metrics()
@@ -129,36 +138,32 @@ fn blocks(range: &Range<usize>) -> Range<usize> {
 
 /// A segment that a manifest lists.
 pub(crate) struct StoredSegment {
-    pub listing: Listing,
+    pub part: Part,
     pub key: String,
     name: Name,
     cache: Arc<Cache>,
+    /// A read has failed in a way that this segment may be to blame for, and it has not been examined since.
+    suspected: AtomicBool,
+    damage: Mutex<Option<Damage>>,
 }
 
 /// The ranges of one read, each with its bytes once they are found.
 type Reads = Vec<(Range<usize>, Option<Bytes>)>;
 
 impl StoredSegment {
-    pub fn new(cache: Arc<Cache>, database: DatabaseId, listing: Listing) -> Self {
-        let key = listing.file().key(database);
-        Self { listing, name: cache.name(&key), key, cache }
+    pub fn new(cache: Arc<Cache>, database: DatabaseId, part: Part) -> Self {
+        let key = part.file().key(database);
+        Self { part, name: cache.name(&key), key, cache, suspected: false.into(), damage: Mutex::default() }
     }
 
     pub fn for_engine(self: &Arc<Self>) -> Segment {
-        Segment { summary: self.listing.summary.clone(), reader: self.clone() }
-    }
-
-    /// After an error that cached bytes could have caused, makes the next try read the store.
-    pub async fn distrust(segments: &[Arc<Self>], error: &SegmentError) {
-        if matches!(error, SegmentError::Damaged(_) | SegmentError::Refused(_)) {
-            for segment in segments {
-                segment.cache.remove(&segment.key).await;
-            }
-        }
+        let range = Some(self.part.visible).filter(|&range| range != ShardRange::ALL);
+        let visible = range.map(|range| Arc::new(move |table| range.hashes_of(table)) as Keep);
+        Segment { summary: self.part.summary.clone(), reader: self.clone(), visible }
     }
 
     fn size(&self) -> usize {
-        self.listing.summary.bytes as usize
+        self.part.summary.bytes as usize
     }
 
     /// Looks in memory, and in the kernel's page cache unless that would take more than `most` bytes.
@@ -223,9 +228,10 @@ impl StoredSegment {
     async fn fetch(&self, blocks: Range<usize>, keep: bool) -> Result<(usize, Bytes), SegmentError> {
         let (start, end) = (blocks.start * BLOCK_BYTES, self.size().min(blocks.end * BLOCK_BYTES));
         let got = self.cache.bucket.get_range(&self.key, start as u64..end as u64).await;
-        let bytes =
-            got.map_err(|error| SegmentError::Unavailable(error.to_string()))?.ok_or(SegmentError::Gone)?;
+        let bytes = got.map_err(|error| SegmentError::Unavailable(error.to_string()))?;
+        let bytes = bytes.ok_or(SegmentError::Gone).inspect_err(|_| self.suspect())?;
         if bytes.len() != end - start {
+            self.suspect();
             return Err(DecodeError("a segment is shorter than its manifest says").into());
         }
         self.cache.fetched_bytes.inc_by(bytes.len() as u64);
@@ -262,5 +268,9 @@ impl RangeReader for StoredSegment {
 
     fn read_resident(&self, ranges: &[Range<u64>]) -> Option<Vec<Bytes>> {
         self.finish(self.look_up(ranges, usize::MAX))
+    }
+
+    fn suspect(&self) {
+        self.suspected.store(true, Relaxed);
     }
 }

@@ -35,14 +35,14 @@ pub(crate) async fn written(owner: &Owner, tenure: &Tenure, built: Built) {
 
 /// For the segments that a compaction has replaced.
 pub(crate) fn replaced(owner: &Owner, tenure: &Tenure, segments: &[Arc<StoredSegment>]) {
-    let ids: Vec<_> = segments.iter().map(|segment| segment.listing.summary.id).collect();
+    let ids: Vec<_> = segments.iter().map(|segment| segment.part.summary.id).collect();
     owner.engine.forget(&ids, &tables_of(tenure));
 }
 
 /// For the segments that came with a shard, newest first. A failure leaves the rest to the queries.
 pub(crate) async fn inherited(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let Some(disk) = &owner.cache.disk else { return };
-    let just_split = tenure.segments().last().is_some_and(|newest| newest.listing.shard != tenure.shard.id);
+    let just_split = tenure.segments().last().is_some_and(|newest| newest.part.shard != tenure.shard.id);
     if !just_split {
         sleep(SETTLED_AFTER).await;
     }

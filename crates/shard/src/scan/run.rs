@@ -16,12 +16,12 @@ use super::admission::Seat;
 use super::{Outlet, share};
 use crate::cache::StoredSegment;
 use crate::erase::erasures;
-use crate::manifest::Listing;
 use crate::owner::Owner;
-use crate::tenure::{Phase, Pin, Tenure};
-use crate::{flush, retire};
+use crate::tenure::{Pin, Tenure};
+use crate::{Fault, flush, retire};
+use windlass_manifest::Part;
 
-/// How long a scan waits for a takeover, which a damaged WAL object holds up for good, or for a flush.
+/// How long a scan waits for a takeover or for a flush.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// How far the time by which a scan hides expired rows may lag, to save it a read of the catalog's tail.
 const EXPIRY_LAG: Duration = Duration::from_millis(250);
@@ -129,14 +129,14 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
     }
     let Help { database, hashes, scan, .. } = help;
     scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
-    let listings = Listing::decode_all(&help.segments).map_err(|error| Reply::Failed(error.to_string()))?;
-    let stored = |listing| Arc::new(StoredSegment::new(owner.cache.clone(), database, listing));
+    let parts = Part::decode_all(&help.segments).map_err(|error| Reply::Failed(error.to_string()))?;
+    let stored = |part| Arc::new(StoredSegment::new(owner.cache.clone(), database, part));
     let mut run = Run {
         scan,
         catalog,
         database,
         hashes,
-        segments: listings.into_iter().map(stored).collect(),
+        segments: parts.into_iter().map(stored).collect(),
         memtables: vec![],
         now: i64::MIN,
     };
@@ -173,11 +173,11 @@ pub(super) async fn serving(owner: &Arc<Owner>, id: (ShardId, Epoch)) -> Result<
     let moved = || Reply::Moved(owner.log.current().sequence());
     let tenure =
         owner.tenure(id).await.map_err(|error| Reply::Retry(error.to_string()))?.ok_or_else(moved)?;
-    let reached = timeout(PATIENCE, tenure.reached(Phase::Serving)).await;
-    reached
+    let settled = timeout(PATIENCE, tenure.settled()).await;
+    settled
         .map_err(|_| Reply::Retry("its owner has not finished taking it over".into()))?
-        .map_err(|_| moved())?;
-    Ok(tenure)
+        .map_err(|damage| Reply::Failed(damage.with_advice()))?;
+    if tenure.has_ended() { Err(moved()) } else { Ok(tenure) }
 }
 
 /// A snapshot of segments only. What reaches a memtable after this flush began is newer than the query.
@@ -233,8 +233,7 @@ impl Run {
         }
         let hashes = shard.range.hashes_of(scan.table);
         let hashes = hashes.ok_or_else(|| Reply::Failed("a scan names a shard without its table".into()))?;
-        let relevant =
-            |segment: &&Arc<StoredSegment>| segment.listing.summary.may_hold(scan.table, scan.time);
+        let relevant = |segment: &&Arc<StoredSegment>| segment.part.summary.may_hold(scan.table, scan.time);
         let segments = segments.iter().filter(relevant).cloned().collect();
         let stamp = stamp.max(invalidated(&catalog, shard.database, scan.table));
         let (scan, database) = (scan.clone(), shard.database);
@@ -260,7 +259,7 @@ impl Run {
 
     pub fn within(mut self, time: TimeRange) -> Self {
         self.scan.time = time;
-        self.segments.retain(|segment| segment.listing.summary.time.overlaps(time));
+        self.segments.retain(|segment| segment.part.summary.time.overlaps(time));
         self
     }
 
@@ -299,12 +298,12 @@ impl Running {
             Ok(value) => return Ok(value),
             Err(error) => error,
         };
-        StoredSegment::distrust(segments, &error).await;
-        if matches!(error, SegmentError::Gone | SegmentError::Unavailable(_)) {
-            return Err(Reply::Retry(error.to_string()));
-        }
-        tracing::error!(%error, "a scan failed");
-        Err(Reply::Failed(error.to_string()))
+        Err(match StoredSegment::blame(segments).await {
+            // The shard's next owner may have compacted it.
+            Some(damage) if damage.fault == Fault::Missing => Reply::Retry(damage.with_advice()),
+            Some(damage) => Reply::Failed(damage.with_advice()),
+            None => Reply::Retry(error.to_string()),
+        })
     }
 }
 

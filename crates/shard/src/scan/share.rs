@@ -18,8 +18,8 @@ use windlass_scan::{Frame, Output, TimeRange};
 use windlass_segment::Summary;
 
 use super::run::Run;
-use crate::manifest::Listing;
 use crate::owner::Owner;
+use windlass_manifest::Part;
 
 /// How long a scan runs alone first.
 pub(super) const ALONE_FOR: Duration = Duration::from_millis(500);
@@ -27,7 +27,7 @@ const MAX_PARTS: usize = 16;
 
 /// The nodes that would help with a scan, if it is of a kind and size to share.
 pub(super) fn helpers(owner: &Owner, run: &Run) -> Vec<Arc<Member>> {
-    let points: u64 = run.segments.iter().map(|segment| segment.listing.summary.points).sum();
+    let points: u64 = run.segments.iter().map(|segment| segment.part.summary.points).sum();
     // Rows are as slow to receive as to read, so more readers would not help.
     if matches!(run.scan.output, Output::Rows(_)) || points < owner.config.shared_scan_points {
         return Vec::new();
@@ -49,7 +49,7 @@ pub(super) fn frames<'a>(
 ) -> BoxStream<'a, Result<Frame, Reply>> {
     assert!(run.memtables.is_empty(), "a helper cannot see a memtable");
     owner.metrics.shared_scans.inc();
-    let summaries: Vec<_> = run.segments.iter().map(|segment| &segment.listing.summary).collect();
+    let summaries: Vec<_> = run.segments.iter().map(|segment| &segment.part.summary).collect();
     let times = cut(&summaries, run.scan.time, helpers.len() + 1);
     let workers = std::iter::once(None).chain(helpers.into_iter().map(Some));
     let parts =
@@ -71,7 +71,7 @@ async fn part(
             sequence: run.catalog.sequence(),
             database: run.database,
             hashes: run.hashes.clone(),
-            segments: Listing::encode_all(run.segments.iter().map(|segment| &segment.listing)),
+            segments: Part::encode_all(run.segments.iter().map(|segment| &segment.part)),
             scan: run.scan.clone(),
         };
         if let Some(frames) = owner.reader.delegate(&helper, help).await {

@@ -17,7 +17,8 @@ pub(crate) struct Survey {
 
 struct Listing {
     from: Slot,
-    slots: Vec<Slot>,
+    /// Each with its size.
+    slots: Vec<(Slot, u64)>,
 }
 
 impl Survey {
@@ -30,11 +31,11 @@ impl Survey {
     pub async fn end(&self, incarnation: Incarnation, from: Slot) -> Result<Slot, StoreError> {
         let cell = self.listings.lock().entry(incarnation).or_default().clone();
         let listing = cell.get_or_try_init(|| self.list(incarnation, from)).await?;
-        Ok(listing.slots.last().map_or(listing.from, |last| last.next()))
+        Ok(listing.slots.last().map_or(listing.from, |(last, _)| last.next()))
     }
 
-    /// The slots that exist, among them all from `from` on.
-    pub async fn slots(&self, incarnation: Incarnation, from: Slot) -> Result<Vec<Slot>, StoreError> {
+    /// The slots that exist and their sizes, among them all from `from` on.
+    pub async fn slots(&self, incarnation: Incarnation, from: Slot) -> Result<Vec<(Slot, u64)>, StoreError> {
         let cell = self.listings.lock().get(&incarnation).cloned().unwrap_or_default();
         match cell.get().filter(|listing| listing.from <= from) {
             Some(listing) => Ok(listing.slots.clone()),
@@ -47,7 +48,10 @@ impl Survey {
         let listed = self.bucket.list(&wal_directory(incarnation), Some(&before)).await?;
         Ok(Listing {
             from,
-            slots: listed.iter().filter_map(|listed| Some(parse_wal_key(&listed.key)?.1)).collect(),
+            slots: listed
+                .iter()
+                .filter_map(|listed| Some((parse_wal_key(&listed.key)?.1, listed.size)))
+                .collect(),
         })
     }
 }

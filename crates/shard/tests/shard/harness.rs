@@ -41,7 +41,7 @@ pub struct Node {
 
 pub struct Cluster {
     env: Env,
-    config: Config,
+    pub config: Config,
     pub store: Arc<MemoryBackend>,
     pub store_clock: Arc<SeededHost>,
     pub hub: MemoryHub,
@@ -157,6 +157,17 @@ impl Cluster {
     pub async fn split(&self, shard: &Shard, at: Position, owners: [&Node; 2]) {
         let owners = owners.map(Node::id);
         self.commit(Change::Split { shard: shard.id, expected: shard.epoch, at, owners }).await;
+    }
+
+    /// Replaces all of a database's shards with ones that divide `table` evenly among `owners`.
+    pub async fn reshard(&self, table: Table, owners: &[&Node]) {
+        let start = |index: usize| match index as u64 {
+            0 => Position::MIN,
+            index => Position::new(table.id, u64::MAX / owners.len() as u64 * index),
+        };
+        let parents = self.shards(table).iter().map(|shard| (shard.id, shard.epoch)).collect();
+        let children = owners.iter().enumerate().map(|(index, owner)| (start(index), owner.id())).collect();
+        self.commit(Change::Reshard { parents, forgotten: Vec::new(), children }).await;
     }
 
     pub async fn kill(&self, node: &Node) {

@@ -4,9 +4,11 @@
 mod cache;
 mod cleanup;
 mod clocks;
+mod damage;
 mod erasing;
 mod fencing;
 mod harness;
+mod merges;
 mod queries;
 mod splits;
 mod store;

@@ -1,0 +1,89 @@
+//! The changes that a shard's owner makes to its manifest.
+
+use windlass_base::{Epoch, StreamPosition};
+use windlass_catalog::ShardRange;
+
+use crate::{Manifest, Part, Slot, Unflushed};
+
+/// One change. It names parts by value, so it can be applied again to a manifest that a repair has changed.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Edit {
+    /// Changes nothing, except that a manifest of the first form is rewritten once the level allows.
+    Touch,
+    /// Begins a tenure. It has a log unless all its writes come from a stream.
+    Claim { epoch: Epoch, log: Option<Unflushed> },
+    /// Adds what was replayed so far from the earlier tenures' logs, of which `rest` is left.
+    Replayed { parts: Vec<Part>, rest: Vec<Unflushed> },
+    /// Adds all that the earlier tenures' logs hold, and what this tenure has applied.
+    Flush {
+        parts: Vec<Part>,
+        /// The slot at which the tenure's own log now begins, or `None` if it will never have more.
+        wal: Option<Slot>,
+        /// How far the shard has followed its stream, if it is on one.
+        streamed: Option<StreamPosition>,
+    },
+    /// Puts `outputs` in the place of `inputs[anchor]`, and removes all of `inputs`, which are in order.
+    Replace { inputs: Vec<Part>, anchor: usize, outputs: Vec<Part> },
+}
+
+/// An edit names a part that the manifest does not list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outdated;
+
+impl Manifest {
+    /// After an error the manifest is as it was.
+    pub fn apply(&mut self, edit: &Edit) -> Result<(), Outdated> {
+        match edit {
+            Edit::Touch => {}
+            Edit::Claim { epoch, log } => {
+                self.claimed = Some(*epoch);
+                self.claims_since_flush = self.claims_since_flush.saturating_add(1);
+                self.logs.extend(log);
+            }
+            Edit::Replayed { parts, rest } => {
+                self.logs.retain(|log| Some(log.epoch) == self.claimed);
+                self.logs.splice(..0, rest.iter().copied());
+                self.append(parts);
+            }
+            Edit::Flush { parts, wal, streamed } => {
+                let own = self.logs.pop().filter(|log| Some(log.epoch) == self.claimed);
+                let advanced = own.zip(*wal).map(|(own, wal)| Unflushed { from: own.from.max(wal), ..own });
+                self.logs = Vec::from_iter(advanced);
+                if let Some(position) = streamed {
+                    self.streamed = vec![(self.range.unwrap_or(ShardRange::ALL), *position)];
+                }
+                self.claims_since_flush = 0;
+                self.append(parts);
+            }
+            Edit::Replace { inputs, anchor, outputs } => self.replace(inputs, *anchor, outputs)?,
+        }
+        Ok(())
+    }
+
+    /// A put whose reply was lost may have listed them already.
+    fn append(&mut self, parts: &[Part]) {
+        if parts.last().is_some_and(|last| !self.parts.contains(last)) {
+            self.parts.extend_from_slice(parts);
+        }
+    }
+
+    fn replace(&mut self, inputs: &[Part], anchor: usize, outputs: &[Part]) -> Result<(), Outdated> {
+        let mut parts = Vec::with_capacity(self.parts.len() + outputs.len());
+        let mut found = 0;
+        for part in &self.parts {
+            if inputs.get(found) != Some(part) {
+                parts.push(part.clone());
+                continue;
+            }
+            if found == anchor {
+                parts.extend_from_slice(outputs);
+            }
+            found += 1;
+        }
+        if found < inputs.len() || anchor >= found {
+            return Err(Outdated);
+        }
+        self.parts = parts;
+        Ok(())
+    }
+}

@@ -1,0 +1,186 @@
+//! The two stored forms of a manifest. The level in the seal tells them apart.
+//!
+//! ```text
+//! first form    seal | shard | counter | sealed | logs | parts
+//!   log         shard | epoch | incarnation | first slot | [end slot]
+//!   part        shard | epoch | summary
+//!
+//! second form   seal | shard | counter | sealed | logs | parts | range | [claimed] | claims | streamed
+//!   log         as in the first form | [visible]
+//!   part        as in the first form | rank | [visible] | format | tier
+//! ```
+//!
+//! Both lie under one key. A node that slept through the raise of the level so loses its next compare-and-set,
+//! before it can delete anything.
+
+use windlass_base::{ClusterId, DecodeError, Reader, Seal, SealError, ShardId, StreamPosition, Writer};
+use windlass_catalog::ShardRange;
+use windlass_catalog::records::{MANIFEST_V1, MANIFEST_V2};
+use windlass_catalog::wire::Wire;
+use windlass_segment::Summary;
+
+use crate::{Manifest, Part, Rank, SegmentFormat, Slot, Tier, Unflushed};
+
+/// Why an object is not a shard's manifest.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error(transparent)]
+    Seal(#[from] SealError),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Form {
+    First,
+    Second,
+}
+
+impl Form {
+    fn seal(self, cluster: ClusterId) -> Seal {
+        let record = if self == Self::First { MANIFEST_V1 } else { MANIFEST_V2 };
+        Seal { magic: *b"WLMA", level: record.level(), cluster }
+    }
+}
+
+impl Manifest {
+    /// In the second form if it has a range.
+    pub fn encode(&self, cluster: ClusterId) -> Vec<u8> {
+        let form = if self.range.is_some() { Form::Second } else { Form::First };
+        assert!(form == Form::Second || self.fits_first_form(), "a manifest would lose state when stored");
+        form.seal(cluster).wrap(|out| {
+            out.put_varint(self.shard);
+            out.put_varint(self.counter);
+            out.put_bool(self.sealed);
+            out.put_list(&self.logs, |out, log| log.put(form, out));
+            out.put_list(&self.parts, |out, part| part.put(form, out));
+            if let Some(range) = self.range {
+                range.put(out);
+                self.claimed.put(out);
+                out.put_varint(self.claims_since_flush);
+                out.put_list(&self.streamed, |out, (range, position)| {
+                    range.put(out);
+                    out.put_varint(position.stream);
+                    out.put_varint(position.slot);
+                });
+            }
+        })
+    }
+
+    /// Reads the object under `shard`'s key.
+    pub fn decode(cluster: ClusterId, shard: ShardId, object: &[u8]) -> Result<Self, FormatError> {
+        let (level, body) = Form::Second.seal(cluster).open(object)?;
+        let form = if level < MANIFEST_V2.level() { Form::First } else { Form::Second };
+        Ok(Self::take(form, shard, &mut Reader::new(body))?)
+    }
+
+    fn take(form: Form, shard: ShardId, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        if input.varint::<ShardId>()? != shard {
+            return Err(DecodeError("a manifest is filed under another shard's key"));
+        }
+        let mut manifest = Self {
+            counter: input.varint()?,
+            sealed: input.bool()?,
+            logs: input.list(|input| Unflushed::take(form, input))?,
+            parts: input.list(|input| Part::take(form, input))?,
+            ..Self::empty(shard)
+        };
+        manifest.claimed = manifest.logs.last().map(|log| log.epoch);
+        if form == Form::Second {
+            manifest.range = Some(Wire::take(input)?);
+            manifest.claimed = Wire::take(input)?;
+            manifest.claims_since_flush = input.varint()?;
+            manifest.streamed = input.list(|input| {
+                Ok((Wire::take(input)?, StreamPosition { stream: input.varint()?, slot: input.varint()? }))
+            })?;
+        }
+        input.finish().map(|()| manifest)
+    }
+
+    fn fits_first_form(&self) -> bool {
+        self.streamed.is_empty()
+            && self.claimed == self.logs.last().map(|log| log.epoch)
+            && self.logs.iter().all(|log| log.visible == ShardRange::ALL)
+            && self.parts.iter().all(Part::fits_first_form)
+    }
+}
+
+impl Unflushed {
+    fn put(&self, form: Form, out: &mut Vec<u8>) {
+        out.put_varint(self.shard);
+        out.put_varint(self.epoch);
+        out.put_varint(self.incarnation);
+        out.put_varint(self.from.0);
+        out.put_option(self.until, |out, until| out.put_varint(until.0));
+        if form == Form::Second {
+            put_visible(self.visible, out);
+        }
+    }
+
+    fn take(form: Form, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self {
+            shard: input.varint()?,
+            epoch: input.varint()?,
+            incarnation: input.varint()?,
+            from: Slot(input.varint()?),
+            until: input.option(Reader::varint)?.map(Slot),
+            visible: if form == Form::Second { take_visible(input)? } else { ShardRange::ALL },
+        })
+    }
+}
+
+impl Part {
+    /// A list of parts by itself, for a node that helps to scan them. It is in the first form if all of them fit
+    /// that, as they do below the level of the second. Otherwise an empty list comes first.
+    pub fn encode_all<'a>(parts: impl ExactSizeIterator<Item = &'a Self> + Clone) -> Vec<u8> {
+        let (form, mut out) = match parts.clone().all(Self::fits_first_form) {
+            true => (Form::First, Vec::new()),
+            false => (Form::Second, vec![0]),
+        };
+        out.put_list(parts, |out, part| part.put(form, out));
+        out
+    }
+
+    pub fn decode_all(bytes: &[u8]) -> Result<Vec<Self>, DecodeError> {
+        let (form, mut input) = match bytes {
+            [0, rest @ ..] if !rest.is_empty() => (Form::Second, Reader::new(rest)),
+            _ => (Form::First, Reader::new(bytes)),
+        };
+        let parts = input.list(|input| Self::take(form, input))?;
+        input.finish().map(|()| parts)
+    }
+
+    fn fits_first_form(&self) -> bool {
+        (self.rank, self.visible, self.format, self.tier)
+            == (Rank::NONE, ShardRange::ALL, SegmentFormat::FIRST, Tier::MAIN)
+    }
+
+    fn put(&self, form: Form, out: &mut Vec<u8>) {
+        out.put_varint(self.shard);
+        out.put_varint(self.epoch);
+        self.summary.encode(out);
+        if form == Form::Second {
+            out.put_varint(self.rank.0);
+            put_visible(self.visible, out);
+            out.put_u8(self.format.0);
+            out.put_u8(self.tier.0);
+        }
+    }
+
+    fn take(form: Form, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let mut part = Self::new(input.varint()?, input.varint()?, Rank::NONE, Summary::decode(input)?);
+        if form == Form::Second {
+            (part.rank, part.visible) = (Rank(input.varint()?), take_visible(input)?);
+            (part.format, part.tier) = (SegmentFormat(input.u8()?), Tier(input.u8()?));
+        }
+        Ok(part)
+    }
+}
+
+fn put_visible(visible: ShardRange, out: &mut Vec<u8>) {
+    Some(visible).filter(|&range| range != ShardRange::ALL).put(out);
+}
+
+fn take_visible(input: &mut Reader<'_>) -> Result<ShardRange, DecodeError> {
+    Ok(input.option(ShardRange::take)?.unwrap_or(ShardRange::ALL))
+}

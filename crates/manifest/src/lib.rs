@@ -1,0 +1,106 @@
+//! What a shard consists of: its [`Part`]s, and the logs that may hold more.
+//!
+//! A [`Manifest`] is a value. Its owner changes it by [`Edit`]s, a split takes a [`Manifest::project`]ion, and a
+//! merge takes a [`Manifest::union`]. Neither copies any rows, because each part and each log says for which range
+//! it counts. Without that, a merge would show again what one parent has overwritten or deleted in a segment
+//! that the other still lists.
+//!
+//! This crate does no I/O. `windlass-shard` stores manifests, by compare-and-set.
+
+mod edit;
+mod format;
+mod lineage;
+mod part;
+
+pub use edit::{Edit, Outdated};
+pub use format::FormatError;
+pub use part::{FileId, Part, Rank, SegmentFormat, Tier};
+use windlass_base::{Epoch, Incarnation, ShardId, StreamPosition};
+use windlass_catalog::ShardRange;
+
+/// One shard's contents. For any one series, parts and logs are in write order, and logs are later than parts.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Manifest {
+    pub shard: ShardId,
+    /// Rises with each change, since an ETag may be a hash of the content.
+    pub counter: u64,
+    /// The shard was split or merged, and this never changes again.
+    pub sealed: bool,
+    /// The range that it speaks for. `None` in the first form, which cannot store that, nor any other range, a
+    /// rank, `claims_since_flush` or `streamed`. With a range, it is stored in the second form.
+    pub range: Option<ShardRange>,
+    /// The epoch of the newest claim.
+    pub claimed: Option<Epoch>,
+    /// Several claims with no flush between them suggest that replaying the shard kills its owners.
+    pub claims_since_flush: u32,
+    /// By rising epoch.
+    pub logs: Vec<Unflushed>,
+    /// For each range, a place in its stream before which every row is in the parts. A range with no entry has
+    /// flushed nothing from a stream.
+    pub streamed: Vec<(ShardRange, StreamPosition)>,
+    /// By rising rank.
+    pub parts: Vec<Part>,
+}
+
+/// The position of an object in one incarnation's WAL. The first is 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Slot(pub u64);
+
+impl Slot {
+    pub const FIRST: Self = Self(1);
+
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// A tenure whose WAL may hold writes that are in no part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unflushed {
+    /// The shard that its batches name: an ancestor, if the tenure was inherited.
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub incarnation: Incarnation,
+    /// No earlier slot matters.
+    pub from: Slot,
+    /// Set by the next claim: this slot and later ones are never replayed. An owner that has not heard of
+    /// its tenure's end still puts batches, and those may have been sent after its successor acknowledged
+    /// a write, below which a later replay would rank them.
+    pub until: Option<Slot>,
+    /// Its rows count only within this range. Only a merge narrows it.
+    pub visible: ShardRange,
+}
+
+impl Manifest {
+    /// A shard with no rows, in the first form.
+    pub fn empty(shard: ShardId) -> Self {
+        Self {
+            shard,
+            counter: 0,
+            sealed: false,
+            range: None,
+            claimed: None,
+            claims_since_flush: 0,
+            logs: Vec::new(),
+            streamed: Vec::new(),
+            parts: Vec::new(),
+        }
+    }
+
+    /// Whether no WAL of this epoch will ever be replayed into the shard again.
+    pub fn is_past(&self, epoch: Epoch) -> bool {
+        let all_logs = windlass_base::obeys("A WAL stays until every heir is past it");
+        let oldest = if all_logs { self.logs.first() } else { self.logs.last() };
+        self.claimed >= Some(epoch) && oldest.is_none_or(|oldest| oldest.epoch > epoch)
+    }
+
+    /// The other shards whose segments or WALs it still needs, in order.
+    pub fn inherits_from(&self) -> Vec<ShardId> {
+        let named = self.parts.iter().map(|part| part.shard).chain(self.logs.iter().map(|log| log.shard));
+        let mut others: Vec<_> = named.filter(|&shard| shard != self.shard).collect();
+        others.sort_unstable();
+        others.dedup();
+        others
+    }
+}

@@ -1,0 +1,79 @@
+//! What the shards that come of a split or a merge start from.
+
+use windlass_base::ShardId;
+use windlass_catalog::ShardRange;
+
+use crate::{Manifest, Part, Unflushed};
+
+impl Manifest {
+    /// What `shard` starts from, if it takes over `range` of this manifest's. It stays in the same form.
+    #[must_use]
+    pub fn project(&self, shard: ShardId, range: ShardRange) -> Self {
+        let streamed = self.streamed.iter().filter_map(|&(of, place)| Some((of.intersect(range)?, place)));
+        Self {
+            shard,
+            counter: 0,
+            sealed: false,
+            range: self.range.and(Some(range)),
+            logs: self.logs.iter().filter(|log| log.visible.intersect(range).is_some()).copied().collect(),
+            streamed: streamed.collect(),
+            parts: self.parts.iter().filter(|part| part.may_reach(range)).cloned().collect(),
+            ..*self
+        }
+    }
+
+    /// Joins the manifests of two adjoining ranges, of which this is the lower. `None` if they do not adjoin, or
+    /// if either is of the first form and so does not know its range.
+    pub fn union(self, upper: Self) -> Option<Self> {
+        let range = self.range?.join(upper.range?)?;
+        let (mut lower, upper) = (self.confined(), upper.confined());
+        let mut next = 0;
+        for part in upper.parts {
+            next = weave(&mut lower.parts, next, part) + 1;
+        }
+        lower.logs.extend(upper.logs);
+        lower.logs.sort_by_key(|log| log.epoch);
+        lower.streamed.extend(upper.streamed);
+        Some(Self {
+            range: Some(range),
+            claimed: lower.claimed.max(upper.claimed),
+            claims_since_flush: lower.claims_since_flush.max(upper.claims_since_flush),
+            ..lower
+        })
+    }
+
+    /// Narrows every part and log to the manifest's range, which is about to widen.
+    fn confined(mut self) -> Self {
+        let range = self.range.unwrap_or(ShardRange::ALL);
+        let part = |part: Part| Some(Part { visible: part.visible.intersect(range)?, ..part });
+        let log = |log: Unflushed| Some(Unflushed { visible: log.visible.intersect(range)?, ..log });
+        self.parts = self.parts.into_iter().filter_map(part).collect();
+        self.logs = self.logs.into_iter().filter_map(log).collect();
+        self
+    }
+}
+
+/// Adds a part of the upper range at `next` or later, and returns where. The parts from there on are all of the
+/// lower range, so it may pass them. Going by rank puts segments of like age together, where compaction finds them,
+/// and a segment that both ranges inherited becomes one part again.
+fn weave(parts: &mut Vec<Part>, next: usize, part: Part) -> usize {
+    let place = next + parts[next..].partition_point(|other| other.rank < part.rank);
+    let equals = parts[place..].iter_mut().take_while(|other| other.rank == part.rank);
+    for (index, other) in equals.enumerate() {
+        if (other.file(), other.tier) == (part.file(), part.tier)
+            && let Some(joined) = bridge(other, &part)
+        {
+            other.visible = joined;
+            return place + index;
+        }
+    }
+    parts.insert(place, part);
+    place
+}
+
+/// One range for two parts of a segment, unless it may have rows between them.
+fn bridge(lower: &Part, upper: &Part) -> Option<ShardRange> {
+    let between = ShardRange { start: lower.visible.end?, end: Some(upper.visible.start) };
+    let whole = Part { visible: ShardRange::ALL, ..lower.clone() };
+    (!whole.may_reach(between)).then_some(ShardRange { end: upper.visible.end, ..lower.visible })
+}

@@ -1,0 +1,132 @@
+//! A segment, as one shard sees it.
+
+use windlass_base::{DatabaseId, Epoch, ShardId};
+use windlass_catalog::{Position, ShardRange};
+use windlass_segment::{SegmentId, Summary};
+
+/// One segment, or a range of it. After a merge a manifest may list one segment twice, for different ranges.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Part {
+    /// The tenure that wrote it.
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub rank: Rank,
+    pub summary: Summary,
+    /// Its rows count only within this range, and within the shard's. Only a merge narrows it.
+    pub visible: ShardRange,
+    pub format: SegmentFormat,
+    pub tier: Tier,
+}
+
+/// A segment's place in the write order. It is in the segment's key, so that a lost manifest can be rebuilt.
+///
+/// A flush takes the next rank, and a compaction's outputs that of the part whose place they take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Rank(pub u64);
+
+impl Rank {
+    /// Of segments that were flushed under the first form of manifest.
+    pub const NONE: Self = Self(0);
+    /// The bits that count flushes: three decades of one a minute.
+    const FLUSH_BITS: u32 = 24;
+
+    /// The rank of a tenure's next flush, if this is the highest so far. A later tenure's are all higher, so a
+    /// segment that a fenced owner leaves behind ranks below its successor's.
+    #[must_use]
+    pub fn next(self, epoch: Epoch) -> Self {
+        Self((self.0 + 1).max(epoch.0 << Self::FLUSH_BITS))
+    }
+}
+
+/// The layout of a segment's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentFormat(pub u8);
+
+impl SegmentFormat {
+    pub const FIRST: Self = Self(1);
+}
+
+/// The bucket that holds a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tier(pub u8);
+
+impl Tier {
+    /// The one with the catalog and the WAL.
+    pub const MAIN: Self = Self(0);
+}
+
+impl Part {
+    /// The whole of a segment.
+    pub fn new(shard: ShardId, epoch: Epoch, rank: Rank, summary: Summary) -> Self {
+        let (visible, format, tier) = (ShardRange::ALL, SegmentFormat::FIRST, Tier::MAIN);
+        Self { shard, epoch, rank, summary, visible, format, tier }
+    }
+
+    pub fn file(&self) -> FileId {
+        FileId { shard: self.shard, epoch: self.epoch, segment: self.summary.id, rank: self.rank }
+    }
+
+    /// False if it certainly has no row in `range`.
+    pub fn may_reach(&self, range: ShardRange) -> bool {
+        let Some(range) = range.intersect(self.visible) else { return false };
+        let Summary { tables, hashes, .. } = &self.summary;
+        let first = range.start.table.max(*tables.start());
+        // Only the first and the last table of a range are cut, so the second stands for all later ones.
+        let candidates = [Some(first), first.0.checked_add(1).map(windlass_base::TableId)];
+        let kept = candidates.into_iter().flatten().filter(|table| tables.contains(table));
+        kept.filter_map(|table| range.hashes_of(table))
+            .any(|kept| kept.start() <= hashes.end() && hashes.start() <= kept.end())
+    }
+
+    /// An estimate of its bytes in `range`. Over ranges that cover the segment once, these add up to its size.
+    pub fn bytes_in(&self, range: ShardRange) -> u64 {
+        let Some(range) = range.intersect(self.visible) else { return 0 };
+        let below_end = range.end.map_or(self.summary.bytes, |end| self.bytes_below(end));
+        below_end.saturating_sub(self.bytes_below(range.start))
+    }
+
+    /// Takes the tables to be of one size, and the series to lie evenly between the least and greatest hash.
+    fn bytes_below(&self, position: Position) -> u64 {
+        let Summary { tables, hashes, bytes, .. } = &self.summary;
+        let hash_span = hashes.end().saturating_sub(*hashes.start()) as f64 + 1.0;
+        let into_table = (position.hash.saturating_sub(*hashes.start()) as f64 / hash_span).min(1.0);
+        let whole_tables = f64::from(position.table.0) - f64::from(tables.start().0);
+        let table_span = f64::from(tables.end().0.saturating_sub(tables.start().0)) + 1.0;
+        (*bytes as f64 * ((whole_tables + into_table) / table_span).clamp(0.0, 1.0)) as u64
+    }
+}
+
+/// Names a segment within its database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FileId {
+    /// The shard that wrote it, which after a split or merge is an ancestor of those that read it.
+    pub shard: ShardId,
+    /// Tells a sweep whether its writer can still list it in a manifest.
+    pub epoch: Epoch,
+    pub segment: SegmentId,
+    pub rank: Rank,
+}
+
+impl FileId {
+    pub fn key(self, database: DatabaseId) -> String {
+        let Self { shard, epoch, segment: SegmentId { set, part }, rank } = self;
+        match rank {
+            Rank::NONE => format!("shard/{database}/{shard}/{epoch}-{set:016x}-{part}"),
+            Rank(rank) => format!("shard/{database}/{shard}/{epoch}-{set:016x}-{part}-{rank:x}"),
+        }
+    }
+
+    /// `None` for a key that is not a segment's.
+    pub fn parse(key: &str) -> Option<Self> {
+        let mut folders = key.rsplit('/');
+        let mut words = folders.next()?.split('-');
+        let hex = |word| u64::from_str_radix(word, 16).ok();
+        let file = Self {
+            shard: ShardId(folders.next()?.parse().ok()?),
+            epoch: Epoch(words.next()?.parse().ok()?),
+            segment: SegmentId { set: hex(words.next()?)?, part: words.next()?.parse().ok()? },
+            rank: Rank(words.next().map_or(Some(0), hex)?),
+        };
+        words.next().is_none().then_some(file)
+    }
+}

@@ -1,0 +1,4 @@
+//! Tests of the manifest as a value.
+
+mod formats;
+mod model;

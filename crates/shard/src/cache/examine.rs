@@ -1,0 +1,70 @@
+//! Finding out which segment made a read fail, and whether the fault is in the cache or in the store.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use windlass_blob::StoreError;
+use windlass_segment::inspect;
+
+use super::{StoredSegment, missing};
+use crate::Damage;
+
+impl StoredSegment {
+    /// What was wrong with it when it was last examined.
+    pub fn damage(&self) -> Option<Damage> {
+        self.damage.lock().clone()
+    }
+
+    /// After a failed read of `segments`, examines those that may be to blame. If none is, the read may be tried again.
+    pub async fn blame(segments: &[Arc<Self>]) -> Option<Damage> {
+        let mut found = None;
+        for segment in segments.iter().filter(|segment| segment.suspected.swap(false, Relaxed)) {
+            let damage = match segment.damage() {
+                None => segment.examine().await.ok().flatten(),
+                known => known,
+            };
+            found = found.or(damage);
+        }
+        found
+    }
+
+    /// Checks the store's copy, and drops a cached one that is not whole and sound.
+    pub async fn examine(&self) -> Result<Option<Damage>, StoreError> {
+        let _alone = self.cache.examining.lock().await;
+        let damage = match self.cache.bucket.get(&self.key).await? {
+            Some(object) => self.check(object.body).await.err(),
+            None => Some(Damage::missing(&self.key)),
+        };
+        if self.cached_copy().await.is_none() {
+            self.cache.remove(&self.key).await;
+        }
+        *self.damage.lock() = damage.clone();
+        Ok(damage)
+    }
+
+    /// Puts the cache's copy in the store, if it has a good one. Only for a segment that its manifest still lists.
+    pub async fn restore(&self) -> Result<(), StoreError> {
+        let _alone = self.cache.examining.lock().await;
+        if let Some(copy) = self.cached_copy().await {
+            self.cache.bucket.put(&self.key, copy).await?;
+            tracing::warn!(key = self.key, "a lost or damaged segment was written again from the cache");
+        }
+        Ok(())
+    }
+
+    async fn cached_copy(&self) -> Option<Bytes> {
+        let mut reads = self.look_up(std::slice::from_ref(&(0..self.part.summary.bytes)), 0);
+        if missing(&reads).next().is_some() {
+            self.read_device(&mut reads).await;
+        }
+        let copy = reads.pop()?.1?;
+        self.check(copy.clone()).await.ok().map(|()| copy)
+    }
+
+    async fn check(&self, object: Bytes) -> Result<(), Damage> {
+        let (cluster, id) = (self.cache.cluster, self.part.summary.id);
+        let inspected = self.cache.env.compute(move || inspect(&object, cluster, id)).await;
+        inspected.map(drop).map_err(|error| Damage::unreadable(&self.key, error))
+    }
+}

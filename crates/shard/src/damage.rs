@@ -1,0 +1,86 @@
+//! Objects that are missing or damaged, and what a shard does without them.
+//!
+//! | Object | The shard |
+//! |---|---|
+//! | Its manifest, or a WAL object that it must replay | Takes no write and answers no query, and looks again |
+//! | A segment | Takes writes, fails the scans that need the segment, and compacts around it |
+//!
+//! Nothing is given up here: that takes an operator's order.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use tokio::time::sleep;
+
+use crate::owner::Owner;
+use crate::tenure::Tenure;
+
+/// How often a missing or damaged object is looked at again.
+pub(crate) const LOOK_AGAIN: Duration = Duration::from_secs(3);
+const LOOKS_PER_MESSAGE: u32 = 20;
+
+/// An object that must exist, and cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[error("the object {key} {fault}")]
+pub struct Damage {
+    pub key: String,
+    pub fault: Fault,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Fault {
+    #[error("is missing")]
+    Missing,
+    #[error("cannot be read ({0})")]
+    Unreadable(String),
+}
+
+impl Damage {
+    pub fn missing(key: impl Into<String>) -> Self {
+        Self { key: key.into(), fault: Fault::Missing }
+    }
+
+    pub fn unreadable(key: impl Into<String>, why: impl fmt::Display) -> Self {
+        Self { key: key.into(), fault: Fault::Unreadable(why.to_string()) }
+    }
+
+    /// The message for a client or the log.
+    pub fn with_advice(&self) -> String {
+        format!("{self}; `windlass verify` says what it held, and `windlass repair` mends it")
+    }
+}
+
+/// Keeps looking at the segments that were found missing or damaged, until they are back or no longer listed.
+pub(crate) async fn watch(owner: Arc<Owner>) {
+    for look in (0..LOOKS_PER_MESSAGE).cycle() {
+        sleep(LOOK_AGAIN).await;
+        for tenure in owner.tenures() {
+            if tenure.segments().iter().any(|segment| segment.damage().is_some()) {
+                // As a task of the tenure, since a commit must not be dropped half way while that lasts.
+                let _ = tenure.env.spawn(look_again(owner.clone(), tenure.clone(), look == 0)).await;
+            }
+        }
+    }
+}
+
+async fn look_again(owner: Arc<Owner>, tenure: Arc<Tenure>, is_loud: bool) {
+    if tenure.reload(&owner).await.is_err() {
+        return;
+    }
+    let mut mended = false;
+    for segment in tenure.segments().iter().filter(|segment| segment.damage().is_some()) {
+        // While the store is away there is nothing to learn.
+        let Ok(damage) = segment.restore().and_then(|()| segment.examine()).await else { return };
+        match damage {
+            Some(damage) if is_loud => tracing::error!("a segment cannot be read: {}", damage.with_advice()),
+            Some(_) => {}
+            None => mended = true,
+        }
+    }
+    if mended {
+        // Compaction and reclaiming have passed it by.
+        tenure.flushed.send_modify(|_| {});
+    }
+}

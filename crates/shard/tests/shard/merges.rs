@@ -1,0 +1,84 @@
+//! Splitting shards many ways, and merging them.
+
+use windlass_base::{ColumnId, Env};
+use windlass_catalog::{Change, RowFilter};
+
+use crate::harness::{Cluster, fleet, pass, points, scan, settle};
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_shows_nothing_that_one_parent_had_overwritten_or_deleted() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &fleet(1, 1)).await;
+    a.shards.flush_all().await;
+    cluster.reshard(table, &[&a, &b]).await;
+    let high = cluster.shards(table).remove(1);
+    let is_high = |point: &_| !cluster.batch(table, &high, &[*point]).rows.is_empty();
+    let mut overwritten: Vec<_> = fleet(1, 2).into_iter().filter(is_high).collect();
+    let deleted = overwritten.pop().unwrap().0;
+    cluster.write(table, &overwritten).await;
+    b.shards.compact_all().await.unwrap();
+    // The lower shard has no row at this time to rewrite for, and goes on listing the first segment.
+    cluster.write(table, &[(deleted, 9, 9)]).await;
+    let rows = RowFilter { first: 9, last: 9, tags: vec![(ColumnId(0), deleted.to_string())] };
+    cluster.commit(Change::DeleteRows { database: table.database, table: table.id, rows, nonce: 1 }).await;
+    pass(600).await;
+    let expected = cluster.read(table).await;
+    assert_eq!(expected.iter().filter(|point| point.2 == 2).count(), overwritten.len());
+    let begun_before = cluster.reader().begin().await.unwrap();
+    cluster.reshard(table, &[&a]).await;
+    settle().await;
+    assert_eq!(cluster.read(table).await, expected);
+    assert_eq!(
+        points(begun_before.scan(table.database, scan(table)).await.unwrap()).await.unwrap(),
+        expected
+    );
+    a.shards.compact_all().await.unwrap();
+    pass(300).await;
+    assert_eq!((cluster.read(table).await, cluster.segment_keys().await.len()), (expected, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_mix_of_splits_merges_moves_and_flushes_keeps_the_last_write() {
+    for seed in 0..20 {
+        let (cluster, env) = (Cluster::new().await, Env::seeded(seed));
+        let below = |bound: usize| env.random() as usize % bound;
+        let nodes = [cluster.node("a").await, cluster.node("b").await, cluster.node("c").await];
+        let table = cluster.table("db", &nodes[0]).await;
+        let mut expected = fleet(1, 0);
+        cluster.write(table, &expected).await;
+        for step in 1..40 {
+            let (node, first) = (&nodes[below(3)], below(90));
+            expected[first..][..10].iter_mut().for_each(|point| point.2 = step);
+            cluster.write(table, &expected[first..][..10]).await;
+            match below(5) {
+                0 => node.shards.flush_all().await,
+                1 => node.shards.compact_all().await.unwrap(),
+                2 => cluster.hand(table, node).await,
+                _ => {
+                    pass(3).await;
+                    cluster.reshard(table, &Vec::from_iter((0..=below(5)).map(|_| &nodes[below(3)]))).await;
+                }
+            }
+            assert_eq!(cluster.read(table).await, expected, "seed {seed}, step {step}");
+        }
+        pass(300).await;
+        assert_eq!((cluster.read(table).await, cluster.keys("wal/").await), (expected, vec![]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merged_shard_that_was_never_claimed_can_be_split_again() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.reshard(table, &[&a, &a, &a]).await;
+    cluster.write(table, &fleet(1, 1)).await;
+    pass(3).await;
+    b.link.hold("get shard/");
+    cluster.reshard(table, &[&b]).await;
+    pass(60).await;
+    cluster.reshard(table, &[&a, &a]).await;
+    assert_eq!(cluster.read(table).await, fleet(1, 1));
+}
