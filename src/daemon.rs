@@ -8,7 +8,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigHandler, Signal, signal};
 use windlass_local::PidFile;
 
-use crate::logging;
+use crate::{flags, logging};
 
 #[derive(clap::Args)]
 #[group(id = "daemon")]
@@ -20,6 +20,10 @@ pub struct Args<Own: clap::Args> {
     #[arg(long, env = "WINDLASS_PID_FILE", help_heading = "Process")]
     pid_file: Option<PathBuf>,
 
+    /// A flag that is passed over by a release that does not have it, as in --optional=--new-flag=value
+    #[arg(long, value_name = "--FLAG[=VALUE]", require_equals = true, help_heading = "Process")]
+    optional: Vec<String>,
+
     #[command(flatten)]
     logging: logging::Args,
 }
@@ -29,6 +33,10 @@ impl<Own: clap::Args> Args<Own> {
     pub fn run(self, main: fn(Own) -> Result<()>) -> ExitCode {
         if let Err(error) = self.logging.install() {
             return crate::report(error);
+        }
+        // Those that this release has were taken out as the command line was read.
+        for flag in self.optional.iter().map(|word| flags::flag_name(word)) {
+            tracing::warn!(flag, "this release does not have an optional flag, and passes over it");
         }
         raise_open_file_limit();
         ignore_hangups();

@@ -7,6 +7,7 @@ mod catalog;
 mod client;
 mod columns;
 mod daemon;
+mod flags;
 mod log_queue;
 mod logging;
 mod serve;
@@ -24,7 +25,7 @@ static ALLOCATOR: windlass_quota::Allocator = windlass_quota::Allocator;
 
 /// A clustered time-series database that is upgraded one node at a time
 #[derive(Parser)]
-#[command(name = "windlass", version)]
+#[command(name = "windlass", version = version())]
 enum Command {
     /// Start a whole cluster on this machine
     Up(up::Args),
@@ -56,8 +57,14 @@ enum Command {
     Restore(backup::Args),
 }
 
+/// `upgrade roll` reads the levels here before it stops any process.
+fn version() -> &'static str {
+    let (level, store_level) = (windlass_catalog::SUPPORTED_LEVEL.0, windlass_store::LEVEL);
+    format!("{} (level {level}, store level {store_level})", env!("CARGO_PKG_VERSION")).leak()
+}
+
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let outcome = match flags::parse::<Command>() {
         Command::Up(args) => on_this_thread(up::run(args)),
         Command::Serve(args) => return args.run(serve::run),
         Command::Store(args) => return args.run(windlass_store::run),

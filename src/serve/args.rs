@@ -27,9 +27,9 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_CLUSTER_ID", value_parser = super::identity::parse)]
     pub cluster_id: Option<ClusterId>,
 
-    /// All the memory that the node may use
-    #[arg(long, env = "WINDLASS_MEMORY", default_value = "2GiB")]
-    pub memory: ByteSize,
+    /// All the memory that the node may use [default: 2GiB, or four fifths of its cgroup's limit if that is less]
+    #[arg(long, env = "WINDLASS_MEMORY")]
+    pub memory: Option<ByteSize>,
 
     /// What clients must present. Give two, with a comma between, while one replaces the other
     #[arg(long, env = "WINDLASS_TOKEN", hide_env_values = true, required = true, value_delimiter = ',')]

@@ -3,6 +3,7 @@
 mod args;
 mod familiar;
 mod identity;
+mod memory;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -25,6 +26,7 @@ use windlass_store::tls_configs;
 pub use self::args::Args;
 use self::familiar::Familiar;
 use self::identity::Identity;
+use self::memory::Memory;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const PEER_PORT_OFFSET: u16 = 400;
@@ -32,34 +34,16 @@ const KEEP_FREED_PAGES: Duration = Duration::from_secs(10);
 const MEMORY_PER_THREAD: ByteSize = ByteSize::mib(128);
 const MIN_SECRET_BYTES: usize = 16;
 
-/// How `--memory` is shared out. The rest is for code, stacks, connections and the allocator's slack.
-struct Memory {
-    node: usize,
-    requests: usize,
-    queries: usize,
-}
-
-impl Memory {
-    /// Below this, the 10 MiB body that clients rely on would not fit.
-    const MIN: ByteSize = ByteSize::mib(320);
-    const ROOMY: ByteSize = ByteSize::gib(2);
-
-    fn share(total: ByteSize) -> Result<Self> {
-        ensure!(total >= Self::MIN, "--memory must be at least {}", Self::MIN);
-        let eighth = total.as_u64() as usize / 8;
-        Ok(Self { node: 4 * eighth, requests: eighth, queries: eighth })
-    }
-}
-
 pub fn run(args: Args) -> Result<()> {
+    let memory = Memory::new(args.memory)?;
     // A flush frees what the next memtable needs over the following seconds. Near its limit a node gives all
     // back at once, and a small one is never far from that.
-    if args.memory >= Memory::ROOMY {
+    if memory.total >= Memory::DEFAULT {
         windlass_quota::keep_freed_for(KEEP_FREED_PAGES);
     }
     let event_loop = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // As a task, it is polled only when it has been woken.
-    let outcome = event_loop.block_on(event_loop.spawn(serve(args)));
+    let outcome = event_loop.block_on(event_loop.spawn(serve(args, memory)));
     // Whatever still runs is background work that is safe to lose, as in a crash.
     event_loop.shutdown_background();
     outcome?
@@ -71,10 +55,10 @@ fn default_threads(memory: ByteSize) -> usize {
     ((memory.as_u64() / MEMORY_PER_THREAD.as_u64()) as usize).clamp(1, cores)
 }
 
-async fn serve(args: Args) -> Result<()> {
+async fn serve(args: Args, memory: Memory) -> Result<()> {
     let (stop, hurry) = (stop_signal(args.grace)?, second_interrupt()?);
-    let threads = args.tuning.threads.map_or(default_threads(args.memory), NonZeroUsize::get);
-    let (env, memory) = (Env::with_threads(threads), Memory::share(args.memory)?);
+    let threads = args.tuning.threads.map_or(default_threads(memory.total), NonZeroUsize::get);
+    let env = Env::with_threads(threads);
     let tokens = Tokens::new(args.token.clone())?;
     let bucket = Bucket::new(&env, Arc::new(S3::new(&args.store)?));
     let (listener, url) = listen_for_clients(&args)?;
@@ -82,7 +66,7 @@ async fn serve(args: Args) -> Result<()> {
 
     let name =
         args.name.clone().unwrap_or_else(|| url.split_once("://").map_or(&*url, |(_, rest)| rest).into());
-    tracing::info!(name, url, version = VERSION, "starting");
+    tracing::info!(name, url, version = VERSION, memory = %memory.total, "starting");
     let mut config = NodeConfig::new(name, url, VERSION.into(), memory.node);
     config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));
     let identity = Identity::recall(args.cluster_id, args.dir.as_deref());
@@ -99,7 +83,7 @@ async fn serve(args: Args) -> Result<()> {
 
     let mut limits = Limits::with_memory(memory.queries);
     limits.time = args.tuning.query_timeout.unwrap_or(limits.time);
-    let memory_limit = args.memory.as_u64() as usize;
+    let memory_limit = memory.total.as_u64() as usize;
     let config = Config {
         tokens,
         version: VERSION.into(),

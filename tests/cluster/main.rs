@@ -13,6 +13,7 @@ mod loading;
 mod promises;
 mod releases;
 mod restarts;
+mod settings;
 mod support;
 mod tls;
 mod tokens;

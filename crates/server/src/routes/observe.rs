@@ -10,8 +10,11 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use windlass_base::metrics::Gauge;
+use windlass_catalog::SUPPORTED_LEVEL;
 
 use super::Shared;
 use super::input::parameters;
@@ -58,6 +61,11 @@ pub(super) async fn metrics(State(server): Shared) -> Response {
     set("http_connections", "Open connections from clients", server.slots.open());
     set("request_bytes", "Memory reserved for requests in progress", server.bodies.budget.used());
     set("request_limit_bytes", "The most that requests may reserve", server.bodies.budget.limit());
+    let build = [("version", server.version.clone()), ("level", SUPPORTED_LEVEL.0.to_string())];
+    metrics
+        .metric("build_info", "The release that runs here", Family::<_, Gauge>::default)
+        .get_or_create(&build)
+        .set(1);
     server.admission.publish(metrics);
     let cpu = metrics.metric("cpu_seconds", "User and system time", Counter::<f64, AtomicU64>::default);
     cpu.inner().store(process::cpu_seconds().to_bits(), std::sync::atomic::Ordering::Relaxed);
