@@ -21,7 +21,7 @@ use crate::cluster::OLD_LEVELS;
 use crate::faults::{Fault, LONG_PAUSE};
 use crate::history::Place;
 use crate::workload::{Workload, tables};
-use crate::world::{Outage, Weather};
+use crate::world::{Outage, START_NANOS, Weather};
 
 /// How long a healed cluster may take to serve everything again.
 const RECOVERY: Duration = Duration::from_secs(60);
@@ -29,6 +29,9 @@ const RECOVERY: Duration = Duration::from_secs(60);
 const CLEAN_UP: Duration = Duration::from_secs(600);
 /// Long enough for rows that expired during a storm to be destroyed.
 const UNTIL_DESTROYED: Duration = Duration::from_secs(120);
+
+/// Ahead of the most wrong clock, so that no retention refuses a line of that time.
+const NEVER_EXPIRED: i64 = START_NANOS + Duration::from_hours(3 * 365 * 24).as_nanos() as i64;
 
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
@@ -87,8 +90,9 @@ async fn storm(sim: &Sim) {
         sleep(Duration::from_millis(100)).await;
     }
     let calm = world.weather().clone();
-    let [store_mishap, network_mishap, stall] = [(); 3].map(|()| world.pick(&[0.0, 0.0, 0.005, 0.05]));
-    *world.weather() = Weather { store_mishap, network_mishap, stall, ..calm.clone() };
+    let [store_mishap, odd_reply, network_mishap, stall] =
+        [(); 4].map(|()| world.pick(&[0.0, 0.0, 0.005, 0.05]));
+    *world.weather() = Weather { store_mishap, odd_reply, network_mishap, stall, ..calm.clone() };
     let chosen = |fault: &Fault| world.chance(if *fault == Fault::LongPause { 0.05 } else { 0.5 });
     let mut faults: Vec<_> = Fault::ALL.into_iter().filter(chosen).collect();
     faults.push(Fault::Move);
@@ -219,7 +223,7 @@ async fn recover(sim: &Sim) {
                     .for_each(|&node| sim.start(node));
                 if sim.ready_nodes() == nodes {
                     let mut line = sim.line(table, Place { series: 0, time: 0 }, &["a"]);
-                    line.place.time = line.id as i64;
+                    line.place.time = NEVER_EXPIRED + line.id as i64;
                     let saved = sim.write(writer, vec![line], true).await == Some(Outcome::Saved);
                     if saved && sim.read(reader, table).await.is_ok() {
                         break;

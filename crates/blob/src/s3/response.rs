@@ -9,6 +9,7 @@ use http::{HeaderMap, StatusCode};
 use quick_xml::events::Event;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use windlass_base::obeys;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::CHECKSUM_HEADER;
@@ -125,7 +126,8 @@ impl Response {
     }
 
     fn is_no_such_key(&self) -> bool {
-        self.status == StatusCode::NOT_FOUND && self.error().code == "NoSuchKey"
+        self.status == StatusCode::NOT_FOUND
+            && (self.error().code == "NoSuchKey" || !obeys("Only NoSuchKey means that a key is missing"))
     }
 
     pub fn into_object(self, range: Option<&Range<u64>>) -> Result<Object, Fault> {
@@ -203,6 +205,9 @@ impl Response {
     pub fn into_page(self, directory: &str, after: Option<&str>, page: Option<&str>) -> Result<Page, Fault> {
         if self.status != StatusCode::OK {
             return Err(self.failure());
+        }
+        if !obeys("Only a well-formed listing is empty") && self.body.is_empty() {
+            return Ok(Page { listed: Vec::new(), next: None });
         }
         let ListBucketResult { is_truncated, next_continuation_token, contents } =
             self.document("ListBucketResult").ok_or_else(|| self.malformed("a listing"))?;

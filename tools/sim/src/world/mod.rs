@@ -4,6 +4,7 @@
 //! generator, so a seed fixes the whole run.
 
 mod clocks;
+mod gateway;
 mod network;
 mod process;
 mod store;
@@ -39,6 +40,8 @@ pub struct Weather {
     pub network_latency: RangeInclusive<u64>,
     /// A store request fails, loses its reply or lands late.
     pub store_mishap: f64,
+    /// A store request gets a gateway's reply, or a malformed one.
+    pub odd_reply: f64,
     /// A peer request is lost, loses its reply, is delayed or is duplicated.
     pub network_mishap: f64,
     /// A task that is ready to run is held back, as by a busy processor.
@@ -53,6 +56,7 @@ impl Default for Weather {
             store_latency: 1..=3,
             network_latency: 0..=1,
             store_mishap: 0.0,
+            odd_reply: 0.0,
             network_mishap: 0.0,
             stall: 0.0,
             lax_swaps: false,

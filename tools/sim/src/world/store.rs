@@ -13,6 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use windlass_base::{Env, Level};
+use windlass_blob::s3::Response;
 use windlass_blob::{Backend, BackendError, Condition, Listed, MemoryBackend, Object, Version};
 
 use super::trap::Reply;
@@ -120,6 +121,12 @@ struct Connection {
 }
 
 impl Connection {
+    async fn odd_reply(&self) -> Option<Response> {
+        let reply = self.world.odd_reply()?;
+        delay(self.world.millis(1..=3)).await;
+        Some(reply)
+    }
+
     async fn request<T, F>(
         &self,
         step: Step,
@@ -188,6 +195,9 @@ async fn carry<T>(
 #[async_trait]
 impl Backend for Connection {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Answer<Object> {
+        if let Some(reply) = self.odd_reply().await {
+            return Ok(reply.into_object(range.as_ref())?);
+        }
         let get = |world: Arc<World>, key: String| async move { world.store.objects.get(&key, range).await };
         let object = self.request(Step::Get, key, get).await?;
         Ok(Object { modified: object.modified - object.modified.rem_euclid(1_000_000_000), ..object })
@@ -199,6 +209,9 @@ impl Backend for Connection {
             self.world.store.note_formats(key, &body).await;
         } else if condition != Condition::Absent {
             self.world.violate(format_args!("P2: node {} may overwrite {key}", self.node));
+        }
+        if let Some(reply) = self.odd_reply().await {
+            return Ok(reply.into_version()?);
         }
         let put = |world: Arc<World>, key: String| async move {
             if condition != Condition::Always && world.store.colliding.load(Relaxed) {
@@ -217,12 +230,18 @@ impl Backend for Connection {
         if key.starts_with(LOG_DIRECTORY) {
             self.world.violate(format_args!("P2: node {} deletes {key}", self.node));
         }
+        if let Some(reply) = self.odd_reply().await {
+            return Ok(reply.into_deleted()?);
+        }
         self.request(Step::Delete, key, |world, key| async move { world.store.objects.delete(&key).await })
             .await
     }
 
     /// Not a snapshot: a key that comes or goes during the call may or may not be listed.
     async fn list(&self, directory: &str, after: Option<&str>) -> Answer<Vec<Listed>> {
+        if let Some(reply) = self.odd_reply().await {
+            return Ok(reply.into_page(directory, after, None)?.listed);
+        }
         let after = after.map(str::to_owned);
         let list = |world: Arc<World>, directory: String| async move {
             let first = world.store.objects.list(&directory, after.as_deref()).await?;
