@@ -64,9 +64,21 @@ groups:
           summary: "{{ $labels.instance }} has under 5 GB free"
 
       - alert: WindlassStoreDiskDamaged
-        expr: increase(windlass_store_damaged_chunks_total[1h]) > 0
+        expr: increase(windlass_store_damaged_chunks_total[1h]) > 0 or increase(windlass_store_damaged_files_total[1h]) > 0
         annotations:
           summary: "{{ $labels.instance }} read damaged data from its disk"
+
+      - alert: WindlassStoreObjectLost
+        expr: windlass_store_lost_chunks > 0
+        for: 1m
+        annotations:
+          summary: "No replica has some object intact; the log of {{ $labels.instance }} names it"
+
+      - alert: WindlassStoreGroupWaits
+        expr: windlass_store_needs_operator > 0
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} cannot start a group; its /ready says why"
 
       - alert: WindlassStoreUnderReplicated
         expr: windlass_store_wanted_chunks > 0

@@ -28,6 +28,11 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_STORE_INDEX", default_value_t = 0)]
     pub index: u16,
 
+    /// Go on with what is left when most disks of a group are empty or damaged, which may lose acknowledged
+    /// data. Without it, such a group waits for its disks.
+    #[arg(long, env = "WINDLASS_STORE_ACCEPT_LOSS")]
+    pub accept_loss: bool,
+
     /// Name of the bucket.
     #[arg(long, env = "WINDLASS_STORE_BUCKET", default_value = "windlass")]
     pub bucket: String,

@@ -1,4 +1,4 @@
-//! Pins the bytes of everything that is stored or sent at store level 1, and feeds the decoders rubbish.
+//! Pins the bytes of everything that is stored or sent, and feeds the decoders rubbish.
 //!
 //! `formats.txt` has one line for each sample. A released line never changes; a new form adds one.
 
@@ -16,12 +16,14 @@ use crate::command::{
     Chunk, ChunkId, Command, Condition, Meta, Object, Operation, Outcome, Proposal, Query, Refusal,
 };
 use crate::disk::extent::Extent;
+use crate::disk::mark::Mark;
 use crate::disk::record::{self, Head};
-use crate::disk::replay::Checkpoint;
+use crate::disk::replay::{Checkpoint, EntryHead};
 use crate::disk::{FileId, Position, sealed};
+use crate::group::recovery::Account;
 use crate::layout::{GroupId, Layout, Slot};
 use crate::peer::link;
-use crate::peer::message::{Health, Reply, Request, ToGroup};
+use crate::peer::message::{Ask, Health, Reply, Request, ToGroup};
 use crate::raft::{self, Ballot, LogId, Vote};
 use crate::roster::{Generation, Roster};
 use crate::state::State;
@@ -167,6 +169,21 @@ fn samples() -> Vec<(&'static str, Vec<u8>)> {
     ];
     samples.extend(requests().iter().map(|request| ("request", round_trip(request))));
     samples.extend(replies().iter().map(|reply| ("reply", round_trip(reply))));
+    samples.extend(level_2_samples());
+    samples
+}
+
+fn level_2_samples() -> Vec<(&'static str, Vec<u8>)> {
+    let asks = [Ask::Account, Ask::Remains, Ask::Body(id(2))].map(ToGroup::Ask);
+    let head = EntryHead { previous: id(1), id: id(2), command: Some(Command::Stage), len: 3 };
+    let replies = [
+        Reply::Account(Account { vote: VOTE, last: id(1), had: id(3), committed: id(2), forgetful: true }),
+        Reply::Remains(Box::default(), vec![head]),
+    ];
+    let mark = Mark { applied: id(7), synced: AT, forgetful: true, keeps_files: false };
+    let mut samples = vec![("mark", mark.sealed())];
+    samples.extend(asks.map(|ask| ("request", round_trip(&Request::Group(GroupId(1), ask)))));
+    samples.extend(replies.iter().map(|reply| ("reply", round_trip(reply))));
     samples
 }
 
@@ -180,14 +197,16 @@ fn bytes_are_as_released() {
 #[test]
 fn any_flipped_bit_or_cut_spoils_a_record() {
     let record = entry_record();
-    assert_eq!(record::read(AT, record.clone().into()).unwrap().1, body());
-    assert!(record::read(AT.plus(1), record.clone().into()).is_none());
+    assert_eq!(record::read(AT, record.clone().into()).unwrap().unwrap().1, Some(body()));
+    let is_spoiled =
+        |at, bytes: Vec<u8>| record::read(at, bytes.into()).unwrap().is_none_or(|it| it.1.is_none());
+    assert!(is_spoiled(AT.plus(1), record.clone()));
     for at in 0..record.len() {
-        assert!(record::read(AT, record[..at].to_vec().into()).is_none());
+        assert!(is_spoiled(AT, record[..at].to_vec()));
         for bit in 0..8 {
             let mut spoiled = record.clone();
             spoiled[at] ^= 1 << bit;
-            assert!(record::read(AT, spoiled.into()).is_none(), "bit {bit} of byte {at}");
+            assert!(is_spoiled(AT, spoiled), "bit {bit} of byte {at}");
         }
     }
 }

@@ -35,6 +35,8 @@ pub struct Metrics {
     pub lookups: Counter,
     pub moved_bytes: Counter,
     pub damaged_chunks: Counter,
+    pub damaged_files: Counter,
+    pub mended_logs: Counter,
     pub repaired_chunks: Counter,
     pub snapshots_received: Counter,
     pub full_refusals: Counter,
@@ -74,6 +76,8 @@ impl Metrics {
                 &self.snapshots_received,
             ),
             ("damaged_chunks", "Chunks that could not be read from this disk", &self.damaged_chunks),
+            ("damaged_files", "Checkpoints, logs and rosters that were found damaged", &self.damaged_files),
+            ("mended_logs", "Logs that were put together from several replicas", &self.mended_logs),
             ("repaired_chunks", "Chunks copied from another replica", &self.repaired_chunks),
         ] {
             registry.register(name, help, counter.clone());
@@ -126,6 +130,12 @@ impl Metrics {
             each(&|it| it.storage.applied.lock().state.applied.index),
         );
         gauges(
+            "marked",
+            "Last entry that this disk will know it had, whatever becomes of its log",
+            "group",
+            each(&|it| it.storage.mark.lock().applied.index),
+        );
+        gauges(
             "objects",
             "Objects held",
             "group",
@@ -142,6 +152,18 @@ impl Metrics {
             "Chunks awaiting repair",
             "group",
             each(&|it| it.storage.applied.lock().chunks.wanted_count() as u64),
+        );
+        gauges(
+            "lost_chunks",
+            "Chunks that no replica has intact",
+            "group",
+            each(&|it| it.storage.applied.lock().chunks.lost_count() as u64),
+        );
+        gauges(
+            "needs_operator",
+            "1 for a group that cannot start without its disks or --accept-loss",
+            "group",
+            each(&|it| it.trouble().is_some().into()),
         );
 
         let mut text = String::new();

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::Mode;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use std::net::SocketAddr;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
@@ -16,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::front::{Front, RESERVED_NAMES};
 use crate::group::Group;
+use crate::group::storage::blocking;
 use crate::peer::Peers;
 use crate::router::Router;
 use crate::tls::Tls;
@@ -27,8 +30,13 @@ const DRAIN_GRACE: Duration = Duration::from_millis(300);
 /// The longest wait in a drain for each of: new leaders, the requests in flight, and the last checkpoints.
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 
+const SCRUB_ROSTER_EVERY: Duration = Duration::from_secs(600);
+
 /// A whole fleet may connect at once, and a dropped attempt is repeated only a second later.
 const BACKLOG: u32 = 4096;
+
+/// How the names of the store's files and folders begin.
+const OWN_NAMES: [&str; 4] = ["group-", "roster", "reserve", "lock"];
 
 pub async fn serve(args: Args) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -47,6 +55,7 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     let mut work = JoinSet::new();
     work.spawn(monitor::run(args, router.clone()));
     work.spawn(run_groups(router.clone()));
+    work.spawn(scrub_roster(peers.clone()));
     tokio::select! {
         Some(ended) = work.join_next() => return ended?,
         _ = terminate.recv() => {}
@@ -79,11 +88,27 @@ fn prepare(args: &Args) -> anyhow::Result<File> {
     let hard = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: hard, maximum: hard });
     let dir = args.dir.display();
+    umask(Mode::RWXG | Mode::RWXO);
     disk::create_dir(&args.dir).with_context(|| format!("cannot create {dir}"))?;
     let lock = File::create(args.dir.join("lock")).with_context(|| format!("cannot write in {dir}"))?;
     lock.try_lock().with_context(|| format!("another store process is using {dir}"))?;
+    keep_private(&args.dir).with_context(|| format!("cannot keep other users out of {dir}"))?;
+    if args.accept_loss {
+        tracing::warn!("--accept-loss is on; take it off once this process is ready");
+    }
     disk::room::keep_reserve_in(&args.dir);
     Ok(lock)
+}
+
+/// The folder itself may be a volume's root, which is another user's and holds things that are not ours.
+fn keep_private(dir: &Path) -> std::io::Result<()> {
+    for entry in std::fs::read_dir(dir)? {
+        let entry = entry?;
+        if OWN_NAMES.iter().any(|name| entry.file_name().to_string_lossy().starts_with(name)) {
+            disk::make_private(&entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
@@ -94,7 +119,16 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
 }
 
 async fn run_groups(router: Arc<Router>) -> anyhow::Result<()> {
-    router.peers.join().await;
+    let allowed = || join_all(router.groups.values().map(|group| group.allows_joining()));
+    router.peers.join(|| async { !allowed().await.contains(&false) }).await;
     let mut groups: JoinSet<_> = router.groups.values().map(|group| group.clone().run()).collect();
     groups.join_next().await.expect("every process holds a group")?
+}
+
+async fn scrub_roster(peers: Arc<Peers>) -> anyhow::Result<()> {
+    loop {
+        let peers = peers.clone();
+        blocking(move || peers.scrub_roster()).await.context("cannot check the roster")?;
+        sleep(SCRUB_ROSTER_EVERY).await;
+    }
 }

@@ -14,7 +14,7 @@ use crate::command::{ChunkId, Command, Meta, Operation, Outcome, Query, Refusal}
 use crate::group::Group;
 use crate::layout::{GroupId, Slot};
 use crate::peer::message::{Reply, Request, ToGroup};
-use crate::peer::{CallError, Disk, Peers};
+use crate::peer::{CallError, Disk, Peers, Unfetched, piece_together};
 use crate::snapshot::Snapshots;
 
 /// How long a request waits for a leader: enough to ride out an election.
@@ -181,15 +181,20 @@ impl Router {
     }
 
     /// Reads part of a chunk. Chunks never change, so any replica's copy will do.
-    pub async fn read(&self, group: GroupId, chunk: ChunkId, range: Range<usize>) -> Option<Bytes> {
+    pub async fn read(
+        &self,
+        group: GroupId,
+        chunk: ChunkId,
+        range: Range<usize>,
+    ) -> Result<Bytes, Unfetched> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let bytes = match self.groups.get(&group) {
                 Some(group) => group.read(chunk, range.clone()).await,
-                None => self.peers.fetch(group, chunk, range.clone()).await.ok(),
+                None => piece_together(range.clone(), |part| self.peers.fetch(group, chunk, part)).await,
             };
             // If the leader's copy is bad, the followers offer theirs only once they hear that it is committed.
-            if bytes.is_some() || Instant::now() >= deadline {
+            if bytes.is_ok() || Instant::now() >= deadline {
                 return bytes;
             }
             tokio::time::sleep(LONGEST_PAUSE).await;

@@ -8,6 +8,7 @@ use imbl::OrdMap;
 
 use crate::codec::codec;
 use crate::command::{Chunk, ChunkId, Command, Condition, Meta, Object, Outcome, Proposal, Query};
+use crate::disk::replay::EntryHead;
 use crate::layout::GroupId;
 use crate::raft::{Ballot, LogId, ORIGIN};
 
@@ -44,7 +45,17 @@ impl Default for State {
 impl State {
     /// Applies an entry, and adds to `freed` the chunks that nothing refers to any more.
     pub fn apply(&mut self, id: LogId, proposal: Option<&Proposal>, freed: &mut Vec<ChunkId>) -> Outcome {
-        assert_eq!(id.index, self.applied.index + 1, "entries apply in order");
+        let len = proposal.map_or(0, |proposal| proposal.body.data().len() as u32);
+        self.apply_command(id, proposal.map(|proposal| &proposal.command), len, freed)
+    }
+
+    /// The same for an entry whose body is not at hand.
+    pub fn apply_head(&mut self, head: &EntryHead, freed: &mut Vec<ChunkId>) -> Outcome {
+        self.apply_command(head.id, head.command.as_ref(), head.len, freed)
+    }
+
+    /// Takes the entries up to `id` for blank ones.
+    pub fn skip_to(&mut self, id: LogId) {
         if id.leader_id != self.applied.leader_id {
             self.ballots.insert(id.index, id.leader_id);
             if self.ballots.len() > MAX_BALLOTS {
@@ -52,8 +63,19 @@ impl State {
             }
         }
         self.applied = id;
-        let Some(Proposal { command, body }) = proposal else { return Outcome::Done };
-        let own = Chunk { id: ChunkId(id.index), len: body.data().len() as u32 };
+    }
+
+    fn apply_command(
+        &mut self,
+        id: LogId,
+        command: Option<&Command>,
+        len: u32,
+        freed: &mut Vec<ChunkId>,
+    ) -> Outcome {
+        assert_eq!(id.index, self.applied.index + 1, "entries apply in order");
+        self.skip_to(id);
+        let Some(command) = command else { return Outcome::Done };
+        let own = Chunk { id: ChunkId(id.index), len };
         match command {
             Command::Stage => {
                 self.staged.insert(own.id, own.len);
@@ -145,6 +167,12 @@ impl State {
     pub fn chunks(&self) -> impl Iterator<Item = Chunk> {
         let staged = self.staged.iter().map(|(id, len)| Chunk { id: *id, len: *len });
         self.objects.values().flat_map(|object| object.chunks.iter().copied()).chain(staged)
+    }
+
+    /// The keys of the objects that any of `chunks` belongs to.
+    pub fn keys_of(&self, chunks: &[ChunkId]) -> Vec<String> {
+        let holds = |object: &Object| object.chunks.iter().any(|chunk| chunks.contains(&chunk.id));
+        self.objects.iter().filter(|(_, object)| holds(object)).map(|(key, _)| key.clone()).collect()
     }
 
     /// Whether this very entry, and not a rival at its index, is known to have gone into this state.

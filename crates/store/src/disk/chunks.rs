@@ -1,7 +1,7 @@
 //! Where this replica keeps each chunk, and which chunks it lacks. Unlike the state, this differs
 //! between replicas.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use imbl::OrdMap;
@@ -19,13 +19,18 @@ pub struct Chunks {
     extents: OrdMap<ChunkId, Extent>,
     /// Lengths of the chunks that are absent or could not be read.
     wanted: BTreeMap<ChunkId, u32>,
+    /// Those of them of which, at the last try, no other replica had a good copy either.
+    lost: BTreeSet<ChunkId>,
+    /// Counts the repairs, and those of them that a checkpoint has recorded.
+    repairs: u64,
+    saved_repairs: u64,
     live_bytes: BTreeMap<FileId, u64>,
     freed: VecDeque<(Instant, ChunkId)>,
 }
 
 impl Chunks {
     /// Keeps those of `extents` that `state` refers to, and wants the rest of its chunks.
-    pub fn new(state: &State, extents: &OrdMap<ChunkId, Extent>) -> Self {
+    pub fn from_extents(state: &State, extents: &OrdMap<ChunkId, Extent>) -> Self {
         let mut chunks = Self::default();
         let lengths: HashMap<ChunkId, u32> = state.chunks().map(|chunk| (chunk.id, chunk.len)).collect();
         for (id, len) in lengths {
@@ -35,6 +40,14 @@ impl Chunks {
             }
         }
         chunks
+    }
+
+    /// The same from `earlier`, whose damaged chunks stay wanted.
+    pub fn new(state: &State, earlier: &Self) -> Self {
+        let mut chunks = Self::from_extents(state, &earlier.extents);
+        let damaged = earlier.wanted.iter().filter(|(id, _)| chunks.extents.contains_key(*id));
+        chunks.wanted.extend(damaged);
+        Self { repairs: earlier.repairs, saved_repairs: earlier.saved_repairs, ..chunks }
     }
 
     pub fn extents(&self) -> &OrdMap<ChunkId, Extent> {
@@ -49,12 +62,14 @@ impl Chunks {
 
     /// Records a new copy of a chunk, unless the chunk was deleted while it was being copied.
     pub fn relocate(&mut self, id: ChunkId, extent: Extent) {
+        self.repairs += u64::from(self.wanted.contains_key(&id));
         if self.remove(id) {
             self.insert(id, extent);
         }
     }
 
     fn remove(&mut self, id: ChunkId) -> bool {
+        self.lost.remove(&id);
         let wanted = self.wanted.remove(&id).is_some();
         let Some(extent) = self.extents.remove(&id) else { return wanted };
         let live = self.live_bytes.get_mut(&extent.at.file).expect("counted on insert");
@@ -79,6 +94,34 @@ impl Chunks {
 
     pub fn wanted_count(&self) -> usize {
         self.wanted.len()
+    }
+
+    /// Notes that no replica has this chunk intact, and returns whether that is news.
+    pub fn give_up(&mut self, id: ChunkId) -> bool {
+        self.wanted.contains_key(&id) && self.lost.insert(id)
+    }
+
+    pub fn lost_count(&self) -> usize {
+        self.lost.len()
+    }
+
+    /// Whether some chunk has no known place on this disk.
+    pub fn lacks_places(&self) -> bool {
+        self.wanted.keys().any(|id| !self.extents.contains_key(id))
+    }
+
+    pub fn repairs(&self) -> u64 {
+        self.repairs
+    }
+
+    /// Notes that a checkpoint holds the first `repairs` repairs.
+    pub fn saved(&mut self, repairs: u64) {
+        self.saved_repairs = repairs;
+    }
+
+    /// Whether a crash would undo no repair.
+    pub fn is_saved(&self) -> bool {
+        self.saved_repairs == self.repairs
     }
 
     pub fn free(&mut self, ids: impl Iterator<Item = ChunkId>) {

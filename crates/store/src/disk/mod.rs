@@ -5,6 +5,8 @@
 //! | `N.log` | Votes and log entries, each entry followed by its body |
 //! | `N.pack` | Bodies alone: those that outlived their log file, and those fetched from a peer |
 //! | `checkpoint` | The state, where each of its chunks lies, and the log position to replay from |
+//! | `checkpoint.copy` | The same again |
+//! | `../group-N.mark` | How far the replica had got |
 //!
 //! A body is served from the very place in the log where it was first written, so a put costs each
 //! replica one write and one sync. Files are only appended to, and never again after a restart. Once
@@ -14,6 +16,7 @@ mod appender;
 pub mod chunks;
 pub mod extent;
 pub mod holes;
+pub mod mark;
 pub mod record;
 pub mod replay;
 pub mod room;
@@ -22,6 +25,7 @@ pub mod writer;
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -97,6 +101,30 @@ pub fn patiently<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
             opened => return opened,
         }
     }
+}
+
+/// Whether the device or the file system has lost the bytes that were asked for.
+pub fn is_bad_sector(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+/// Logs and counts damage to something other than a body.
+pub fn report_damage(path: &Path, why: &str) {
+    crate::metrics::METRICS.damaged_files.inc();
+    tracing::warn!("{} is damaged: {why}", path.display());
+}
+
+/// Takes every right to `path`, and to what is under it, from all but its owner.
+pub fn make_private(path: &Path) -> io::Result<()> {
+    let file = fs::symlink_metadata(path)?;
+    let mode = file.permissions().mode();
+    if file.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| make_private(&entry?.path()))?;
+    }
+    if mode & 0o077 == 0 || file.is_symlink() {
+        return Ok(());
+    }
+    fs::set_permissions(path, fs::Permissions::from_mode(mode & !0o077))
 }
 
 /// The log and pack files in `dir` in order, each with its `size`.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::Position;
 use super::extent::{self, Extent};
 use crate::body::Body;
-use crate::codec::{Codec, Encoder, codec, decode, encode, take};
+use crate::codec::{Codec, Encoder, Malformed, codec, decode, encode, take};
 use crate::command::{ChunkId, Command};
 use crate::raft::{LogId, Vote};
 
@@ -54,15 +54,18 @@ pub fn write(at: Position, head: &Head, body: &Body) -> (Vec<Bytes>, Extent) {
     (out.finish(), Extent { at: at.plus(HEADER_LEN + u64::from(lengths.0)), len: lengths.1 })
 }
 
-/// Decodes the record that `bytes` begin with, unless it is torn or damaged.
-pub fn read(at: Position, mut bytes: Bytes) -> Option<(Head, Body, Extent)> {
-    let ((magic, sum), lengths): (([u8; 4], u32), (u32, u32)) = Codec::get(&mut bytes).ok()?;
-    let encoded = take(&mut bytes, lengths.0 as usize).ok()?;
-    if magic != MAGIC || sum != checksum(at, lengths, &encoded) {
-        return None;
-    }
-    let head: Head = decode(encoded).ok()?;
+/// A record's head, its body unless that is torn or damaged, and where the body lies.
+pub type Found = (Head, Option<Body>, Extent);
+
+/// Decodes the record that `bytes` begin with, if its head is intact. One of an unknown kind is an error.
+pub fn read(at: Position, mut bytes: Bytes) -> Result<Option<Found>, Malformed> {
+    let Ok(((MAGIC, sum), lengths)) = <(([u8; 4], u32), (u32, u32))>::get(&mut bytes) else {
+        return Ok(None);
+    };
+    let encoded = take(&mut bytes, lengths.0 as usize).ok().filter(|head| sum == checksum(at, lengths, head));
+    let Some(head) = encoded.map(decode::<Head>).transpose()? else { return Ok(None) };
     let extent = Extent { at: at.plus(HEADER_LEN + u64::from(lengths.0)), len: lengths.1 };
-    let body = extent.parse(head.chunk(), take(&mut bytes, extent.stored_len() as usize).ok()?)?;
-    Some((head, body, extent))
+    let stored = take(&mut bytes, extent.stored_len() as usize).ok();
+    let body = stored.and_then(|stored| extent.parse(head.chunk(), stored));
+    Ok(Some((head, body, extent)))
 }

@@ -1,11 +1,13 @@
 //! Reading a group's files back at start.
 //!
-//! Whatever is torn or damaged is skipped, and an entry is kept only if it continues the ones kept so
-//! far. The result is always a log that this replica once had, though perhaps not its latest. That is
-//! the same as an old disk, which recovery makes safe.
+//! Every record whose head is intact is found, wherever it lies. The entries that continue the checkpoint, whole
+//! and without a gap, are the log: one that this replica once had, though perhaps not its latest. The others are
+//! *strays*. One at the very end is a write that a crash tore. One that a later record names is damage, and
+//! `group::mending` then gets the log back from the strays of all replicas.
 
 use std::collections::VecDeque;
 use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -15,11 +17,14 @@ use imbl::OrdMap;
 use super::extent::{Extent, read_at};
 use super::record::{self, Head};
 use super::sealed::{self, Loaded};
-use super::{FileId, Position};
-use crate::codec::codec;
-use crate::command::{ChunkId, Proposal};
-use crate::raft::{self, Entry, ORIGIN, Vote};
+use super::{FileId, Position, report_damage};
+use crate::codec::{Malformed, codec};
+use crate::command::{ChunkId, Command, Proposal};
+use crate::raft::{self, Entry, LogId, ORIGIN, Vote};
 use crate::state::State;
+
+/// What a bad sector costs.
+const PAGE: u64 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
@@ -48,87 +53,159 @@ impl Default for Checkpoint {
     }
 }
 
+/// A log entry without its body.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EntryHead {
+    pub previous: LogId,
+    pub id: LogId,
+    pub command: Option<Command>,
+    pub len: u32,
+}
+codec!(struct EntryHead { previous, id, command, len });
+
+/// An entry on this disk that is not part of the log.
+pub struct Stray {
+    pub head: EntryHead,
+    pub extent: Extent,
+    pub is_whole: bool,
+}
+
 pub struct Replayed {
     /// The last checkpoint, with the latest vote.
     pub base: Checkpoint,
     pub entries: VecDeque<(Entry, Extent)>,
+    pub strays: Vec<Stray>,
     pub next_log: FileId,
     pub next_pack: FileId,
-    /// Names a loss that a crash in the middle of a write cannot explain.
-    pub damage: Option<String>,
+    pub lost_checkpoint: bool,
+    /// The log does not reach as far into its files as it is known to have done.
+    pub lost_end: bool,
+    /// Where the last entry that was found ends.
+    found_to: Position,
 }
 
-pub fn replay(dir: &Path) -> anyhow::Result<Replayed> {
-    let (base, damage) = match sealed::load(&Checkpoint::path(dir))? {
-        Loaded::Intact(checkpoint) => (checkpoint, None),
-        Loaded::Absent => (Checkpoint::default(), None),
-        Loaded::Damaged => (Checkpoint::default(), Some("the checkpoint is damaged".to_owned())),
+/// `synced` is a position up to which the log is known to have been durable.
+pub fn replay(dir: &Path, synced: Position) -> anyhow::Result<Replayed> {
+    let (base, lost_checkpoint) = match sealed::load(&Checkpoint::path(dir))? {
+        Loaded::Intact(checkpoint) => (checkpoint, false),
+        Loaded::Absent => (Checkpoint::default(), false),
+        Loaded::Damaged => {
+            report_damage(&Checkpoint::path(dir), "no copy of it is intact");
+            (Checkpoint::default(), true)
+        }
     };
     let files: Vec<(FileId, u64)> = super::list(dir, std::fs::Metadata::len)?;
+    let (from, synced) = (base.replay_from, synced.max(base.replay_from));
     // Numbers that the checkpoint mentions are not used again, even if their files have been lost.
     let used = files.iter().map(|(id, _)| *id).chain(base.extents.values().map(|extent| extent.at.file));
-    let (mut last_log, mut last_pack) = (base.replay_from.file, FileId::Pack(0));
+    let (mut last_log, mut last_pack) = (synced.file, FileId::Pack(0));
     for id in used {
         let last = if matches!(id, FileId::Log(_)) { &mut last_log } else { &mut last_pack };
         *last = id.max(*last);
     }
-    let from = base.replay_from;
     let mut replayed = Replayed {
         base,
         entries: VecDeque::new(),
+        strays: Vec::new(),
         next_log: last_log.next(),
         next_pack: last_pack.next(),
-        damage,
+        lost_checkpoint,
+        lost_end: false,
+        found_to: Position::start_of(FileId::Log(0)),
     };
-    for (id, size) in files.into_iter().filter(|(id, _)| (from.file..=last_log).contains(id)) {
-        let at = from.max(Position::start_of(id));
-        let path = id.path(dir);
-        let read = File::open(&path).and_then(|file| {
-            // A killed process leaves unsynced records, which we are about to vouch for.
-            file.sync_data()?;
-            read_at(&file, at.offset, size.saturating_sub(at.offset) as usize)
-        });
-        replayed.scan(at, read.with_context(|| format!("cannot read {}", path.display()))?);
+    for &(id, size) in files.iter().filter(|(id, _)| (from.file..=last_log).contains(id)) {
+        let (at, path) = (from.max(Position::start_of(id)), id.path(dir));
+        let bytes =
+            read_log(&path, at.offset, size).with_context(|| format!("cannot read {}", path.display()))?;
+        replayed.scan(at, bytes).with_context(|| format!("{} is from a later release", path.display()))?;
+    }
+    let is_there =
+        synced.offset == 0 || files.iter().any(|(id, size)| *id == synced.file && *size >= synced.offset);
+    replayed.lost_end = !is_there && replayed.found_to < synced;
+    if replayed.lost_end {
+        report_damage(&synced.file.path(dir), "it is missing or cut short");
+    } else if let Some(stray) = replayed.strays.first().filter(|_| replayed.had() > replayed.last()) {
+        let why = format!("the log breaks off after entry {}", replayed.last().index);
+        report_damage(&stray.extent.at.file.path(dir), &why);
     }
     Ok(replayed)
 }
 
+/// A log file from `start` on, with zeros for the pages that the disk cannot read.
+fn read_log(path: &Path, start: u64, size: u64) -> io::Result<Bytes> {
+    let file = File::open(path)?;
+    // A killed process leaves unsynced records, which we are about to vouch for.
+    file.sync_data()?;
+    let read = |from: u64, to: u64| read_at(&file, from, to.saturating_sub(from) as usize);
+    match read(start, size) {
+        Err(error) if super::is_bad_sector(&error) => {
+            let pages = (start / PAGE..size.div_ceil(PAGE)).map(|page| {
+                let (from, to) = (start.max(page * PAGE), size.min((page + 1) * PAGE));
+                read(from, to).unwrap_or_else(|_| vec![0; (to - from) as usize].into())
+            });
+            Ok(pages.flatten().collect())
+        }
+        whole => whole,
+    }
+}
+
 impl Replayed {
-    fn scan(&mut self, start: Position, bytes: Bytes) {
-        let read = |skip: usize| record::read(start.plus(skip as u64), bytes.slice(skip..));
+    /// The end of the log.
+    pub fn last(&self) -> LogId {
+        self.entries.back().map_or(self.base.state.applied, |(entry, _)| entry.log_id)
+    }
+
+    /// The latest entry that was on this disk. A torn record does not count, since it was never acknowledged.
+    pub fn had(&self) -> LogId {
+        let named = self.strays.iter().map(|it| if it.is_whole { it.head.id } else { it.head.previous });
+        named.fold(self.last(), Ord::max)
+    }
+
+    fn scan(&mut self, start: Position, bytes: Bytes) -> Result<(), Malformed> {
         let mut skip = 0;
-        while let Some((head, body, extent)) = read(skip) {
+        while let Some(ahead) = bytes.get(skip..).and_then(|rest| memchr::memmem::find(rest, &record::MAGIC))
+        {
+            skip += ahead;
+            let Some((head, body, extent)) = record::read(start.plus(skip as u64), bytes.slice(skip..))?
+            else {
+                skip += 1;
+                continue;
+            };
             skip = (extent.end().offset - start.offset) as usize;
-            match head {
-                Head::Vote(vote) if vote > self.base.vote => self.base.vote = vote,
-                Head::Vote(_) => {}
-                Head::Entry { previous, id, command } => {
-                    self.link(
-                        previous,
-                        raft::entry(id, command.map(|command| Proposal { command, body })),
-                        extent,
-                    );
+            let (previous, id, command) = match head {
+                Head::Entry { previous, id, command } => (previous, id, command),
+                Head::Vote(vote) if vote > self.base.vote => {
+                    self.base.vote = vote;
+                    continue;
+                }
+                Head::Vote(_) => continue,
+            };
+            self.found_to = extent.end();
+            let Some(kept) = previous.index.checked_sub(self.base.state.applied.index) else { continue };
+            let kept = kept as usize;
+            match body {
+                // Written again, by a repair that was interrupted.
+                _ if self.id_at(kept + 1) == Some(id) => {}
+                // It replaces whatever followed `previous`.
+                Some(body) if self.id_at(kept) == Some(previous) => {
+                    self.entries.truncate(kept);
+                    let proposal = command.map(|command| Proposal { command, body });
+                    self.entries.push_back((raft::entry(id, proposal), extent));
+                }
+                _ => {
+                    let head = EntryHead { previous, id, command, len: extent.len };
+                    self.strays.push(Stray { head, extent, is_whole: body.is_some() });
                 }
             }
         }
-        if memchr::memmem::find_iter(&bytes[skip..], &record::MAGIC).any(|at| read(skip + at).is_some()) {
-            self.damage = Some(format!("{:?} is damaged at byte {}", start.file, start.offset + skip as u64));
-        }
+        Ok(())
     }
 
-    fn link(&mut self, previous: raft::LogId, entry: Entry, extent: Extent) {
-        let applied = self.base.state.applied;
-        let Some(kept) = previous.index.checked_sub(applied.index) else { return };
-        let ours = match kept {
-            0 => Some(applied),
-            _ => self.entries.get(kept as usize - 1).map(|(entry, _)| entry.log_id),
-        };
-        if ours == Some(previous) {
-            self.entries.truncate(kept as usize);
-            self.entries.push_back((entry, extent));
-        } else {
-            self.damage
-                .get_or_insert_with(|| format!("the log has a gap before entry {}", entry.log_id.index));
+    /// The entry that comes `steps` after the checkpoint's last.
+    fn id_at(&self, steps: usize) -> Option<LogId> {
+        match steps.checked_sub(1) {
+            None => Some(self.base.state.applied),
+            Some(at) => self.entries.get(at).map(|(entry, _)| entry.log_id),
         }
     }
 }

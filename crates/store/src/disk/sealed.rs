@@ -1,8 +1,10 @@
 //! Small files that are replaced whole: `WLST`, the level, a value, and a CRC-32 of all three.
+//!
+//! Each is kept twice, as `NAME` and `NAME.copy`, since no peer holds the same thing.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -21,6 +23,10 @@ pub enum Loaded<T> {
     Damaged,
 }
 
+fn copies(path: &Path) -> [PathBuf; 2] {
+    [path.to_owned(), path.with_extension("copy")]
+}
+
 pub fn seal(value: &impl Codec) -> Vec<u8> {
     let mut bytes = encode(&(MAGIC, FORMAT));
     bytes.extend(encode(value));
@@ -30,33 +36,64 @@ pub fn seal(value: &impl Codec) -> Vec<u8> {
 
 /// Replaces the file at `path` atomically and durably, waiting for room if need be.
 pub fn store(path: &Path, value: &impl Codec) -> io::Result<()> {
-    let draft = path.with_extension("new");
-    let bytes = seal(value);
-    let write = || {
-        let mut file = super::patiently(|| File::create(&draft))?;
-        file.write_all(&bytes)?;
-        file.sync_all()?;
-        fs::rename(&draft, path)
-    };
-    // Half a draft would only take room from the log.
-    super::room::insist(|| write().inspect_err(|_| drop(fs::remove_file(&draft))))?;
+    let (draft, bytes) = (path.with_extension("new"), seal(value));
+    for path in copies(path) {
+        let write = || {
+            let mut file = super::patiently(|| File::create(&draft))?;
+            file.write_all(&bytes)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)
+        };
+        // Half a draft would only take room from the log.
+        super::room::insist(|| write().inspect_err(|_| drop(fs::remove_file(&draft))))?;
+    }
     super::sync_dir(path.parent().expect("a file is in a folder"))
 }
 
-pub fn load<T: Codec>(path: &Path) -> anyhow::Result<Loaded<T>> {
-    let mut bytes = match fs::read(path) {
+/// The level of one copy, and its value's bytes.
+fn unseal(path: &Path) -> io::Result<Loaded<(u16, Bytes)>> {
+    let mut bytes = match super::patiently(|| fs::read(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Loaded::Absent),
-        other => Bytes::from(other.with_context(|| format!("cannot read {}", path.display()))?),
+        Err(error) if super::is_bad_sector(&error) => return Ok(Loaded::Damaged),
+        other => Bytes::from(other?),
     };
     let sum = bytes.split_off(bytes.len().saturating_sub(4));
-    if sum != crc32fast::hash(&bytes).to_le_bytes()[..] {
-        return Ok(Loaded::Damaged);
+    let is_whole = sum == crc32fast::hash(&bytes).to_le_bytes()[..];
+    Ok(match <([u8; 4], u16)>::get(&mut bytes) {
+        Ok((MAGIC, level)) if is_whole => Loaded::Intact((level, bytes)),
+        _ => Loaded::Damaged,
+    })
+}
+
+/// Reads the first copy that is intact.
+pub fn load<T: Codec>(path: &Path) -> anyhow::Result<Loaded<T>> {
+    let mut found = Loaded::Absent;
+    for path in copies(path) {
+        let name = path.display();
+        match unseal(&path).with_context(|| format!("cannot read {name}"))? {
+            Loaded::Intact((level, bytes)) => {
+                ensure!(
+                    level <= LEVEL,
+                    "{name} needs store level {level}, and this binary has level {LEVEL}"
+                );
+                return Ok(Loaded::Intact(decode(bytes).with_context(|| format!("cannot decode {name}"))?));
+            }
+            Loaded::Damaged => found = Loaded::Damaged,
+            Loaded::Absent => {}
+        }
     }
-    let Ok((MAGIC, level)) = <([u8; 4], u16)>::get(&mut bytes) else { return Ok(Loaded::Damaged) };
-    ensure!(
-        level <= LEVEL,
-        "{} needs store level {level}, and this binary has level {LEVEL}",
-        path.display()
-    );
-    Ok(Loaded::Intact(decode(bytes).with_context(|| format!("cannot decode {}", path.display()))?))
+    Ok(found)
+}
+
+/// Whether both copies are on the disk, intact and alike. Damage is reported.
+pub fn is_sound(path: &Path) -> io::Result<bool> {
+    let mut intact = Vec::new();
+    for path in copies(path) {
+        match unseal(&path)? {
+            Loaded::Intact(contents) => intact.push(contents),
+            Loaded::Damaged => super::report_damage(&path, "it fails its checksum"),
+            Loaded::Absent => {}
+        }
+    }
+    Ok(matches!(&intact[..], [first, second] if first == second))
 }

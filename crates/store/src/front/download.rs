@@ -5,13 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use http::StatusCode;
 use s3s::dto::{ETagCondition, GetObjectInput, GetObjectOutput, StreamingBlob};
-use s3s::{Body, S3Result, s3_error};
+use s3s::{Body, S3Error, S3ErrorCode, S3Result, s3_error};
 
 use super::s3::{etag, modified, open_snapshot, parse_etag};
 use crate::command::{ChunkId, Object, Operation, Outcome, Query};
 use crate::layout::GroupId;
 use crate::metrics::METRICS;
+use crate::peer::Unfetched;
 use crate::router::Router;
 use crate::snapshot;
 
@@ -60,6 +62,18 @@ pub fn pieces(object: &Object, range: &Range<u64>) -> Vec<(ChunkId, Range<usize>
     overlaps.collect()
 }
 
+/// Damage is final, and so is told apart from an outage, and from an object that has just been replaced.
+async fn unreadable(router: &Router, key: &str, object: &Object, why: Unfetched) -> S3Error {
+    let is_there = async || look_up(router, key).await.ok().flatten().is_some_and(|(_, now)| now == *object);
+    if why == Unfetched::Nowhere && is_there().await {
+        let code = S3ErrorCode::Custom("ObjectDamaged".into());
+        let mut error = S3Error::with_message(code, format!("no replica has an intact copy of {key}"));
+        error.set_status_code(StatusCode::INTERNAL_SERVER_ERROR);
+        return error;
+    }
+    s3_error!(ServiceUnavailable, "no replica within reach has an intact copy")
+}
+
 pub async fn get(router: &Arc<Router>, input: GetObjectInput) -> S3Result<GetObjectOutput> {
     let (group, object) = find(router, &input.key, &input.if_match, &input.if_none_match).await?;
     let size = object.meta.size;
@@ -68,10 +82,12 @@ pub async fn get(router: &Arc<Router>, input: GetObjectInput) -> S3Result<GetObj
     // The first piece is read before the status is sent, so that most failures get a proper error.
     let first = match pieces.next() {
         Some((chunk, range)) => router.read(group, chunk, range).await,
-        None => Some(Default::default()),
+        None => Ok(Default::default()),
     };
-    let first =
-        first.ok_or_else(|| s3_error!(ServiceUnavailable, "no replica within reach has an intact copy"))?;
+    let first = match first {
+        Ok(first) => first,
+        Err(why) => return Err(unreadable(router, &input.key, &object, why).await),
+    };
     let body = if pieces.len() == 0 {
         StreamingBlob::from(Body::from(first))
     } else {
@@ -83,7 +99,7 @@ pub async fn get(router: &Arc<Router>, input: GetObjectInput) -> S3Result<GetObj
         };
         let rest = stream::iter(pieces).map(read).buffered(READ_AHEAD);
         let rest =
-            rest.map(|read| read?.ok_or_else(|| io::Error::other("the object was deleted or is damaged")));
+            rest.map(|read| read?.map_err(|_| io::Error::other("the object was deleted or is damaged")));
         StreamingBlob::wrap(stream::iter([Ok(first)]).chain(rest))
     };
     METRICS.get_bytes.inc_by(range.end - range.start);

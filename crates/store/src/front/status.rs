@@ -36,6 +36,9 @@ fn why_not_ready(router: &Router) -> String {
     if peers.disk() == Disk::Hung {
         return if peers.is_out_of_space() { "the disk is full\n" } else { "the disk is hung\n" }.into();
     }
+    if let Some(trouble) = router.groups.values().find_map(|group| group.trouble()) {
+        return format!("in {trouble}\n");
+    }
     let replicas = router.groups.values().flat_map(|group| &group.storage.replicas);
     let down: std::collections::BTreeSet<_> = replicas.filter(|slot| !peers.is_up(**slot)).collect();
     let down: Vec<String> = down.into_iter().filter_map(|slot| peers.address(*slot)).collect();

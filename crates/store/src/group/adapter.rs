@@ -186,7 +186,7 @@ impl RaftStateMachine<Types> for Adapter {
     async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, state: State) -> io::Result<()> {
         {
             let mut applied = self.storage.applied.lock();
-            applied.chunks = Chunks::new(&state, applied.chunks.extents());
+            applied.chunks = Chunks::new(&state, &applied.chunks);
             *self.storage.snapshot.lock() = state.clone();
             applied.state = state;
         }

@@ -173,9 +173,4 @@ impl Group {
         let matched = metrics.borrow_watched().replication.as_ref()?.get(&follower).copied()?;
         matched.map(|id| id.index)
     }
-
-    /// Leaves a checkpoint, so that the next start has little to replay.
-    pub async fn close(&self) -> std::io::Result<()> {
-        self.storage.checkpoint(Vec::new()).await
-    }
 }

@@ -1,11 +1,14 @@
 //! This process's replica of one Raft group.
 
 mod adapter;
+mod damage;
 mod leader;
+mod mending;
 mod network;
 mod pacing;
-mod recovery;
+pub mod recovery;
 mod room;
+mod scrub;
 mod space;
 pub mod storage;
 mod succession;
@@ -24,7 +27,7 @@ use self::adapter::Adapter;
 use self::storage::Storage;
 use crate::command::ChunkId;
 use crate::layout::{GroupId, Slot};
-use crate::peer::{Disk, Peers};
+use crate::peer::{Disk, Peers, Unfetched, piece_together};
 use crate::raft::{LogId, ORIGIN, Types};
 
 type Raft = openraft::Raft<Types, Adapter>;
@@ -36,6 +39,8 @@ pub struct Group {
     /// Set once recovery is over. Until then the replica answers surveys and nothing else.
     raft: OnceLock<Raft>,
     floor: Mutex<LogId>,
+    /// Why recovery cannot end without an operator.
+    trouble: Mutex<Option<String>>,
     /// Held shared by each write and exclusively by a hand-over or a pause, so no write is caught in one.
     writing: Arc<tokio::sync::RwLock<()>>,
     /// Ends the writes that wait for a bad disk under a replica that no longer leads.
@@ -71,10 +76,15 @@ impl Group {
     pub fn open(id: GroupId, dir: &Path, peers: &Arc<Peers>) -> anyhow::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             id,
-            storage: Storage::open(dir.join(format!("group-{id}")), peers.replicas(id))?,
+            storage: Storage::open(
+                dir.join(format!("group-{id}")),
+                peers.replicas(id),
+                peers.has_joined(peers.me),
+            )?,
             peers: peers.clone(),
             raft: OnceLock::new(),
             floor: Mutex::new(ORIGIN),
+            trouble: Mutex::default(),
             writing: Arc::default(),
             abandon_writes: tokio::sync::Notify::new(),
             hurry: tokio::sync::Notify::new(),
@@ -87,7 +97,7 @@ impl Group {
 
     /// Recovers, starts Raft and keeps the replica in order. Returns only if the replica must stop.
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
-        self.recover().await;
+        self.recover().await?;
         let adapter = Adapter::new(&self.storage);
         let network = network::Network(self.clone());
         let raft = Raft::new(self.peers.me, Arc::new(config()), network, adapter.clone(), adapter).await?;
@@ -110,16 +120,29 @@ impl Group {
         self.caught_up.load(Ordering::Relaxed)
     }
 
-    /// Reads part of a chunk from this replica, or failing that from another.
-    pub async fn read(&self, id: ChunkId, range: Range<usize>) -> Option<Bytes> {
-        if self.peers.disk() != Disk::Well
-            && let Ok(bytes) = self.peers.fetch(self.id, id, range.clone()).await
-        {
-            return Some(bytes);
+    /// Reads part of a chunk from this replica, or failing that from the others.
+    pub async fn read(&self, id: ChunkId, range: Range<usize>) -> Result<Bytes, Unfetched> {
+        let read = |range: Range<usize>| async move {
+            if self.peers.disk() != Disk::Well
+                && let Ok(bytes) = self.peers.fetch(self.id, id, range.clone()).await
+            {
+                return Ok(bytes);
+            }
+            match self.storage.read(id, range.clone()).await {
+                Some(bytes) => Ok(bytes),
+                None => self.peers.fetch(self.id, id, range).await,
+            }
+        };
+        piece_together(range, read).await
+    }
+
+    /// Leaves a checkpoint, so that the next start has little to replay. A replica that could not start leaves
+    /// its files as they are.
+    pub async fn close(&self) -> std::io::Result<()> {
+        if self.raft.get().is_some() {
+            self.storage.checkpoint(Vec::new()).await?;
+            self.storage.advance_mark(true).await?;
         }
-        match self.storage.read(id, range.clone()).await {
-            Some(bytes) => Some(bytes),
-            None => self.peers.fetch(self.id, id, range).await.ok(),
-        }
+        Ok(())
     }
 }

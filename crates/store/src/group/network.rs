@@ -160,6 +160,7 @@ impl Group {
     pub async fn answer(&self, message: ToGroup) -> Reply {
         match message {
             ToGroup::Survey => self.standing(self.storage.vote()),
+            ToGroup::Ask(ask) => self.tell(ask).await,
             ToGroup::Execute(operation) => {
                 self.execute(operation).await.map_or_else(Reply::Refused, Reply::Outcome)
             }
@@ -216,7 +217,7 @@ impl Group {
                 raft.handle_transfer_leader(TransferLeaderRequest::new(from, to, last)).await.ok()?.ok()?;
                 Reply::Done
             }
-            ToGroup::Survey | ToGroup::Execute(_) | ToGroup::Fetch { .. } => return None,
+            ToGroup::Survey | ToGroup::Ask(_) | ToGroup::Execute(_) | ToGroup::Fetch { .. } => return None,
         })
     }
 }

@@ -12,6 +12,9 @@ use crate::raft::{self, Entry, Types};
 /// What counts as a small put, and as a small message to a follower.
 const SMALL_BYTES: usize = 256 << 10;
 
+/// A put of this size costs little more than a delete, and is how a client fences a writer that has failed.
+const TINY_BYTES: usize = 64;
+
 impl Group {
     /// As the leader, whether to propose this.
     pub(super) fn has_room_for(&self, Proposal { command, body }: &Proposal) -> bool {
@@ -20,7 +23,8 @@ impl Group {
         // A client rewrites its lists of objects, which takes no room in the end, before it deletes any.
         let makes_way = || match command {
             Command::Put { key, parts, .. } if parts.is_empty() && len <= SMALL_BYTES => {
-                VITAL.iter().any(|prefix| key.starts_with(prefix))
+                len <= TINY_BYTES
+                    || VITAL.iter().any(|prefix| key.starts_with(prefix))
                     || self.storage.applied.lock().state.object(key).is_some()
             }
             _ => false,

@@ -1,4 +1,4 @@
-//! A replica's background work on its files: repair, scrubbing, checkpoints and giving space back.
+//! A replica's background work on its files: repair, checkpoints and giving space back.
 //!
 //! Most of what is written is WAL that dies within a minute, between segments that last longer. Its place
 //! becomes a hole, and a file that empties is deleted. From a file whose dead parts are too small for holes,
@@ -21,8 +21,10 @@ use crate::command::{Chunk, ChunkId};
 use crate::disk::extent::{self, Extent};
 use crate::disk::{self, Appender, FileId, Position, holes, room};
 use crate::metrics::METRICS;
+use crate::peer::Unfetched;
 
 const TICK: Duration = Duration::from_millis(100);
+/// The rest after a look that repaired nothing.
 const IDLE_TICK: Duration = Duration::from_millis(500);
 const RECLAIM_EVERY: Duration = Duration::from_secs(2);
 
@@ -49,11 +51,8 @@ const BATCH_BYTES: usize = 16 << 20;
 const BATCH_CHUNKS: usize = 1024;
 const CONCURRENT_READS: usize = 16;
 
-/// Every chunk is read back at start and then this often, a step each tick: about 5 MB/s.
-const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
-const SCRUB_STEP_BYTES: usize = 512 << 10;
-/// Counted for each chunk beside its length, so that tiny chunks are paced too.
-const SCRUB_CHUNK_COST: usize = 8 << 10;
+/// Chunks that no replica had intact are tried again this often.
+const RETRY_LOST_EVERY: Duration = Duration::from_secs(2);
 
 /// A checkpoint rewrites every key, so it waits for this many bytes of log or garbage for each.
 const CHECKPOINT_BYTES_PER_KEY: u64 = 256;
@@ -67,16 +66,17 @@ pub struct Space<'a> {
     /// For each file that has had holes made in it, its live bytes then.
     punched: BTreeMap<FileId, u64>,
     checkpointed: Position,
-    /// Whether chunks have been repaired since the last checkpoint.
-    repaired: bool,
+    /// The bytes that have been repaired since the last checkpoint.
+    repaired: u64,
     /// When the open files were last looked at, and which log file was open then.
     rolled: (Instant, FileId),
     /// How far the log had been applied then, and whether that was little further than the time before.
     progress: Position,
     quiet: bool,
     repair_from: ChunkId,
-    scrub_from: ChunkId,
-    scrub_at: Instant,
+    retry_lost_at: Instant,
+    /// The log file that was being written when the files were last listed.
+    open_log: FileId,
 }
 
 struct Wasted {
@@ -86,7 +86,7 @@ struct Wasted {
 }
 
 /// Takes chunks until their cost reaches `bytes`.
-fn batch(chunks: impl Iterator<Item = Chunk>, bytes: usize, each: usize) -> Vec<Chunk> {
+pub(super) fn batch(chunks: impl Iterator<Item = Chunk>, bytes: usize, each: usize) -> Vec<Chunk> {
     let mut total = 0;
     let within = |chunk: &Chunk| {
         let before = total;
@@ -105,13 +105,13 @@ impl<'a> Space<'a> {
             shrinking: BTreeMap::new(),
             punched: BTreeMap::new(),
             checkpointed: group.storage.applied.lock().replay_from,
-            repaired: false,
+            repaired: 0,
             rolled: (Instant::now(), FileId::Log(0)),
             progress: Position::start_of(FileId::Log(0)),
             quiet: false,
             repair_from: ChunkId::default(),
-            scrub_from: ChunkId::default(),
-            scrub_at: Instant::now(),
+            retry_lost_at: Instant::now(),
+            open_log: group.storage.log.lock().writer.file(),
         }
     }
 
@@ -119,9 +119,7 @@ impl<'a> Space<'a> {
         let mut reclaimed = Instant::now();
         loop {
             if !self.repair().await? {
-                let scrubbing = self.scrub_at <= Instant::now();
-                tokio::time::sleep(if scrubbing { TICK } else { IDLE_TICK }).await;
-                self.scrub().await;
+                tokio::time::sleep(if self.group.is_caught_up() { IDLE_TICK } else { TICK }).await;
             }
             if reclaimed.elapsed() >= RECLAIM_EVERY {
                 self.reclaim().await?;
@@ -132,57 +130,52 @@ impl<'a> Space<'a> {
 
     /// Fetches a batch of wanted chunks, and returns whether it got any.
     async fn repair(&mut self) -> io::Result<bool> {
-        let wanted =
-            batch(self.group.storage.applied.lock().chunks.wanted_from(self.repair_from), BATCH_BYTES, 0);
+        let wanted = {
+            let chunks = &self.group.storage.applied.lock().chunks;
+            if chunks.wanted_count() == chunks.lost_count() && Instant::now() < self.retry_lost_at {
+                return Ok(false);
+            }
+            batch(chunks.wanted_from(self.repair_from), BATCH_BYTES, 0)
+        };
         let Some(last) = wanted.last().filter(|_| !self.group.peers.is_out_of_space()) else {
             return Ok(false);
         };
         self.repair_from = ChunkId(last.id.0 + 1);
         let copied = self.copy_to_pack(wanted).await?;
-        METRICS.repaired_chunks.inc_by(copied as u64);
-        self.repaired |= copied > 0;
-        Ok(copied > 0)
+        METRICS.repaired_chunks.inc_by(copied.len() as u64);
+        self.repaired += copied.iter().map(|(_, extent)| extent.stored_len()).sum::<u64>();
+        self.retry_lost_at = Instant::now() + RETRY_LOST_EVERY;
+        Ok(!copied.is_empty())
     }
 
-    async fn scrub(&mut self) {
-        if Instant::now() < self.scrub_at {
-            return;
+    /// Notes chunks that no replica has intact, and names their objects.
+    async fn give_up(&self, mut chunks: Vec<ChunkId>) {
+        let state = {
+            let mut applied = self.group.storage.applied.lock();
+            chunks.retain(|id| applied.chunks.give_up(*id));
+            applied.state.clone()
+        };
+        if !chunks.is_empty() {
+            for key in blocking(move || state.keys_of(&chunks)).await {
+                tracing::error!(group = %self.group.id, "no replica has an intact copy of {key:?}");
+            }
         }
-        let storage = self.group.storage.clone();
-        let step = {
-            let applied = storage.applied.lock();
-            let extents = applied.chunks.extents().range(self.scrub_from..);
-            batch(
-                extents.map(|(id, extent)| Chunk { id: *id, len: extent.len }),
-                SCRUB_STEP_BYTES,
-                SCRUB_CHUNK_COST,
-            )
-        };
-        let Some(last) = step.last() else {
-            (self.scrub_from, self.scrub_at) = (ChunkId::default(), Instant::now() + SCRUB_EVERY);
-            return;
-        };
-        self.scrub_from = ChunkId(last.id.0 + 1);
-        // A failed read is what marks a chunk for repair.
-        blocking(move || {
-            step.iter().for_each(|chunk| drop(storage.read_blocking(chunk.id, 0..chunk.len as usize)))
-        })
-        .await;
     }
 
-    /// Copies chunks from wherever they can be read, and returns how many could.
-    async fn copy_to_pack(&mut self, chunks: Vec<Chunk>) -> io::Result<usize> {
+    /// Copies chunks from wherever they can be read, and returns those that could.
+    async fn copy_to_pack(&mut self, chunks: Vec<Chunk>) -> io::Result<Vec<(ChunkId, Extent)>> {
         let group = self.group;
-        let read = |chunk: Chunk| async move {
-            Some((chunk.id, group.read(chunk.id, 0..chunk.len as usize).await?))
-        };
-        let bodies: Vec<Option<(ChunkId, Bytes)>> =
+        let read =
+            |chunk: Chunk| async move { (chunk.id, group.read(chunk.id, 0..chunk.len as usize).await) };
+        let bodies: Vec<(ChunkId, Result<Bytes, Unfetched>)> =
             stream::iter(chunks).map(read).buffered(CONCURRENT_READS).collect().await;
+        let nowhere = bodies.iter().filter(|(_, body)| *body == Err(Unfetched::Nowhere));
+        self.give_up(nowhere.map(|(id, _)| *id).collect()).await;
         let (mut at, packs) = (self.pack_tail.rolled(), self.packs.clone());
         let placed = blocking(move || {
             let mut out = Encoder::default();
             let mut placed = Vec::new();
-            for (id, data) in bodies.into_iter().flatten() {
+            for (id, data) in bodies.into_iter().filter_map(|(id, body)| Some((id, body.ok()?))) {
                 let extent = Extent { at, len: data.len() as u32 };
                 extent::write(id, &Body::new(data), &mut out);
                 placed.push((id, extent));
@@ -200,7 +193,7 @@ impl<'a> Space<'a> {
             Err(error) if room::is_lack_of_room(&error) => {
                 self.pack_tail = self.pack_tail.rolled();
                 self.end_pack();
-                return Ok(0);
+                return Ok(Vec::new());
             }
             placed => placed?,
         };
@@ -209,7 +202,7 @@ impl<'a> Space<'a> {
             applied.chunks.relocate(*id, *extent);
             self.pack_tail = extent.end();
         }
-        Ok(placed.len())
+        Ok(placed)
     }
 
     fn is_short_of_room(&self) -> bool {
@@ -227,9 +220,14 @@ impl<'a> Space<'a> {
             storage.applied.lock().chunks.forget_freed(Instant::now());
         }
         let dir = storage.dir.clone();
+        let in_use: Vec<FileId> = storage.applied.lock().chunks.live_bytes().keys().copied().collect();
         let mut files = blocking(move || disk::list(&dir, holes::space_taken)).await?;
+        self.notice_missing(&in_use, &files);
         self.roll(&files);
         files.retain(|(file, _)| *file != self.pack_tail.file);
+        if self.must_keep_files().await? {
+            files.clear();
+        }
         let sparse = self.sparse(&files);
         self.evacuate(&sparse).await?;
 
@@ -240,19 +238,54 @@ impl<'a> Space<'a> {
             let log_bytes: u64 =
                 files.iter().filter(|(file, _)| to_replay.contains(file)).map(|(_, size)| size).sum();
             let bytes = log_bytes.saturating_sub(self.checkpointed.offset)
-                + wasted.iter().map(|file| file.dead).sum::<u64>();
+                + wasted.iter().map(|file| file.dead).sum::<u64>()
+                + self.repaired;
             let price = if self.is_short_of_room() { 0 } else { CHECKPOINT_BYTES_PER_KEY };
             let due = bytes > price * applied.state.object_count() as u64
-                || (self.repaired && applied.chunks.wanted_count() == 0);
+                || (!applied.chunks.is_saved()
+                    && applied.chunks.wanted_count() == applied.chunks.lost_count());
             due.then_some(applied.replay_from)
         };
         if let Some(position) = due {
             storage.checkpoint(wasted.iter().map(|file| file.id).collect()).await?;
-            (self.checkpointed, self.repaired) = (position, false);
+            (self.checkpointed, self.repaired) = (position, 0);
             self.punched.extend(wasted.iter().map(|file| (file.id, file.live)));
             self.punched.retain(|_, live| *live > 0);
         }
         Ok(())
+    }
+
+    /// After damage, a file that seems to hold nothing may hold the last copy of a chunk.
+    async fn must_keep_files(&self) -> io::Result<bool> {
+        let storage = &self.group.storage;
+        let keeps_files = storage.mark.lock().keeps_files;
+        if keeps_files && self.group.is_caught_up() && !storage.applied.lock().chunks.lacks_places() {
+            storage.change_mark(|mark| mark.keeps_files = false).await?;
+            return Ok(false);
+        }
+        Ok(keeps_files)
+    }
+
+    /// Has the chunks of a file that was removed repaired, and stops writing to it.
+    fn notice_missing(&mut self, in_use: &[FileId], files: &[(FileId, u64)]) {
+        let storage = &self.group.storage;
+        let is_missing = |file: &FileId| files.binary_search_by_key(file, |(id, _)| *id).is_err();
+        if in_use.iter().any(is_missing) {
+            storage.scrub_now.notify_one();
+        }
+        let open_log = storage.log.lock().writer.file();
+        let was_open = std::mem::replace(&mut self.open_log, open_log) == open_log;
+        if was_open
+            && is_missing(&open_log)
+            && storage.applied.lock().replay_from > Position::start_of(open_log)
+        {
+            disk::report_damage(&open_log.path(&storage.dir), "it has been removed");
+            storage.roll();
+            storage.scrub_now.notify_one();
+        }
+        if self.pack_tail.offset > 0 && is_missing(&self.pack_tail.file) {
+            self.end_pack();
+        }
     }
 
     /// The files of which a checkpoint could free something: all of it, or enough for a new hole.

@@ -11,22 +11,24 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+use super::damage::Leftovers;
 use crate::body::Body;
 use crate::command::ChunkId;
 use crate::disk::chunks::Chunks;
 use crate::disk::extent::Extent;
+use crate::disk::mark::Mark;
 use crate::disk::record::Head;
 use crate::disk::replay::{Checkpoint, replay};
 use crate::disk::writer::LogWriter;
 use crate::disk::{self, FileId, Position, holes, sealed};
 use crate::layout::Slot;
 use crate::metrics::METRICS;
-use crate::raft::{self, Entry, LogId, Vote};
+use crate::raft::{self, Entry, LogId, ORIGIN, Vote};
 use crate::state::State;
 
 /// Reads up to this long are served from memory if they can be, and this many of them are remembered.
@@ -80,22 +82,33 @@ pub struct Storage {
     /// Since when an entry that is committed has been waiting for this disk.
     pub apply_waits_since: Mutex<Option<Instant>>,
     pub first_pack: FileId,
+    /// Signalled when a file has gone missing.
+    pub scrub_now: Notify,
+    /// Locked after `applied` and before `log`.
+    pub leftovers: Mutex<Leftovers>,
+    /// As it is on the disk.
+    pub mark: Mutex<Mark>,
+    pub(super) marking: tokio::sync::Mutex<()>,
     recent_reads: Mutex<VecDeque<(ChunkId, Range<usize>, Bytes)>>,
     synced: watch::Receiver<Position>,
     checkpointing: tokio::sync::Mutex<()>,
 }
 
 impl Storage {
-    pub fn open(dir: PathBuf, replicas: Vec<Slot>) -> anyhow::Result<Arc<Self>> {
+    /// `has_run` says that this folder's process has been part of the store before.
+    pub fn open(dir: PathBuf, replicas: Vec<Slot>, has_run: bool) -> anyhow::Result<Arc<Self>> {
+        let path = Self::mark_path(&dir);
+        let stored = Mark::load(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut mark = stored.unwrap_or_default();
         disk::create_dir(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        let replayed = replay(&dir)?;
-        match replayed.damage {
-            Some(damage) if replicas.len() == 1 => {
-                bail!("in {}, {damage}, and there is no other replica; restore a backup", dir.display())
-            }
-            Some(damage) => tracing::warn!("in {}, {damage}; the rest will come from a peer", dir.display()),
-            None => {}
-        }
+        let replayed = replay(&dir, mark.synced)?;
+        let had = replayed.had().max(mark.applied);
+        let was_used = replayed.lost_checkpoint || mark.applied > ORIGIN || (has_run && stored.is_none());
+        mark.forgetful |= replayed.lost_end || (was_used && replayed.had() == ORIGIN);
+        mark.keeps_files |= had > replayed.last() || replayed.lost_checkpoint;
+        // Before any new log file, which would hide that the last one is gone.
+        mark.write(&path, stored != Some(mark))
+            .with_context(|| format!("cannot write {}", path.display()))?;
         let Checkpoint { vote, replay_from, state, extents } = replayed.base;
         let (writer, synced) = LogWriter::start(&dir, replayed.next_log)?;
         Ok(Arc::new(Self {
@@ -103,14 +116,26 @@ impl Storage {
             replicas,
             log: Mutex::new(Log { writer, vote, purged: state.applied, entries: replayed.entries }),
             snapshot: Mutex::new(state.clone()),
-            applied: Mutex::new(Applied { chunks: Chunks::new(&state, &extents), state, replay_from }),
+            applied: Mutex::new(Applied {
+                chunks: Chunks::from_extents(&state, &extents),
+                state,
+                replay_from,
+            }),
             grown: Notify::new(),
             apply_waits_since: Mutex::default(),
             first_pack: replayed.next_pack,
+            scrub_now: Notify::new(),
+            leftovers: Mutex::new(Leftovers { strays: replayed.strays, had }),
+            mark: Mutex::new(mark),
+            marking: tokio::sync::Mutex::new(()),
             recent_reads: Mutex::default(),
             synced,
             checkpointing: tokio::sync::Mutex::new(()),
         }))
+    }
+
+    pub fn mark_path(dir: &Path) -> PathBuf {
+        dir.with_extension("mark")
     }
 
     pub fn vote(&self) -> Vote {
@@ -151,21 +176,6 @@ impl Storage {
     pub async fn synced(&self, position: Position) {
         if *self.synced.borrow() < position {
             self.synced.clone().wait_for(|synced| *synced >= position).await.expect("the writer is running");
-        }
-    }
-
-    /// Takes in the bodies of the entries that `snapshot` is about to supersede before they were applied.
-    /// This replica may be one of only two that hold them.
-    pub async fn salvage(&self, snapshot: &State) {
-        let covered: Vec<(ChunkId, Extent)> = (self.log.lock().entries.iter())
-            .filter(|(entry, extent)| extent.len > 0 && snapshot.includes(entry.log_id))
-            .map(|(entry, extent)| (ChunkId(entry.log_id.index), *extent))
-            .collect();
-        let Some((_, last)) = covered.last() else { return };
-        self.synced(last.end()).await;
-        let applied = &mut *self.applied.lock();
-        for (id, extent) in covered.into_iter().filter(|(id, _)| id.0 > applied.state.applied.index) {
-            applied.chunks.insert(id, extent);
         }
     }
 
@@ -230,8 +240,10 @@ impl Storage {
     /// Writes a checkpoint, then frees what it does not need of `candidates`: whole files, or holes in them.
     pub async fn checkpoint(&self, mut candidates: Vec<FileId>) -> io::Result<()> {
         let _one_at_a_time = self.checkpointing.lock().await;
+        let repairs;
         let checkpoint = {
             let applied = self.applied.lock();
+            repairs = applied.chunks.repairs();
             candidates.retain(|file| applied.is_behind(*file));
             Checkpoint {
                 // Read after the position, so it covers every vote that lies before that.
@@ -246,7 +258,9 @@ impl Storage {
             sealed::store(&Checkpoint::path(&dir), &checkpoint)?;
             free(&dir, &checkpoint, &candidates)
         })
-        .await
+        .await?;
+        self.applied.lock().chunks.saved(repairs);
+        Ok(())
     }
 }
 

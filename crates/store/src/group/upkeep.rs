@@ -12,7 +12,6 @@ use super::space::Space;
 use super::{Group, Raft};
 use crate::command::{ChunkId, Command, Operation, Outcome, Query};
 use crate::layout::Slot;
-use crate::peer::Unfetched;
 use crate::peer::message::{Reply, Request, ToGroup};
 use crate::raft::LogId;
 
@@ -43,6 +42,8 @@ impl Group {
             result = self.succeed_the_dead(raft) => result,
             never = self.place_lead() => never,
             result = Space::new(self).run() => result,
+            result = self.storage.scrub() => Ok(result?),
+            result = self.storage.keep_marking() => Ok(result?),
         }
     }
 
@@ -65,9 +66,10 @@ impl Group {
         while self.storage.applied.lock().state.applied.index < target {
             sleep(CATCH_UP_POLL).await;
         }
-        while self.lacks_obtainable_chunks().await {
+        while self.lacks_obtainable_chunks() {
             sleep(CATCH_UP_POLL).await;
         }
+        self.storage.settle().await?;
         self.caught_up.store(true, Ordering::Relaxed);
         Ok(())
     }
@@ -82,16 +84,9 @@ impl Group {
     }
 
     /// A chunk that no replica has must not keep this one from ever being ready.
-    async fn lacks_obtainable_chunks(&self) -> bool {
-        let mut next = ChunkId::default();
-        loop {
-            let wanted = self.storage.applied.lock().chunks.wanted_from(next).next();
-            let Some(chunk) = wanted.filter(|chunk| chunk.id >= next) else { return false };
-            if self.peers.fetch(self.id, chunk.id, 0..1).await != Err(Unfetched::Nowhere) {
-                return true;
-            }
-            next = ChunkId(chunk.id.0 + 1);
-        }
+    fn lacks_obtainable_chunks(&self) -> bool {
+        let chunks = &self.storage.applied.lock().chunks;
+        chunks.wanted_count() > chunks.lost_count()
     }
 
     async fn trim(&self, raft: &Raft) -> anyhow::Result<()> {

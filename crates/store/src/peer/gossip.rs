@@ -2,6 +2,7 @@
 //! only decides how soon calls give up; no promise rests on it.
 
 use std::collections::HashSet;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::message::{Health, Reply, Request};
 use super::{Disk, Own, Peers};
+use crate::disk::report_damage;
 use crate::disk::sealed::{self, Loaded};
 use crate::layout::{Layout, Slot};
 use crate::roster::{Generation, Roster};
@@ -49,7 +51,7 @@ impl Peers {
             Loaded::Intact((_, stored)) => {
                 roster.merge(&stored).with_context(|| format!("cannot use {}", args.dir.display()))?
             }
-            Loaded::Damaged => tracing::warn!("{} is damaged; joining as a new process", path.display()),
+            Loaded::Damaged => report_damage(&path, "no copy of it is intact, so this process joins anew"),
             Loaded::Absent => {}
         }
         roster.check_level()?;
@@ -58,6 +60,7 @@ impl Peers {
         roster.members.iter_mut().zip(addresses).for_each(|(member, address)| member.address = address);
         Ok(Arc::new(Self {
             me,
+            accepts_loss: args.accept_loss,
             secret,
             tls,
             roster_path: path,
@@ -74,6 +77,7 @@ impl Peers {
             news: watch::Sender::default(),
             pools: Mutex::default(),
             last_generation: 0.into(),
+            newcomers: Mutex::default(),
         }))
     }
 
@@ -152,6 +156,10 @@ impl Peers {
             generation == Generation(0) || generation == self.roster.lock().generation(slot),
             "it has been replaced"
         );
+        match generation {
+            Generation(0) => self.newcomers.lock().insert(slot),
+            _ => self.newcomers.lock().remove(&slot),
+        };
         Ok(health)
     }
 
@@ -184,7 +192,7 @@ impl Peers {
             self.last_generation.fetch_max(merged.generation(self.me).0, Ordering::Relaxed);
         } else if merged.generation(self.me) > own {
             halt(format_args!(
-                "another process has taken --index {}; to take it back, empty --dir first",
+                "another process has taken --index {}; to take it back, stop that one and delete roster* in --dir",
                 self.me
             ));
         }
@@ -208,13 +216,24 @@ impl Peers {
         self.news.send_replace(());
     }
 
-    /// Gives a process on an empty disk its generation, once all that share a group with it have answered.
-    pub async fn join(&self) {
-        let layout = self.roster().layout;
-        let neighbours: Vec<Slot> =
-            layout.groups_on(self.me).flat_map(|group| layout.replicas(group)).collect();
+    /// Writes the roster again if a copy of it is damaged or gone.
+    pub fn scrub_roster(&self) -> io::Result<()> {
+        let roster = self.roster.lock();
+        if roster.generation(self.me) > Generation(0) && !sealed::is_sound(&self.roster_path)? {
+            sealed::store(&self.roster_path, &(self.me, roster.clone()))?;
+        }
+        Ok(())
+    }
+
+    /// Gives a process on an empty disk its generation, once all that share a group with it have answered and
+    /// `is_allowed` agrees. A new store is founded only when every process has answered, and none remembers one.
+    pub async fn join<F: Future<Output = bool>>(&self, is_allowed: impl Fn() -> F) {
         while self.generation() == Generation(0) {
-            if neighbours.iter().all(|slot| self.is_up(*slot)) {
+            let Roster { store, layout, .. } = self.roster();
+            let neighbours = layout.groups_on(self.me).flat_map(|group| layout.replicas(group));
+            let awaited: Vec<Slot> =
+                if store.is_some() { neighbours.collect() } else { layout.slots().collect() };
+            if awaited.iter().all(|slot| self.is_up(*slot)) && is_allowed().await {
                 let mut roster = self.roster.lock();
                 let mut joined = roster.clone();
                 joined.store = joined.store.or((self.me == Slot(0)).then(rand::random));

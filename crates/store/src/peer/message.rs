@@ -5,6 +5,8 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 use crate::body::Body;
 use crate::codec::codec;
 use crate::command::{ChunkId, Operation, Outcome, Refusal};
+use crate::disk::replay::EntryHead;
+use crate::group::recovery::Account;
 use crate::layout::{GroupId, Slot};
 use crate::raft::{LogId, Types, Vote};
 use crate::roster::Roster;
@@ -57,6 +59,7 @@ pub enum ToGroup {
         start: u32,
         end: u32,
     },
+    Ask(Ask),
 }
 codec!(enum ToGroup {
     1 => Survey,
@@ -67,7 +70,20 @@ codec!(enum ToGroup {
     6 => HandOver { from, to, last },
     7 => Execute(operation),
     8 => Fetch { chunk, start, end },
+    9 => Ask(ask),
 });
+
+/// What a recovering replica asks of the others. These change nothing and leave nothing on a disk, so they go to
+/// any process whose binary has level 2, whatever the store's level.
+#[derive(Debug)]
+pub enum Ask {
+    Account,
+    /// Its state, and the heads of the later entries that it has.
+    Remains,
+    /// The body of an entry that it has not applied.
+    Body(LogId),
+}
+codec!(enum Ask { 1 => Account, 2 => Remains, 3 => Body(id) });
 
 #[derive(Debug)]
 pub enum Reply {
@@ -88,6 +104,8 @@ pub enum Reply {
     Outcome(Outcome),
     Refused(Refusal),
     Chunk(Option<Body>),
+    Account(Account),
+    Remains(Box<State>, Vec<EntryHead>),
 }
 codec!(enum Reply {
     1 => Greeted(roster, health),
@@ -100,4 +118,6 @@ codec!(enum Reply {
     8 => Outcome(outcome),
     9 => Refused(refusal),
     10 => Chunk(body),
+    11 => Account(account),
+    12 => Remains(state, heads),
 });

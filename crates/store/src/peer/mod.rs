@@ -5,12 +5,12 @@ mod health;
 pub mod link;
 pub mod message;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -21,7 +21,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 pub use self::health::Disk;
 use self::health::Own;
 use self::link::{Link, Stream};
-use self::message::{Health, Reply, Request, ToGroup};
+use self::message::{Ask, Health, Reply, Request, ToGroup};
+use crate::body::BLOCK;
 use crate::command::{ChunkId, Operation};
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Roster};
@@ -62,7 +63,7 @@ pub enum CallError {
     NoReply(io::Error),
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unfetched {
     /// Every other replica answered that it has no good copy.
     Nowhere,
@@ -71,6 +72,8 @@ pub enum Unfetched {
 
 pub struct Peers {
     pub me: Slot,
+    /// `--accept-loss`.
+    pub accepts_loss: bool,
     secret: Option<String>,
     tls: Tls,
     roster_path: PathBuf,
@@ -84,6 +87,8 @@ pub struct Peers {
     pools: Mutex<HashMap<Slot, Pool>>,
     /// While this process has no generation, the highest that others remember for its slot.
     last_generation: AtomicU32,
+    /// The processes that had no generation at their latest greeting.
+    newcomers: Mutex<HashSet<Slot>>,
 }
 
 impl Peers {
@@ -101,6 +106,36 @@ impl Peers {
 
     fn generation(&self) -> Generation {
         self.roster.lock().generation(self.me)
+    }
+
+    /// Whether the process in `slot` has been given its generation.
+    pub fn has_joined(&self, slot: Slot) -> bool {
+        self.roster.lock().generation(slot) > Generation(0) && !self.newcomers.lock().contains(&slot)
+    }
+
+    /// Whether another disk has filled `slot` before the one that is there now.
+    pub fn is_replacement(&self, slot: Slot) -> bool {
+        let mut generation = self.roster.lock().generation(slot).0;
+        if slot == self.me {
+            generation = generation.max(self.last_generation.load(Ordering::Relaxed));
+        }
+        generation > u32::from(self.has_joined(slot))
+    }
+
+    /// Whether the process in `slot` is up, and knows what an [`Ask`] is.
+    pub fn takes_asks(&self, slot: Slot) -> bool {
+        self.health(slot).is_some_and(|health| health.level >= 2)
+    }
+
+    /// Asks a process about its disk, even if it or this one has not joined yet.
+    pub async fn ask(&self, slot: Slot, group: GroupId, ask: Ask) -> Option<Reply> {
+        let request = self.takes_asks(slot).then_some(Request::Group(group, ToGroup::Ask(ask)))?;
+        let (generation, reply) = self.exchange_while_up(slot, request).await.ok()?;
+        let is_as_greeted = match self.has_joined(slot) {
+            true => generation == self.roster.lock().generation(slot),
+            false => generation == Generation(0),
+        };
+        is_as_greeted.then_some(reply)
     }
 
     /// Whether both this process and the one in `slot` are the ones the roster names.
@@ -144,20 +179,27 @@ impl Peers {
 
     /// Calls a process that is up, and gives up as soon as it no longer is, or has been replaced.
     pub async fn call(&self, slot: Slot, request: Request) -> Result<Reply, CallError> {
-        let down = || io::Error::other(format!("store process {slot} is down"));
+        let (generation, reply) = self.exchange_while_up(slot, request).await?;
+        if self.is_current(slot, generation) { Ok(reply) } else { Err(CallError::NoReply(down(slot))) }
+    }
+
+    async fn exchange_while_up(
+        &self,
+        slot: Slot,
+        request: Request,
+    ) -> Result<(Generation, Reply), CallError> {
         if !self.is_up(slot) {
-            return Err(CallError::NotSent(down()));
+            return Err(CallError::NotSent(down(slot)));
         }
         // A replacement can answer greetings before the silence of the process that it replaces was noticed.
         let called = self.roster.lock().generation(slot);
         let gone = self.until(|| !self.is_up(slot) || self.roster.lock().generation(slot) != called);
-        let (generation, reply) = tokio::select! {
+        tokio::select! {
             biased;
-            reply = self.exchange(slot, request) => reply?,
-            () = gone => return Err(CallError::NoReply(down())),
-            () = tokio::time::sleep(CALL_TIMEOUT) => return Err(CallError::NoReply(io::ErrorKind::TimedOut.into())),
-        };
-        if self.is_current(slot, generation) { Ok(reply) } else { Err(CallError::NoReply(down())) }
+            reply = self.exchange(slot, request) => reply,
+            () = gone => Err(CallError::NoReply(down(slot))),
+            () = tokio::time::sleep(CALL_TIMEOUT) => Err(CallError::NoReply(io::ErrorKind::TimedOut.into())),
+        }
     }
 
     async fn exchange(&self, slot: Slot, request: Request) -> Result<(Generation, Reply), CallError> {
@@ -228,6 +270,7 @@ impl Peers {
                 (generation, Request::Greet(roster, health)) => {
                     self.greeted(from, generation, &roster, health)
                 }
+                (_, Request::Group(group, ask @ ToGroup::Ask(_))) => answer(group, ask).await,
                 (generation, _) if !self.is_current(from, generation) => Reply::Declined,
                 (_, Request::Group(group, message)) => answer(group, message).await,
             };
@@ -258,4 +301,28 @@ impl Peers {
         }
         Err(failure)
     }
+}
+
+fn down(slot: Slot) -> io::Error {
+    io::Error::other(format!("store process {slot} is down"))
+}
+
+/// Reads `range` of a chunk in one piece, or, if no replica has all of it intact, block by block.
+pub async fn piece_together<F>(
+    range: Range<usize>,
+    read: impl Fn(Range<usize>) -> F,
+) -> Result<Bytes, Unfetched>
+where
+    F: Future<Output = Result<Bytes, Unfetched>>,
+{
+    let blocks = range.start / BLOCK..range.end.div_ceil(BLOCK);
+    match read(range.clone()).await {
+        Err(Unfetched::Nowhere) if blocks.len() > 1 => {}
+        whole => return whole,
+    }
+    let mut bytes = Vec::with_capacity(range.len());
+    for block in blocks {
+        bytes.extend(read(range.start.max(block * BLOCK)..range.end.min((block + 1) * BLOCK)).await?);
+    }
+    Ok(bytes.into())
 }

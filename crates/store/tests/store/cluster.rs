@@ -7,6 +7,7 @@ use std::process::{Child, Command, ExitStatus};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tempfile::TempDir;
@@ -191,6 +192,36 @@ impl Cluster {
         assert_eq!(self.exited(at).await.code(), None, "process {at} had stopped by itself");
     }
 
+    pub async fn kill_all(&mut self) {
+        let running: Vec<usize> =
+            (0..self.processes.len()).filter(|at| self.processes[*at].child.is_some()).collect();
+        running.iter().for_each(|at| self.signal(*at, Signal::SIGSTOP));
+        for at in running {
+            self.kill(at).await;
+        }
+    }
+
+    /// Waits until the three processes have applied the same entries, and have noted that on their disks.
+    pub async fn at_rest(&self) {
+        let is_level = async || {
+            let applied = self.metric(0, "applied").await;
+            join_all((0..3).map(|at| self.metric(at, "marked"))).await == [applied; 3]
+        };
+        eventually("the replicas are level", is_level).await;
+    }
+
+    /// Waits until every process is ready, and returns true, or until one says that it needs an operator.
+    pub async fn ready_or_held_up(&self) -> bool {
+        let mut is_ready = false;
+        let is_settled = async || {
+            let pages = join_all((0..self.processes.len()).map(|at| self.page(at, "/ready"))).await;
+            is_ready = pages.iter().all(|page| matches!(page, Some((200, _))));
+            is_ready || pages.iter().flatten().any(|(_, text)| text.contains("--accept-loss"))
+        };
+        eventually("the store is ready or says why not", is_settled).await;
+        is_ready
+    }
+
     pub async fn stop(&mut self, at: usize) {
         self.signal(at, Signal::SIGTERM);
         assert!(self.exited(at).await.success(), "a drain exits with 0");
@@ -242,4 +273,8 @@ pub fn logs(dir: &Path) -> impl Iterator<Item = PathBuf> {
 pub fn files(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-rp").args([from, to]).status().unwrap().success());
 }

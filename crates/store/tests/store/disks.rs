@@ -3,11 +3,10 @@
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use windlass_blob::{Backend, BackendError, Condition};
 
-use crate::cluster::{Cluster, eventually, files, logs};
+use crate::cluster::{Cluster, copy_folder, eventually, files, logs};
 use crate::{check_samples, noise, put_samples};
 
 fn flip_middle_bit(path: &Path) {
@@ -31,7 +30,7 @@ async fn survives(spoil: impl FnOnce(&Path, &Path)) {
         (cluster.bucket(), cluster.processes[0].dir.clone(), cluster.root.path().join("old"));
     put_samples(&bucket, 0..30).await;
     cluster.stop(0).await;
-    assert!(Command::new("cp").arg("-r").args([&dir, &old]).status().unwrap().success());
+    copy_folder(&dir, &old);
     cluster.start_all().await;
     cluster.kill(2).await;
     put_samples(&bucket, 30..60).await;
@@ -113,7 +112,11 @@ async fn a_lone_process_drops_a_torn_tail_but_refuses_a_damaged_log() {
     check_samples(&cluster.bucket(), 1..20).await;
     cluster.kill(0).await;
 
-    flip_middle_bit(&log);
+    // A head, without which nothing is known of the entry. A damaged body would cost only its object.
+    let mut damaged = fs::read(&log).unwrap();
+    let key = memchr::memmem::find(&damaged, b"catalog/log/8").unwrap();
+    damaged[key] ^= 1;
+    fs::write(&log, damaged).unwrap();
     cluster.start(0);
     assert!(!cluster.exited(0).await.success());
     assert!(cluster.log(0).contains("there is no other replica"), "{}", cluster.log(0));
@@ -136,7 +139,7 @@ async fn one_full_disk_is_carried_and_two_refuse_puts_but_not_deletes() {
 
     fill(&mut cluster, 1, true).await;
     fill(&mut cluster, 2, true).await;
-    let refused = async || matches!(client.put("wal/0/x", "x".into(), Condition::Always).await, Err(it) if it.to_string().contains("disk is full"));
+    let refused = async || matches!(client.put("wal/0/x", noise(0, 65), Condition::Always).await, Err(it) if it.to_string().contains("disk is full"));
     eventually("puts are refused", refused).await;
     bucket.delete("catalog/log/0").await.unwrap();
     assert_eq!(bucket.get("catalog/log/0").await.unwrap(), None);

@@ -4,6 +4,7 @@ mod access;
 mod backup;
 mod cluster;
 mod conformance;
+mod damage;
 mod disks;
 #[cfg(target_os = "linux")]
 mod full;

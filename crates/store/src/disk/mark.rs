@@ -1,0 +1,75 @@
+//! A note, kept outside a group's folder, of how far the replica had got.
+//!
+//! A log that has lost its end, or a folder that has lost its files, looks just like one that never had them.
+//! The mark tells them apart. It is only a lower bound, so it is written in place and is seldom synced. The file
+//! holds it twice, a page apart, each time as a length, a CRC-32 and the bytes.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::Bytes;
+
+use super::{FileId, Position, patiently, room, sync_dir};
+use crate::codec::{Codec, codec, encode, take};
+use crate::raft::{LogId, ORIGIN};
+
+const COPIES_AT: [usize; 2] = [0, 4096];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark {
+    /// An entry that this replica has applied, and that is therefore committed.
+    pub applied: LogId,
+    /// The log was durable up to here.
+    pub synced: Position,
+    /// The replica may have acknowledged entries of which it has no trace, and has not caught up since.
+    pub forgetful: bool,
+    /// Its files may hold bodies that no checkpoint names, so none is freed until it has every chunk again.
+    pub keeps_files: bool,
+}
+codec!(struct Mark { applied, synced, forgetful, keeps_files });
+
+impl Default for Mark {
+    fn default() -> Self {
+        Self {
+            applied: ORIGIN,
+            synced: Position::start_of(FileId::Log(0)),
+            forgetful: false,
+            keeps_files: false,
+        }
+    }
+}
+
+impl Mark {
+    pub fn sealed(&self) -> Vec<u8> {
+        let bytes = encode(self);
+        [encode(&(bytes.len() as u32, crc32fast::hash(&bytes))), bytes].concat()
+    }
+
+    /// Bytes after the known fields are passed over, so that a later release can add some.
+    fn unseal(mut bytes: Bytes) -> Option<Self> {
+        let (len, sum) = <(u32, u32)>::get(&mut bytes).ok()?;
+        let mut bytes = take(&mut bytes, len as usize).ok().filter(|bytes| crc32fast::hash(bytes) == sum)?;
+        Self::get(&mut bytes).ok()
+    }
+
+    pub fn load(path: &Path) -> io::Result<Option<Self>> {
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) if super::is_bad_sector(&error) => Bytes::new(),
+            other => Bytes::from(other?),
+        };
+        Ok(COPIES_AT.into_iter().find_map(|at| Self::unseal(bytes.slice(at.min(bytes.len())..))))
+    }
+
+    pub fn write(&self, path: &Path, durably: bool) -> io::Result<()> {
+        let (bytes, is_new) = (self.sealed(), !path.exists());
+        room::insist(|| {
+            let file = patiently(|| File::options().write(true).create(true).truncate(false).open(path))?;
+            COPIES_AT.into_iter().try_for_each(|at| file.write_all_at(&bytes, at as u64))?;
+            if durably || is_new { file.sync_data() } else { Ok(()) }
+        })?;
+        if is_new { sync_dir(path.parent().expect("a file is in a folder")) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,164 @@
+//! Putting a damaged log together again, record by record, from what every replica has left.
+//!
+//! Each entry names the one before it, and an ID means the same entry everywhere. So from the last entry that a
+//! replica had there is one way back to a checkpoint, and each step may come from any disk. A replica that takes
+//! such a log is as safe as one that never lost it: the log is one that some replica had, and no older than its own.
+//!
+//! This runs before Raft starts, and only if no other replica has a whole log that is as long.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use futures::future::join_all;
+
+use super::Group;
+use super::recovery::Account;
+use crate::body::Body;
+use crate::command::Proposal;
+use crate::disk::replay::EntryHead;
+use crate::metrics::METRICS;
+use crate::peer::message::{Ask, Reply};
+use crate::raft::{self, Entry, LogId};
+use crate::state::State;
+
+/// The latest state that any replica has, and the entries after it that any replica knows of.
+struct Remains {
+    state: State,
+    heads: BTreeMap<(u64, LogId), EntryHead>,
+}
+
+impl Remains {
+    /// The entries that lead from the state to `end`, if none is missing.
+    fn chain(&self, mut end: LogId) -> Option<Vec<&EntryHead>> {
+        if end <= self.state.applied {
+            return Some(Vec::new());
+        }
+        let mut chain = Vec::new();
+        while end != self.state.applied {
+            let head = self.heads.get(&(end.index, end)).filter(|_| end.index > self.state.applied.index)?;
+            chain.push(head);
+            end = head.previous;
+        }
+        chain.reverse();
+        Some(chain)
+    }
+
+    /// The state at `end`, leaving out the entries that are missing. Every replica arrives at the same one.
+    fn state_despite_gaps(&self, end: LogId) -> State {
+        let (mut chain, mut wanted) = (Vec::new(), end);
+        for head in self.heads.values().rev().take_while(|head| head.id.index > self.state.applied.index) {
+            if head.id == wanted || (head.id.index < wanted.index && head.id < wanted) {
+                chain.push(head);
+                wanted = head.previous;
+            }
+        }
+        let mut state = self.state.clone();
+        for head in chain.into_iter().rev() {
+            state.skip_to(head.previous);
+            state.apply_head(head, &mut Vec::new());
+        }
+        state.skip_to(end);
+        state
+    }
+}
+
+impl Group {
+    /// Returns whether the replica can start.
+    pub(super) async fn mend(&self, others: &[Account]) -> io::Result<bool> {
+        let own = self.storage.account();
+        if own.had == own.last || others.iter().any(|other| other.last >= own.had) {
+            return Ok(true);
+        }
+        let committed = others.iter().map(|other| other.committed).fold(own.committed, Ord::max);
+        // A committed entry was on two disks. What the others never had was torn, or at least never acknowledged.
+        let vouched = match others.iter().map(|other| other.had).max() {
+            Some(theirs) if !others.iter().any(|other| other.forgetful) => own.had.min(theirs).max(committed),
+            _ => own.had,
+        };
+        if let Some(remains) = self.gather_remains().await {
+            for end in [own.had, vouched] {
+                if let Some((state, entries)) = self.assemble(&remains, committed, end.max(own.last)).await {
+                    tracing::info!(group = %self.id, "mended the log up to entry {}", end.index);
+                    METRICS.mended_logs.inc();
+                    return self.storage.rebuild(state, entries).await.map(|()| true);
+                }
+            }
+            if self.peers.accepts_loss && others.iter().all(|other| other.last < vouched) {
+                tracing::warn!(group = %self.id, "going on without the entries that no replica has");
+                let end = others.iter().map(|other| other.had).fold(own.had, Ord::max);
+                return self
+                    .storage
+                    .rebuild(remains.state_despite_gaps(end), Vec::new())
+                    .await
+                    .map(|()| true);
+            }
+        }
+        if vouched <= own.last || others.iter().any(|other| other.last >= vouched) {
+            self.storage.lower_had(vouched);
+            return Ok(true);
+        }
+        self.hold_up("no replica has the checkpoint or a part of the log intact");
+        Ok(false)
+    }
+
+    /// `None` if a replica that could tell did not answer.
+    async fn gather_remains(&self) -> Option<Remains> {
+        let (mut state, mut heads) = self.storage.remains();
+        let ask = |slot| self.peers.ask(slot, self.id, Ask::Remains);
+        for reply in join_all(self.others().filter(|slot| self.peers.takes_asks(*slot)).map(ask)).await {
+            let Some(Reply::Remains(theirs, more)) = reply else { return None };
+            heads.extend(more);
+            if theirs.applied > state.applied {
+                state = *theirs;
+            }
+        }
+        Some(Remains {
+            state,
+            heads: heads.into_iter().map(|head| ((head.id.index, head.id), head)).collect(),
+        })
+    }
+
+    /// A state and the entries after it, which end at `end`. An entry that is known to be committed goes into the
+    /// state and needs no body, so a body that is damaged everywhere costs only its own object.
+    async fn assemble(&self, remains: &Remains, committed: LogId, end: LogId) -> Option<(State, Vec<Entry>)> {
+        let (mut state, mut entries) = (remains.state.clone(), Vec::new());
+        let chain = remains.chain(end.max(committed))?;
+        if committed > state.applied && !chain.iter().any(|head| head.id == committed) {
+            return None;
+        }
+        for head in chain {
+            if head.id.index <= committed.index {
+                state.apply_head(head, &mut Vec::new());
+                continue;
+            }
+            let body = if head.len == 0 { Body::default() } else { self.find_body(head.id).await? };
+            entries
+                .push(raft::entry(head.id, head.command.clone().map(|command| Proposal { command, body })));
+        }
+        Some((state, entries))
+    }
+
+    async fn find_body(&self, id: LogId) -> Option<Body> {
+        if let Some(body) = self.storage.body_of(id).await {
+            return Some(body);
+        }
+        for slot in self.others() {
+            if let Some(Reply::Chunk(Some(body))) = self.peers.ask(slot, self.id, Ask::Body(id)).await {
+                return Some(body);
+            }
+        }
+        None
+    }
+
+    /// Answers a replica that is recovering.
+    pub(super) async fn tell(&self, ask: Ask) -> Reply {
+        match ask {
+            Ask::Account => Reply::Account(self.storage.account()),
+            Ask::Remains => {
+                let (state, heads) = self.storage.remains();
+                Reply::Remains(state.into(), heads)
+            }
+            Ask::Body(id) => Reply::Chunk(self.storage.body_of(id).await),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Reading everything back, so that damage is found while there are still good copies.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::space::batch;
+use super::storage::{Storage, blocking};
+use crate::command::{Chunk, ChunkId};
+use crate::disk::replay::Checkpoint;
+use crate::disk::sealed;
+
+/// Every chunk is read back at start and then this often, a step each tick: about 5 MB/s.
+const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
+const TICK: Duration = Duration::from_millis(100);
+const STEP_BYTES: usize = 512 << 10;
+/// Counted for each chunk beside its length, so that tiny chunks are paced too.
+const CHUNK_COST: usize = 8 << 10;
+
+/// A pass that is asked for waits this long after the last.
+const SHORTEST_REST: Duration = Duration::from_secs(10);
+
+/// The mark follows the state this closely, and is synced at one in this many of those steps.
+const MARK_EVERY: Duration = Duration::from_millis(200);
+const MARKS_PER_SYNC: usize = 25;
+
+impl Storage {
+    pub(super) async fn scrub(self: &Arc<Self>) -> io::Result<()> {
+        let mut has_just_replayed = true;
+        loop {
+            let began = Instant::now();
+            // A new checkpoint also passes the log so far, so no record's head is relied on for more than a day.
+            let path = Checkpoint::path(&self.dir);
+            if !blocking(move || sealed::is_sound(&path)).await? || !has_just_replayed {
+                self.checkpoint(Vec::new()).await?;
+            }
+            has_just_replayed = false;
+            self.read_every_chunk().await;
+            sleep(SHORTEST_REST).await;
+            _ = timeout_at(began + SCRUB_EVERY, self.scrub_now.notified()).await;
+        }
+    }
+
+    async fn read_every_chunk(self: &Arc<Self>) {
+        let mut from = ChunkId::default();
+        loop {
+            sleep(TICK).await;
+            let step = {
+                let applied = self.applied.lock();
+                let extents = applied.chunks.extents().range(from..);
+                batch(extents.map(|(id, extent)| Chunk { id: *id, len: extent.len }), STEP_BYTES, CHUNK_COST)
+            };
+            let Some(last) = step.last() else { return };
+            from = ChunkId(last.id.0 + 1);
+            // A failed read is what marks a chunk for repair.
+            let storage = self.clone();
+            blocking(move || {
+                step.iter().for_each(|it| drop(storage.read_blocking(it.id, 0..it.len as usize)))
+            })
+            .await;
+        }
+    }
+
+    pub(super) async fn keep_marking(&self) -> io::Result<()> {
+        let mut synced = None;
+        for step in (0..MARKS_PER_SYNC).cycle() {
+            sleep(MARK_EVERY).await;
+            let applied = Some(self.applied.lock().state.applied);
+            self.advance_mark(step == 0 && std::mem::replace(&mut synced, applied) != applied).await?;
+        }
+        Ok(())
+    }
+}
