@@ -10,6 +10,9 @@ use crate::records::{
 use crate::wire::Wire;
 use crate::{MemberState, Part, RawRecord, Refusal, Scope, TableSchema, check_database_name};
 
+/// A dropped field keeps its ID and a few bytes on every node that uses the table.
+const MAX_COLUMN_IDS: usize = 1 << 23;
+
 impl Draft<'_> {
     pub(super) fn ensure_database(&mut self, name: &str) -> Step<DatabaseId> {
         if let Some(database) = self.catalog.database_named(name) {
@@ -139,8 +142,11 @@ impl Draft<'_> {
         }
         if !missing.is_empty() {
             missing.iter().try_for_each(|(name, _)| check_column_name(name))?;
-            let count = schema.map_or(0, |schema| schema.next_column().0 as usize) + missing.len();
+            let count = schema.map_or(0, TableSchema::column_count) + missing.len();
             within(count, self.limits.columns_per_table, || format!("columns in table '{table}'"))?;
+            let ever = schema.map_or(0, |schema| schema.next_column().0 as usize) + missing.len();
+            let what = || format!("columns in table '{table}' over its life, dropped ones included");
+            within(ever, MAX_COLUMN_IDS, what)?;
         }
         Ok(missing)
     }
