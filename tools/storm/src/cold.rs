@@ -5,13 +5,14 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
-use windlass_harness::Usage;
+use windlass_harness::{Cluster, Usage};
 use windlass_load::client::{Body, Nodes, WRITE_TIMEOUT, rows};
 use windlass_load::data::Rng;
 
+use crate::estate::Estate;
 use crate::replay;
 use crate::rig::Rig;
-use crate::traffic::{Mix, Traffic, spread};
+use crate::traffic::{Mix, spread};
 
 const POLL: Duration = Duration::from_millis(3);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -47,7 +48,7 @@ struct Start {
 }
 
 pub async fn run(rig: &Rig, args: &Args) -> Result<()> {
-    let (tally, measured) = Traffic::new(rig, args.mix).offer(args.rate, measure_starts(rig, args)).await;
+    let (tally, measured) = rig.traffic(args.mix).offer(args.rate, measure_starts(rig, args)).await;
     measured?;
     println!("storm meanwhile  {}", spread(&tally.adding));
     ensure!(tally.wrong.is_empty(), "{} wrong outcomes, such as: {}", tally.wrong.len(), tally.wrong[0]);
@@ -56,29 +57,36 @@ pub async fn run(rig: &Rig, args: &Args) -> Result<()> {
 }
 
 async fn measure_starts(rig: &Rig, args: &Args) -> Result<()> {
-    let mut starts = Vec::new();
-    for number in 0..args.starts {
-        sleep(BETWEEN_STARTS).await;
-        starts.push(start(rig, number).await?);
-    }
-    print("one at a time", starts);
-    let crowd = (args.starts..).take(args.crowd as usize).map(|number| start(rig, number));
+    one_at_a_time(&rig.cluster, &rig.estate, rig.seed, args.starts).await?;
+    let numbers = (args.starts..).take(args.crowd as usize);
+    let crowd = numbers.map(|number| start(&rig.cluster, &rig.estate, rig.seed, number));
     print("all at once", try_join_all(crowd).await?);
     Ok(())
 }
 
+/// Starts new nodes one after another, and prints how long they took.
+pub async fn one_at_a_time(cluster: &Cluster, estate: &Estate, seed: u64, count: u64) -> Result<()> {
+    let mut starts = Vec::new();
+    for number in 0..count {
+        sleep(BETWEEN_STARTS).await;
+        starts.push(start(cluster, estate, seed, number).await?);
+    }
+    print("one at a time", starts);
+    Ok(())
+}
+
 /// From the launch of a new node until it has acknowledged a write and read it back.
-async fn start(rig: &Rig, number: u64) -> Result<Start> {
-    let (name, estate) = (rig.cluster.define_node()?, &rig.estate);
-    let node = Nodes::new(vec![rig.cluster.process(&name)?.url], rig.cluster.token());
-    let index = Rng::new(rig.seed, u64::MAX - number).below(estate.size.tables);
+async fn start(cluster: &Cluster, estate: &Estate, seed: u64, number: u64) -> Result<Start> {
+    let name = cluster.define_node()?;
+    let node = Nodes::new(vec![cluster.process(&name)?.url], cluster.token());
+    let index = Rng::new(seed, u64::MAX - number).below(estate.size.tables);
     let (database, table, field) = (estate.database(index), estate.table(index), estate.column(index, 1));
     let line = Body::plain(format!("{table},device={name} {field}={number}"));
     let sql =
         format!("SELECT \"{field}\" AS v FROM {table} WHERE device = '{name}' ORDER BY time DESC LIMIT 1");
 
     let began = Instant::now();
-    rig.cluster.spawn(&name)?;
+    cluster.spawn(&name)?;
     while let Err(failure) = node.write(0, &database, &line, WRITE_TIMEOUT).await {
         ensure!(began.elapsed() < PATIENCE && !failure.is_final(), "{name} takes no write: {failure:?}");
         sleep(POLL).await;
@@ -87,7 +95,7 @@ async fn start(rig: &Rig, number: u64) -> Result<Start> {
     let took = began.elapsed();
     let found = answer.as_ref().ok().and_then(|result| rows(result).ok()?.first()?.get("v")?.as_f64());
     ensure!(found == Some(number as f64), "{name} answered {answer:?}");
-    Ok(Start { took, usage: rig.cluster.usage(&name) })
+    Ok(Start { took, usage: cluster.usage(&name) })
 }
 
 fn print(what: &str, mut starts: Vec<Start>) {

@@ -44,6 +44,13 @@ impl Estate {
         self.popularity.draw(rng)
     }
 
+    /// Draws from the tables of every other database: those that a raced storm hits, or those that it spares.
+    pub fn draw_from_half(&self, rng: &mut Rng, hit: bool) -> usize {
+        let in_half = |table: &usize| (self.databases[*table] % 2 == self.databases[0] % 2) == hit;
+        let mut draws = std::iter::repeat_with(|| self.draw_table(rng));
+        draws.find(|table| self.size.databases == 1 || in_half(table)).expect("the draws never end")
+    }
+
     pub fn database(&self, table: usize) -> String {
         format!("grid_{:03}", self.databases[table])
     }

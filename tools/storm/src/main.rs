@@ -4,6 +4,7 @@ mod cold;
 mod estate;
 mod growth;
 mod history;
+mod raced;
 mod replay;
 mod rig;
 mod seed;
@@ -31,6 +32,8 @@ enum Command {
         #[command(flatten)]
         storm: storm::Args,
     },
+    /// Send the same new columns through many nodes at once, here or to a cluster on other machines
+    Raced(raced::Args),
     /// Start nodes with empty disks during a storm, then replay the whole log
     Cold {
         #[command(flatten)]
@@ -52,6 +55,7 @@ async fn main() -> Result<()> {
     match Command::parse() {
         Command::Storm { rig, storm } => storm::run(&Rig::start(&rig, 0).await?, &storm).await,
         Command::Cold { rig, cold } => cold::run(&Rig::start(&rig, cold.newcomers()).await?, &cold).await,
+        Command::Raced(args) => raced::run(args).await,
         Command::Sparse(cluster) => sparse::run(&cluster).await,
         Command::Replay(history) => replay::run(&history).await,
         Command::Growth(args) => tokio::task::spawn_blocking(move || growth::run(&args)).await?,

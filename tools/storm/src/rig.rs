@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
@@ -12,11 +13,13 @@ use windlass_base::Env;
 use windlass_blob::Bucket;
 use windlass_blob::s3::{S3, S3Args};
 use windlass_harness::{Cluster, Options, Role};
+use windlass_load::client::{Nodes, WRITE_TIMEOUT, send};
 use windlass_load::local::ClusterArgs;
 
 use crate::estate::Estate;
 use crate::history::History;
 use crate::seed::assign_homes;
+use crate::traffic::{Mix, Traffic};
 
 /// How many nodes are launched at a time while the cluster is set up.
 const LAUNCHES: usize = 25;
@@ -72,6 +75,10 @@ impl Rig {
         Ok(Self { cluster, estate: Arc::new(args.history.estate()), bucket, seed: args.history.seed })
     }
 
+    pub fn traffic(&self, mix: Mix) -> Arc<Traffic> {
+        Traffic::new(nodes_of(&self.cluster), self.estate.clone(), self.seed, mix, None)
+    }
+
     pub fn running_nodes(&self) -> Vec<String> {
         self.cluster.names(Role::Node).into_iter().filter(|name| self.cluster.is_running(name)).collect()
     }
@@ -86,6 +93,10 @@ impl Rig {
     }
 }
 
+pub fn nodes_of(cluster: &Cluster) -> Nodes {
+    Nodes::new(cluster.urls(), cluster.token())
+}
+
 async fn get(cluster: &Cluster, node: &str, path: &str) -> Result<String> {
     let url = format!("{}{path}", cluster.process(node)?.url);
     let answer = cluster.client().get(url).bearer_auth(cluster.token()).send().await?;
@@ -93,22 +104,20 @@ async fn get(cluster: &Cluster, node: &str, path: &str) -> Result<String> {
 }
 
 /// Values by metric and node.
-pub struct Metrics(BTreeMap<(String, String), f64>);
+pub struct Metrics(BTreeMap<(String, usize), f64>);
 
 impl Metrics {
-    /// Every running node's metrics.
-    pub async fn read(cluster: &Cluster) -> Result<Self> {
+    /// The metrics of every node that answers.
+    pub async fn read(nodes: &Nodes) -> Self {
+        let read = |node| send(nodes.get(node, "/metrics").timeout(WRITE_TIMEOUT), 200);
         let mut values = BTreeMap::new();
-        for node in cluster.names(Role::Node).into_iter().filter(|name| cluster.is_running(name)) {
-            let text = get(cluster, &node, "/metrics").await?;
+        for (node, text) in join_all((0..nodes.urls.len()).map(read)).await.into_iter().enumerate() {
+            let text = String::from_utf8_lossy(text.as_deref().unwrap_or_default());
             let samples = text.lines().filter_map(|line| line.strip_prefix("windlass_")?.split_once(' '));
-            values.extend(
-                samples.filter_map(|(name, value)| {
-                    Some(((name.into(), node.clone()), value.parse::<f64>().ok()?))
-                }),
-            );
+            values
+                .extend(samples.filter_map(|(name, value)| Some(((name.into(), node), value.parse().ok()?))));
         }
-        Ok(Self(values))
+        Self(values)
     }
 
     /// Each node's value.

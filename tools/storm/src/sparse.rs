@@ -8,7 +8,7 @@ use windlass_load::client::{Body, Nodes, QUERY_TIMEOUT, rows};
 use windlass_load::data::Rng;
 use windlass_load::local::{ClusterArgs, settle};
 
-use crate::rig::Metrics;
+use crate::rig::{Metrics, nodes_of};
 
 const DEVICES: usize = 1000;
 const SAMPLES: usize = 200;
@@ -37,7 +37,7 @@ pub async fn run(args: &ClusterArgs) -> Result<()> {
         let first_column = write(&nodes, shape).await?;
         let resident = cluster.usage("node1").memory.saturating_sub(idle) as f64 / points;
         settle(&nodes).await?;
-        let stored = Metrics::read(&cluster).await?.sum("segment_bytes") / points;
+        let stored = Metrics::read(&nodes_of(&cluster)).await.sum("segment_bytes") / points;
         let peak = cluster.usage("node1").peak_memory.saturating_sub(idle) as f64 / points;
         let counted =
             nodes.query(0, "db", "SELECT count(f0) AS n FROM t").await.map_err(|why| anyhow!("{why:?}"))?;

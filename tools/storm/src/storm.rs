@@ -13,7 +13,7 @@ use windlass_catalog::PartState;
 use windlass_harness::{Process, Role};
 use windlass_log::stored::read_entries;
 
-use crate::rig::{Metrics, Rig};
+use crate::rig::{Metrics, Rig, nodes_of};
 use crate::traffic::{Mix, Tally, Traffic, spread};
 
 /// Long enough for the paused node to be evicted.
@@ -50,7 +50,7 @@ enum Fault {
 }
 
 pub async fn run(rig: &Rig, args: &Args) -> Result<()> {
-    let traffic = Traffic::new(rig, args.mix);
+    let traffic = rig.traffic(args.mix);
     let watcher = traffic.clone();
     tokio::spawn(async move { watcher.nodes.watch_readiness().await });
     traffic.offer(0.0, sleep(args.calm)).await;
@@ -88,7 +88,7 @@ struct Reading {
 impl Reading {
     async fn take(rig: &Rig) -> Result<Self> {
         let cpu = |process: Process| (process.name.clone(), rig.cluster.usage(&process.name).cpu);
-        let (sequence, metrics) = (sequence(rig).await?, Metrics::read(&rig.cluster).await?);
+        let (sequence, metrics) = (sequence(rig).await?, Metrics::read(&nodes_of(&rig.cluster)).await);
         Ok(Self {
             at: Instant::now(),
             sequence,

@@ -1,7 +1,8 @@
 //! Writes that add columns, writes that do not, and queries, each on a fixed schedule.
 //!
 //! Latency counts from when a request was due, resends included. A fifth of the new columns are raced for
-//! by three nodes, one of which has the wrong type: exactly one type must win.
+//! by three nodes, one of which has the wrong type: exactly one type must win. With a [`Race`], all of them are
+//! raced for, by more nodes and with one type.
 
 use std::fmt::Write;
 use std::sync::Arc;
@@ -19,7 +20,6 @@ use windlass_load::data::Rng;
 use windlass_load::mix::Latency;
 
 use crate::estate::Estate;
-use crate::rig::Rig;
 
 const RACED: f64 = 0.2;
 const PLAIN_FIELDS: usize = 20;
@@ -29,6 +29,9 @@ const MAX_OPEN_WRITES: usize = 4000;
 const MAX_QUEUED: Duration = Duration::from_secs(30);
 const MAX_ATTEMPTS: usize = 10;
 const RESEND_AFTER: Duration = Duration::from_millis(50);
+/// In a race, writers behave as agents do: they wait as a refusal tells them to, and soon have newer data.
+const RACERS_ATTEMPTS: usize = 3;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args, Clone, Copy)]
 #[command(next_help_heading = "Traffic")]
@@ -44,6 +47,17 @@ pub struct Mix {
     pub queries: f64,
 }
 
+/// How many nodes are sent each group of new columns at once.
+#[derive(clap::Args, Clone, Copy)]
+pub struct Race {
+    /// How many nodes most groups are sent through
+    #[arg(long, default_value_t = 4)]
+    racers: usize,
+    /// One group in this many is sent through every node
+    #[arg(long, default_value_t = 150, value_parser = clap::value_parser!(u64).range(1..))]
+    everywhere_one_in: u64,
+}
+
 /// What happened in one stretch of traffic.
 #[derive(Default)]
 pub struct Tally {
@@ -53,6 +67,10 @@ pub struct Tally {
     pub columns: u64,
     /// Attempts that got no answer, or one that asks for a resend.
     pub resends: u64,
+    /// Racers that failed every attempt.
+    pub abandoned: u64,
+    /// The table and the first column of each raced group that was acknowledged.
+    pub added: Vec<(usize, String)>,
     pub wrong: Vec<String>,
 }
 
@@ -60,6 +78,7 @@ pub struct Traffic {
     pub nodes: Nodes,
     estate: Arc<Estate>,
     mix: Mix,
+    race: Option<Race>,
     seed: u64,
     /// Numbers the requests, which makes their names and random draws distinct.
     requests: AtomicU64,
@@ -68,14 +87,14 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(rig: &Rig, mix: Mix) -> Arc<Self> {
-        let nodes = Nodes::new(rig.cluster.urls(), rig.cluster.token());
-        let (estate, requests, tally) = (rig.estate.clone(), AtomicU64::new(0), Mutex::default());
+    pub fn new(nodes: Nodes, estate: Arc<Estate>, seed: u64, mix: Mix, race: Option<Race>) -> Arc<Self> {
+        let (requests, tally) = (AtomicU64::new(0), Mutex::default());
         Arc::new(Self {
             nodes,
             estate,
             mix,
-            seed: rig.seed,
+            race,
+            seed,
             requests,
             tally,
             open_writes: Semaphore::new(MAX_OPEN_WRITES),
@@ -112,13 +131,42 @@ impl Traffic {
         }));
     }
 
+    async fn race(&self, race: Race, number: u64, due: Instant) {
+        let (mut rng, nodes) = (Rng::new(self.seed, number + 1), self.nodes.urls.len());
+        let (table, count) = (self.estate.draw_from_half(&mut rng, true), self.mix.columns_per_write);
+        let racers = if rng.chance(1.0 / race.everywhere_one_in as f64) { nodes } else { race.racers };
+        let names: Vec<_> =
+            (0..count).map(|index| format!("WTUR_New{}_{number}_{index}", self.seed)).collect();
+        let mut order: Vec<_> = (0..nodes).collect();
+        (0..racers.min(nodes)).for_each(|place| order.swap(place, place + rng.below(nodes - place)));
+        let write = async |racer: usize| {
+            let node = Some(order[racer % nodes]);
+            let saved = self.write(node, table, racer as u64, names.iter().cloned(), "1.5").await;
+            let mut tally = self.tally.lock();
+            match saved {
+                Ok(()) => tally.adding.record(due.elapsed()),
+                Err(Some(status @ ..500)) => tally.wrong.push(format!("a racer got {status}")),
+                Err(_) => tally.abandoned += 1,
+            }
+            saved.is_ok()
+        };
+        if join_all((0..racers).map(write)).await.contains(&true) {
+            let mut tally = self.tally.lock();
+            tally.columns += count as u64;
+            tally.added.extend(names.into_iter().take(1).map(|name| (table, name)));
+        }
+    }
+
     async fn add_columns(self: Arc<Self>, number: u64, due: Instant) {
+        if let Some(race) = self.race {
+            return self.race(race, number, due).await;
+        }
         let mut rng = Rng::new(self.seed, number + 1);
         let (table, count) = (self.estate.draw_table(&mut rng), self.mix.columns_per_write);
         let values = if rng.chance(RACED) { &["1.5", "2.5", "3i"][..] } else { &["1.5"] };
         let write = async |value: &&str| {
             let names = (0..count).map(|index| format!("WTUR_New{number}_{index}"));
-            let saved = self.write(table, number, names, value).await;
+            let saved = self.write(None, table, number, names, value).await;
             self.tally.lock().adding.record(due.elapsed());
             saved
         };
@@ -133,12 +181,20 @@ impl Traffic {
     }
 
     async fn write_plainly(self: Arc<Self>, number: u64, due: Instant) {
-        let table = self.estate.draw_table(&mut Rng::new(self.seed, number + 1));
+        let rng = &mut Rng::new(self.seed, number + 1);
+        let table = match self.race {
+            Some(_) => self.estate.draw_from_half(rng, false),
+            None => self.estate.draw_table(rng),
+        };
         let names = (1..self.estate.width().min(PLAIN_FIELDS)).map(|index| self.estate.column(table, index));
-        let saved = self.write(table, number, names, "1.5").await;
+        let saved = self.write(None, table, number, names, "1.5").await;
         let mut tally = self.tally.lock();
         tally.plain.record(due.elapsed());
-        tally.wrong.extend(saved.err().map(|status| format!("a plain write ended in {status:?}")));
+        match saved {
+            Err(None | Some(500..)) if self.race.is_some() => tally.abandoned += 1,
+            Err(status) => tally.wrong.push(format!("a plain write ended in {status:?}")),
+            Ok(()) => {}
+        }
     }
 
     /// Reads the table that gets the most new columns.
@@ -160,9 +216,10 @@ impl Traffic {
         self.tally.lock().wrong.push(failure);
     }
 
-    /// Writes one line to any node, again and again if need be. The error is the last status.
+    /// Writes one line to `node` or any other, again and again if need be. The error is the last status.
     async fn write(
         &self,
+        mut node: Option<usize>,
         table: usize,
         number: u64,
         fields: impl Iterator<Item = String>,
@@ -174,14 +231,17 @@ impl Traffic {
         }
         let _open = timeout(MAX_QUEUED, self.open_writes.acquire()).await.map_err(|_| None)?;
         let (body, database, mut status) = (Body::plain(line), self.estate.database(table), None);
-        for _ in 0..MAX_ATTEMPTS {
-            match self.nodes.write(self.nodes.pick(), &database, &body, WRITE_TIMEOUT).await {
+        let (attempts, pause) =
+            self.race.map_or((MAX_ATTEMPTS, RESEND_AFTER), |_| (RACERS_ATTEMPTS, RETRY_AFTER));
+        for _ in 0..attempts {
+            let node = node.take().unwrap_or_else(|| self.nodes.pick());
+            match self.nodes.write(node, &database, &body, WRITE_TIMEOUT).await {
                 Ok(()) => return Ok(()),
                 Err(failure) if failure.is_final() => return Err(failure.status),
                 Err(failure) => status = failure.status,
             }
             self.tally.lock().resends += 1;
-            sleep(RESEND_AFTER).await;
+            sleep(pause).await;
         }
         Err(status)
     }
