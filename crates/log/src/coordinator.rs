@@ -9,25 +9,30 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::metrics::{Counter, Histogram};
-use windlass_base::{HashMap, Incarnation};
+use windlass_base::{HashMap, Sequence};
 use windlass_blob::Created;
-use windlass_catalog::{Author, Catalog, Draft, Entry, Part, PartState, Verdict};
+use windlass_catalog::records::PEER_V2;
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Author, Catalog, Change, Draft, Entry, Intent, Part, PartState, Verdict};
 
-use crate::LogError;
 use crate::inbox::{BATCH_LIFETIME, Waiting};
-use crate::message::{Batch, Reply, Role};
-use crate::outbox::Refusals;
+use crate::message::{Ask, Batch, Header, Outcome, Reply, Role};
 use crate::replica::Replica;
 use crate::stored::{decode_entry, entry_key};
+use crate::{LogError, wish};
 
 /// An entry takes no further batch once it is this large.
 const ENTRY_BYTES: usize = 1 << 20;
-/// Every member applies every entry, so the least time between entries grows with their number.
+/// Or once it has judged this many intents, which keep the thread from probes for some tens of milliseconds.
+const ENTRY_INTENTS: usize = 8192;
+/// The least time between entries grows with the number of members that each is pushed to.
 const PERIOD_PER_MEMBER: Duration = Duration::from_micros(200);
 const MIN_PERIOD: Duration = Duration::from_millis(4);
 const MAX_PERIOD: Duration = Duration::from_millis(40);
-/// An entry costs the cluster about 3 ms of CPU whatever it holds, so after a burst they come this far apart.
-const SUSTAINED_PERIOD: Duration = Duration::from_millis(25);
+/// An entry costs the same whatever it holds, so after a burst they come this far apart: further if each goes to
+/// many nodes, or to nodes that read the store after every write.
+const SUSTAINED_PERIOD: Duration = Duration::from_millis(10);
+const SUSTAINED_DEAR_PERIOD: Duration = Duration::from_millis(25);
 const BURST_ENTRIES: u32 = 64;
 /// How often a busy coordinator pauses for long enough that a challenger's put can land.
 const GAP_EVERY: Duration = Duration::from_secs(1);
@@ -35,11 +40,23 @@ const MAX_GAP: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 impl Replica {
+    /// Queues wishes and waits for their outcomes.
+    pub async fn take_wishes(&self, header: Header, wishes: Vec<Ask>) -> Reply {
+        // No wish may hold anything but tables, so this one is sent back as outdated.
+        let unreadable = |_| Intent::from(Change::Hold);
+        let decode = |wish: &Ask| (Intent::decode(&wish.intent).unwrap_or_else(unreadable), wish.seen);
+        let (intents, seen) = wishes.iter().map(decode).unzip();
+        self.take_batch(Batch { header, intents }, Some(seen)).await
+    }
+
     /// Queues a batch and waits for its verdicts.
-    pub async fn take_batch(&self, batch: Batch) -> Reply {
-        let header = batch.header;
+    pub async fn take_batch(&self, batch: Batch, seen: Option<Vec<Sequence>>) -> Reply {
+        let (header, wishes) = (batch.header, seen.is_some());
+        // A gatherer may lack an entry that one of its askers has.
+        let needed = seen.iter().flatten().copied().fold(header.have, Sequence::max);
+        self.batches_taken.inc();
         // In this order, since the entry that made us a member may not have reached us yet.
-        let caught_up = self.catch_up(header.have).await;
+        let caught_up = self.catch_up(needed).await;
         if caught_up.is_err() || header.to != self.me() {
             return Reply::Gone;
         }
@@ -47,15 +64,20 @@ impl Replica {
         // its place first, or its sender's next one would overtake it and have it sent back.
         let ((_warm, cold), loading) = (self.pin_tables(&batch.intents), Arc::new(()));
         let (answer, answered) = oneshot::channel();
-        let waiting = Waiting { batch, arrived: Instant::now(), loading: Arc::downgrade(&loading), answer };
+        let waiting =
+            Waiting { batch, seen, arrived: Instant::now(), loading: Arc::downgrade(&loading), answer };
         self.inbox.admit(waiting);
         let _loaded = self.prefetch(cold).await;
         drop(loading);
         self.inbox.wake.notify_one();
         tokio::select! {
             biased;
-            refusals = answered => match refusals {
-                Ok(refusals) => Reply::Judged { refusals, news: self.news(header.have) },
+            outcomes = answered => match outcomes {
+                Ok(outcomes) if wishes => Reply::Outcomes { outcomes, news: self.news(header.have) },
+                Ok(outcomes) => {
+                    let refusals = outcomes.into_iter().filter_map(Outcome::into_verdict).collect();
+                    Reply::Judged { refusals, news: self.news(header.have) }
+                }
                 Err(_) => Reply::Again(self.news(header.have)),
             },
             _ = self.halted() => Reply::Again(self.news(header.have)),
@@ -111,7 +133,7 @@ struct Committer<'a> {
 
 /// The verdicts on the first few batches, and the entry that makes them true.
 struct Proposal {
-    verdicts: Vec<Refusals>,
+    verdicts: Vec<Vec<Outcome>>,
     entry: Option<Entry>,
 }
 
@@ -141,12 +163,19 @@ impl Committer<'_> {
         self.drafting.observe(began.elapsed().as_secs_f64());
         let stands = match entry {
             Some(entry) => self.put(&base, entry).await?,
+            // Each asker had at most this state, and is content with columns that were there in it.
+            None if self.batches.iter().zip(&verdicts).all(|(waiting, outcomes)| {
+                waiting.seen.is_some() && outcomes.iter().all(|outcome| *outcome == Outcome::Granted)
+            }) =>
+            {
+                true
+            }
             // With no put to prove it, only a read shows that the verdicts did not come from a stale state.
             None => self.replica.fresh().await?.sequence() == base.sequence(),
         };
         if stands {
-            for (waiting, refusals) in self.batches.drain(..verdicts.len()).zip(verdicts) {
-                let _ = waiting.answer.send(refusals);
+            for (waiting, outcomes) in self.batches.drain(..verdicts.len()).zip(verdicts) {
+                let _ = waiting.answer.send(outcomes);
             }
         }
         Ok(())
@@ -182,18 +211,25 @@ impl Committer<'_> {
             |part| held.get(&part).cloned().or_else(|| replica.schemas.lock().get_at(part, base.sequence()));
         let mut draft = Draft::new(base, replica.config.limits, &mut loaded);
         let (mut verdicts, mut missing, mut takes_role) = (Vec::new(), Vec::new(), coordinating);
-        for Waiting { batch: Batch { header, intents }, .. } in &self.batches {
+        let mut judged = 0;
+        for Waiting { batch: Batch { header, intents }, seen, .. } in &self.batches {
             takes_role |= header.role == Role::Successor;
-            let judge = |intent| match draft.admit(header.sender, intent) {
-                Verdict::Granted => None,
-                Verdict::Refused(refusal) => Some(refusal),
-                Verdict::Needs(part) => {
-                    missing.push(part);
-                    None
+            let judge = |(index, intent)| {
+                if seen.as_ref().is_some_and(|seen| !wish::is_current(intent, seen[index], draft.catalog())) {
+                    return Outcome::Outdated;
+                }
+                match draft.admit(header.sender, intent) {
+                    Verdict::Granted => Outcome::Granted,
+                    Verdict::Refused(refusal) => Outcome::Refused(refusal),
+                    Verdict::Needs(part) => {
+                        missing.push(part);
+                        Outcome::Granted
+                    }
                 }
             };
-            verdicts.push(intents.iter().map(judge).collect());
-            if draft.record_bytes() >= ENTRY_BYTES {
+            verdicts.push(intents.iter().enumerate().map(judge).collect());
+            judged += intents.len();
+            if draft.record_bytes() >= ENTRY_BYTES || judged >= ENTRY_INTENTS {
                 break;
             }
         }
@@ -236,21 +272,22 @@ impl Committer<'_> {
         self.commits.inc();
         // The entry stands even if it is our own eviction, or our tail read brought that just now.
         let _ = replica.accept(entry.clone());
-        replica.push(&entry, Incarnation(0), Incarnation(u64::MAX));
+        let pushes = replica.announce(&entry);
         self.putting.observe(began.elapsed().as_secs_f64());
-        self.pace(began, base.members().len());
+        let cheap = base.level() >= PEER_V2.level() && pushes <= replica.config.direct_readers;
+        self.pace(began, pushes, if cheap { SUSTAINED_PERIOD } else { SUSTAINED_DEAR_PERIOD });
         Ok(true)
     }
 
     /// Sets the earliest time for the next entry. Now and then that leaves a gap: a challenger learns of an
     /// entry one get after it lands, so against back-to-back puts it is always late.
-    fn pace(&mut self, began: Instant, members: usize) {
-        let (now, period) = (Instant::now(), PERIOD_PER_MEMBER * members as u32);
+    fn pace(&mut self, began: Instant, pushes: usize, sustained: Duration) {
+        let (now, period) = (Instant::now(), PERIOD_PER_MEMBER * pushes as u32);
         if began > self.next_entry + MAX_GAP {
             self.gap_at = began;
         }
-        self.paid_until = self.paid_until.max(began) + SUSTAINED_PERIOD;
-        let debt = (self.paid_until - began).saturating_sub(SUSTAINED_PERIOD * BURST_ENTRIES);
+        self.paid_until = self.paid_until.max(began) + sustained;
+        let debt = (self.paid_until - began).saturating_sub(sustained * BURST_ENTRIES);
         self.next_entry = began + period.clamp(MIN_PERIOD, MAX_PERIOD).max(debt);
         if now - self.gap_at >= GAP_EVERY {
             self.next_entry = self.next_entry.max(now + ((now - began) * 3 / 2).min(MAX_GAP));

@@ -15,7 +15,7 @@ use windlass_catalog::{Catalog, Change, Departure, Directory, Intent, NodeInfo, 
 use windlass_peer::{Network, Service};
 
 use crate::message::{News, Reply, Request};
-use crate::outbox::BATCH_INTENTS;
+use crate::outbox::{BATCH_INTENTS, Lane};
 use crate::replica::Replica;
 use crate::{CommitError, Halt, LogConfig, LogError, checkpoint, coordinator, open, outbox, repair, tail};
 
@@ -45,7 +45,8 @@ impl Log {
         let replica = Arc::new(open::open(env, bucket, network, config).await?);
         replica.spawn(tail::serve_readers(replica.clone()));
         replica.spawn(tail::poll(replica.clone()));
-        replica.spawn(outbox::send_batches(replica.clone()));
+        replica.spawn(outbox::send_batches(replica.clone(), Lane::Orders));
+        replica.spawn(outbox::send_batches(replica.clone(), Lane::Wishes));
         replica.spawn(coordinator::commit_batches(replica.clone()));
         replica.spawn(checkpoint::keep_tail_short(replica.clone()));
         replica.spawn(repair::repair_checkpoints(replica.clone()));
@@ -279,15 +280,8 @@ impl Log {
         self.serve(Service::Tail, |replica, request| async move { replica.relay(request).await });
         self.serve(Service::Block, |replica, request| async move { replica.keep_block(request).await });
         self.serve(Service::Log, |replica, request| async move {
-            match Request::decode(&request) {
-                Ok(Request::Commit(batch)) => replica.take_batch(batch).await.encode().into(),
-                Ok(Request::Push { entry, through }) => {
-                    replica.pushed(entry, through).await;
-                    Bytes::new()
-                }
-                Ok(Request::Repair(damage)) => replica.repair_for_peer(damage).await,
-                Err(_) => Reply::Gone.encode().into(),
-            }
+            let Ok(request) = Request::decode(&request) else { return Reply::Gone.encode().into() };
+            replica.answer(request).await.encode().into()
         });
     }
 
@@ -303,5 +297,19 @@ impl Log {
             async move { futures::future::OptionFuture::from(answer).await.unwrap_or_default() }
         };
         self.0.network.serve(&self.0.env, service, Arc::new(handler));
+    }
+}
+
+impl Replica {
+    pub(crate) async fn answer(&self, request: Request) -> Reply {
+        match request {
+            Request::Commit(batch) => return self.take_batch(batch, None).await,
+            Request::Grant { header, wishes } => return self.take_wishes(header, wishes).await,
+            Request::Gather { have, wishes } => return self.gather(have, wishes).await,
+            Request::Fetch { have, through } => return self.hand_out(have, through).await,
+            Request::Push { entry, through } => self.pushed(entry, through).await,
+            Request::Repair(damage) => self.repair_for_peer(damage).await,
+        }
+        Reply::Gone
     }
 }

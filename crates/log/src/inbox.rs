@@ -7,10 +7,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
-use windlass_base::{HashMap, HashSet};
+use windlass_base::{HashMap, HashSet, Sequence};
 
-use crate::message::{Batch, Header};
-use crate::outbox::Refusals;
+use crate::message::{Batch, Header, Outcome};
 use crate::replica::PATIENCE;
 
 /// Further batches are sent back.
@@ -39,11 +38,13 @@ struct Channel {
 
 pub(crate) struct Waiting {
     pub batch: Batch,
+    /// For a batch of wishes, the entry that the asker of each had seen. They may be judged in any order.
+    pub seen: Option<Vec<Sequence>>,
     pub arrived: Instant,
     /// Alive while the tables that it needs are being loaded.
     pub loading: Weak<()>,
     /// Dropped unanswered to have the batch sent again.
-    pub answer: oneshot::Sender<Refusals>,
+    pub answer: oneshot::Sender<Vec<Outcome>>,
 }
 
 impl Inbox {
@@ -54,11 +55,17 @@ impl Inbox {
         let (Header { channel, number, .. }, now) = (waiting.batch.header, waiting.arrived);
         let Queue { batches, channels } = &mut *self.queue.lock();
         while batches.pop_front_if(|oldest| now - oldest.arrived > BATCH_LIFETIME).is_some() {}
+        if batches.len() == MAX_QUEUED_BATCHES {
+            return;
+        }
+        if waiting.seen.is_some() {
+            return batches.push_back(waiting);
+        }
         if channels.len() > MAX_QUEUED_BATCHES {
             channels.retain(|_, channel| now - channel.last_heard < PATIENCE);
         }
         let known = channels.entry(channel).or_insert(Channel { admitted: 0, taken: 0, last_heard: now });
-        if number <= known.taken || batches.len() == MAX_QUEUED_BATCHES {
+        if number <= known.taken {
             return;
         }
         known.last_heard = now;
@@ -66,8 +73,9 @@ impl Inbox {
             known.admitted = number;
             return batches.push_back(waiting);
         }
-        let is_later =
-            |other: &Waiting| other.batch.header.channel == channel && other.batch.header.number >= number;
+        let is_later = |Waiting { batch: Batch { header, .. }, seen, .. }: &Waiting| {
+            seen.is_none() && header.channel == channel && header.number >= number
+        };
         if let Some(at) =
             batches.iter().position(is_later).filter(|&at| batches[at].batch.header.number > number)
         {
@@ -80,9 +88,10 @@ impl Inbox {
         let (Queue { batches, channels }, mut held_up) = (&mut *self.queue.lock(), HashSet::default());
         for waiting in std::mem::take(batches) {
             let Header { channel, number, .. } = waiting.batch.header;
-            if waiting.loading.strong_count() > 0 && waiting.arrived.elapsed() <= BATCH_LIFETIME
-                || held_up.contains(&channel)
-            {
+            let loading = waiting.loading.strong_count() > 0 && waiting.arrived.elapsed() <= BATCH_LIFETIME;
+            if waiting.seen.is_some() {
+                if loading { batches.push_back(waiting) } else { ready.push(waiting) }
+            } else if loading || held_up.contains(&channel) {
                 held_up.insert(channel);
                 batches.push_back(waiting);
             } else {
@@ -95,8 +104,6 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
-    use windlass_base::Sequence;
-
     use super::*;
     use crate::message::Role;
 
@@ -106,7 +113,7 @@ mod tests {
             let (role, term, have) = (Role::Coordinator, Sequence(1), Sequence(1));
             let header = Header { to: None, term, role, sender: None, channel: 7, number, have };
             let (batch, answer) = (Batch { header, intents: Vec::new() }, oneshot::channel().0);
-            inbox.admit(Waiting { batch, arrived: Instant::now(), loading: Weak::new(), answer });
+            inbox.admit(Waiting { batch, seen: None, arrived: Instant::now(), loading: Weak::new(), answer });
         }
         let mut ready = Vec::new();
         inbox.take_ready(&mut ready);

@@ -8,7 +8,8 @@
 //! | `replica` | applies entries in order, publishes snapshots, and halts |
 //! | `tail` | shares reads of the tail among callers, and through relays among nodes |
 //! | `share` | bounds what a large cluster reads from the store |
-//! | `outbox`, `route` | batch a node's intents and find who will commit them |
+//! | `outbox`, `route`, `exchange` | batch a node's intents, find who will commit them, and send them there |
+//! | `wish` | merges the nodes' requests for new columns on their way |
 //! | `inbox`, `coordinator` | queue and judge everybody's intents, and put them as one entry |
 //! | `push` | spreads new entries through a tree |
 //! | `schemas` | loads and caches tables on demand |
@@ -24,6 +25,7 @@ mod checkpoint;
 mod config;
 mod coordinator;
 mod error;
+mod exchange;
 mod handle;
 mod inbox;
 mod message;
@@ -38,6 +40,7 @@ mod schemas;
 mod share;
 pub mod stored;
 mod tail;
+mod wish;
 
 pub use audit::{Audit, audit};
 pub use config::LogConfig;

@@ -6,15 +6,66 @@ use windlass_catalog::{Intent, Refusal, wire_enum, wire_struct};
 
 use crate::repair::Damage;
 
-/// A request to `Service::Log`.
+/// A request to `Service::Log`. Each is answered with a [`Reply`], which for a push or a repair says nothing.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Request {
-    /// Answered with a [`Reply`].
     Commit(Batch),
     /// A new entry, to be passed on to the members after the receiver, up to and including `through`.
-    Push { entry: Bytes, through: Incarnation },
-    /// Repair this in your bucket. Answered with no bytes. Sent from the level of `PEER_V2`.
+    Push {
+        entry: Bytes,
+        through: Incarnation,
+    },
+    /// Repair this in your bucket. This and the requests below are sent from the level of `PEER_V2`.
     Repair(Damage),
+    /// For a gatherer, to be passed on among its own wishes.
+    Gather {
+        have: Sequence,
+        wishes: Vec<Ask>,
+    },
+    /// For the coordinator. Wishes need no order, so the header's channel and number mean nothing.
+    Grant {
+        header: Header,
+        wishes: Vec<Ask>,
+    },
+    /// Answered with [`Reply::Again`] once the receiver has the entry `through`.
+    Fetch {
+        have: Sequence,
+        through: Sequence,
+    },
+}
+
+/// An encoded intent. Gatherers compare and pass on its bytes, and one that cannot be read is refused alone.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Ask {
+    /// For a wish, the last entry that its asker had.
+    pub seen: Sequence,
+    pub intent: Bytes,
+}
+
+/// What became of an [`Ask`].
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Outcome {
+    Granted,
+    Refused(Refusal),
+    /// The wish was not judged, and its intent must be sent as an order.
+    Outdated,
+}
+
+impl Outcome {
+    /// Why it was refused if it was, or `None` if it was not judged.
+    pub fn into_verdict(self) -> Option<Option<Refusal>> {
+        match self {
+            Self::Granted => Some(None),
+            Self::Refused(refusal) => Some(Some(refusal)),
+            Self::Outdated => None,
+        }
+    }
+}
+
+impl From<Option<Refusal>> for Outcome {
+    fn from(refusal: Option<Refusal>) -> Self {
+        refusal.map_or(Self::Granted, Self::Refused)
+    }
 }
 
 /// Some of one node's intents.
@@ -63,6 +114,10 @@ pub(crate) enum Reply {
     Again(News),
     /// That incarnation is not here.
     Gone,
+    /// For wishes, in place of `Judged`.
+    Outcomes { outcomes: Vec<Outcome>, news: News },
+    /// The wishes were turned away, and should not be sent again at once.
+    Busy,
 }
 
 /// How far one node's log goes, and the entries that another lacks. [`crate::Log::learn`] takes it in.
@@ -75,11 +130,26 @@ pub struct News {
     pub(crate) entries: Vec<Bytes>,
 }
 
-wire_enum!(Request { 1 => Commit(batch), 2 => Push { entry, through }, 3 => Repair(damage) });
+wire_enum!(Request {
+    1 => Commit(batch),
+    2 => Push { entry, through },
+    3 => Repair(damage),
+    4 => Gather { have, wishes },
+    5 => Grant { header, wishes },
+    6 => Fetch { have, through },
+});
+wire_struct!(Ask { seen, intent });
+wire_enum!(Outcome { 0 => Granted, 1 => Refused(refusal), 2 => Outdated });
 wire_struct!(Batch { header, intents });
 wire_struct!(Header { to, term, role, sender, channel, number, have });
 wire_enum!(Role { 1 => Coordinator, 2 => Successor, 3 => Guest });
-wire_enum!(Reply { 1 => Judged { refusals, news }, 2 => Again(news), 3 => Gone });
+wire_enum!(Reply {
+    1 => Judged { refusals, news },
+    2 => Again(news),
+    3 => Gone,
+    4 => Outcomes { outcomes, news },
+    5 => Busy,
+});
 wire_struct!(News { sequence, entries });
 
 #[cfg(test)]
@@ -110,6 +180,12 @@ mod tests {
             let header = Header { to, term, role, sender, channel: 6, number: 7, have };
             let batch = Batch { header, intents: vec![Change::Hold.into()] };
             pinned(Request::Commit(batch), &[1, 1, 4, 5, tag, 0, 6, 7, 8, 1, 1, 13]);
+            let wishes = || vec![Ask { seen: Sequence(2), intent: "i".into() }];
+            pinned(
+                Request::Grant { header, wishes: wishes() },
+                &[5, 1, 4, 5, tag, 0, 6, 7, 8, 1, 2, 1, b'i'],
+            );
+            pinned(Request::Gather { have, wishes: wishes() }, &[4, 8, 1, 2, 1, b'i']);
         }
         pinned(Request::Push { entry: "e".into(), through: Incarnation(9) }, &[2, 1, b'e', 9]);
         let run = RunId { generation: 4, nonce: 5 };
@@ -121,6 +197,10 @@ mod tests {
         pinned(judged, &[1, 2, 0, 1, 10, 0xac, 2, 1, 1, b'e']);
         pinned(Reply::Again(news()), &[2, 0xac, 2, 1, 1, b'e']);
         pinned(Reply::Gone, &[3]);
+        let outcomes = vec![Outcome::Granted, Outcome::Refused(Refusal::Held), Outcome::Outdated];
+        pinned(Reply::Outcomes { outcomes, news: news() }, &[4, 3, 0, 1, 10, 2, 0xac, 2, 1, 1, b'e']);
+        pinned(Reply::Busy, &[5]);
+        pinned(Request::Fetch { have: Sequence(1), through: Sequence(2) }, &[6, 1, 2]);
         pinned(Some(news()), &[1, 0xac, 2, 1, 1, b'e']);
     }
 }

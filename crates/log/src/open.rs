@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use windlass_base::{ClusterId, Env, SealError, Sequence};
-use windlass_blob::{Bucket, Created};
+use windlass_blob::{Bucket, Created, RESTORE_MARKER};
 use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{Catalog, Entry, ReplayError};
 use windlass_peer::Network;
 
 use crate::repair::ask_for_entry;
 use crate::replica::Replica;
-use crate::stored::{DIRECTORY, entry_key, read_entries, read_entry, read_root, replay_whole};
+use crate::stored::{
+    DIRECTORY, entry_key, read_entries, read_entry, read_root, replay_whole, unfinished_restore,
+};
 use crate::{Halt, LogConfig, LogError};
 
 /// Entries are small, so latency is all that limits a replay.
@@ -86,6 +88,9 @@ async fn first_entry(env: &Env, bucket: &Bucket, config: &LogConfig) -> Result<E
     const FIRST: Sequence = Sequence(1);
     if let Some(entry) = read_entry(bucket, FIRST).await? {
         return Ok(entry);
+    }
+    if bucket.get(RESTORE_MARKER).await?.is_some() {
+        return Err(unfinished_restore().into());
     }
     if let Some(cluster) = config.cluster {
         return Err(

@@ -5,39 +5,56 @@
 //!
 //! Stretches are cut at round incarnation numbers, not after equal counts. Then a node that leaves changes one
 //! stretch. Otherwise it would shift them all, and the next entry would wait for a new connection to everybody.
+//!
+//! Most entries only add columns, which few nodes care about at once. Where the streams' writers relay the tail,
+//! those go to the relays alone, and the other nodes get them in bulk with the answers to their own calls.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::timeout;
-use windlass_base::Incarnation;
+use windlass_base::{Incarnation, Sequence};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, Member, MemberState};
 use windlass_peer::Service;
 
 use crate::message::Request;
 use crate::replica::Replica;
+use crate::tail::stream_relays;
 
 /// The most stretches that one node serves.
 const FAN_OUT: usize = 16;
 const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
+    /// Spreads an entry that this node has put, and returns how many members it goes to.
+    pub fn announce(&self, entry: &Entry) -> usize {
+        let catalog = self.current();
+        let relays = stream_relays(&catalog, &self.config);
+        if relays.is_empty() || catalog.topology_sequence() >= entry.sequence {
+            self.push(entry, Incarnation(0), Incarnation(u64::MAX));
+            return catalog.members().len();
+        }
+        let others = relays.iter().filter(|relay| Some(relay.incarnation) != self.me());
+        others.for_each(|relay| self.push_to(relay, entry, relay.incarnation));
+        relays.len()
+    }
+
     /// Sends an entry towards the members after `after`, up to and including `through`.
-    pub fn push(&self, entry: &Entry, after: Incarnation, through: Incarnation) {
+    fn push(&self, entry: &Entry, after: Incarnation, through: Incarnation) {
         let (catalog, doubts) = (self.current(), self.doubts.borrow());
         let wanted = |member: &&Arc<Member>| {
             member.incarnation != entry.author.incarnation && !doubts.suspects.contains(&member.incarnation)
         };
         let members: Vec<_> = catalog.members_between(after, through).filter(wanted).collect();
-        for (first, through) in stretches(&members) {
-            let to = first.peer_address.as_str().into();
-            let request = Request::Push { entry: entry.object.clone(), through }.encode().into();
-            let network = self.network.clone();
-            self.env
-                .spawn(async move { timeout(PUSH_TIMEOUT, network.call(&to, Service::Log, request)).await });
-        }
+        stretches(&members).into_iter().for_each(|(first, through)| self.push_to(first, entry, through));
+    }
+
+    fn push_to(&self, member: &Member, entry: &Entry, through: Incarnation) {
+        let (to, network) = (member.peer_address.as_str().into(), self.network.clone());
+        let request = Request::Push { entry: entry.object.clone(), through }.encode().into();
+        self.env.spawn(async move { timeout(PUSH_TIMEOUT, network.call(&to, Service::Log, request)).await });
     }
 
     /// Applies a pushed entry and passes it on.
@@ -46,7 +63,7 @@ impl Replica {
         if entry.cluster != self.current().cluster() || entry.sequence.0 == 0 {
             return;
         }
-        let before = windlass_base::Sequence(entry.sequence.0 - 1);
+        let before = Sequence(entry.sequence.0 - 1);
         // First, because the entry may say who the members to pass it to are.
         if self.catch_up(before).await.and_then(|_| self.accept(entry.clone())).is_ok()
             && let Some(me) = self.me()
@@ -56,12 +73,19 @@ impl Replica {
     }
 }
 
+/// How many low bits of the incarnations to ignore, so that the members fall into at most `most` stretches.
+pub(crate) fn stretch_bits(members: &[&Arc<Member>], most: usize) -> u32 {
+    (0..u64::BITS).find(|&bits| cut(members, bits).count() <= most).expect("the top bit makes two")
+}
+
+fn cut<'a, 'm>(members: &'a [&'m Arc<Member>], bits: u32) -> impl Iterator<Item = &'a [&'m Arc<Member>]> {
+    members.chunk_by(move |a, b| a.incarnation.0 >> bits == b.incarnation.0 >> bits)
+}
+
 /// The first member and the last incarnation of each stretch.
 fn stretches<'a>(members: &[&'a Arc<Member>]) -> Vec<(&'a Member, Incarnation)> {
-    let cut = |bits: u32| members.chunk_by(move |a, b| a.incarnation.0 >> bits == b.incarnation.0 >> bits);
-    let bits = (0..u64::BITS).find(|&bits| cut(bits).count() <= FAN_OUT).expect("the top bit makes two");
     let mut stretches = Vec::new();
-    for stretch in cut(bits) {
+    for stretch in cut(members, stretch_bits(members, FAN_OUT)) {
         // Nobody is made to depend on a member that is about to stop.
         let leaving = stretch.iter().take_while(|member| member.state == MemberState::Draining).count();
         let (leaving, rest) =

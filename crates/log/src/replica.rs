@@ -18,6 +18,7 @@ use windlass_catalog::{Catalog, Departure, Entry};
 use windlass_peer::Network;
 
 use crate::blocks::Blocks;
+use crate::exchange::Hearing;
 use crate::inbox::Inbox;
 use crate::message::News;
 use crate::outbox::Outbox;
@@ -61,6 +62,8 @@ pub(crate) struct Replica {
     /// Held while the root is read for the sake of a missing pack.
     pub root_read: tokio::sync::Mutex<()>,
     pub outbox: Outbox,
+    pub hearing: Hearing,
+    pub batches_taken: Counter,
     pub inbox: Inbox,
     pub doubts: watch::Sender<Doubts>,
     pub every_entry: watch::Sender<Arc<Catalog>>,
@@ -115,6 +118,10 @@ impl Replica {
             share: Share::new(),
             root_read: tokio::sync::Mutex::default(),
             outbox: Outbox::default(),
+            hearing: Hearing::default(),
+            batches_taken: env
+                .metrics()
+                .counter("catalog_batches", "Batches of intents that this node was to commit"),
             inbox: Inbox::default(),
             doubts: watch::Sender::default(),
             every_entry: watch::Sender::new(catalog.clone()),
@@ -168,6 +175,10 @@ impl Replica {
         let roll = |it: &Catalog| (it.members().len(), it.members().next_back().map(|last| last.incarnation));
         if after.topology_sequence() == after.sequence() && roll(&before) != roll(&after) {
             state.members_changed_at = (Instant::now(), self.env.wall_nanos());
+        }
+        // One that has just lost the role may have fallen silent.
+        if let Some(former) = before.coordinator().filter(|&former| Some(former) != after.coordinator()) {
+            self.doubts.send_modify(|doubts| doubts.note_silent_gatherer(former));
         }
         // What is replayed before joining may be any age.
         if after.coordinator() == Some(entry.author.incarnation) && self.name.get().is_some() {

@@ -1,18 +1,22 @@
 //! Whom a node talks to. These are only good guesses: a wrong one costs time, and the store decides.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use windlass_base::{Incarnation, Sequence};
-use windlass_catalog::{Catalog, Member};
+use windlass_catalog::{Catalog, Member, MemberState};
 
 use crate::message::Role;
+use crate::outbox::Lane;
+use crate::push::stretch_bits;
 use crate::replica::Replica;
 
 /// After this many members have been silent, a node commits for itself.
 const MAX_SILENT: usize = 3;
+/// A node that passes over this many members of its stretch goes to the coordinator itself.
+const MAX_GATHERERS_TRIED: usize = 4;
 /// How long silence is held against members.
 const SILENCE_MEMORY: Duration = Duration::from_secs(3);
 
@@ -22,6 +26,8 @@ pub(crate) struct Doubts {
     /// Dead, according to the failure detector.
     pub suspects: BTreeSet<Incarnation>,
     silence: Option<Silence>,
+    /// Gatherers that did not answer, and until when they are passed over.
+    silent_gatherers: BTreeMap<Incarnation, Instant>,
 }
 
 /// Members that did not answer a batch, which may as well be this node's fault as theirs.
@@ -37,6 +43,8 @@ struct Silence {
 pub(crate) struct Route {
     /// `None` for this node.
     pub to: Option<Arc<Member>>,
+    /// Whether that member only passes it on.
+    pub gathers: bool,
     pub role: Role,
     pub term: Sequence,
 }
@@ -56,6 +64,22 @@ impl Doubts {
         }
         let until = Instant::now() + SILENCE_MEMORY;
         self.silence = Some(Silence { coordinator: catalog.coordinator(), members, until });
+    }
+
+    pub fn note_silent_gatherer(&mut self, member: Incarnation) {
+        let now = Instant::now();
+        self.silent_gatherers.retain(|_, until| now < *until);
+        self.silent_gatherers.insert(member, now + SILENCE_MEMORY);
+    }
+
+    /// Whether a route's gatherer should be passed over.
+    pub fn avoids(&self, route: &Route) -> bool {
+        route.to.as_ref().is_some_and(|member| !self.trusts_to_gather(member))
+    }
+
+    fn trusts_to_gather(&self, member: &Member) -> bool {
+        !self.suspects.contains(&member.incarnation)
+            && self.silent_gatherers.get(&member.incarnation).is_none_or(|until| *until <= Instant::now())
     }
 
     fn silent(&self, catalog: &Catalog) -> &[Incarnation] {
@@ -86,6 +110,40 @@ impl Replica {
             None => Role::Guest,
         };
         let to = chosen.filter(|member| Some(member.incarnation) != me).cloned();
-        Route { to, role, term: catalog.term() }
+        Route { to, gathers: false, role, term: catalog.term() }
+    }
+
+    /// Like [`Self::route`], but wishes go through a gatherer if this node has one.
+    pub fn route_in(&self, lane: Lane, catalog: &Catalog) -> Route {
+        let direct = self.route(catalog);
+        let gatherer =
+            (lane == Lane::Wishes && direct.to.is_some()).then(|| self.gatherer(catalog)).flatten();
+        gatherer.map_or(direct, |to| Route {
+            to: Some(to),
+            gathers: true,
+            role: Role::Coordinator,
+            term: Sequence(0),
+        })
+    }
+
+    /// The first member of this node's stretch that has no other duty. It joined before this node, so nodes with
+    /// different views cannot form a cycle.
+    fn gatherer(&self, catalog: &Catalog) -> Option<Arc<Member>> {
+        let (me, members) = (self.me()?, catalog.members().len());
+        if members <= self.config.direct_readers {
+            return None;
+        }
+        let all: Vec<_> = catalog.members().collect();
+        let bits = stretch_bits(&all, members.isqrt() + 2);
+        let doubts = self.doubts.borrow();
+        let is_free = |member: &&Arc<Member>| {
+            member.state == MemberState::Active
+                && Some(member.incarnation) != catalog.coordinator()
+                && catalog.streams().all(|stream| stream.writer() != member.incarnation)
+                && doubts.trusts_to_gather(member)
+        };
+        let earlier =
+            all.into_iter().filter(|it| it.incarnation < me && it.incarnation.0 >> bits == me.0 >> bits);
+        earlier.take(MAX_GATHERERS_TRIED).find(is_free).cloned()
     }
 }

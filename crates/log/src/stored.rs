@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use windlass_base::{ClusterId, Level, Sequence};
-use windlass_blob::{Bucket, Object, Version};
+use windlass_blob::{Bucket, Object, RESTORE_MARKER, Version};
 use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
 use windlass_catalog::{Entry, ReplayError};
 
@@ -73,11 +73,16 @@ pub async fn replay_whole(
     let (end, highest) = futures::try_join!(replay, list)?;
     // The log may have grown since the replay ended, so look once more.
     match highest {
+        Some(highest) if highest.key == RESTORE_MARKER => Err(unfinished_restore().into()),
         Some(highest) if highest.key > entry_key(end) && read_entry(bucket, end.next()).await?.is_none() => {
             Err(Halt::Damaged(format!("entry {} is missing, yet {} exists", end.next(), highest.key)).into())
         }
         _ => Ok(()),
     }
+}
+
+pub(crate) fn unfinished_restore() -> Halt {
+    Halt::WrongBucket("a restore into it has not finished; run `windlass restore` again".into())
 }
 
 /// Reads the newest root, for a binary that supports the level `supported`.

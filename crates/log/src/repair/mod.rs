@@ -14,7 +14,6 @@ mod scrub;
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::time::timeout;
 use windlass_base::Sequence;
 use windlass_catalog::checkpoint::RunId;
@@ -49,12 +48,11 @@ async fn ask(network: &dyn Network, catalog: &Catalog, member: &Member, damage: 
 
 impl Replica {
     /// Answers [`ask`]. The asker reads the object again to learn how it went.
-    pub async fn repair_for_peer(&self, damage: Damage) -> Bytes {
+    pub async fn repair_for_peer(&self, damage: Damage) {
         let _ = match damage {
             Damage::Entry(sequence) => self.restore_entry(sequence).await,
             Damage::Root | Damage::Run(_) => self.repair(damage, "another node cannot read it".into()).await,
         };
-        Bytes::new()
     }
 
     fn note_repair(&self, what: &str) {

@@ -4,7 +4,6 @@
 //! is a comparison of numbers and never of times. In a large cluster a read may be a request to a relay, which
 //! is one more caller of the relay's own shared read.
 
-mod nearness;
 mod pace;
 mod read;
 mod relays;
@@ -20,8 +19,8 @@ use windlass_base::metrics::Counter;
 use windlass_base::{Env, Sequence};
 use windlass_catalog::Catalog;
 
-use self::nearness::Nearness;
 pub(crate) use self::pace::serve_readers;
+pub(crate) use self::relays::stream_relays;
 use crate::LogError;
 use crate::message::News;
 use crate::repair::ask_for_entry;
@@ -30,12 +29,13 @@ use crate::share::Share;
 
 /// A read that takes longer makes room for another. What it applied meanwhile is kept.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a push is given to bring an entry that is known to exist.
+/// How long a push or a fetch is given to bring an entry that is known to exist.
 const PUSH_GRACE: Duration = Duration::from_millis(10);
 /// An idle node reads the tail this often, in case it missed a push.
 const POLL: Duration = Duration::from_secs(1);
-/// Even a node behind a relay looks at its own bucket this often.
+/// Even a node behind a relay looks at its own bucket this often, or in a large cluster less often.
 const OWN_LOOK: Duration = Duration::from_secs(5);
+const OWN_LOOK_PER_MEMBER: Duration = Duration::from_millis(200);
 
 /// The reads of one log.
 pub(crate) struct Tail {
@@ -46,7 +46,6 @@ pub(crate) struct Tail {
     /// The latest moment at which a caller asked for a read that then succeeded.
     confirmed: Mutex<Option<Instant>>,
     wake: Notify,
-    nearness: Nearness,
     /// Whether this node has read the store itself since [`poll`] last asked.
     has_looked: AtomicBool,
     /// Apart from the node's own, so that its debts never hold up those for whom it reads.
@@ -54,6 +53,9 @@ pub(crate) struct Tail {
     failure: Mutex<Option<String>>,
     from_store: Counter,
     from_relay: Counter,
+    fetches: Counter,
+    /// Held while entries are fetched, so that all who lack one share the call.
+    fetching: tokio::sync::Mutex<()>,
 }
 
 impl Tail {
@@ -65,12 +67,13 @@ impl Tail {
             done: watch::Sender::new(0),
             confirmed: Mutex::new(None),
             wake: Notify::new(),
-            nearness: Nearness::default(),
             has_looked: AtomicBool::new(false),
             relay_share: Share::new(),
             failure: Mutex::new(None),
             from_store: metrics.counter("catalog_tail_reads", "Reads of the catalog tail from the store"),
             from_relay: metrics.counter("catalog_relayed_reads", "Reads of the catalog tail through a relay"),
+            fetches: metrics.counter("catalog_fetches", "Calls to a peer for entries that were not pushed"),
+            fetching: tokio::sync::Mutex::default(),
         }
     }
 
@@ -116,16 +119,27 @@ impl Replica {
 
     /// A catalog that holds an entry which is known to exist.
     pub async fn catch_up(&self, sequence: Sequence) -> Result<Arc<Catalog>, LogError> {
-        let pushed = self.sequence() >= sequence || timeout(PUSH_GRACE, self.reach(sequence)).await.is_ok();
-        let catalog = if pushed {
-            self.live()?
-        } else {
-            // The push may only be late, and still come first.
-            tokio::select! {
-                biased;
-                () = self.reach(sequence) => self.live()?,
-                catalog = self.fresh() => catalog?,
+        if self.sequence() >= sequence {
+            return self.live();
+        }
+        let fetch = async {
+            if let Some(relay) = self.source_of_entries() {
+                let _alone = self.tail.fetching.lock().await;
+                if self.sequence() < sequence {
+                    self.fetch(&relay, sequence).await;
+                }
             }
+            std::future::pending().await
+        };
+        let read = async {
+            sleep(PUSH_GRACE).await;
+            self.fresh().await
+        };
+        let catalog = tokio::select! {
+            biased;
+            () = self.reach(sequence) => self.live()?,
+            never = fetch => never,
+            catalog = read => catalog?,
         };
         if catalog.sequence() < sequence {
             ask_for_entry(&*self.network, &catalog, catalog.sequence().next()).await;
@@ -146,6 +160,11 @@ impl Replica {
         self.catch_up(sequence).await
     }
 
+    /// Gives an entry's push a moment to arrive.
+    async fn pushed_in_time(&self, sequence: Sequence) {
+        let _ = timeout(PUSH_GRACE, self.reach(sequence)).await;
+    }
+
     /// Waits for an entry to arrive, by whatever way.
     async fn reach(&self, sequence: Sequence) {
         if self.sequence() < sequence {
@@ -164,10 +183,10 @@ pub(crate) async fn poll(replica: Arc<Replica>) {
         if tail.begun.load(SeqCst) == begun {
             tail.request();
         }
-        if looked.elapsed() >= OWN_LOOK {
+        if looked.elapsed() >= OWN_LOOK.max(OWN_LOOK_PER_MEMBER * replica.current().members().len() as u32) {
             if !tail.has_looked.swap(false, SeqCst) {
-                let _ = timeout(READ_TIMEOUT, replica.read_store(replica.permit().await)).await;
-                tail.has_looked.store(false, SeqCst);
+                let _permit = replica.permit().await;
+                let _ = timeout(READ_TIMEOUT, replica.check_anchor(replica.anchor())).await;
             }
             looked = Instant::now();
         }

@@ -35,6 +35,8 @@ const RELAYS_ASKED: usize = 2;
 const RELAY_PATIENCE: u32 = 3;
 const MIN_RELAY_PATIENCE: Duration = Duration::from_millis(10);
 const MAX_RELAY_PATIENCE: Duration = Duration::from_millis(200);
+/// How soon a relay that was passed over is tried first again.
+const REPLAN_EVERY: Duration = Duration::from_secs(5);
 /// What a relayed read is taken to cost until some have been timed.
 const FIRST_GUESS: Duration = Duration::from_millis(20);
 
@@ -53,6 +55,7 @@ struct Read {
     number: u64,
     began: Instant,
     relayed: bool,
+    first_asked: Option<Address>,
 }
 
 struct Pace<'a> {
@@ -66,6 +69,7 @@ struct Pace<'a> {
     plan: Plan,
     /// The topology, the nearness of the store and the membership that the plan is for.
     planned_for: (Sequence, bool, bool),
+    replan_at: Instant,
 }
 
 impl<'a> Pace<'a> {
@@ -98,18 +102,19 @@ impl<'a> Pace<'a> {
     /// Whom to ask now. `None` if there is only the store, and the share is spent.
     fn source(&mut self) -> Option<Source<'a>> {
         let (replica, catalog) = (self.replica, self.replica.current());
-        let nearby = replica.tail.nearness.is_nearby();
+        let nearby = !replica.bucket.kind().is_billed();
         let wanted = (catalog.topology_sequence(), nearby, replica.me().is_some());
-        if std::mem::replace(&mut self.planned_for, wanted) != wanted {
+        if std::mem::replace(&mut self.planned_for, wanted) != wanted || self.replan_at <= Instant::now() {
+            self.replan_at = Instant::now() + REPLAN_EVERY;
             self.plan = Plan::new(&catalog, replica.me(), &replica.config, nearby);
         }
-        let Plan { tariff, ref relays } = self.plan;
+        let Plan { tariff, ref relays, pulls } = self.plan;
         if relays.is_empty() {
             let share = if tariff == Tariff::Relay { &replica.tail.relay_share } else { &replica.share };
             let permit = share.try_permit(tariff);
             return permit.inspect_err(|&later| self.affordable_at = later).ok().map(Source::Store);
         }
-        let direct = nearby && catalog.members().len() <= replica.config.nearby_readers;
+        let direct = nearby && !pulls && catalog.members().len() <= replica.config.nearby_readers;
         let spare = direct.then(|| replica.share.spare(tariff)).flatten();
         let patience = (self.relayed.0 * RELAY_PATIENCE).clamp(MIN_RELAY_PATIENCE, MAX_RELAY_PATIENCE);
         Some(Source::Relays { spare, relays: relays.iter().take(RELAYS_ASKED).cloned().collect(), patience })
@@ -118,7 +123,8 @@ impl<'a> Pace<'a> {
     fn begin(&mut self, source: &Source<'_>) -> Read {
         self.last_begun = Instant::now();
         let number = self.replica.tail.begun.fetch_add(1, SeqCst) + 1;
-        Read { number, began: self.last_begun, relayed: matches!(source, Source::Relays { spare: None, .. }) }
+        let relayed = matches!(source, Source::Relays { spare: None, .. });
+        Read { number, began: self.last_begun, relayed, first_asked: self.plan.relays.first().cloned() }
     }
 
     fn finished(&mut self, read: Read, outcome: Result<Option<Address>, LogError>) {
@@ -130,7 +136,12 @@ impl<'a> Pace<'a> {
         if relay.is_some() && relay.as_ref() == self.plan.relays.get(1) {
             self.plan.relays.rotate_left(1);
         }
-        if read.relayed { &mut self.relayed } else { &mut self.direct }.note(now - read.began);
+        // Nor does that wait count as usual, or the next silent relay would be given longer still.
+        if !read.relayed {
+            self.direct.note(now - read.began);
+        } else if relay.is_none() || relay == read.first_asked {
+            self.relayed.note(now - read.began);
+        }
         tail.done.send_if_modified(|done| read.number > std::mem::replace(done, read.number.max(*done)));
     }
 }
@@ -145,8 +156,9 @@ pub(crate) async fn serve_readers(replica: Arc<Replica>) {
         last_begun: now,
         affordable_at: now,
         failed_at: None,
-        plan: Plan { tariff: Tariff::Free, relays: Vec::new() },
+        plan: Plan { tariff: Tariff::Free, relays: Vec::new(), pulls: false },
         planned_for: (Sequence(0), false, false),
+        replan_at: now,
     };
     let mut reads = FuturesUnordered::new();
     loop {

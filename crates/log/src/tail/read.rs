@@ -6,14 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use tokio::time::Instant;
 use windlass_base::{SEAL_HEADER_BYTES, Sequence};
 use windlass_catalog::Entry;
 use windlass_catalog::wire::Wire;
 use windlass_peer::{Address, Service};
 
+use super::relays::Plan;
 use crate::LogError;
-use crate::message::News;
+use crate::message::{News, Reply, Request};
 use crate::replica::Replica;
 use crate::share::{Permit, peers_first};
 use crate::stored::{entry_key, read_entry};
@@ -66,9 +66,8 @@ impl Replica {
     /// without it: an emptied bucket says that too.
     pub async fn check_anchor(&self, anchor: Entry) -> Result<(), LogError> {
         // The header holds the checksum.
-        let (began, header) = (Instant::now(), anchor.object.slice(..SEAL_HEADER_BYTES));
+        let header = anchor.object.slice(..SEAL_HEADER_BYTES);
         let found = self.bucket.get_range(&entry_key(anchor.sequence), 0..header.len() as u64).await?;
-        self.tail.nearness.note(began.elapsed());
         if found == Some(header) { Ok(()) } else { self.restore_anchor(&anchor).await }
     }
 
@@ -114,12 +113,38 @@ impl Replica {
         }
     }
 
-    /// Succeeds once this node has what the relay found. Entries too large for the reply come by push.
+    /// Succeeds once this node has what the relay found. Entries that the reply lacks come by push, if at all.
     pub async fn ask_relay(&self, relay: &Address) -> Option<()> {
         self.tail.from_relay.inc();
         let reply = self.network.call(relay, Service::Tail, self.sequence().encode().into()).await.ok()?;
         let sequence = self.hear(Option::<News>::decode(&reply).ok()??).ok()?;
+        if self.sequence() < sequence && self.source_of_entries().is_some() {
+            return None;
+        }
         self.reach(sequence).await;
         Some(())
+    }
+
+    /// Takes the entries that a member has, once it has the entry `through`. That costs the store nothing.
+    pub async fn fetch(&self, member: &Address, through: Sequence) -> Option<()> {
+        self.tail.fetches.inc();
+        let request = Request::Fetch { have: self.sequence(), through }.encode().into();
+        let reply = self.network.call(member, Service::Log, request).await.ok()?;
+        let Reply::Again(news) = Reply::decode(&reply).ok()? else { return None };
+        self.hear(news).ok().map(drop)
+    }
+
+    /// Answers [`Self::fetch`]. An asker that waits for nothing new is answered at once.
+    pub async fn hand_out(&self, have: Sequence, through: Sequence) -> Reply {
+        if through > have {
+            self.pushed_in_time(through).await;
+        }
+        self.live().map_or(Reply::Gone, |_| Reply::Again(self.news(have)))
+    }
+
+    /// Whom to fetch entries from, if this node is not pushed them all.
+    pub(super) fn source_of_entries(&self) -> Option<Address> {
+        let Plan { relays, pulls, .. } = Plan::new(&self.current(), self.me(), &self.config, false);
+        relays.into_iter().next().filter(|_| pulls)
     }
 }

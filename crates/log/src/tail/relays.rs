@@ -3,9 +3,12 @@
 //! Members have a fixed rank, and a node only ever asks those above it, so nodes with different views cannot
 //! form a cycle. The rank is a hash of the name, which a restart keeps: a roll meets each relay once. Newer
 //! binaries rank first, since the roll has passed them.
+//!
+//! Once there are streams, their writers are the relays instead: they read the tail before every slot in any case.
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use windlass_base::{Hasher, Incarnation};
 use windlass_catalog::{Catalog, Member, MemberState};
@@ -19,8 +22,8 @@ const FAR_RELAYS: usize = 2;
 const NEARBY_RELAYS: usize = 4;
 /// How many members one relay serves. Every level adds a round trip to every query, so the tree is wide.
 const FAN_OUT: usize = 128;
-/// Releases up to 0.2.0 take this many of the oldest members for relays.
-const ELDER_RELAYS: usize = 2;
+/// With fewer writers than this, other members stand by as relays.
+const MIN_STREAM_RELAYS: usize = 2;
 
 /// How one node reads the tail.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,21 +31,34 @@ pub(crate) struct Plan {
     pub tariff: Tariff,
     /// Whom to ask, the best first.
     pub relays: Vec<Address>,
+    /// Whether this node is not pushed every entry, and so should leave the store to the relays.
+    pub pulls: bool,
 }
 
 impl Plan {
     pub fn new(catalog: &Catalog, me: Option<Incarnation>, config: &LogConfig, nearby: bool) -> Self {
         let (members, tariff) = (catalog.members().len(), Tariff::of_member(catalog, config));
-        let alone = |tariff| Self { tariff, relays: Vec::new() };
+        let alone = |tariff| Self { tariff, relays: Vec::new(), pulls: false };
         let Some(me) = me.and_then(|me| catalog.member(me)).filter(|_| tariff != Tariff::Free) else {
             return alone(Tariff::Free);
         };
+        let mut relays = stream_relays(catalog, config);
+        if relays.contains(&me) {
+            return alone(Tariff::Relay);
+        }
+        if !relays.is_empty() {
+            // A writer is asked first, and the members are spread over the writers.
+            let writers = relays.iter().take_while(|relay| is_writer(catalog, relay)).count();
+            relays[..writers].rotate_left(me.incarnation.0 as usize % writers.max(1));
+            let relays = relays.iter().map(|relay| relay.peer_address.as_str().into()).collect();
+            return Self { tariff, relays, pulls: true };
+        }
         let top = if nearby { NEARBY_RELAYS } else { FAR_RELAYS };
         let mut above: Vec<_> = catalog.members().filter(|member| rank(member) < rank(me)).collect();
         // Nobody asks a draining member, so it need not step up when those above it drain too.
         let outranked = above.len() >= top && !is_active(me);
         above.retain(|member| is_active(member));
-        if above.len() < top && !outranked || serves_older_releases(catalog, me) {
+        if above.len() < top && !outranked {
             return alone(Tariff::Relay);
         }
         above.sort_by_cached_key(|member| rank(member));
@@ -53,8 +69,27 @@ impl Plan {
         // Incarnations are consecutive, so they spread the members evenly.
         let turns = level.iter().cycle().skip(me.incarnation.0 as usize % level.len().max(1));
         let relays = turns.take(level.len()).map(|relay| relay.peer_address.as_str().into()).collect();
-        Self { tariff, relays }
+        Self { tariff, relays, pulls: false }
     }
+}
+
+/// The members that read the store for all the others: the streams' writers, and then any that stand by. Empty in
+/// a cluster that is small or has no stream.
+pub(crate) fn stream_relays<'a>(catalog: &'a Catalog, config: &LogConfig) -> Vec<&'a Arc<Member>> {
+    if catalog.members().len() <= config.direct_readers || catalog.streams().len() == 0 {
+        return Vec::new();
+    }
+    let mut relays: Vec<_> = catalog.streams().filter_map(|stream| catalog.member(stream.writer())).collect();
+    relays.sort_by_key(|relay| relay.incarnation);
+    relays.dedup_by_key(|relay| relay.incarnation);
+    // The newest, since a roll has passed them.
+    let others = catalog.successors().filter(|member| !is_writer(catalog, member));
+    relays.extend(others.take(MIN_STREAM_RELAYS.saturating_sub(relays.len())));
+    relays
+}
+
+fn is_writer(catalog: &Catalog, member: &Member) -> bool {
+    catalog.streams().any(|stream| stream.writer() == member.incarnation)
 }
 
 fn is_active(member: &Member) -> bool {
@@ -64,11 +99,4 @@ fn is_active(member: &Member) -> bool {
 /// Lower is better.
 fn rank(member: &Member) -> impl Ord + use<> {
     (Reverse(member.level), Hasher::default().hash_one(&member.name), member.incarnation)
-}
-
-/// Whether members that run something else may be asking `me`, which must then not ask them in turn.
-fn serves_older_releases(catalog: &Catalog, me: &Member) -> bool {
-    let mut elders = catalog.members().filter(|member| is_active(member)).take(ELDER_RELAYS);
-    elders.any(|elder| elder.incarnation == me.incarnation)
-        && catalog.members().any(|member| member.version != me.version)
 }

@@ -248,7 +248,7 @@ async fn a_schema_keeps_its_version_until_it_changes() {
 
 #[tokio::test(start_paused = true)]
 async fn an_audit_names_what_is_wrong() {
-    let cluster = Cluster::new(eager());
+    let cluster = Cluster::new(LogConfig { level: BASE_LEVEL, ..eager() });
     let node = cluster.join("n").await;
     for index in 0..9 {
         node.commit(column("t", &format!("c{index}"))).await.unwrap();

@@ -115,6 +115,8 @@ pub struct Cluster {
     pub store: Arc<Store>,
     pub hub: MemoryHub,
     pub config: LogConfig,
+    /// Shared, so that every node knows how near the store is, as it would from its trial puts.
+    pub bucket: Bucket,
 }
 
 #[derive(Clone)]
@@ -138,11 +140,12 @@ impl Cluster {
     }
 
     pub fn seeded(seed: u64, config: LogConfig) -> Self {
-        Self { env: Env::seeded(seed), store: Arc::default(), hub: MemoryHub::default(), config }
+        let (env, store) = (Env::seeded(seed), Arc::<Store>::default());
+        Self { bucket: Bucket::new(&env, store.clone()), env, store, hub: MemoryHub::default(), config }
     }
 
     pub fn bucket(&self) -> Bucket {
-        Bucket::new(&self.env, self.store.clone())
+        self.bucket.clone()
     }
 
     pub async fn open(&self, name: &str, config: LogConfig) -> Result<Node, LogError> {

@@ -8,3 +8,4 @@ mod levels;
 mod overload;
 mod reads;
 mod stored;
+mod storms;

@@ -76,7 +76,11 @@ struct Figures {
 
 impl Busy {
     async fn start(count: usize, speed: Option<Speed>) -> Self {
-        let (cluster, (connects, reads, commits)) = (Cluster::new(LogConfig::default()), Default::default());
+        Self::start_with(count, speed, LogConfig::default()).await
+    }
+
+    async fn start_with(count: usize, speed: Option<Speed>, config: LogConfig) -> Self {
+        let (cluster, (connects, reads, commits)) = (Cluster::new(config), Default::default());
         *cluster.store.speed.lock() = speed;
         let mut busy =
             Self { cluster, nodes: Vec::new(), connects, reads, commits, since: (Instant::now(), 0) };
@@ -94,7 +98,7 @@ impl Busy {
         let (env, inner) = (self.cluster.env.child(), self.cluster.hub.network(name));
         let network =
             Arc::new(Distant { inner, connected: Mutex::default(), connects: self.connects.clone() });
-        let log = Log::open(&env, self.cluster.bucket(), network, LogConfig::default()).await.unwrap();
+        let log = Log::open(&env, self.cluster.bucket(), network, self.cluster.config.clone()).await.unwrap();
         log.join(name, "", "").await.unwrap();
         Node { name: name.into(), env, log }
     }
@@ -147,8 +151,9 @@ async fn time<T, E>(times: &Mutex<Vec<Duration>>, work: impl Future<Output = Res
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_calm_cluster_reads_a_nearby_store_with_no_extra_hop() {
-    let calm = Busy::start(100, Some(NEARBY)).await.measure("calm", 2000 * MS).await;
+async fn a_calm_cluster_without_streams_reads_a_nearby_store_with_no_extra_hop() {
+    let config = LogConfig { level: windlass_catalog::BASE_LEVEL, ..LogConfig::default() };
+    let calm = Busy::start_with(100, Some(NEARBY), config).await.measure("calm", 2000 * MS).await;
     assert_eq!(calm.median, NEARBY.latency);
 }
 

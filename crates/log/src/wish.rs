@@ -1,0 +1,64 @@
+//! Intents that only add tables and columns, and how a storm of them is tamed.
+//!
+//! When a firmware release reaches a fleet, every node is asked for the same new columns at the same moment. So in
+//! a large cluster such intents, called **wishes**, go up a tree: about the square root of the members are
+//! **gatherers**, each for its neighbours. At each step equal wishes become one, and many batches one batch.
+//!
+//! A wish may be sent by several ways, and a copy may surface after the table was dropped. It therefore names the
+//! entry that its asker had seen, and is good only if nothing in its database has changed its meaning since. That
+//! also lets it leave out the columns that existed then, which makes the racers' wishes equal.
+
+use windlass_base::Sequence;
+use windlass_catalog::records::PEER_V2;
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, Change, Intent};
+
+use crate::LogError;
+use crate::message::{Ask, Reply};
+use crate::outbox::Lane;
+use crate::replica::Replica;
+
+impl Replica {
+    /// The wishes that stand for these intents, if all are of that kind and the level allows.
+    pub fn wishes_for(&self, intents: &[Intent]) -> Option<Vec<Ask>> {
+        let catalog = self.current();
+        self.me().filter(|_| catalog.level() >= PEER_V2.level())?;
+        // A schema may be newer than `catalog`. If a drop lies between the two, the wish is outdated.
+        let trimmed = |change: &Change| {
+            let Change::EnsureTable { database, table, columns } = change else { return None };
+            let id = catalog.database_named(database)?.id;
+            let schema = self.schemas.lock().table(id, table).flatten();
+            let kind_of = |name: &str| Some(schema.as_ref()?.column(name)?.kind);
+            let columns =
+                columns.iter().filter(|(name, kind)| kind_of(name) != Some(*kind)).cloned().collect();
+            Some(Change::EnsureTable { database: database.clone(), table: table.clone(), columns })
+        };
+        let wish = |intent: &Intent| {
+            let changes = intent.changes.iter().map(trimmed).collect::<Option<_>>()?;
+            Some(Ask { seen: catalog.sequence(), intent: Intent { changes }.encode().into() })
+        };
+        intents.iter().map(wish).collect()
+    }
+
+    /// Passes on the wishes of a neighbour whose last entry is `have`, among this node's own.
+    pub async fn gather(&self, have: Sequence, wishes: Vec<Ask>) -> Reply {
+        if self.me().is_none() {
+            return Reply::Gone;
+        }
+        match self.enqueue(Lane::Wishes, wishes).await {
+            Ok(outcomes) => Reply::Outcomes { outcomes, news: self.news(have) },
+            Err(LogError::Unavailable(_)) => Reply::Busy,
+            Err(LogError::Halted(_)) => Reply::Gone,
+        }
+    }
+}
+
+/// Whether a wish still means what it did at the entry `seen`.
+pub(crate) fn is_current(wish: &Intent, seen: Sequence, catalog: &Catalog) -> bool {
+    wish.changes.iter().all(|change| match change {
+        Change::EnsureTable { database, .. } => {
+            catalog.database_named(database).is_some_and(|database| database.invalidated <= seen)
+        }
+        _ => false,
+    })
+}
