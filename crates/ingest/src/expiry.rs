@@ -47,16 +47,23 @@ pub(crate) struct Unexpired<'a, L> {
     /// `None` if nothing in it expires.
     database: Option<&'a Database>,
     now: i64,
+    /// While this is set, every line is kept.
+    pub is_waived: bool,
 }
 
 impl<'a, L> Unexpired<'a, L> {
     pub fn new(layouts: L, database: Option<&'a Database>, now: i64) -> Self {
-        Self { layouts, database: database.filter(|it| it.shortest_retention().is_some()), now }
+        Self {
+            layouts,
+            database: database.filter(|it| it.shortest_retention().is_some()),
+            now,
+            is_waived: false,
+        }
     }
 
     /// The retention that rules out a line at `time`. A table that does not exist yet will have its database's.
     pub fn exceeded(&self, table: Option<TableId>, time: i64) -> Option<Duration> {
-        let database = self.database?;
+        let database = self.database.filter(|_| !self.is_waived)?;
         let period = table.map_or(database.retention, |table| database.retention_of(table))?;
         (i128::from(time) < i128::from(self.now) - period.as_nanos() as i128).then_some(period)
     }

@@ -65,6 +65,8 @@ struct Deferred {
     /// How many rows the first pass had made before it.
     place: usize,
     state: State,
+    /// It may have made columns, so it must not be refused for expiring afterwards.
+    has_asked: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,6 +96,8 @@ struct Resolution<'a> {
     read_tail: bool,
     /// The cluster's time as of before that read, once a line has looked expired.
     cluster_time: Option<i64>,
+    /// An earlier attempt may have left columns or rows, and which lines did is not known.
+    is_repeat: bool,
     /// Set once the catalog refuses a line. Lines that counted on that one must then ask for
     /// themselves, or a thousand alike would take a round each to fail.
     ask_for_each: bool,
@@ -118,6 +122,7 @@ impl<'a> Resolution<'a> {
             catalog,
             read_tail: false,
             cluster_time: None,
+            is_repeat: progress.has_added_schema() || progress.is_exposed(),
             ask_for_each: false,
             encoder: Encoder::default(),
             rows: RowsBuilder::with_capacity(request.body.len() / 3 + request.lines * SMALLEST_ROW_BYTES),
@@ -158,9 +163,12 @@ impl<'a> Resolution<'a> {
             let encoded = self.encoder.encode(body, start, clock, &mut layouts, &mut self.rows);
             let end = encoded.unwrap_or_else(|| {
                 match Line::parse(body, start, clock) {
-                    Ok(_) => {
-                        self.deferred.push(Deferred { start, place: self.rows.len(), state: State::Waiting })
-                    }
+                    Ok(_) => self.deferred.push(Deferred {
+                        start,
+                        place: self.rows.len(),
+                        state: State::Waiting,
+                        has_asked: false,
+                    }),
                     Err(error) => self.refusals.add(start, error),
                 }
                 skip_line(body, start)
@@ -260,6 +268,7 @@ impl<'a> Resolution<'a> {
             if index % DEFERRED_LINES_PER_TURN == DEFERRED_LINES_PER_TURN - 1 {
                 yield_now().await;
             }
+            layouts.is_waived = self.is_repeat || deferred.has_asked;
             let offset = self.late_rows.byte_len();
             if self.encoder.encode(body, deferred.start, clock, layouts, &mut self.late_rows).is_some() {
                 deferred.state = State::Encoded(offset);
@@ -291,6 +300,7 @@ impl<'a> Resolution<'a> {
                 }
                 Need::Rival(_) | Need::Covered | Need::Columns => {
                     asks.add(deferred.start, &line);
+                    deferred.has_asked = true;
                     continue;
                 }
             };
