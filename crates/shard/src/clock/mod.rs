@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use windlass_base::metrics::Gauge;
-use windlass_base::{ClusterId, Env, Level, Reader, Seal, Writer};
+use windlass_base::{ClusterId, Env, Level, Reader, Seal, Writer, insist};
 use windlass_blob::{Bucket, Object, StoreError};
 use windlass_catalog::Catalog;
 use windlass_log::Log;
@@ -83,13 +83,24 @@ impl Clock {
                 self.read().await?;
             }
         }
+        if self.awaits_record() {
+            self.outdate();
+            return Err(StoreError::Unavailable(format!(
+                "{KEY} is old, and no member has brought it up to date"
+            ))
+            .into());
+        }
         Ok(())
+    }
+
+    fn awaits_record(&self) -> bool {
+        let state = self.state.lock();
+        state.witnesses.doubted().is_some() && state.witnesses.awaits_record(first_join(&self.log.current()))
     }
 
     /// The time by which queries hide rows. Before the first [`Self::sync`] it hides none.
     pub fn for_queries(&self, catalog: &Catalog) -> i64 {
-        let first_join = catalog.members().map(|member| member.joined_at).min().unwrap_or(i64::MIN);
-        self.state.lock().witnesses.shown(self.env.wall_nanos(), first_join).unwrap_or(i64::MIN)
+        self.state.lock().witnesses.shown(self.env.wall_nanos(), first_join(catalog)).unwrap_or(i64::MIN)
     }
 
     /// The time by which rows are destroyed. Ask for it before taking the catalog: a retention that was
@@ -135,7 +146,7 @@ impl Clock {
             recorded
                 .is_none_or(|old| distance(*count, old) > if *count > old { RECORD_EVERY } else { TOLERANCE })
         };
-        if let Some(count) = count.filter(is_due) {
+        if let Some(count) = count.filter(is_due).filter(|_| !self.awaits_record()) {
             recorded = decode(self.seal, Some(&self.rewrite(object.as_ref(), Some(count)).await?));
         }
         let settled = self.state.lock().witnesses.settled(self.env.wall_nanos());
@@ -185,11 +196,14 @@ impl Clock {
 /// Keeps the record current even while nothing can expire, so that a wrong clock is known for one later.
 pub(crate) async fn run(owner: Arc<Owner>) {
     loop {
-        if let Err(error) = owner.clock.catch_up().await {
-            tracing::warn!(%error, "cannot compare clocks with the store yet");
-        }
-        sleep(owner.env.jitter(READ_EVERY)).await;
+        insist(&owner.env, "compare clocks with the store", || owner.clock.catch_up()).await;
+        let is_in_doubt = owner.clock.state.lock().witnesses.doubted().is_some();
+        sleep(owner.env.jitter(if is_in_doubt { RECORD_EVERY } else { READ_EVERY })).await;
     }
+}
+
+fn first_join(catalog: &Catalog) -> i64 {
+    catalog.members().map(|member| member.joined_at).min().unwrap_or(i64::MIN)
 }
 
 /// A binary that does not know the record never opens it, so it needs no level.

@@ -7,6 +7,9 @@
 //! A node and the store may be on one machine, and then their clocks are one witness. When both leave the
 //! count far behind, either that clock is wrong or the cluster was stopped, and nothing can tell which. So
 //! the count follows only once the jump has stood for a while.
+//!
+//! A node that starts while the record is old, as it is after an outage of the store, sees the same jump. A member
+//! that was there before knows better, so the new node waits for it to move the record.
 
 use std::time::Duration;
 
@@ -55,6 +58,8 @@ pub(super) struct Witnesses {
     count: Option<Steady>,
     recorded: Option<i64>,
     jump: Option<Jump>,
+    /// The count has been near the wall clocks, or another node has moved the record. So it is not merely old.
+    is_current: bool,
     /// A time that the clock of every member has passed.
     members: Option<Steady>,
 }
@@ -75,6 +80,7 @@ impl Witnesses {
 
     /// Takes the time that is recorded in the bucket. It falls only if a node has believed a jump back.
     pub fn hear_record(&mut self, nanos: i64) {
+        self.is_current |= self.recorded.is_some_and(|before| before != nanos);
         if self.recorded.replace(nanos) > Some(nanos) {
             self.count = None;
         }
@@ -88,6 +94,7 @@ impl Witnesses {
         let (early, late) = self.walls(wall)?;
         let Some(count) = self.count.map(Steady::now) else {
             self.count = (distance(early, late) <= TOLERANCE).then(|| Steady::new(early));
+            self.is_current = true;
             return self.count.map(Steady::now);
         };
         let mut middle = count.clamp(early, late);
@@ -107,7 +114,7 @@ impl Witnesses {
                 return Some(count);
             }
         }
-        self.count = Some(Steady::new(middle));
+        (self.count, self.is_current) = (Some(Steady::new(middle)), true);
         Some(middle)
     }
 
@@ -128,7 +135,25 @@ impl Witnesses {
     /// member joined, as after a stop of the whole cluster. `first_join` is the earliest of those times.
     pub fn shown(&mut self, wall: i64, first_join: i64) -> Option<i64> {
         let (early, _) = self.walls(wall)?;
-        Some(self.settled(wall)?.max(early.min(Steady::raise(&mut self.members, first_join))))
+        let passed =
+            self.jump_ahead().filter(|_| self.all_joined_after_jump(first_join)).unwrap_or(first_join);
+        Some(self.settled(wall)?.max(early.min(Steady::raise(&mut self.members, passed))))
+    }
+
+    /// Whether the count may only be old, and some member may know. Then this node must neither hide rows by it nor
+    /// record it.
+    pub fn awaits_record(&self, first_join: i64) -> bool {
+        !self.is_current && self.jump_ahead().is_some() && !self.all_joined_after_jump(first_join)
+    }
+
+    fn jump_ahead(&self) -> Option<i64> {
+        self.jump.as_ref().filter(|jump| jump.forward).map(|jump| jump.to.now())
+    }
+
+    fn all_joined_after_jump(&self, first_join: i64) -> bool {
+        self.count
+            .map(Steady::now)
+            .is_some_and(|count| first_join > count && distance(first_join, count) > TOLERANCE)
     }
 
     fn walls(&self, wall: i64) -> Option<(i64, i64)> {
@@ -171,6 +196,22 @@ mod tests {
             assert_eq!(hour(&mut it, YEAR + hours * HOUR).await, Some(hours * HOUR));
         }
         assert_eq!(hour(&mut it, YEAR + 6 * HOUR).await, Some(YEAR + 6 * HOUR));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_joins_later_after_a_long_stop_does_not_lag() {
+        assert_eq!(started(0, YEAR + HOUR).shown(YEAR + HOUR, YEAR), Some(YEAR + HOUR));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_old_record_is_not_believed_until_an_older_member_has_moved_it() {
+        for moved_to in [HOUR, 1] {
+            let mut it = started(0, HOUR);
+            assert!(it.awaits_record(-HOUR) && !it.awaits_record(HOUR));
+            it.hear_record(moved_to);
+            it.weigh(HOUR);
+            assert_eq!((it.awaits_record(-HOUR), it.shown(HOUR, -HOUR)), (false, Some(moved_to)));
+        }
     }
 
     #[tokio::test(start_paused = true)]

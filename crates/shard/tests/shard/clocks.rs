@@ -96,3 +96,20 @@ async fn an_owner_that_has_not_heard_of_a_longer_retention_stops_destroying() {
     pass(300).await;
     assert_eq!(stored_points(&a), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_starts_beside_an_old_record_shows_no_expired_row() {
+    let cluster = Cluster::new().await;
+    let table = cluster.table("db", &cluster.client).await;
+    let now = cluster.client.env.wall_nanos();
+    cluster.write(table, &[(1, now, 1)]).await;
+    cluster.commit(retain(table, Some(100), now)).await;
+    cluster.client.link.hold("put cluster/time");
+    pass(150).await;
+    let b = cluster.node("b").await;
+    cluster.hand(table, &b).await;
+    assert!(cluster.try_read(table).await.unwrap().is_err());
+    cluster.client.link.release("put cluster/time");
+    pass(45).await;
+    assert_eq!(cluster.read(table).await, []);
+}
