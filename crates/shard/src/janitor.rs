@@ -1,19 +1,24 @@
-//! Deleting WAL objects, and the files of dropped databases.
+//! Deleting WAL objects.
 //!
 //! A WAL object goes once every tenure in it is *released*: flushed past that object, or left behind by
 //! the watermarks of all the shard's heirs, or dropped. Each node trims its own WAL, and the coordinator
 //! sees to those of departed nodes. Two janitors at once do no harm, nor does one with an old catalog.
 
+mod emptied;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
-use windlass_base::{DatabaseId, Epoch, HashSet, Incarnation, Sequence, ShardId};
-use windlass_catalog::Catalog;
+use windlass_base::{Epoch, HashSet, Incarnation, Sequence, ShardId};
+use windlass_catalog::{Catalog, Shard};
 
-use crate::layout::{Slot, WAL_ROOT, database_directory, parse_wal_key, wal_directory, wal_key};
+use self::emptied::empty_dropped_databases;
+use crate::cache::tend;
+use crate::claim::Stored;
+use crate::layout::{Slot, WAL_ROOT, parse_wal_key, wal_directory, wal_key};
 use crate::owner::Owner;
 use crate::wal::format::{self, Identity};
 use crate::{Error, retire, sweep};
@@ -75,7 +80,7 @@ async fn is_released(
 ) -> Result<bool, Error> {
     let heirs: Vec<_> = catalog.heirs_of(shard).cloned().collect();
     for heir in &heirs {
-        let stored = owner.manifests(heir.database).read(heir.id).await?;
+        let stored = read_sound(owner, heir).await?;
         if !stored.is_some_and(|stored| stored.manifest.is_past(epoch)) {
             return Ok(false);
         }
@@ -83,10 +88,19 @@ async fn is_released(
     Ok(!heirs.is_empty() || catalog.is_shard_dropped(shard))
 }
 
+/// A damaged manifest lets go of nothing, like a missing one, and does not stop the cleaning of the rest.
+async fn read_sound(owner: &Owner, shard: &Shard) -> Result<Option<Stored>, Error> {
+    match owner.manifests(shard.database).read(shard.id).await {
+        Err(Error::Damage(_)) => Ok(None),
+        read => read,
+    }
+}
+
 /// While this node is the coordinator, cleans up after departures, drops and row deletions.
 pub(crate) async fn patrol(owner: Arc<Owner>) {
     owner.env.spawn(retire::run(owner.clone()));
-    let mut emptied = HashSet::default();
+    owner.env.spawn(tend::run(owner.clone()));
+    let mut emptied = None;
     // The topology as of the last pass that left nothing, and when that was.
     let mut clean: Option<(Sequence, Instant)> = None;
     loop {
@@ -106,26 +120,6 @@ pub(crate) async fn patrol(owner: Arc<Owner>) {
             Err(error) => tracing::warn!(%error, "cannot clean up the bucket yet"),
         }
     }
-}
-
-/// A database counts as emptied once a pass finds nothing, since its owner's last flush may come late.
-async fn empty_dropped_databases(
-    owner: &Owner,
-    catalog: &Catalog,
-    emptied: &mut HashSet<DatabaseId>,
-) -> Result<bool, Error> {
-    let known = |&id: &DatabaseId| catalog.database(id).is_some() || catalog.is_database_dropped(id);
-    let all = (1..).map(DatabaseId).take_while(known);
-    let dropped: Vec<_> =
-        all.filter(|&id| catalog.is_database_dropped(id) && !emptied.contains(&id)).collect();
-    for &database in &dropped {
-        let listed = owner.bucket.list(&database_directory(database), None).await?;
-        if listed.is_empty() {
-            emptied.insert(database);
-        }
-        sweep::delete(owner, listed.into_iter().map(|listed| listed.key).collect()).await;
-    }
-    Ok(dropped.iter().all(|database| emptied.contains(database)))
 }
 
 /// Returns whether they are all gone.
@@ -160,11 +154,28 @@ async fn is_wal_released(
     let newest_first: Vec<_> = slots.iter().rev().copied().collect();
     let read = |slot| read_index(owner, Identity { cluster: owner.cluster, incarnation, slot });
     let mut indexes = stream::iter(newest_first).map(read).buffered(READS_AT_ONCE);
-    while let Some(index) = indexes.try_next().await? {
+    while let Some(index) = indexes.next().await {
+        let index = match index {
+            Err(Error::Decode(_) | Error::Seal(_)) => {
+                return is_named_by_none(owner, catalog, incarnation).await;
+            }
+            index => index?,
+        };
         for tenure in index.iter().map(|entry| (entry.shard, entry.epoch)).collect::<Vec<_>>() {
             if asked.insert(tenure) && !is_released(owner, catalog, tenure).await? {
                 return Ok(false);
             }
+        }
+    }
+    Ok(true)
+}
+
+/// For a WAL with an object whose tenures cannot be told. This reads every manifest.
+async fn is_named_by_none(owner: &Owner, catalog: &Catalog, incarnation: Incarnation) -> Result<bool, Error> {
+    for shard in catalog.shards().cloned().collect::<Vec<_>>() {
+        let stored = read_sound(owner, &shard).await?;
+        if stored.is_none_or(|stored| stored.manifest.logs.iter().any(|log| log.incarnation == incarnation)) {
+            return Ok(false);
         }
     }
     Ok(true)

@@ -29,6 +29,11 @@ pub(crate) fn database_directory(database: DatabaseId) -> String {
     format!("shard/{database}/")
 }
 
+/// The database of a manifest's or a segment's key.
+pub(crate) fn database_of(key: &str) -> Option<DatabaseId> {
+    Some(DatabaseId(key.strip_prefix("shard/")?.split_once('/')?.0.parse().ok()?))
+}
+
 pub(crate) fn shard_directory(database: DatabaseId, shard: ShardId) -> String {
     format!("shard/{database}/{shard}/")
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use windlass_base::HashMap;
+use windlass_base::{DatabaseId, HashMap};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const PAGE_BYTES: usize = 4096;
@@ -26,6 +26,8 @@ pub(super) const PAGE_CONTENT: usize = PAGE_BYTES - CHECKSUM_BYTES;
 const PAGES_PER_WRITE: usize = 64;
 /// Opening and closing a file costs more than reading a page of it, so this many stay open.
 const MAX_OPEN_FILES: usize = 512;
+/// The cache leaves this much of its disk free, or half of a smaller one. A store may need the room.
+const SPARED_BYTES: u64 = 2 << 30;
 const EXTENSION: &str = "pages";
 
 /// A hash of the cluster and a segment's key.
@@ -42,30 +44,34 @@ pub(super) struct Disk {
 /// The files, their sizes, and the order in which they were last used.
 #[derive(Default)]
 struct Usage {
-    files: HashMap<Name, (u64, u64)>,
+    files: HashMap<Name, Held>,
     by_use: BTreeMap<u64, Name>,
     clock: u64,
     bytes: u64,
 }
 
+#[derive(Clone, Copy)]
+struct Held {
+    used: u64,
+    bytes: u64,
+    /// Unknown for the file of an earlier run, until it is read.
+    database: Option<DatabaseId>,
+}
+
 impl Usage {
-    fn insert(&mut self, name: Name, bytes: u64) {
+    fn insert(&mut self, name: Name, bytes: u64, database: Option<DatabaseId>) {
         self.remove(name);
         self.clock += 1;
-        self.files.insert(name, (self.clock, bytes));
+        self.files.insert(name, Held { used: self.clock, bytes, database });
         self.by_use.insert(self.clock, name);
         self.bytes += bytes;
     }
 
     fn remove(&mut self, name: Name) -> Option<u64> {
-        let (used, bytes) = self.files.remove(&name)?;
+        let Held { used, bytes, .. } = self.files.remove(&name)?;
         self.by_use.remove(&used);
         self.bytes -= bytes;
         Some(bytes)
-    }
-
-    fn touch(&mut self, name: Name) -> Option<()> {
-        self.remove(name).map(|bytes| self.insert(name, bytes))
     }
 }
 
@@ -82,7 +88,8 @@ impl Disk {
         let mut found: Vec<_> = fs::read_dir(&folder)?.flatten().filter_map(adopt).collect();
         found.sort_unstable();
         let disk = Self { folder, limit, usage: Mutex::default(), open: Cache::new(MAX_OPEN_FILES) };
-        found.into_iter().for_each(|(_, name, bytes)| disk.account(name, bytes));
+        found.into_iter().for_each(|(_, name, bytes)| disk.usage.lock().insert(name, bytes, None));
+        disk.make_room(0);
         Ok(disk)
     }
 
@@ -101,16 +108,26 @@ impl Disk {
     /// Whether a segment's file is large enough to have no hole. Its pages may still be damaged.
     pub fn has_all_of(&self, name: Name, size: usize) -> bool {
         let whole = size.div_ceil(PAGE_CONTENT) * PAGE_BYTES;
-        self.usage.lock().files.get(&name).is_some_and(|&(_, bytes)| bytes >= whole as u64)
+        self.usage.lock().files.get(&name).is_some_and(|held| held.bytes >= whole as u64)
     }
 
-    pub fn open_file(&self, name: Name) -> Option<Arc<File>> {
-        self.usage.lock().touch(name)?;
+    /// Counts as a use. Returns whether there is such a file.
+    fn touch(&self, name: Name, database: DatabaseId) -> bool {
+        let mut usage = self.usage.lock();
+        usage.remove(name).map(|bytes| usage.insert(name, bytes, Some(database))).is_some()
+    }
+
+    pub fn open_file(&self, name: Name, database: DatabaseId) -> Option<Arc<File>> {
+        self.touch(name, database).then_some(())?;
         self.open.get_or_insert_with(&name, || File::open(self.path(name)).map(Arc::new)).ok()
     }
 
     /// Keeps `bytes`, which begin at a page and end at one or at the end of the segment.
-    pub fn write(&self, name: Name, offset: usize, bytes: &[u8]) -> io::Result<()> {
+    pub fn write(&self, name: Name, database: DatabaseId, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        self.touch(name, database);
+        if !self.make_room(bytes.len() as u64) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(self.path(name))?;
         let mut buffer = Vec::with_capacity(PAGES_PER_WRITE * PAGE_BYTES);
@@ -127,7 +144,7 @@ impl Disk {
         let size = disk_bytes(&file.metadata()?);
         // A reader that raced with a removal may have left a handle on an earlier file of this name.
         self.open.insert(name, Arc::new(file));
-        self.account(name, size);
+        self.usage.lock().insert(name, size, Some(database));
         written
     }
 
@@ -138,16 +155,37 @@ impl Disk {
         }
     }
 
-    /// Records a file's size, and evicts the least recently used files that no longer fit.
-    fn account(&self, name: Name, bytes: u64) {
-        self.usage.lock().insert(name, bytes);
+    /// Evicts the least recently used files until `more` bytes fit both the limit and the disk, if they can.
+    pub fn make_room(&self, more: u64) -> bool {
+        let space = rustix::fs::statvfs(&self.folder)
+            .map(|it| (it.f_bavail * it.f_frsize, it.f_blocks * it.f_frsize));
+        let affordable =
+            |(free, size): (u64, u64)| (self.bytes() + free).saturating_sub(SPARED_BYTES.min(size / 2));
+        let allowed = space.map_or(self.limit, affordable).min(self.limit);
+        let kept = allowed.checked_sub(more).unwrap_or(allowed);
         let victim = || {
             let usage = self.usage.lock();
-            usage.by_use.values().next().copied().filter(|_| usage.bytes > self.limit)
+            usage.by_use.values().next().copied().filter(|_| usage.bytes > kept)
         };
         while let Some(name) = victim() {
             self.remove(name);
         }
+        more <= allowed
+    }
+
+    /// Rises with each use of a file.
+    pub fn clock(&self) -> u64 {
+        self.usage.lock().clock
+    }
+
+    /// Removes the files that `is_unwanted` picks by their name, their last use and their database.
+    pub fn remove_if(&self, is_unwanted: impl Fn(Name, u64, Option<DatabaseId>) -> bool) {
+        let usage = self.usage.lock();
+        let unwanted =
+            usage.files.iter().filter(|&(&name, held)| is_unwanted(name, held.used, held.database));
+        let names: Vec<_> = unwanted.map(|(&name, _)| name).collect();
+        drop(usage);
+        names.into_iter().for_each(|name| self.remove(name));
     }
 
     fn path(&self, name: Name) -> PathBuf {
@@ -210,10 +248,11 @@ mod tests {
     use super::*;
 
     const SIZE: usize = 300_000;
+    const DATABASE: DatabaseId = DatabaseId(1);
 
     impl Disk {
         fn read(&self, name: Name, size: usize, range: Range<usize>) -> Option<Bytes> {
-            read(&*self.open_file(name)?, name, size, range, Wait::Yes)
+            read(&*self.open_file(name, DATABASE)?, name, size, range, Wait::Yes)
         }
     }
 
@@ -225,7 +264,7 @@ mod tests {
     fn pages_outlive_a_restart_but_holes_and_damage_are_misses() {
         let (folder, segment) = (tempfile::tempdir().unwrap(), segment());
         let open = || Disk::open(folder.path().into(), 1 << 30).unwrap();
-        open().write(1, 2 * PAGE_CONTENT, &segment[2 * PAGE_CONTENT..]).unwrap();
+        open().write(1, DATABASE, 2 * PAGE_CONTENT, &segment[2 * PAGE_CONTENT..]).unwrap();
         let disk = open();
         for range in [9000..9001, 9000..SIZE, SIZE - 1..SIZE, 3 * PAGE_CONTENT..4 * PAGE_CONTENT] {
             assert_eq!(disk.read(1, SIZE, range.clone()).unwrap(), segment[range]);
@@ -242,7 +281,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let disk = Disk::open(folder.path().into(), 700_000).unwrap();
         for name in 1..=3 {
-            disk.write(name, 0, &segment()).unwrap();
+            disk.write(name, DATABASE, 0, &segment()).unwrap();
             assert!(disk.read(1, SIZE, 0..1).is_some());
         }
         assert_eq!(disk.read(2, SIZE, 0..1), None);

@@ -5,6 +5,8 @@
 
 mod disk;
 mod examine;
+mod fetch;
+pub(crate) mod tend;
 pub(crate) mod warm;
 
 use std::ops::Range;
@@ -13,18 +15,18 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use windlass_base::metrics::Counter;
-use windlass_base::{ClusterId, DatabaseId, DecodeError, Env, Hasher};
+use windlass_base::{ClusterId, DatabaseId, Env, Hasher};
 use windlass_blob::Bucket;
 use windlass_catalog::ShardRange;
 use windlass_segment::{Keep, RangeReader, Segment, SegmentError};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use self::disk::{Disk, Name, PAGE_CONTENT, Wait};
+use crate::layout::database_of;
 use crate::{Config, Damage};
 use windlass_manifest::Part;
 
@@ -32,9 +34,6 @@ use windlass_manifest::Part;
 const BLOCK_BYTES: usize = 32 * PAGE_CONTENT;
 /// A disk read of up to this much is first tried on the calling thread, without waiting for the device.
 const MAX_INLINE_BYTES: usize = 256 << 10;
-/// A larger object that is read whole is being compacted, and would only push others out.
-const MAX_WHOLE_KEPT: usize = BLOCK_BYTES;
-const FETCHES_AT_ONCE: usize = 16;
 
 pub(crate) struct Cache {
     env: Env,
@@ -100,8 +99,10 @@ impl Cache {
 
     /// Keeps whole blocks of a segment: on disk if that works, and otherwise in memory.
     pub async fn insert(&self, key: &str, offset: usize, bytes: Bytes) {
+        let database = database_of(key).expect("only segments are cached");
         let (name, copy) = (self.name(key), bytes.clone());
-        if self.on_disk(move |disk| disk.write(name, offset, &copy).ok()).await.flatten().is_none() {
+        if self.on_disk(move |disk| disk.write(name, database, offset, &copy).ok()).await.flatten().is_none()
+        {
             for (block, index) in bytes.chunks(BLOCK_BYTES).zip(offset / BLOCK_BYTES..) {
                 // A slice would keep the whole buffer alive, at the weight of one block.
                 self.memory.insert((name, index), Bytes::copy_from_slice(block));
@@ -141,7 +142,9 @@ pub(crate) struct StoredSegment {
     pub part: Part,
     pub key: String,
     name: Name,
+    database: DatabaseId,
     cache: Arc<Cache>,
+    fetching: Mutex<Vec<fetch::UnderWay>>,
     /// A read has failed in a way that this segment may be to blame for, and it has not been examined since.
     suspected: AtomicBool,
     damage: Mutex<Option<Damage>>,
@@ -153,7 +156,16 @@ type Reads = Vec<(Range<usize>, Option<Bytes>)>;
 impl StoredSegment {
     pub fn new(cache: Arc<Cache>, database: DatabaseId, part: Part) -> Self {
         let key = part.file().key(database);
-        Self { part, name: cache.name(&key), key, cache, suspected: false.into(), damage: Mutex::default() }
+        Self {
+            part,
+            name: cache.name(&key),
+            key,
+            database,
+            cache,
+            fetching: Mutex::default(),
+            suspected: false.into(),
+            damage: Mutex::default(),
+        }
     }
 
     pub fn for_engine(self: &Arc<Self>) -> Segment {
@@ -178,17 +190,17 @@ impl StoredSegment {
         if let Some(disk) = &self.cache.disk
             && (1..=most).contains(&missing(&reads).map(Range::len).sum())
         {
-            fill(disk, self.name, self.size(), &mut reads, Wait::No);
+            fill(disk, self.name, self.database, self.size(), &mut reads, Wait::No);
         }
         reads
     }
 
     async fn read_device(&self, reads: &mut Reads) {
-        let (name, size) = (self.name, self.size());
+        let (name, database, size) = (self.name, self.database, self.size());
         if self.cache.disk.as_ref().is_some_and(|disk| disk.has_any_of(name)) {
             let mut copy = reads.clone();
             let read = move |disk: &Disk| {
-                fill(disk, name, size, &mut copy, Wait::Yes);
+                fill(disk, name, database, size, &mut copy, Wait::Yes);
                 copy
             };
             if let Some(filled) = self.cache.on_disk(read).await {
@@ -202,52 +214,14 @@ impl StoredSegment {
         self.cache.read_bytes.inc_by(buffers.iter().map(|bytes| bytes.len() as u64).sum());
         Some(buffers)
     }
-
-    /// Fetches the blocks of all missing ranges, with one get for each run of adjacent blocks.
-    async fn read_store(&self, reads: &mut Reads) -> Result<(), SegmentError> {
-        let mut runs: Vec<_> = missing(reads).map(blocks).collect();
-        runs.sort_unstable_by_key(|run| run.start);
-        runs.dedup_by(|next, run| {
-            let joins = next.start <= run.end;
-            if joins {
-                run.end = run.end.max(next.end);
-            }
-            joins
-        });
-        let whole = reads.iter().any(|(range, _)| range.len() == self.size());
-        let keep = !whole || self.size() <= MAX_WHOLE_KEPT;
-        let fetches = stream::iter(runs).map(|run| self.fetch(run, keep)).buffered(FETCHES_AT_ONCE);
-        let fetched: Vec<_> = fetches.try_collect().await?;
-        for (range, bytes) in reads.iter_mut().filter(|(_, bytes)| bytes.is_none()) {
-            let (start, run) = &fetched[fetched.partition_point(|&(start, _)| start <= range.start) - 1];
-            *bytes = Some(run.slice(range.start - start..range.end - start));
-        }
-        Ok(())
-    }
-
-    async fn fetch(&self, blocks: Range<usize>, keep: bool) -> Result<(usize, Bytes), SegmentError> {
-        let (start, end) = (blocks.start * BLOCK_BYTES, self.size().min(blocks.end * BLOCK_BYTES));
-        let got = self.cache.bucket.get_range(&self.key, start as u64..end as u64).await;
-        let bytes = got.map_err(|error| SegmentError::Unavailable(error.to_string()))?;
-        let bytes = bytes.ok_or(SegmentError::Gone).inspect_err(|_| self.suspect())?;
-        if bytes.len() != end - start {
-            self.suspect();
-            return Err(DecodeError("a segment is shorter than its manifest says").into());
-        }
-        self.cache.fetched_bytes.inc_by(bytes.len() as u64);
-        if keep {
-            self.cache.insert(&self.key, start, bytes.clone()).await;
-        }
-        Ok((start, bytes))
-    }
 }
 
 fn missing(reads: &Reads) -> impl Iterator<Item = &Range<usize>> {
     reads.iter().filter(|(_, bytes)| bytes.is_none()).map(|(range, _)| range)
 }
 
-fn fill(disk: &Disk, name: Name, size: usize, reads: &mut Reads, wait: Wait) {
-    let Some(file) = disk.open_file(name) else { return };
+fn fill(disk: &Disk, name: Name, database: DatabaseId, size: usize, reads: &mut Reads, wait: Wait) {
+    let Some(file) = disk.open_file(name, database) else { return };
     for (range, bytes) in reads.iter_mut().filter(|(_, bytes)| bytes.is_none()) {
         *bytes = disk::read(&file, name, size, range.clone(), wait);
     }
@@ -258,10 +232,10 @@ impl RangeReader for StoredSegment {
     async fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, SegmentError> {
         let mut reads = self.look_up(ranges, MAX_INLINE_BYTES);
         if missing(&reads).next().is_some() {
+            // These may end while the disk is read, too late for that to find their blocks.
+            let _kept = self.fetches_under_way();
             self.read_device(&mut reads).await;
-        }
-        if missing(&reads).next().is_some() {
-            self.read_store(&mut reads).await?;
+            self.read_by_block(&mut reads).await?;
         }
         Ok(self.finish(reads).expect("the store fills every gap"))
     }

@@ -65,7 +65,7 @@ async fn fetch(segment: &StoredSegment, range: Range<u64>) -> Result<(), Segment
     let blocks = blocks(&(range.start as usize..range.end as usize));
     for first in blocks.clone().step_by(BLOCKS_PER_GET) {
         let began = Instant::now();
-        segment.fetch(first..blocks.end.min(first + BLOCKS_PER_GET), true).await?;
+        segment.fetch(first..blocks.end.min(first + BLOCKS_PER_GET)).await?;
         sleep(began.elapsed()).await;
     }
     Ok(())

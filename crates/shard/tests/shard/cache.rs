@@ -1,5 +1,6 @@
 //! What a new owner fetches before it is asked.
 
+use windlass_catalog::Change;
 use windlass_shard::Config;
 
 use crate::harness::{Cluster, fleet, pass};
@@ -23,4 +24,40 @@ async fn a_shard_that_stays_is_fetched_unasked_and_one_that_is_lent_is_not() {
     assert!(unasked > 0);
     assert_eq!(cluster.read(table).await, fleet(1, 1));
     assert_eq!(fetched_by_all.get(), unasked);
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_that_lack_the_same_blocks_fetch_them_once() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    let points: Vec<_> = (0..200_000).map(|n| (n % 1000, i64::from(n), a.env.random() as i64)).collect();
+    cluster.write(table, &points).await;
+    a.shards.flush_all().await;
+    cluster.hand(table, &b).await;
+    for read in [(); 4].map(|()| cluster.try_read(table)) {
+        assert_eq!(read.await.unwrap().unwrap().len(), points.len());
+    }
+    let fetched = b.env.metrics().counter("segment_fetched_bytes", "").get();
+    assert_eq!(fetched, b.shards.segment_infos().iter().map(|segment| segment.bytes).sum::<u64>());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_disk_keeps_only_segments_that_are_listed_or_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::new().await;
+    cluster.config.cache_dir = Some(folder.path().into());
+    let a = cluster.node("a").await;
+    let mut tables = Vec::new();
+    for name in ["kept", "moved", "dropped"] {
+        tables.push(cluster.table(name, &a).await);
+        cluster.write(tables[tables.len() - 1], &fleet(1, 1)).await;
+    }
+    a.shards.flush_all().await;
+    cluster.hand(tables[1], &cluster.client).await;
+    cluster.commit(Change::DropDatabase { database: tables[2].database }).await;
+    for (seconds, files) in [(5, 2), (1800, 1)] {
+        pass(seconds).await;
+        assert_eq!(folder.path().read_dir().unwrap().count(), files);
+    }
 }

@@ -219,3 +219,17 @@ async fn rows_count_at_their_full_size_while_an_older_release_could_take_over() 
         assert_eq!(a.shards.loads()[0].unflushed_bytes < row_bytes, packed);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_coordinator_does_not_list_the_databases_that_were_emptied() {
+    let cluster = Cluster::new().await;
+    for number in 0..50 {
+        let table = cluster.add_table(&format!("db{number}"), "t").await;
+        cluster.commit(Change::DropDatabase { database: table.database }).await;
+    }
+    pass(200).await;
+    let a = cluster.node("a").await;
+    cluster.commit(Change::Leave { member: cluster.client.id() }).await;
+    pass(100).await;
+    assert!((1..10).contains(&a.link.count("list shard/")));
+}
