@@ -7,6 +7,7 @@ import re
 from datetime import UTC, datetime
 
 from local_cluster import START_NS
+from random_forms import FORMS
 
 Value = float | int | bool | str
 # A row's device, site, phase and time.
@@ -19,11 +20,13 @@ DEVICES = 40
 FIELDS = {
     "kw": "DOUBLE",
     "noise": "DOUBLE",
+    "wild": "DOUBLE",
     "n": "BIGINT",
     "u": "UBIGINT",
     "ok": "BOOLEAN",
     "note": "VARCHAR",
 }
+EXTREMES = [0.0, -0.0, 5e-324, 1e-300, 4294967295.0, 3.4e38, 1e300]
 TAGS = ["id", "site", "phase"]
 # Where the two dialects differ, a fragment is written «Windlass¦DuckDB».
 DIALECTS = re.compile("«(.*?)¦(.*?)»")
@@ -87,6 +90,7 @@ class Generator:
         values: dict[str, Value] = {
             "kw": round(r.gauss(device, 20), r.choice([0, 1, 2])) + 0.0,
             "noise": r.random() * 10.0 ** r.randrange(-3, 6),
+            "wild": r.choice(EXTREMES) if r.random() < 0.2 else r.random(),
             "n": r.randrange(-50, 50),
             "u": r.randrange(10 ** r.randrange(1, 12)),
             "ok": r.random() < 0.5,
@@ -170,7 +174,9 @@ class Generator:
         source = "t" if r.random() < 0.15 else f"t WHERE {self.condition(2)}"
         columns = r.sample([*FIELDS, *TAGS, "time"], r.randint(1, 4))
         kind = r.random()
-        if kind < 0.15:
+        if r.random() < 0.4:
+            sql = r.choice(FORMS)(r, f"SELECT * FROM {source}")
+        elif kind < 0.15:
             key = r.choice([*FIELDS, "time", "time"])
             sql = f"SELECT {key} FROM {source}{self.order([key])}"
         elif kind < 0.4:

@@ -1,9 +1,11 @@
-"""Flight SQL, through the ADBC driver."""
+"""Flight SQL, through the ADBC driver and flightsql-dbapi."""
 
 from collections.abc import Iterator
 from datetime import datetime
 from typing import Any
+from urllib.parse import urlsplit
 
+import flightsql
 import pytest
 from adbc_driver_flightsql import DatabaseOptions, dbapi
 from local_cluster import Cluster
@@ -52,3 +54,19 @@ def test_metadata(connection: Any) -> None:
     assert [table["table_name"] for table in schema["db_schema_tables"]] == ["turbine"]
     with connection.cursor() as cursor:
         assert cursor.adbc_execute_schema("SELECT kw FROM turbine").names == ["kw"]
+
+
+def test_flightsql_dbapi_binds_parameters(cluster: Cluster, farm: str) -> None:
+    """It sends each value as a union, and does not take the new handle that binding returns."""
+    address = urlsplit(cluster.url())
+    client = flightsql.FlightSQLClient(
+        host=address.hostname,
+        port=address.port,
+        insecure=True,
+        token=cluster.token,
+        metadata={"database": farm},
+    )
+    cursor = flightsql.connect(client).cursor()
+    query = "SELECT max(kw) FROM turbine WHERE id = ? AND kw < ? AND brake = ?"
+    assert cursor.execute(query, ("WT1", 102.5, False)).fetchall() == [[102.0]]
+    assert cursor.execute(query, ("WT2", 202, False)).fetchall() == [[201.0]]

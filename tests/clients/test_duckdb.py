@@ -20,7 +20,7 @@ from local_cluster import TIMEOUT_S, Cluster
 from random_sql import FIELDS, TAGS, Generator
 
 SEEDS = int(os.environ.get("WINDLASS_SEEDS", "1"))
-QUERIES = int(os.environ.get("WINDLASS_QUERIES", "100"))
+QUERIES = int(os.environ.get("WINDLASS_QUERIES", "150"))
 # Shards whose range begins inside a table, and so share it with another.
 SPLITS = "SELECT count(*) AS n FROM system.shards WHERE range_start NOT LIKE '%:0000000000000000'"
 
@@ -46,6 +46,8 @@ def oracle(generator: Generator) -> Any:
 def same(ours: Any, theirs: Any) -> bool:
     if isinstance(ours, float) and isinstance(theirs, float | Decimal):
         # Floats are summed in different orders.
+        if math.isnan(ours):
+            return math.isnan(theirs)
         return math.isclose(ours, theirs, rel_tol=1e-11, abs_tol=1e-9)
     return bool(ours == theirs)
 

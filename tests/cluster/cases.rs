@@ -51,7 +51,14 @@ impl Step {
 
 #[tokio::test]
 async fn every_case_passes_with_its_steps_spread_over_three_nodes() {
-    let cases: Vec<Case> = serde_json::from_str(include_str!("cases/line-protocol-and-sql.json")).unwrap();
+    let files = [
+        include_str!("cases/line-protocol-and-sql.json"),
+        include_str!("cases/time-and-numbers.json"),
+        include_str!("cases/sql-answers.json"),
+        include_str!("cases/sql-forms.json"),
+    ];
+    let cases: Vec<_> =
+        files.iter().flat_map(|file| serde_json::from_str::<Vec<Case>>(file).unwrap()).collect();
     let cluster = Fixture::start(3, &[]).await;
     let (mut nodes, mut failures) = (0.., Vec::new());
     for case in &cases {

@@ -3,11 +3,14 @@
 //! InfluxDB's client libraries send one `DoGet` whose ticket is JSON. Grafana, ADBC and JDBC speak Flight
 //! SQL: `GetFlightInfo`, perhaps after preparing a statement, and then `DoGet` with the ticket they were given.
 //!
-//! The server keeps nothing between calls. A ticket or a prepared statement's handle holds the whole query, so
-//! the calls for one query may reach different nodes, of different releases, across restarts.
+//! The server needs nothing between calls. A ticket or a prepared statement's handle holds the whole query, so
+//! the calls for one query may reach different nodes, of different releases, across restarts. The one exception is in
+//! `bindings`.
 //!
 //! This crate does not check tokens: it is mounted behind the HTTP server's check.
 
+mod bindings;
+mod grafana;
 mod labels;
 mod metadata;
 mod prepared;
@@ -17,13 +20,14 @@ mod ticket;
 use std::sync::Arc;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
+pub use bindings::Bindings;
 pub use service::Flight;
 use tonic::Status;
 use windlass_sql::{Engine, Error, Source};
 
 /// The gRPC service, for requests whose content type is `application/grpc`.
-pub fn service(engine: Engine, source: Arc<dyn Source>) -> FlightServiceServer<Flight> {
-    FlightServiceServer::new(Flight { engine, source })
+pub fn service(engine: Engine, source: Arc<dyn Source>, bindings: Bindings) -> FlightServiceServer<Flight> {
+    FlightServiceServer::new(Flight { engine, source, bindings })
 }
 
 fn status(error: Error) -> Status {

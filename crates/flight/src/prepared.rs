@@ -1,6 +1,6 @@
 //! Prepared statements. Nothing is prepared: the handle is the query, and binding returns a new handle.
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow::json::LineDelimitedWriter;
@@ -15,6 +15,7 @@ use serde_json::{Map, Value};
 use tonic::metadata::MetadataMap;
 use tonic::{Status, Streaming};
 
+use crate::bindings::Bindings;
 use crate::service::{Flight, command};
 use crate::ticket::QueryTicket;
 use crate::{malformed, status};
@@ -25,7 +26,9 @@ impl Flight {
         sql: String,
         headers: &MetadataMap,
     ) -> Result<ActionCreatePreparedStatementResult, Status> {
-        let prepared_statement_handle = QueryTicket::new(sql.clone()).encode();
+        let statement =
+            Some(format!("{:016x}{:016x}", self.engine.env().random(), self.engine.env().random()));
+        let prepared_statement_handle = QueryTicket { statement, ..QueryTicket::new(sql.clone()) }.encode();
         let request = QueryTicket::new(sql).into_request(headers)?;
         let description = self.engine.describe(&*self.source, request).await.map_err(status)?;
         // A parameter takes whatever type it is given, for which Flight SQL's word is the null type.
@@ -45,7 +48,10 @@ pub(crate) fn schema_bytes(schema: &Schema) -> Result<Bytes, Status> {
 }
 
 /// Answers a `DoPut` of a prepared statement's parameters.
-pub(crate) async fn bind(mut messages: Streaming<FlightData>) -> Result<PutResult, Status> {
+pub(crate) async fn bind(
+    mut messages: Streaming<FlightData>,
+    bindings: &Bindings,
+) -> Result<PutResult, Status> {
     let first = messages.try_next().await?.ok_or_else(|| malformed("an empty DoPut"))?;
     let descriptor =
         first.flight_descriptor.as_ref().ok_or_else(|| malformed("a DoPut without a descriptor"))?;
@@ -68,7 +74,12 @@ pub(crate) async fn bind(mut messages: Streaming<FlightData>) -> Result<PutResul
             _ => return Err(Status::invalid_argument("bind one row of parameters at a time")),
         }
     }
-    let result = DoPutPreparedStatementResult { prepared_statement_handle: Some(ticket.encode()) };
+    let has_own_handle = ticket.statement.take().is_some();
+    let bound = ticket.encode();
+    if has_own_handle {
+        bindings.remember(statement.prepared_statement_handle, bound.clone());
+    }
+    let result = DoPutPreparedStatementResult { prepared_statement_handle: Some(bound) };
     Ok(PutResult { app_metadata: result.encode_to_vec().into() })
 }
 
@@ -86,14 +97,16 @@ fn uncompressed(data: FlightData) -> Result<FlightData, Status> {
 fn params(row: &RecordBatch) -> Result<Value, Status> {
     let (mut by_name, mut by_position) = (Map::new(), Map::new());
     for (field, column) in row.schema_ref().fields().iter().zip(row.columns()) {
-        if field.data_type().is_nested() {
+        // `flightsql-dbapi` sends each value as a union of all types.
+        let column = column.as_union_opt().map_or_else(|| column.clone(), |union| union.value(0));
+        if column.data_type().is_nested() {
             return Err(Status::invalid_argument(format!(
                 "a parameter cannot be of type {}",
-                field.data_type()
+                column.data_type()
             )));
         }
         let mut json = LineDelimitedWriter::new(Vec::new());
-        json.write(&RecordBatch::try_from_iter([("value", column.clone())]).map_err(malformed)?)
+        json.write(&RecordBatch::try_from_iter([("value", column)]).map_err(malformed)?)
             .map_err(malformed)?;
         let value = serde_json::from_slice::<Value>(&json.into_inner()).map_err(malformed)?["value"].take();
         by_name.insert(field.name().trim_start_matches('$').into(), value.clone());

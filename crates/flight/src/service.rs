@@ -7,7 +7,9 @@ use arrow::datatypes::SchemaRef;
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::error::FlightError;
 use arrow_flight::flight_service_server::FlightService;
-use arrow_flight::sql::{ActionCreatePreparedStatementRequest, Any, Command, ProstMessageExt};
+use arrow_flight::sql::{
+    ActionClosePreparedStatementRequest, ActionCreatePreparedStatementRequest, Any, Command, ProstMessageExt,
+};
 use arrow_flight::{
     Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo,
     HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
@@ -20,10 +22,11 @@ use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 use windlass_sql::{Engine, Source};
 
+use crate::bindings::Bindings;
 use crate::labels::labelled;
 use crate::prepared::{self, schema_bytes};
 use crate::ticket::QueryTicket;
-use crate::{malformed, metadata, status};
+use crate::{grafana, malformed, metadata, status};
 
 const PREPARE: &str = "CreatePreparedStatement";
 const CLOSE: &str = "ClosePreparedStatement";
@@ -37,6 +40,7 @@ type Many<T> = BoxStream<'static, Result<T, Status>>;
 pub struct Flight {
     pub(crate) engine: Engine,
     pub(crate) source: Arc<dyn Source>,
+    pub(crate) bindings: Bindings,
 }
 
 pub(crate) fn command(bytes: &[u8]) -> Result<Command, Status> {
@@ -85,7 +89,12 @@ impl FlightService for Flight {
             let batch = self.metadata(command, &headers).await?;
             return Ok(Response::new(rows(batch.schema(), stream::iter([Ok(batch)]))));
         }
-        let answer = QueryTicket::decode(&ticket)?.run(self, &headers).await?;
+        let mut answer = QueryTicket::decode(&ticket)?.run(self, &headers).await?;
+        if grafana::is_asking(&headers) {
+            grafana::simplify(&mut answer);
+        }
+        // Grafana shows an error that comes before the schema, and takes a later one for the end of the rows.
+        answer.hold_back().await.map_err(status)?;
         let messages = answer.memory.clone().stream(rows(labelled(&answer), answer.batches.map_err(status)));
         Ok(Response::new(messages.map(|message| message.map_err(|error| status(error.into()))?).boxed()))
     }
@@ -96,7 +105,7 @@ impl FlightService for Flight {
         let descriptor = request.into_inner();
         let (mut info, command) = (FlightInfo::new(), command(&descriptor.cmd)?);
         let ticket = match query_ticket(&command) {
-            Some(ticket) => ticket,
+            Some(ticket) => self.bindings.of(ticket),
             None => {
                 info.schema = schema_bytes(&*metadata::schema(command)?)?;
                 descriptor.cmd.clone()
@@ -120,7 +129,7 @@ impl FlightService for Flight {
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
-        these([prepared::bind(request.into_inner()).await?])
+        these([prepared::bind(request.into_inner(), &self.bindings).await?])
     }
 
     async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
@@ -133,7 +142,12 @@ impl FlightService for Flight {
                     self.prepare(sql, &headers).await?.as_any().encode_to_vec(),
                 )])
             }
-            CLOSE => these([]),
+            CLOSE => {
+                let body = Any::decode(action.body).map_err(malformed)?.value;
+                let request = ActionClosePreparedStatementRequest::decode(body).map_err(malformed)?;
+                self.bindings.forget(&request.prepared_statement_handle);
+                these([])
+            }
             other => Err(Status::unimplemented(format!("the action {other} is not supported"))),
         }
     }

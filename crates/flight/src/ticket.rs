@@ -21,6 +21,9 @@ pub(crate) struct QueryTicket {
     pub query_type: Option<String>,
     #[serde(default)]
     pub params: serde_json::Value,
+    /// Random, so that two preparations of one query have different handles.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub statement: Option<String>,
 }
 
 impl QueryTicket {
@@ -37,7 +40,7 @@ impl QueryTicket {
     }
 
     pub async fn run(self, flight: &Flight, headers: &MetadataMap) -> Result<Answer, Status> {
-        let Flight { engine, source } = flight;
+        let Flight { engine, source, .. } = flight;
         let answer = match self.query_type.as_deref().unwrap_or("sql") {
             "sql" => engine.query(&**source, self.into_request(headers)?).await,
             "influxql" => {

@@ -33,7 +33,8 @@ type Result<T> = std::result::Result<T, FlightError>;
 
 /// Each client has a service of its own, as if it reached another node.
 fn client(database: &Database) -> Client {
-    let service = windlass_flight::service(database.engine.clone(), Arc::new(database.clone()));
+    let service =
+        windlass_flight::service(database.engine.clone(), Arc::new(database.clone()), Default::default());
     let mut client = Client::new_from_inner(FlightServiceClient::new(service));
     client.set_header("database", "db");
     client
@@ -142,4 +143,27 @@ async fn a_scan_that_fails_late_ends_the_stream_with_an_error() {
     let database = Database::new(&(0..40_000).map(|n| format!("t v=1 {n}\n")).collect::<String>());
     *database.state.ending.lock() = Ending::Fail;
     assert_eq!(code(get(&database, sql("SELECT * FROM t")).await), Code::Unavailable);
+}
+
+#[tokio::test]
+async fn an_early_error_comes_before_the_schema() {
+    let database = Database::new(LINES);
+    let refused = client(&database).do_get(sql("SELECT 10 / (n - n) FROM u")).await.map(drop);
+    assert_eq!(code(refused), Code::InvalidArgument);
+}
+
+#[tokio::test]
+async fn grafana_alone_is_given_only_types_that_it_reads() {
+    let database = Database::new(LINES);
+    let query = "SELECT CAST(time AS date), CAST(v AS DECIMAL(5, 1)) AS d, interval '1 day', selector_last(v, time) \
+                 FROM t WHERE id = 'a' GROUP BY 1, 2";
+    let mut grafana = client(&database);
+    grafana.set_header("user-agent", "grpc-go/1.72.0");
+    let batches: Vec<_> = grafana.do_get(sql(query)).await.unwrap().try_collect().await.unwrap();
+    let kinds = |batch: &RecordBatch| -> Vec<_> {
+        batch.columns().iter().map(|it| it.data_type().to_string()).collect()
+    };
+    assert_eq!(kinds(&batches[0]), ["Timestamp(ns)", "Float64", "Utf8", "Utf8"]);
+    assert_eq!(rows(&batches), ["2025-03-01T00:00:00,1.0,1 days,{value: 1.0, time: 2025-03-01T00:00:00}"]);
+    assert_eq!(kinds(&get(&database, sql(query)).await.unwrap()[0])[..2], ["Date32", "Decimal128(5, 1)"]);
 }

@@ -2,9 +2,10 @@
 
 use std::ops::Deref;
 use std::ptr::NonNull;
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 /// What a handle adds to [`Account::held`]. It is more than any number of bytes.
 const HANDLE: i64 = 1 << 44;
@@ -41,6 +42,8 @@ pub struct Account {
     /// handle has yet to report a block that another has freed.
     held: AtomicI64,
     exceeded: OnceLock<Exceeded>,
+    deadline: OnceLock<Instant>,
+    is_abandoned: AtomicBool,
 }
 
 impl Pool {
@@ -55,7 +58,8 @@ impl Pool {
 
     pub fn quota(&self, limit: usize) -> Quota {
         let (pool, held) = (self.0.clone(), AtomicI64::new(HANDLE));
-        let account = Account { pool, limit: limit as i64, held, exceeded: OnceLock::new() };
+        let (exceeded, deadline, is_abandoned) = Default::default();
+        let account = Account { pool, limit: limit as i64, held, exceeded, deadline, is_abandoned };
         Quota(NonNull::from(Box::leak(Box::new(account))))
     }
 }
@@ -64,6 +68,20 @@ impl Account {
     /// The bytes that are charged to it now.
     pub fn used(&self) -> usize {
         ((self.held.load(Relaxed) + HANDLE / 2) % HANDLE - HANDLE / 2).max(0) as usize
+    }
+
+    /// Has [`crate::is_wanted`] say no from `deadline` on. Only the first call counts.
+    pub fn want_until(&self, deadline: Instant) {
+        _ = self.deadline.set(deadline);
+    }
+
+    /// Has [`crate::is_wanted`] say no from now on.
+    pub fn abandon(&self) {
+        self.is_abandoned.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_wanted(&self) -> bool {
+        !self.is_abandoned.load(Relaxed) && self.deadline.get().is_none_or(|&end| Instant::now() < end)
     }
 
     pub(crate) fn verdict(&self) -> Result<(), Exceeded> {

@@ -19,7 +19,7 @@ pub use account::{Exceeded, Pool, Quota};
 pub use allocator::Allocator;
 use futures::{Stream, StreamExt, future, stream};
 pub use pages::{Thrift, keep_freed_for, release_freed};
-pub use thread::claim;
+pub use thread::{claim, is_wanted};
 
 impl Quota {
     /// The quota that this thread is running under.

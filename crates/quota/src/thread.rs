@@ -65,6 +65,13 @@ pub fn claim(bytes: usize) -> Result<(), Exceeded> {
     account.judge(claimed, account.set_aside(claimed - state.claimed))
 }
 
+/// Whether anybody still waits for the work that this thread is doing. Dropping a future stops it only when it next
+/// yields, so a long loop asks this.
+pub fn is_wanted() -> bool {
+    // SAFETY: the thread's account is alive.
+    account().is_none_or(|account| unsafe { account.as_ref() }.is_wanted())
+}
+
 /// Adds `bytes`, which may be negative, to `account`.
 ///
 /// # Safety

@@ -130,9 +130,9 @@ impl Groups {
         amounts.for_each(|(slot, amount)| add(kind, &mut words[slot.0 as usize], amount));
     }
 
-    /// Merges a partial result of the same shape.
-    pub fn push(&mut self, frame: &Frame) {
-        let (tags, values) = frame.vectors.split_at(self.tags.len());
+    /// For each row of a partial result of the same shape, its row in this one.
+    pub fn slots_of(&mut self, frame: &Frame) -> Vec<usize> {
+        let tags = &frame.vectors[..self.tags.len()];
         let mut slots = Vec::with_capacity(frame.len());
         let mut group = TagGroup(0);
         for (row, &time) in frame.time.iter().enumerate() {
@@ -141,6 +141,12 @@ impl Groups {
             }
             slots.push(self.slot(group, time).0 as usize);
         }
+        slots
+    }
+
+    /// Merges a partial result of the same shape.
+    pub fn push(&mut self, frame: &Frame) {
+        let (slots, values) = (self.slots_of(frame), &frame.vectors[self.tags.len()..]);
         let mut next = 0;
         for states in &mut self.states {
             let value = &values[next];

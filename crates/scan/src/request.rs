@@ -87,7 +87,7 @@ pub enum Aggregate {
 pub enum Function {
     /// An integer, never NULL.
     Count,
-    /// Of a number, in its own kind. Integers wrap.
+    /// Of a number, in its own kind. Integers wrap, so an asker checks them against `FloatSum`.
     Sum,
     /// Of a number, as a float: the numerator of an average.
     FloatSum,

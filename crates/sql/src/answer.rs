@@ -11,6 +11,7 @@ use windlass_base::{ColumnKind, Env};
 use windlass_catalog::TableSchema;
 use windlass_quota::Quota;
 
+use crate::guard::bytes;
 use crate::table::data_type;
 use crate::{Encoder, Format, Result};
 
@@ -69,6 +70,21 @@ impl Answer {
             self.memory.run(|| head.extend_from_slice(&chunk))?;
         }
         Ok(Body::Whole(head.into()))
+    }
+
+    /// Computes the first rows, about as many as [`Self::encode`] would, so that an early error is returned here.
+    pub async fn hold_back(&mut self) -> Result<()> {
+        let (mut head, mut held) = (Vec::new(), 0);
+        while held <= WHOLE_BYTES
+            && let Some(batch) = self.batches.try_next().await?
+        {
+            held += batch.num_rows() + batch.columns().iter().map(|column| bytes(column)).sum::<usize>();
+            head.push(Ok(batch));
+        }
+        let rest = std::mem::replace(&mut self.batches, stream::empty().boxed());
+        let rest = stream::iter((held > WHOLE_BYTES).then_some(rest)).flatten();
+        self.batches = stream::iter(head).chain(rest).boxed();
+        Ok(())
     }
 
     /// The kind of the stored column that has this result column's name and type, if the query read one.

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::SessionState;
+use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 use windlass_base::Env;
 use windlass_base::metrics::Counter;
+use windlass_quota::Quota;
 
 use crate::parse::{Parsed, Tokens};
 use crate::pool::Pool;
@@ -92,7 +94,7 @@ impl Engine {
         let start =
             |parsed: Arc<Parsed>, view| Query { parsed, session: self.session(&admitted, view) }.run();
         let work = async {
-            let Some(parsed) = parse_if_small(request)? else {
+            let Some(parsed) = parse_if_small(request, &self.shared.state)? else {
                 let session = self.session(&admitted, source.open(&request.database).await?);
                 return pool.run(memory, Box::pin(async { large(session, true)?.0.run().await })).await;
             };
@@ -102,7 +104,10 @@ impl Engine {
             }
             source.read(&request.database, &|view| Box::pin(start(parsed.clone(), view))).await
         };
-        timeout_at(*deadline, work).await.map_err(|_| self.shared.late())?
+        let wanted = Wanted(memory.clone());
+        let mut answer = timeout_at(*deadline, work).await.map_err(|_| self.shared.late())??;
+        answer.batches = answer.batches.inspect(move |_| _ = &wanted).boxed();
+        Ok(answer)
     }
 
     /// Plans a query without running it. If `request` has no parameters, they are all taken as NULL.
@@ -117,6 +122,7 @@ impl Engine {
             };
             self.shared.pool.run(&admitted.memory, Box::pin(describe)).await
         };
+        let _wanted = Wanted(admitted.memory.clone());
         timeout_at(admitted.deadline, work).await.map_err(|_| self.shared.late())?
     }
 
@@ -124,6 +130,7 @@ impl Engine {
         let Shared { env, running, memory, limits, .. } = &*self.shared;
         let (request, now, deadline) = (Arc::new(request), env.wall_nanos(), Instant::now() + limits.time);
         let memory = memory.quota(limits.query_memory_bytes);
+        memory.want_until(std::time::Instant::now() + limits.time);
         let _ticket =
             running.admit(Entry { request: request.clone(), started: now, memory: memory.clone() })?;
         Ok(Arc::new(Admitted { request, constants: Constants { now }, memory, deadline, _ticket }))
@@ -134,12 +141,21 @@ impl Engine {
     }
 }
 
-fn parse_if_small(request: &Request) -> Result<Option<Arc<Parsed>>> {
+/// Held for a query's caller. Once it is dropped, steps that do not yield end too.
+struct Wanted(Quota);
+
+impl Drop for Wanted {
+    fn drop(&mut self) {
+        self.0.abandon();
+    }
+}
+
+fn parse_if_small(request: &Request, functions: &SessionState) -> Result<Option<Arc<Parsed>>> {
     if request.sql.len() > INLINE_SQL_BYTES {
         return Ok(None);
     }
     let tokens = Tokens::new(&request.sql, Some(&request.params))?;
-    (tokens.depth <= INLINE_DEPTH).then(|| Parsed::new(tokens.parse()?)).transpose()
+    (tokens.depth <= INLINE_DEPTH).then(|| Parsed::new(tokens.parse(functions)?)).transpose()
 }
 
 /// Parses a query of any size, and lists its parameters. Its tree must be made and dropped on the pool.
@@ -147,5 +163,5 @@ fn large(session: Arc<Session>, with_params: bool) -> Result<(Query, Vec<String>
     let request = &session.admitted.request;
     let mut tokens = Tokens::new(&request.sql, with_params.then_some(&request.params))?;
     let parameters = std::mem::take(&mut tokens.placeholders);
-    Ok((Query { parsed: Parsed::new(tokens.parse()?)?, session }, parameters))
+    Ok((Query { parsed: Parsed::new(tokens.parse(&session.engine.state)?)?, session }, parameters))
 }

@@ -24,6 +24,8 @@ pub enum Error {
     Internal(String),
 }
 
+pub(crate) const OVERFLOW_ADVICE: &str = "cast to DOUBLE or DECIMAL(38) for a result that needs over 64 bits";
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 impl Error {

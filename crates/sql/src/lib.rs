@@ -24,6 +24,7 @@ mod gapfill;
 mod general;
 mod guard;
 mod limits;
+mod mend;
 mod operator;
 mod params;
 mod parse;

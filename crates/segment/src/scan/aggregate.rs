@@ -228,8 +228,9 @@ fn from_statistics(function: Function, column: Column, statistics: Statistics) -
         Function::Sum => statistics.sum.map(Some),
         Function::FloatSum if column.kind == ColumnKind::Float => statistics.sum.map(Some),
         Function::FloatSum => {
-            // A run of integers this small has a sum that cannot have wrapped.
-            let small = |word: u64| f64::from_bits(float_sum(column.kind, &[word])).abs() < 1e15;
+            // The stored sum wraps, and is right only if the count and the bounds rule that out.
+            let limit = (i64::MAX / 2) as f64 / statistics.count as f64;
+            let small = |word: u64| f64::from_bits(float_sum(column.kind, &[word])).abs() < limit;
             let sum = statistics
                 .sum
                 .filter(|_| statistics.bounds.is_some_and(|(min, max)| small(min) && small(max)));

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use windlass_base::DecodeError;
-use windlass_scan::Frame;
 
 use super::pages::{Pages, Witnesses};
 use super::query::Query;
 use super::slice::Slice;
 use super::source::Source;
-use super::walk;
+use super::walk::{self, Walked};
 use crate::format::TableIndex;
 use crate::{Engine, Segment, SegmentError};
 
@@ -23,13 +22,13 @@ pub struct Job {
 
 /// How far a job got without waiting.
 enum Progress {
-    Ran(Option<Frame>),
+    Ran(Option<Walked>),
     Lacks(Vec<Pages>),
 }
 
 impl Job {
     /// Pages are mostly in the cache, and then one visit to a compute thread finds, reads and decodes them.
-    pub async fn run(self, engine: Engine, heavy: bool) -> Result<Frame, SegmentError> {
+    pub async fn run(self, engine: Engine, heavy: bool) -> Result<Walked, SegmentError> {
         let job = Arc::new(self);
         for witnesses in [Witnesses::Few, Witnesses::All] {
             let shared = job.clone();
@@ -62,7 +61,7 @@ impl Job {
         }
     }
 
-    fn walk(&self, pages: Vec<Pages>) -> Result<Option<Frame>, DecodeError> {
+    fn walk(&self, pages: Vec<Pages>) -> Result<Option<Walked>, DecodeError> {
         let frame = walk::run(&self.query, &self.sources, &self.slice, pages);
         frame.inspect_err(|_| self.stored().for_each(|(segment, ..)| segment.reader.suspect()))
     }

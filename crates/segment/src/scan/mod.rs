@@ -37,10 +37,14 @@ use self::plan::Planner;
 use self::query::Query;
 use self::slice::Slice;
 use self::source::Source;
+use self::walk::Walked;
 use crate::{Engine, Erasures, Segment, SegmentError, Snapshot};
 
 /// A slice decodes about this many values: a millisecond's work, and a frame of 2 MB.
 pub(crate) const SLICE_COST: usize = 256 << 10;
+/// A slice is not cut within a chunk, which in a very wide table can be gigabytes as rows. So a frame of rows holds
+/// no more than this many slices' worth, and the rest is read next.
+const FRAME_SLICES: usize = 3;
 /// A lone slice below this share of the limit runs on the caller's task.
 const INLINE_SHARE: usize = 2;
 /// The slices of one scan that are fetched and run at once. It bounds the scan's memory.
@@ -80,7 +84,7 @@ pub struct Execution {
     /// Of the current round.
     sources: Arc<[Source]>,
     slices: VecDeque<Slice>,
-    running: FuturesOrdered<BoxFuture<'static, Result<Frame, SegmentError>>>,
+    running: FuturesOrdered<BoxFuture<'static, Result<Walked, SegmentError>>>,
     merger: Option<Merger>,
     /// Whether slices' frames are returned as they are.
     passes_through: bool,
@@ -109,8 +113,9 @@ impl Execution {
             Output::Top(top) => top.limit as usize * (1 + top.columns.len()) > engine.sizes.slice_cost,
             Output::Aggregate { .. } => false,
         };
+        let query = Query::new(scan, hashes, erasures, FRAME_SLICES * engine.sizes.slice_cost);
         Self {
-            planner: Planner::new(engine, Query::new(scan, hashes, erasures), time, segments, memtables),
+            planner: Planner::new(engine, query, time, segments, memtables),
             sources: Arc::new([]),
             slices: VecDeque::new(),
             running: FuturesOrdered::new(),
@@ -124,7 +129,8 @@ impl Execution {
     pub async fn size(&mut self) -> Result<Size, SegmentError> {
         self.plan().await.inspect_err(|failure| self.failure = Some(failure.clone()))?;
         Ok(match self.slices.len() {
-            0 | 1 => Size::Small,
+            0 => Size::Small,
+            1 if self.slices[0].cost <= self.planner.query.frame_values => Size::Small,
             _ if self.passes_through => Size::Paged,
             _ => Size::Merged,
         })
@@ -183,8 +189,9 @@ impl Execution {
         let (Planner { engine, query, .. }, lone) =
             (&self.planner, self.slices.len() == 1 && self.running.is_empty());
         // A small slice can still have to decode a large page, so a scan that must be small also runs fewer.
-        let in_flight =
-            (MAX_SLICES_IN_FLIGHT * engine.sizes.slice_cost / SLICE_COST).clamp(2, MAX_SLICES_IN_FLIGHT);
+        let is_oversized = self.slices.front().is_some_and(|slice| slice.cost > query.frame_values);
+        let most = if is_oversized && self.passes_through { 2 } else { MAX_SLICES_IN_FLIGHT };
+        let in_flight = (MAX_SLICES_IN_FLIGHT * engine.sizes.slice_cost / SLICE_COST).clamp(2, most);
         while self.running.len() < in_flight
             && let Some(slice) = self.slices.pop_front()
         {
@@ -192,6 +199,8 @@ impl Execution {
             let job = Job { query: query.clone(), sources: self.sources.clone(), slice };
             self.running.push_back(job.run(engine.clone(), heavy).boxed());
         }
-        self.running.next().await.transpose()
+        let Some((frame, rest)) = self.running.next().await.transpose()? else { return Ok(None) };
+        rest.into_iter().rev().for_each(|slice| self.slices.push_front(slice));
+        Ok(Some(frame))
     }
 }

@@ -17,6 +17,8 @@ pub struct Query {
     /// The filters that must look at each row.
     pub filters: Vec<Predicate>,
     pub output: Output,
+    /// The most values that one slice may put in a frame of rows, unless that is a single row.
+    pub frame_values: usize,
     /// Every column that is read, once.
     pub columns: Vec<Column>,
     /// For each of the output's columns or aggregates, the position in `columns` of what it reads.
@@ -25,7 +27,7 @@ pub struct Query {
 }
 
 impl Query {
-    pub fn new(scan: Scan, hashes: RangeInclusive<u64>, erasures: Erasures) -> Self {
+    pub fn new(scan: Scan, hashes: RangeInclusive<u64>, erasures: Erasures, frame_values: usize) -> Self {
         let Scan { table, mut filters, output, .. } = scan;
         let tags = TagFilter::extract(&mut filters);
         let (mut columns, mut positions) = (Vec::new(), HashMap::default());
@@ -48,7 +50,7 @@ impl Query {
                     .collect(),
             };
         filters.iter().for_each(|filter| filter.for_each_column(&mut |column| _ = position(column)));
-        Self { table, hashes, erasures, tags, filters, output, columns, inputs, positions }
+        Self { table, hashes, erasures, tags, filters, output, frame_values, columns, inputs, positions }
     }
 
     /// The position in `columns` of one that a filter tests.

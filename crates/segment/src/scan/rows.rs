@@ -8,27 +8,44 @@ use super::view::{StoredChunk, View};
 use super::walk::Sink;
 use crate::cells::Cells;
 
-/// Keeps every row.
-pub struct RowsSink(Frame);
+/// Keeps every row, until its frame is full.
+pub struct RowsSink {
+    frame: Frame,
+    max_rows: usize,
+    full_at: Option<i64>,
+}
 
 impl RowsSink {
     pub fn new(query: &Query) -> Self {
-        Self(Frame::new(query.output.kinds()))
+        let max_rows = (query.frame_values / query.inputs.len().max(1)).max(1);
+        Self { frame: Frame::new(query.output.kinds()), max_rows, full_at: None }
     }
 }
 
 impl Sink for RowsSink {
     fn take(&mut self, view: &mut View<'_>) -> Result<(), DecodeError> {
-        self.0.time.extend_from_slice(view.times());
-        for (vector, &column) in self.0.vectors.iter_mut().zip(view.query.inputs.iter().flatten()) {
+        let room = self.max_rows - self.frame.len();
+        if let Some(&first_left) = view.times().get(room) {
+            self.full_at.get_or_insert(first_left);
+            if room == 0 {
+                return Ok(());
+            }
+            view.retain(&(0..view.times().len()).map(|row| row < room).collect::<Vec<_>>());
+        }
+        self.frame.time.extend_from_slice(view.times());
+        for (vector, &column) in self.frame.vectors.iter_mut().zip(view.query.inputs.iter().flatten()) {
             view.load(column)?;
             append(vector, view.cells(column), view.times().len());
         }
         Ok(())
     }
 
+    fn full_at(&self) -> Option<i64> {
+        self.full_at
+    }
+
     fn finish(self) -> Frame {
-        self.0
+        self.frame
     }
 }
 
@@ -106,8 +123,8 @@ impl Sink for TopSink {
         admitted.iter().take(self.limit).for_each(|&row| keep[row as usize] = true);
         view.retain(&keep);
         self.rows.take(view)?;
-        self.leaders.push(&self.rows.0);
-        self.rows.0.clear();
+        self.leaders.push(&self.rows.frame);
+        self.rows.frame.clear();
         Ok(())
     }
 

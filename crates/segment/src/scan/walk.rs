@@ -38,8 +38,16 @@ pub trait Sink {
     /// Takes the rows in view, of which there is at least one.
     fn take(&mut self, view: &mut View<'_>) -> Result<(), DecodeError>;
 
+    /// The time of the current series' first row that it had no room for. It takes no later ones either.
+    fn full_at(&self) -> Option<i64> {
+        None
+    }
+
     fn finish(self) -> Frame;
 }
+
+/// A slice's frame, and what is left of the slice if that was full.
+pub type Walked = (Frame, Vec<Slice>);
 
 /// `pages` has an entry for each of the slice's segments. Gives `None` if they need more witnesses.
 pub fn run(
@@ -47,18 +55,22 @@ pub fn run(
     sources: &[Source],
     slice: &Slice,
     pages: Vec<Pages>,
-) -> Result<Option<Frame>, DecodeError> {
+) -> Result<Option<Walked>, DecodeError> {
     let parts = slice.parts.iter().map(|(source, series)| (&sources[*source], series.clone())).collect();
     let walk = Walk {
         view: View::new(query, pages),
+        slice,
         time: slice.time,
         parts,
         pieces: Vec::new(),
         waiting: Vec::new(),
     };
     match &query.output {
-        Output::Rows(_) => walk.run(RowsSink::new(query)),
-        Output::Top(top) => walk.run(TopSink::new(query, top)),
+        Output::Top(top) if top.limit as usize * top.columns.len() <= query.frame_values => {
+            walk.run(TopSink::new(query, top))
+        }
+        // Any rows that hold the first ones will do as candidates.
+        Output::Top(_) | Output::Rows(_) => walk.run(RowsSink::new(query)),
         Output::Aggregate { group_by, bucket, aggregates } => {
             walk.run(AggregateSink::new(group_by, *bucket, aggregates))
         }
@@ -67,6 +79,7 @@ pub fn run(
 
 struct Walk<'a> {
     view: View<'a>,
+    slice: &'a Slice,
     time: TimeRange,
     /// Each source, segments first, and its series that are still to be read.
     parts: Vec<(&'a Source, Range<usize>)>,
@@ -75,7 +88,7 @@ struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
-    fn run(mut self, mut sink: impl Sink) -> Result<Option<Frame>, DecodeError> {
+    fn run(mut self, mut sink: impl Sink) -> Result<Option<Walked>, DecodeError> {
         let mut holders = Vec::new();
         while let Some(key) = self.least_key(&mut holders) {
             if self.view.query.tags.accepts(key) {
@@ -85,10 +98,26 @@ impl<'a> Walk<'a> {
                 }
                 sink.start_series();
                 self.offer(&mut sink)?;
+                if let Some(time) = sink.full_at() {
+                    return Ok(Some((sink.finish(), self.rest(&holders, time))));
+                }
             }
             holders.iter().for_each(|&part| self.parts[part].1.start += 1);
         }
-        Ok(Some(sink.finish()))
+        Ok(Some((sink.finish(), Vec::new())))
+    }
+
+    /// The series that `holders` are at from `min` on, and all the later series.
+    fn rest(&self, holders: &[usize], min: i64) -> Vec<Slice> {
+        let (mut current, mut later) = (Vec::new(), Vec::new());
+        for (part, (&(source, _), (_, left))) in self.slice.parts.iter().zip(&self.parts).enumerate() {
+            let next = left.start + usize::from(holders.contains(&part));
+            current.extend((next > left.start).then_some((source, left.start..next)));
+            later.extend((next < left.end).then_some((source, next..left.end)));
+        }
+        let slices = [(current, TimeRange { min, ..self.time }), (later, self.time)].into_iter();
+        let slices = slices.filter(|(parts, _)| !parts.is_empty());
+        slices.map(|(parts, time)| Slice { parts, time, cost: self.slice.cost }).collect()
     }
 
     /// The next series. Sets `holders` to the parts that have it.

@@ -30,8 +30,11 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
         Err(refusal) => return Status::unauthenticated(refusal.message).into_http(),
     };
     let is_query = head.uri.path().ends_with("/DoGet");
-    let service =
-        windlass_flight::service(server.engine.clone(), Arc::new(Reading { server: server.clone(), caller }));
+    let service = windlass_flight::service(
+        server.engine.clone(),
+        Arc::new(Reading { server: server.clone(), caller }),
+        server.bindings.clone(),
+    );
     let Ok(response) = service.oneshot(Request::from_parts(head, charged(body, &server.bodies.budget))).await;
     if is_query {
         let status = match Status::from_header_map(response.headers()).map(|status| status.code()) {

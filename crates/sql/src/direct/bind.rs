@@ -20,7 +20,7 @@ use windlass_scan::Output;
 
 use super::Direct;
 use super::shape::{Simple, Union, number};
-use crate::fetch::Fetch;
+use crate::fetch::{Fetch, mixes_rows};
 use crate::general::Names;
 use crate::parse::{Survey, fold_case};
 use crate::push::{Constants, Order, Pick, Pusher, Stored, Wanted};
@@ -64,8 +64,8 @@ pub(crate) fn bind(
         // Frames name no columns, so those of like scans merge as those of one table's shards do.
         let alike = other_schema == schema
             && fetch.picks == direct.fetch.picks
-            && fetch.scan.output.kinds() == direct.fetch.scan.output.kinds()
-            && matches!(fetch.scan.output, Output::Aggregate { .. });
+            && fetch.kinds() == direct.fetch.kinds()
+            && matches!(&fetch.scan.output, Output::Aggregate { aggregates, .. } if !mixes_rows(aggregates));
         direct.others.push(alike.then_some(fetch)?);
     }
     Some(direct)

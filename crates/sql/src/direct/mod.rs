@@ -29,6 +29,7 @@ use crate::Frames;
 use crate::Result;
 use crate::answer::Batches;
 use crate::fetch::Fetch;
+use crate::mend::comparable;
 use crate::session::Session;
 
 /// Sorted rows are sent in batches of this many.
@@ -55,7 +56,7 @@ impl Direct {
 
     /// The result's columns, and those together with the extra sort keys.
     pub fn schemas(&mut self) -> (SchemaRef, SchemaRef) {
-        let (kinds, shown) = (self.fetch.scan.output.kinds(), self.names.len());
+        let (kinds, shown) = (self.fetch.kinds(), self.names.len());
         let names = std::mem::take(&mut self.names).into_iter().chain(std::iter::repeat(String::new()));
         let fields =
             names.zip(&self.fetch.picks).map(|(name, pick)| Field::new(name, pick.data_type(&kinds), true));
@@ -98,11 +99,10 @@ async fn sort(
     let rank = |held: &mut Vec<RecordBatch>| -> Result<(RecordBatch, UInt32Array)> {
         let all =
             if held.len() == 1 { held.remove(0) } else { concat_batches(&schema, &std::mem::take(held))? };
-        let key = |&(index, options): &(usize, _)| SortColumn {
-            values: all.column(index).clone(),
-            options: Some(options),
+        let key = |&(index, options): &(usize, _)| {
+            Ok(SortColumn { values: comparable(all.column(index))?, options: Some(options) })
         };
-        let ranking = lexsort_to_indices(&order.iter().map(key).collect::<Vec<_>>(), keep)?;
+        let ranking = lexsort_to_indices(&order.iter().map(key).collect::<Result<Vec<_>>>()?, keep)?;
         Ok((all, ranking))
     };
     let (mut held, mut count) = (Vec::new(), 0);

@@ -18,7 +18,7 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 
-use self::text::Table;
+use self::text::{Csv, Table};
 use crate::{Error, Result};
 
 /// A Parquet row group is written out once it holds this much.
@@ -35,6 +35,8 @@ pub enum Format {
     /// One such object a line.
     JsonLines,
     Csv,
+    /// CSV for opening in a spreadsheet: it is marked as UTF-8, and text that begins like a formula stays text.
+    Spreadsheet,
     Parquet,
     /// A table for people to read.
     Pretty,
@@ -46,6 +48,7 @@ impl Format {
             Self::Json => "application/json",
             Self::JsonLines => "application/jsonl",
             Self::Csv => "text/csv",
+            Self::Spreadsheet => "text/csv; charset=utf-8",
             Self::Parquet => "application/vnd.apache.parquet",
             Self::Pretty => "text/plain; charset=utf-8",
         }
@@ -60,10 +63,11 @@ impl FromStr for Format {
             "json" => Ok(Self::Json),
             "jsonl" | "json_lines" => Ok(Self::JsonLines),
             "csv" => Ok(Self::Csv),
+            "spreadsheet" => Ok(Self::Spreadsheet),
             "parquet" => Ok(Self::Parquet),
             "pretty" | "table" => Ok(Self::Pretty),
             _ => Err(Error::Invalid(format!(
-                "unknown format {name:?}: use json, jsonl, csv, parquet or pretty"
+                "unknown format {name:?}: use json, jsonl, csv, spreadsheet, parquet or pretty"
             ))),
         }
     }
@@ -79,7 +83,7 @@ enum State {
     Json(json::ArrayWriter<Vec<u8>>),
     JsonLines(json::LineDelimitedWriter<Vec<u8>>),
     /// With the header, until that has been sent.
-    Csv(String),
+    Csv(Csv, String),
     Parquet(Box<ArrowWriter<Vec<u8>>>),
     Pretty {
         waiting: Table,
@@ -93,7 +97,10 @@ impl Encoder {
         let state = match format {
             Format::Json => State::Json(json().build::<_, JsonArray>(Vec::new())),
             Format::JsonLines => State::JsonLines(json().build::<_, LineDelimited>(Vec::new())),
-            Format::Csv => State::Csv(text::csv_header(&schema)),
+            Format::Csv | Format::Spreadsheet => {
+                let csv = Csv { for_spreadsheet: format == Format::Spreadsheet };
+                State::Csv(csv, csv.header(&schema))
+            }
             Format::Pretty => State::Pretty { waiting: Table::new(&schema), started: false },
             Format::Parquet => {
                 let options =
@@ -119,8 +126,8 @@ impl Encoder {
                 writer.write(batch)?;
                 take(writer.get_mut())
             }
-            State::Csv(out) => {
-                text::csv_rows(batch, out)?;
+            State::Csv(csv, out) => {
+                csv.rows(batch, out)?;
                 take(out).into()
             }
             State::Parquet(writer) => {
@@ -149,7 +156,7 @@ impl Encoder {
                 writer.finish()?;
                 writer.into_inner()
             }
-            State::Csv(header) => header.into(),
+            State::Csv(_, header) => header.into(),
             State::Parquet(writer) => writer.into_inner()?,
             State::Pretty { waiting, started } if !started || waiting.rows() > 0 => waiting.print(),
             State::JsonLines(_) | State::Pretty { .. } => Vec::new(),

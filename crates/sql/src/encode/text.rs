@@ -32,37 +32,66 @@ impl<'a> Cells<'a> {
     }
 }
 
-pub(super) fn csv_header(schema: &Schema) -> String {
-    let mut out = String::new();
-    for (index, field) in schema.fields().iter().enumerate() {
-        let start = out.len();
-        out.push_str(field.name());
-        end_csv_cell(&mut out, start, index, schema.fields().len());
-    }
-    out
+#[derive(Clone, Copy)]
+pub(super) struct Csv {
+    pub for_spreadsheet: bool,
 }
 
-pub(super) fn csv_rows(batch: &RecordBatch, out: &mut String) -> Result<()> {
-    let mut columns = Cells::of(batch)?;
-    for row in 0..batch.num_rows() {
-        for (index, cells) in columns.iter_mut().enumerate() {
+impl Csv {
+    pub fn header(self, schema: &Schema) -> String {
+        // Without the byte-order mark, Excel takes the file for the local code page.
+        let mut out = String::from(if self.for_spreadsheet { "\u{feff}" } else { "" });
+        for (index, field) in schema.fields().iter().enumerate() {
             let start = out.len();
-            cells.write(row, out)?;
-            end_csv_cell(out, start, index, batch.num_columns());
+            out.push_str(field.name());
+            end_csv_cell(&mut out, start, self.for_spreadsheet, index, schema.fields().len());
         }
+        out
     }
-    Ok(())
+
+    pub fn rows(self, batch: &RecordBatch, out: &mut String) -> Result<()> {
+        let mut columns = Cells::of(batch)?;
+        let is_guarded = |column: &ArrayRef| self.for_spreadsheet && !column.data_type().is_numeric();
+        let guarded: Vec<_> = batch.columns().iter().map(is_guarded).collect();
+        for row in 0..batch.num_rows() {
+            for (index, cells) in columns.iter_mut().enumerate() {
+                let start = out.len();
+                cells.write(row, out)?;
+                end_csv_cell(out, start, guarded[index], index, batch.num_columns());
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Quotes the cell that begins at `start` if it needs it. A lone empty cell does, or its line would be blank.
-fn end_csv_cell(out: &mut String, start: usize, index: usize, columns: usize) {
+fn end_csv_cell(out: &mut String, start: usize, guard: bool, index: usize, columns: usize) {
+    if guard {
+        keep_as_text(out, start);
+    }
     let cell = &out[start..];
-    if cell.bytes().any(|byte| matches!(byte, b',' | b'"' | b'\n' | b'\r')) || cell.is_empty() && columns == 1
-    {
+    let is_special =
+        |byte| matches!(byte, b',' | b'"' | b'\n' | b'\r') || guard && matches!(byte, b';' | b'\t');
+    if cell.bytes().any(is_special) || cell.is_empty() && columns == 1 {
         let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
         out.replace_range(start.., &quoted);
     }
     out.push(if index + 1 == columns { '\n' } else { ',' });
+}
+
+/// Puts an apostrophe before what a spreadsheet would run. One that splits lines at semicolons or tabs does not see
+/// our quotes, so a formula after one of those, or after a line break, gets the apostrophe too.
+fn keep_as_text(out: &mut String, start: usize) {
+    const STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+    let is_formula =
+        |text: &str| text.trim_start_matches(|it: char| it.is_whitespace() || it == '"').starts_with(STARTS);
+    if out[start..].contains(STARTS) {
+        let cell = out.split_off(start);
+        for (index, piece) in cell.split_inclusive([';', '\t', '\n', '\r']).enumerate() {
+            out.extend(is_formula(if index == 0 { &cell } else { piece }).then_some('\''));
+            out.push_str(piece);
+        }
+    }
 }
 
 /// The cells of a table, row by row from its header, while its widths are being found.

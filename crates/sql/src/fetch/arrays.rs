@@ -14,10 +14,11 @@ use arrow::datatypes::{
 use windlass_base::ColumnKind;
 use windlass_scan::{Frame, Vector};
 
-use crate::Result;
+use crate::error::OVERFLOW_ADVICE;
 use crate::functions::Selector;
 use crate::push::Pick;
 use crate::table::TIME_TYPE;
+use crate::{Error, Result};
 
 const BATCH_ROWS: usize = 16_384;
 /// A frame holds a repeated string once and a batch holds it for every row, so batches are cut by size too.
@@ -40,16 +41,30 @@ pub(super) fn batches(
     (0..frame.len()).step_by(step).map(move |start| {
         let rows = start..frame.len().min(start + step);
         crate::guard::claim(rows.len() * row_bytes)?;
+        picks.iter().try_for_each(|&pick| check_overflow(&frame, pick, rows.clone()))?;
         let columns = picks.iter().map(|&pick| column(&frame, pick, rows.clone())).collect();
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
     })
 }
 
+/// A sum that has wrapped is off by a multiple of 2^64, and one in floats by far less than half of that.
+fn check_overflow(frame: &Frame, pick: Pick, mut rows: Range<usize>) -> Result<()> {
+    let Pick::IntegerSum { sum, rough } = pick else { return Ok(()) };
+    let (sums, rough) = (&frame.vectors[sum], &frame.vectors[rough]);
+    let exact = |word: u64| if sums.kind == ColumnKind::Integer { word as i64 as f64 } else { word as f64 };
+    let has_wrapped =
+        |row| (exact(sums.words[row]) - f64::from_bits(rough.words[row])).abs() >= i64::MAX as f64;
+    match rows.any(has_wrapped) {
+        true => Err(Error::Invalid(format!("a sum of integers overflows; {OVERFLOW_ADVICE}"))),
+        false => Ok(()),
+    }
+}
+
 fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> ArrayRef {
     match pick {
         Pick::Time => Arc::new(TimestampNanosecondArray::from(frame.time[rows].to_vec())),
-        Pick::Vector(index) => values(&frame.vectors[index], rows),
+        Pick::Vector(index) | Pick::IntegerSum { sum: index, .. } => values(&frame.vectors[index], rows),
         Pick::Times(index) => words::<TimestampNanosecondType>(&frame.vectors[index], rows),
         Pick::Count(index) => Arc::new(Int64Array::new(buffer(&frame.vectors[index], rows), None)),
         Pick::FloatSum(sum) => sums(&frame.vectors[sum], rows, |_| 1),

@@ -2,14 +2,17 @@
 
 mod arrays;
 mod describe;
+mod ties;
 
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
+use windlass_base::ColumnKind;
 use windlass_catalog::TableSchema;
 use windlass_scan::{Datum, Frame, Merger, Output, Scan, SortKey, Top};
 
+pub(crate) use self::ties::mixes_rows;
 use crate::answer::Batches;
 use crate::push::{MAX_TOP_ROWS, Order, Pick, Wanted};
 use crate::session::Session;
@@ -29,18 +32,26 @@ pub(crate) struct Fetch {
     /// A top list must hold this many rows, and every row that ties with the last of them.
     pub ties_after: Option<usize>,
     /// Whether a group may come in several parts, because an aggregate above will combine them.
-    pub unmerged: bool,
+    unmerged: bool,
+    /// How many of the tags that the scan groups by are only there to keep tied rows apart.
+    extra_tags: usize,
 }
 
 impl Fetch {
     pub fn new(table: Arc<TableSchema>, scan: Scan, wanted: Wanted, picks: Vec<Pick>) -> Self {
-        Self {
-            table,
-            scan: Scan { output: wanted.finish(), ..scan },
-            picks,
-            ties_after: None,
-            unmerged: false,
-        }
+        let mut output = wanted.finish();
+        let extra_tags = ties::keep_series_apart(&mut output, &table);
+        Self { table, scan: Scan { output, ..scan }, picks, ties_after: None, unmerged: false, extra_tags }
+    }
+
+    /// The same, for an aggregate above that combines the parts of a group.
+    pub fn unmerged(self) -> Self {
+        Self { unmerged: true, ..self }
+    }
+
+    /// The kinds of the vectors that the picks refer to.
+    pub fn kinds(&self) -> Vec<ColumnKind> {
+        self.scan.output.kinds().split_off(self.extra_tags)
     }
 
     /// Leaves out rows that cannot be among the first `limit` by `order`, of which there are `keys` in all.
@@ -84,6 +95,9 @@ impl Fetch {
                 tokio::task::coop::consume_budget().await;
             }
             let mut merged = merger.finish();
+            if self.extra_tags > 0 {
+                merged = ties::merge_series(merged, &mut self.scan.output, self.extra_tags);
+            }
             match &mut self.scan.output {
                 Output::Top(top)
                     if self.ties_after.is_some_and(|limit| may_lack_ties(&merged, top, limit)) =>

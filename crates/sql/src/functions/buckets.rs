@@ -57,14 +57,15 @@ impl Buckets {
         let local = nanos(zone.timestamp_nanos(time).naive_local())?;
         let start = naive(self.floor_local(local)?);
         // A bucket whose start the clocks skipped begins when they land; one whose start they show twice
-        // begins again the second time.
+        // begins again the second time, unless it is of whole days, which are longer or shorter instead.
+        let begins_again = matches!(self.width, Width::Nanos(width) if width < DAY);
         (0..=MAX_SKIPPED_MINUTES).find_map(|minutes| {
             match zone.from_local_datetime(&(start + TimeDelta::minutes(minutes))) {
                 MappedLocalTime::None => None,
                 MappedLocalTime::Single(only) => only.timestamp_nanos_opt().map(|only| only.min(time)),
                 MappedLocalTime::Ambiguous(first, second) => second
                     .timestamp_nanos_opt()
-                    .filter(|&second| second <= time)
+                    .filter(|&second| begins_again && second <= time)
                     .or(first.timestamp_nanos_opt()),
             }
         })

@@ -1,6 +1,8 @@
 //! The functions that Windlass adds to DataFusion's, or puts in their place.
 
 mod buckets;
+mod floats;
+mod named_cast;
 mod selector;
 mod time;
 
@@ -8,11 +10,13 @@ use std::sync::Arc;
 
 pub(crate) use buckets::Buckets;
 use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
+pub(crate) use floats::{Moments, between};
+pub(crate) use named_cast::NAMED_CAST;
 pub(crate) use selector::Selector;
 pub(crate) use time::{bin_argument_types, date_bin_wallclock};
 
 pub(crate) fn scalar() -> Vec<Arc<ScalarUDF>> {
-    [time::tz(), date_bin_wallclock()]
+    [time::tz(), date_bin_wallclock(), named_cast::function()]
         .into_iter()
         .chain(crate::gapfill::markers())
         .chain(crate::guard::guarded_functions())

@@ -5,17 +5,20 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Float64Array, RecordBatch, TimestampNanosecondArray, UInt32Array,
+    Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, RecordBatch, TimestampNanosecondArray,
+    UInt32Array,
 };
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{SortColumn, cast, concat_batches, lexsort_to_indices, partition, take_record_batch};
-use arrow::datatypes::{DataType, Float64Type, SchemaRef, TimestampNanosecondType};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Decimal128Type, Float64Type, SchemaRef, TimestampNanosecondType,
+};
 use datafusion::common::{Result, exec_err};
 use datafusion::execution::SendableRecordBatchStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::node::{Role, Spec};
-use crate::functions::Buckets;
+use crate::functions::{Buckets, between};
 use crate::guard;
 use crate::operator::Batches;
 
@@ -133,9 +136,11 @@ fn bucket_starts(spec: &Spec, seen: &[i64]) -> Result<Vec<i64>> {
 
 /// Replaces each NULL with the last value before it in its series, each of which is `length` rows.
 fn carry_forward(values: &ArrayRef, length: usize) -> Result<ArrayRef> {
+    // A selector that found no point is a struct of NULLs.
+    let present = values.as_struct_opt().and_then(|point| point.column_by_name("value")).unwrap_or(values);
     let mut last = None;
     let sources = (0..values.len()).map(|row| {
-        last = if values.is_valid(row) { Some(row as u32) } else { last.filter(|_| row % length != 0) };
+        last = if present.is_valid(row) { Some(row as u32) } else { last.filter(|_| row % length != 0) };
         last
     });
     take(values, &sources.collect())
@@ -143,20 +148,39 @@ fn carry_forward(values: &ArrayRef, length: usize) -> Result<ArrayRef> {
 
 /// Replaces each NULL that lies between two values of its series with the point on the line through them.
 fn interpolate(values: &ArrayRef, starts: &[i64]) -> Result<ArrayRef> {
-    let floats = cast(values, &DataType::Float64)?;
-    let mut line: Vec<Option<f64>> = floats.as_primitive::<Float64Type>().iter().collect();
+    let line = if values.data_type().is_integer() {
+        on_line::<Decimal128Type>(values, &DataType::Decimal128(38, 0), starts, |low, high, part, whole| {
+            let weighted =
+                low.checked_mul((whole - part).into())?.checked_add(high.checked_mul(part.into())?)?;
+            Some(weighted / i128::from(whole))
+        })
+    } else {
+        on_line::<Float64Type>(values, &DataType::Float64, starts, |low, high, part, whole| {
+            let rise = (high - low) * part as f64 / whole as f64;
+            Some(if rise.is_finite() { low + rise } else { between(low, high, part as f64 / whole as f64) })
+        })
+    };
+    // Known values are copied, not converted back: a float cannot hold every decimal.
+    Ok(zip(&arrow::compute::is_not_null(values)?, values, &line?)?)
+}
+
+/// Computes in `kind`. `at` is given the values on either side of a gap, and how far into it of how far in all.
+fn on_line<T: ArrowPrimitiveType>(
+    values: &ArrayRef,
+    kind: &DataType,
+    starts: &[i64],
+    at: impl Fn(T::Native, T::Native, u64, u64) -> Option<T::Native>,
+) -> Result<ArrayRef> {
+    let mut line: Vec<Option<T::Native>> = cast(values, kind)?.as_primitive::<T>().iter().collect();
     for series in line.chunks_mut(starts.len()) {
-        let known: Vec<(usize, f64)> =
-            (0..).zip(&*series).filter_map(|(row, value)| Some((row, (*value)?))).collect();
+        let known: Vec<_> = (0..).zip(&*series).filter_map(|(row, value)| Some((row, (*value)?))).collect();
         for pair in known.windows(2) {
-            let [(left, low), (right, high)] = [pair[0], pair[1]];
-            let since_left = |row: usize| starts[row].abs_diff(starts[left]) as f64;
+            let [(left, low), (right, high)]: [(usize, _); 2] = [pair[0], pair[1]];
+            let since_left = |row: usize| starts[row].abs_diff(starts[left]);
             for (row, value) in (left + 1..).zip(&mut series[left + 1..right]) {
-                *value = Some(low + (high - low) * since_left(row) / since_left(right));
+                *value = at(low, high, since_left(row), since_left(right));
             }
         }
     }
-    // Known values are copied, not converted back: a float cannot hold every integer.
-    let line = cast(&Float64Array::from(line), values.data_type())?;
-    Ok(zip(&arrow::compute::is_not_null(values)?, values, &line)?)
+    Ok(cast(&PrimitiveArray::<T>::from_iter(line).with_data_type(kind.clone()), values.data_type())?)
 }

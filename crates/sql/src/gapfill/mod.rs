@@ -12,6 +12,7 @@
 //!
 //! The aggregate that is left is an ordinary one, so it is pushed down to the shard owners like any other.
 
+mod bounds;
 mod fill;
 mod node;
 mod rewrite;

@@ -8,18 +8,19 @@ use datafusion::common::{Column, DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions::datetime::date_bin;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::split_conjunction;
+
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, Extension, LogicalPlan, Projection};
 use windlass_scan::TimeRange;
 
+use super::bounds::bounds;
 use super::node::{GapFill, Role, Spec};
 use super::{BIN, INTERPOLATE, LOCF, Marker, WALL_CLOCK_BIN};
 use crate::functions::{Buckets, date_bin_wallclock};
-use crate::push::{Constants, time_range};
+use crate::push::Constants;
 
 /// Rewrites every gap-filling `SELECT` in `plan`, and refuses markers that are anywhere else.
 pub(crate) fn rewrite(plan: LogicalPlan, constants: Constants) -> Result<LogicalPlan> {
-    let plan = plan.transform_up_with_subqueries(|plan| match plan {
+    let plan = crate::mend::upwards(plan, &mut |plan| match plan {
         LogicalPlan::Projection(select) if fills_gaps(&select.input) => {
             rewrite_select(select, constants).map(Transformed::yes)
         }
@@ -95,7 +96,14 @@ fn rewrite_down(plan: &LogicalPlan, fills: &mut Fills, constants: Constants) -> 
 
 fn fill_aggregate(aggregate: &Aggregate, fills: &Fills, constants: Constants) -> Result<LogicalPlan> {
     let (mut keys, mut roles, mut marker) = (Vec::new(), Vec::new(), None);
-    for key in &aggregate.group_expr {
+    for (index, key) in aggregate.group_expr.iter().enumerate() {
+        // A key that is named twice is one column.
+        if aggregate.group_expr[..index]
+            .iter()
+            .any(|earlier| earlier.qualified_name() == key.qualified_name())
+        {
+            continue;
+        }
         let Some(call) = call_of(key, &[BIN, WALL_CLOCK_BIN]) else {
             keys.push(key.clone());
             roles.push(Role::Key);
@@ -149,29 +157,7 @@ fn spec(
     };
     Buckets::new(&width, origin, zone.as_deref())?;
     let TimeRange { min, max } = bounds(&marker.args[1], input, constants);
-    let (from, to) = ((min > i64::MIN).then_some(min), (max < i64::MAX).then_some(max));
+    // A bound at an end of all times, strict or not, is none.
+    let (from, to) = ((min > i64::MIN + 1).then_some(min), (max < i64::MAX - 1).then_some(max));
     Ok(Spec { width, origin, zone, from, to, roles })
-}
-
-/// The limits that the filters in `plan` put on `time`, following it down through subqueries.
-fn bounds(time: &Expr, plan: &LogicalPlan, constants: Constants) -> TimeRange {
-    let column = match time {
-        Expr::Column(column) => column,
-        Expr::Alias(alias) => return bounds(&alias.expr, plan, constants),
-        Expr::ScalarFunction(call) if call.name() == "tz" => return bounds(&call.args[0], plan, constants),
-        _ => return TimeRange::ALL,
-    };
-    let Some(index) = plan.schema().maybe_index_of_column(column) else { return TimeRange::ALL };
-    match plan {
-        LogicalPlan::Filter(filter) => {
-            let limits = split_conjunction(&filter.predicate).into_iter();
-            let limits = limits.filter_map(|term| time_range(term, &column.name, constants));
-            limits.fold(bounds(time, &filter.input, constants), TimeRange::intersect)
-        }
-        LogicalPlan::Projection(select) => bounds(&select.expr[index], &select.input, constants),
-        LogicalPlan::SubqueryAlias(alias) => {
-            bounds(&Expr::Column(alias.input.schema().qualified_field(index).into()), &alias.input, constants)
-        }
-        _ => TimeRange::ALL,
-    }
 }

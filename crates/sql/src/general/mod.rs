@@ -24,13 +24,14 @@ use futures::future::try_join_all;
 pub(crate) use names::Names;
 pub(crate) use physical::Physical;
 pub(crate) use plain::Plain;
+pub(crate) use scans::lower;
 
 use crate::functions::{self, Buckets};
 use crate::parse::{Parsed, read_only};
 use crate::push::Constants;
 use crate::session::Session;
 use crate::table::{CATALOG, SCHEMA, full_schema, named_schema};
-use crate::{Result, Route, gapfill, guard};
+use crate::{Result, Route, gapfill, guard, mend};
 
 /// The functions, rules and settings that all queries share.
 pub(crate) fn shared_state() -> SessionState {
@@ -52,6 +53,8 @@ pub(crate) fn shared_state() -> SessionState {
     let mut state = SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(runtime)
+        .with_expr_planners(vec![Arc::new(mend::Operators)])
+        .with_relation_planners(vec![Arc::new(mend::UsingJoins)])
         .with_default_features()
         .build();
     for function in functions::scalar() {
@@ -76,6 +79,7 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
         } else {
             named_schema(table, survey)
         };
+        guard::check_width(schema.fields().len())?;
         let source = scans::Source { table: table.clone(), schema, constants, push_down };
         names.tables.insert(table.name.to_string(), Arc::new(source));
     }
@@ -90,10 +94,10 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
     queries_only.verify_plan(&plan).map_err(|_| read_only())?;
     check_bucket_widths(&plan, constants)?;
 
-    let plan = gapfill::rewrite(plan, constants)?;
     guard::claim_for_optimising(&plan)?;
-    let plan = optimize::optimize(plan, &session.engine.state, constants.now)?;
-    Ok(scans::rewrite(guard::guard_windows(plan)?)?)
+    let plan = gapfill::rewrite(mend::analyse(plan, &session.engine.state)?, constants)?;
+    let plan = scans::rewrite(optimize::optimize(plan, &session.engine.state, constants.now)?)?;
+    Ok(guard::guard_joins(guard::guard_windows(mend::finish(plan)?)?)?)
 }
 
 /// Grafana sends a width of zero when zoomed far in. DataFusion objects only once there is a row to bin.

@@ -1,18 +1,39 @@
-//! Running DataFusion's analyser and optimiser for one query, without a session of its own to copy.
+//! Running DataFusion's optimiser for one query, without a session of its own to copy.
 
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
 use datafusion::common::Result;
 use datafusion::common::alias::AliasGenerator;
+use datafusion::common::tree_node::Transformed;
 use datafusion::config::ConfigOptions;
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::optimizer::OptimizerConfig;
+use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 pub(super) fn optimize(plan: LogicalPlan, state: &SessionState, now: i64) -> Result<LogicalPlan> {
-    let plan = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})?;
-    state.optimizer().optimize(plan, &Config { state, now, aliases: Arc::default() }, |_, _| {})
+    let config = Config { state, now, aliases: Arc::default() };
+    // A rule cannot be stopped, and the optimiser would run them all several times over.
+    let rules = state.optimizer().rules.iter().map(|rule| Arc::new(WhileWanted(rule.clone())) as _);
+    Optimizer::with_rules(rules.collect()).optimize(plan, &config, |_, _| {})
+}
+
+#[derive(Debug)]
+struct WhileWanted(Arc<dyn OptimizerRule + Send + Sync>);
+
+impl OptimizerRule for WhileWanted {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.0.apply_order()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        crate::guard::check()?;
+        self.0.rewrite(plan, config)
+    }
 }
 
 struct Config<'a> {

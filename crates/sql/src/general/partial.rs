@@ -127,8 +127,8 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
             outputs[first] = binary_expr(outputs[first].clone(), operator, lit(scale));
         }
     }
-    let fetch = Fetch { unmerged: true, ..Fetch::new(read.source.table.clone(), scan, wanted, picks) };
-    let kinds = fetch.scan.output.kinds();
+    let fetch = Fetch::new(read.source.table.clone(), scan, wanted, picks).unmerged();
+    let kinds = fetch.kinds();
     let fields = fetch
         .picks
         .iter()

@@ -163,7 +163,7 @@ impl<'a> Read<'a> {
 
 /// `expr`, which is over the output of `plan`, in terms of one of its inputs. `plan` is a projection, or else
 /// passes its input's columns on in order.
-pub(super) fn lower(expr: Expr, plan: &LogicalPlan, input: &LogicalPlan) -> Option<Expr> {
+pub(crate) fn lower(expr: Expr, plan: &LogicalPlan, input: &LogicalPlan) -> Option<Expr> {
     let swap = |expr: Expr| {
         let Expr::Column(column) = &expr else { return Ok(Transformed::no(expr)) };
         let index = plan.schema().index_of_column(column)?;
@@ -185,7 +185,7 @@ pub(super) struct ScanNode {
 impl ScanNode {
     /// Fails unless `fetch` gives the types that the plan above expects.
     pub fn plan(fetch: Fetch, schema: &DFSchemaRef) -> Option<LogicalPlan> {
-        let kinds = fetch.scan.output.kinds();
+        let kinds = fetch.kinds();
         let given = fetch.picks.iter().map(|pick| pick.data_type(&kinds));
         let fits = given.eq(schema.fields().iter().map(|field| field.data_type().clone()));
         let node = Arc::new(Self { fetch: Arc::new(fetch), schema: schema.clone() });

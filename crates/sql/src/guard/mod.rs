@@ -7,9 +7,11 @@
 //! - [`planning`] stands before the planner and the optimiser.
 //! - [`steps`] stands before every operator. It cuts batches until what the operator makes of one is small.
 //! - [`functions`] stands before every function that makes text or lists, since those can be nested.
+//! - [`joins`] stands inside the condition of a join, which can run for hours without a row to show.
 //! - [`windows`] stands inside the window functions whose results grow with the square of their rows.
 
 mod functions;
+mod joins;
 mod needs;
 mod planning;
 mod size;
@@ -17,7 +19,8 @@ mod steps;
 mod windows;
 
 pub(crate) use functions::guarded_functions;
-pub(crate) use planning::{claim_for_optimising, claim_for_planning};
+pub(crate) use joins::guard_joins;
+pub(crate) use planning::{check_width, claim_for_optimising, claim_for_planning};
 pub(crate) use size::{bytes, bytes_at};
 pub(crate) use steps::{batch_rows, guard_operators, without_guards};
 pub(crate) use windows::guard_windows;
@@ -25,4 +28,10 @@ pub(crate) use windows::guard_windows;
 /// Sets `bytes` aside for the step that this thread is about to take.
 pub(crate) fn claim(bytes: usize) -> crate::Result<()> {
     Ok(windlass_quota::claim(bytes)?)
+}
+
+/// Ends a step that does not yield, once its query is past its time or its caller has left.
+pub(crate) fn check() -> crate::Result<()> {
+    let late = || crate::Error::Invalid("the query ran for longer than its limit".into());
+    windlass_quota::is_wanted().then_some(()).ok_or_else(late)
 }

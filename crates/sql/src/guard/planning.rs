@@ -10,12 +10,26 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{self, Statement, Visit, Visitor, visit_expressions};
 
 use super::claim;
-use crate::Result;
+use crate::{Error, Result};
 
 /// What one node of an expression takes, besides any text in it.
 const NODE_BYTES: f64 = 256.0;
 /// The optimiser spells out a list of up to this many as comparisons.
 const SHORT_LIST: usize = 3;
+
+/// The planner's time grows with the square of the columns that it is shown, and it cannot be stopped. This many
+/// take it about a second.
+const MAX_PLANNED_COLUMNS: usize = 5_000;
+
+pub(crate) fn check_width(columns: usize) -> Result<()> {
+    if columns <= MAX_PLANNED_COLUMNS {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "the query uses {columns} columns, and only one that is a single scan may use over {MAX_PLANNED_COLUMNS}: \
+         name the columns that you need in place of *"
+    )))
+}
 
 /// The planner copies an item of the select list for each mention in `GROUP BY`, `HAVING` and `QUALIFY`.
 pub(crate) fn claim_for_planning(statement: &Statement) -> Result<()> {

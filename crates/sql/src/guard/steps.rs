@@ -14,8 +14,8 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::{TryStreamExt, stream};
 use tokio::task::coop::cooperative;
 
-use super::claim;
 use super::needs::{JOIN_ROWS, Needs, is_join};
+use super::{check, claim};
 
 /// A batch is halved until its operator needs no more than this for it, or it is one row.
 const STEP_BYTES: usize = 4 << 20;
@@ -67,7 +67,8 @@ fn pieces(batch: RecordBatch, needs: Arc<Needs>, side: usize) -> impl Iterator<I
             let batch = left.pop()?;
             let (rows, bytes) = (batch.num_rows(), needs.of_batch(&batch));
             if bytes <= STEP_BYTES || rows <= 1 {
-                let claimed = claim(bytes.saturating_add(needs.of_history(side, &batch)));
+                let claimed =
+                    check().and_then(|()| claim(bytes.saturating_add(needs.of_history(side, &batch))));
                 return Some(claimed.map(|()| batch).map_err(Into::into));
             }
             left.extend([batch.slice(rows / 2, rows - rows / 2), batch.slice(0, rows / 2)]);

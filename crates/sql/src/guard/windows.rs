@@ -3,19 +3,18 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, FieldRef};
+
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::function::AccumulatorArgs;
-use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, LogicalPlan, Signature, WindowFunctionDefinition,
-};
+use datafusion::logical_expr::{Accumulator, AggregateUDF, Expr, LogicalPlan, WindowFunctionDefinition};
 use datafusion::physical_expr::window::{StandardWindowExpr, WindowExpr};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
 
-use super::claim;
 use super::size::{bytes, is_fixed};
+use super::{check, claim};
+use crate::mend::Wrapped;
 
 const COLLECTING: [&str; 2] = ["array_agg", "string_agg"];
 const SHIFTING: [&str; 2] = ["lag", "lead"];
@@ -47,48 +46,24 @@ pub(crate) fn guard_windows(plan: LogicalPlan) -> Result<LogicalPlan> {
             && let WindowFunctionDefinition::AggregateUDF(function) = &mut window.fun
             && COLLECTING.contains(&function.name())
         {
-            *function = Arc::new(Guarded(function.clone()).into());
+            *function = Arc::new(Wrapped(function.clone(), claiming).into());
         }
         Ok(Transformed::yes(expr))
     };
-    let guarded = plan.transform_up_with_subqueries(|node| match node {
+    let guarded = crate::mend::upwards(plan, &mut |node| match node {
         LogicalPlan::Window(_) => node.map_expressions(|expr| expr.transform_up(guard)),
         _ => Ok(Transformed::no(node)),
     });
     Ok(guarded?.data)
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Guarded(Arc<AggregateUDF>);
-
-impl AggregateUDFImpl for Guarded {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn signature(&self) -> &Signature {
-        self.0.signature()
-    }
-
-    fn coerce_types(&self, given: &[DataType]) -> Result<Vec<DataType>> {
-        self.0.coerce_types(given)
-    }
-
-    fn return_type(&self, given: &[DataType]) -> Result<DataType> {
-        self.0.return_type(given)
-    }
-
-    fn return_field(&self, given: &[FieldRef]) -> Result<FieldRef> {
-        self.0.return_field(given)
-    }
-
-    fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(Claiming(self.0.accumulator(args)?, 0)))
-    }
-
-    fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(Claiming(self.0.create_sliding_accumulator(args)?, 0)))
-    }
+fn claiming(
+    function: &Arc<AggregateUDF>,
+    args: AccumulatorArgs,
+    slides: bool,
+) -> Result<Box<dyn Accumulator>> {
+    let inner = if slides { function.create_sliding_accumulator(args) } else { function.accumulator(args) };
+    Ok(Box::new(Claiming(inner?, 0)))
 }
 
 /// An accumulator, and the bytes of all its results so far.
@@ -98,6 +73,7 @@ struct Claiming(Box<dyn Accumulator>, usize);
 impl Accumulator for Claiming {
     /// The rows' results are joined into one array at the end, and may share their memory until then.
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        check()?;
         let value = self.0.evaluate()?;
         self.1 += bytes(&value.to_array()?);
         claim(self.1)?;

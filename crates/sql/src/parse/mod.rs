@@ -1,18 +1,23 @@
 //! From text to a syntax tree that is safe to plan: of bounded size and depth, read-only, and with its
 //! parameters filled in.
 
+mod clauses;
+mod names;
+mod precedence;
+mod rewrite;
 mod show;
 mod size;
 mod survey;
 
 use std::sync::Arc;
 
+use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use serde_json::Value;
-pub(crate) use survey::{Survey, fold_case};
+pub(crate) use survey::{Survey, fold_case, last_part};
 
 use crate::guard::claim;
 use crate::{Error, Params, Result};
@@ -20,7 +25,7 @@ use crate::{Error, Params, Result};
 /// The longest query, in bytes.
 pub const MAX_SQL_BYTES: usize = 1 << 20;
 /// How deep parentheses, subqueries and function calls may nest.
-const MAX_NESTING: usize = 50;
+pub(crate) const MAX_NESTING: usize = 50;
 /// About what a byte of text takes as tokens, and a token in the syntax tree and the plan.
 const LEXED_BYTES: usize = 16;
 const PARSED_BYTES: usize = 256;
@@ -52,6 +57,16 @@ impl Tokens {
         for token in lexed {
             match &token.token {
                 Token::Whitespace(_) => {}
+                // It would be read as an alias.
+                Token::Word(word) if word.quote_style.is_none() && follows_number(&tokens, &token) => {
+                    return Err(Error::Invalid(format!(
+                        "SQL syntax error: a number runs into {word}; write 1000 and not 1_000, and \
+                         interval '5 minutes' and not 5m"
+                    )));
+                }
+                Token::Number(digits, true) => {
+                    return Err(Error::Invalid(format!("SQL syntax error: the number {digits} runs into L")));
+                }
                 Token::Placeholder(name) => {
                     let name = match name.strip_prefix('$') {
                         Some(name) => name.to_owned(),
@@ -75,8 +90,14 @@ impl Tokens {
         Ok(Self { depth: size::check(&tokens)?, tokens, placeholders })
     }
 
-    /// Parses the one statement that the tokens must hold.
-    pub fn parse(self) -> Result<Statement> {
+    /// Parses the one statement that the tokens must hold, into the form that the planner is to see.
+    pub fn parse(self, functions: &SessionState) -> Result<Statement> {
+        let mut statement = self.statement()?;
+        rewrite::rewrite(&mut statement, functions)?;
+        Ok(statement)
+    }
+
+    fn statement(self) -> Result<Statement> {
         let parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING);
         let mut statements = parser.with_tokens_with_locations(self.tokens).parse_statements()?;
         match (statements.pop(), statements.is_empty()) {
@@ -104,9 +125,17 @@ impl Parsed {
     }
 }
 
+fn follows_number(earlier: &[TokenWithSpan], token: &TokenWithSpan) -> bool {
+    earlier
+        .last()
+        .is_some_and(|last| matches!(last.token, Token::Number(..)) && last.span.end == token.span.start)
+}
+
 fn only_reads(statement: &Statement) -> bool {
     match statement {
-        Statement::Explain { statement, .. } => matches!(**statement, Statement::Query(_)),
+        Statement::Explain { statement, format: None, options: None, .. } => {
+            matches!(**statement, Statement::Query(_))
+        }
         Statement::Query(_) => true,
         _ => false,
     }

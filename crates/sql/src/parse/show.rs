@@ -18,7 +18,7 @@ pub(super) fn as_query(statement: &Statement) -> Option<Result<Statement>> {
         Statement::ShowTables { show_options, .. }
             if is_plain(show_options) && show_options.show_in.is_none() =>
         {
-            Tokens::new(TABLES, None).and_then(Tokens::parse)
+            Tokens::new(TABLES, None).and_then(Tokens::statement)
         }
         Statement::ShowColumns { show_options, .. } if is_plain(show_options) => {
             match &show_options.show_in {
@@ -40,5 +40,5 @@ fn columns(table: &ObjectName) -> Result<Statement> {
     let params = Params::from_json(&serde_json::json!({"schema": schema, "table": table}))?;
     let sql = "SELECT column_name, data_type, column_kind, unit, description FROM information_schema.columns \
                WHERE table_schema = $schema AND table_name = $table";
-    Tokens::new(sql, Some(&params))?.parse()
+    Tokens::new(sql, Some(&params))?.statement()
 }

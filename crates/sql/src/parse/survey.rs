@@ -36,6 +36,11 @@ pub(crate) fn fold_case(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
+/// A table's or a function's name without its schema.
+pub(crate) fn last_part(name: &ObjectName) -> Option<String> {
+    name.0.last()?.as_ident().map(fold_case)
+}
+
 impl Survey {
     pub fn of(statement: &Statement) -> Result<Self> {
         let mut survey = Self::default();
@@ -62,7 +67,7 @@ impl Visitor for Survey {
     }
 
     fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<()> {
-        let Some(name) = name.0.last().and_then(|part| part.as_ident()).map(fold_case) else {
+        let Some(name) = last_part(name) else {
             return ControlFlow::Continue(());
         };
         let weight = self.weights.get(&name).copied().unwrap_or(1);
@@ -105,6 +110,10 @@ impl Visitor for Survey {
         self.uses_every_column |= match table {
             TableFactor::Table { alias, .. } => alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()),
             TableFactor::Derived { .. } => false,
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                alias.as_ref().is_some_and(|alias| !alias.columns.is_empty())
+                    || table_with_joins.joins.iter().any(|join| !names_its_columns(&join.join_operator))
+            }
             _ => true,
         };
         if matches!(table, TableFactor::Table { .. }) { ControlFlow::Continue(()) } else { self.refer(1) }
@@ -127,8 +136,15 @@ impl Visitor for Survey {
 fn names_its_columns(join: &JoinOperator) -> bool {
     use JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
     match join {
-        Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on)
-        | CrossJoin(on) => *on != JoinConstraint::Natural,
+        Join(on)
+        | Inner(on)
+        | Left(on)
+        | LeftOuter(on)
+        | Right(on)
+        | RightOuter(on)
+        | FullOuter(on)
+        | CrossJoin(on)
+        | JoinOperator::AsOf { constraint: on, .. } => *on != JoinConstraint::Natural,
         _ => false,
     }
 }

@@ -8,9 +8,8 @@ use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
+use super::DAY;
 use crate::table::TIME_TYPE;
-
-const DAY: i64 = 86_400_000_000_000;
 
 /// Evaluates constants for one query.
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +27,8 @@ impl Constants {
                 let start = Some(DateTime::from_timestamp_nanos(self.now));
                 let context = SimplifyContext::builder().with_query_execution_start_time(start).build();
                 let simplifier = ExprSimplifier::new(context);
-                let coerced = simplifier.coerce(expr.clone(), &DFSchema::empty()).ok()?;
+                let coerce = |expr| simplifier.coerce(expr, &DFSchema::empty());
+                let coerced = crate::mend::constant(expr.clone(), coerce).ok()?;
                 simplifier.simplify(coerced).ok()?.as_literal().cloned()
             }
         }
@@ -38,7 +38,13 @@ impl Constants {
     pub fn time(self, expr: &Expr) -> Option<i64> {
         self.plain_time(expr).or_else(|| match self.value(expr)? {
             value if value.try_as_str().is_some() => string_to_timestamp_nanos(value.try_as_str()??).ok(),
-            ScalarValue::TimestampNanosecond(nanos, None) => nanos,
+            // A time in a zone is the same instant, and a date is its midnight in UTC.
+            value if matches!(value.data_type(), DataType::Timestamp(..) | DataType::Date32) => {
+                let ScalarValue::TimestampNanosecond(nanos, _) = value.cast_to(&TIME_TYPE).ok()? else {
+                    return None;
+                };
+                nanos
+            }
             _ => None,
         })
     }

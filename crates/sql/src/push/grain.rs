@@ -1,5 +1,7 @@
 //! How finely an expression divides time.
 
+use arrow::array::timezone::Tz;
+use chrono::{Offset, TimeZone};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -8,10 +10,10 @@ use windlass_scan::TimeRange;
 use super::{Pusher, Stored};
 use crate::functions::Buckets;
 
-pub(super) const SECOND: i64 = 1_000_000_000;
+pub(crate) const SECOND: i64 = 1_000_000_000;
 pub(super) const MINUTE: i64 = 60 * SECOND;
 pub(super) const HOUR: i64 = 60 * MINUTE;
-pub(super) const DAY: i64 = 24 * HOUR;
+pub(crate) const DAY: i64 = 24 * HOUR;
 /// Since 2012, every zone's offsets and clock changes have fallen on quarters of an hour.
 const QUARTER_HOUR: i64 = 15 * MINUTE;
 const YEAR_2012: i64 = 1_325_376_000 * SECOND;
@@ -19,6 +21,17 @@ const YEAR_2012: i64 = 1_325_376_000 * SECOND;
 /// The greatest common divisor. Zero divides nothing, and stands for "does not depend on time".
 pub(super) fn common_grain(a: i64, b: i64) -> i64 {
     if b == 0 { a.abs() } else { common_grain(b, a % b) }
+}
+
+/// What the offsets and clock changes of the zone in a call of `tz` are multiples of.
+fn zone_grain(call: &ScalarFunction, range: TimeRange) -> Option<i64> {
+    let Some(zone) = call.args.get(1) else { return Some(0) };
+    let zone = zone.as_literal()?.try_as_str()??;
+    if !zone.starts_with(['+', '-']) {
+        return (range.min >= YEAR_2012).then_some(QUARTER_HOUR);
+    }
+    let offset = zone.parse::<Tz>().ok()?.timestamp_nanos(0).offset().fix();
+    Some(i64::from(offset.local_minus_utc()) * SECOND)
 }
 
 impl Pusher<'_> {
@@ -44,9 +57,7 @@ impl Pusher<'_> {
     fn calendar_grain(&self, call: &ScalarFunction, range: TimeRange) -> Option<i64> {
         let [unit, time, origin @ ..] = &call.args[..] else { return None };
         let (time, zone_grain) = match time {
-            Expr::ScalarFunction(zone) if zone.name() == "tz" && range.min >= YEAR_2012 => {
-                (&zone.args[0], QUARTER_HOUR)
-            }
+            Expr::ScalarFunction(zone) if zone.name() == "tz" => (&zone.args[0], zone_grain(zone, range)?),
             _ => (time, 0),
         };
         let grain = match call.name() {

@@ -12,6 +12,7 @@ mod output;
 pub(crate) use constant::Constants;
 use datafusion::logical_expr::Expr;
 pub(crate) use filter::time_range;
+pub(crate) use grain::{DAY, SECOND};
 pub(crate) use output::{MAX_TOP_ROWS, Order, Pick, Wanted};
 use windlass_catalog::TableSchema;
 use windlass_scan::{Column, Scan};

@@ -29,6 +29,11 @@ pub(crate) enum Pick {
     Count(usize),
     /// A vector of sums of floats.
     FloatSum(usize),
+    /// A vector of sums of integers, which wrap, and one of the same sums as floats, which tell whether they have.
+    IntegerSum {
+        sum: usize,
+        rough: usize,
+    },
     Average {
         sum: usize,
         count: usize,
@@ -44,6 +49,7 @@ impl Pick {
             Self::Vector(index)
             | Self::Count(index)
             | Self::FloatSum(index)
+            | Self::IntegerSum { sum: index, .. }
             | Self::Average { sum: index, .. } => data_type(kinds[index]),
             Self::Point(index) => DataType::Struct(Selector::fields(&data_type(kinds[index]), &TIME_TYPE)),
         }
@@ -222,7 +228,9 @@ impl<'a> Wanted<'a> {
             "sum" if column.kind == ColumnKind::Float || as_float && column.is_number() => {
                 state(Function::FloatSum).map(Pick::FloatSum)
             }
-            "sum" if column.is_number() => state(Function::Sum).map(Pick::Vector),
+            "sum" if column.is_number() => {
+                Some(Pick::IntegerSum { sum: state(Function::Sum)?, rough: state(Function::FloatSum)? })
+            }
             "count" if !as_float => state(Function::Count).map(Pick::Count),
             "min" if !as_float => state(Function::Min).map(Pick::Vector),
             "max" if !as_float => state(Function::Max).map(Pick::Vector),

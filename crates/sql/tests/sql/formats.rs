@@ -77,3 +77,17 @@ async fn awkward_text_in_csv_and_tables() {
     let lines = [rule, "| a,b  | c   | d |", rule, "| é,\"x | one |   |", "|      | two |   |", rule, ""];
     assert_eq!(text(&database, sql, Format::Pretty).await, lines.join("\n"));
 }
+
+#[tokio::test]
+async fn a_spreadsheet_is_given_no_formula_and_csv_stays_exact() {
+    let sql = r#"SELECT column1 AS "=name", -1.5 AS v FROM (VALUES ('=1+1'), (' @x'), ('a;-2'), ('a-b'))"#;
+    let database = Database::new("");
+    assert_eq!(
+        text(&database, sql, Format::Spreadsheet).await,
+        "\u{feff}'=name,v\n'=1+1,-1.5\n' @x,-1.5\n\"a;'-2\",-1.5\na-b,-1.5\n"
+    );
+    assert_eq!(
+        text(&database, sql, Format::Csv).await,
+        "=name,v\n=1+1,-1.5\n @x,-1.5\na;-2,-1.5\na-b,-1.5\n"
+    );
+}

@@ -262,3 +262,25 @@ async fn a_scan_that_fails_late_fails_the_query() {
         assert_eq!(database.try_json(sql).await, Err(Error::Unavailable("owner lost".into())), "{sql}");
     }
 }
+
+#[tokio::test]
+async fn a_join_that_finds_no_match_ends_at_its_time_limit_or_when_its_caller_leaves() {
+    let sql = "SELECT count(*) FROM range(1000000) a, range(1000000) b WHERE a.value + b.value < 0";
+    let impatient =
+        Database::with_limits(LINES, Limits { time: Duration::from_millis(300), ..Limits::default() });
+    assert!(impatient.refusal(sql).await.contains("longer than its limit"));
+    until_open(&impatient, 0).await;
+    let patient =
+        Database::with_limits(LINES, Limits { time: Duration::from_secs(86_400), ..Limits::default() });
+    assert!(tokio::time::timeout(Duration::from_millis(300), patient.json(sql)).await.is_err());
+    until_open(&patient, 0).await;
+}
+
+#[tokio::test]
+async fn all_columns_of_a_very_wide_table_are_read_by_one_scan_or_not_at_all() {
+    let fields: Vec<_> = (0..6000).map(|n| format!("c{n}=1")).collect();
+    let database = Database::new(&format!("t {} 0", fields.join(",")));
+    assert_eq!(database.rows("SELECT * FROM t WHERE c5 > 0").await.len(), 1);
+    assert_eq!(database.rows("SELECT c7 FROM t WHERE c5 + 1 > 0").await, ["1.0"]);
+    assert!(database.refusal("SELECT * FROM t WHERE c5 + 1 > 0").await.contains("name the columns"));
+}

@@ -1,5 +1,6 @@
 //! The engine over a stand-in for the cluster. `tests/clients` runs SQL against a real one.
 
+mod answers;
 mod fake;
 mod formats;
 mod limits;

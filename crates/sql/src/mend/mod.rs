@@ -1,0 +1,228 @@
+//! Where DataFusion's answer is wrong, or it refuses what users expect, the plan is rewritten here.
+//!
+//! A plan passes three times: [`analyse`] wraps DataFusion's type coercion, and [`finish`] comes after push-down,
+//! because what it adds would hide the forms that push-down looks for. Each rewrite keeps the names of the columns.
+//! `parse` mends what can be told from the syntax alone.
+
+mod comparisons;
+mod integers;
+mod kernel;
+mod operators;
+mod percentile;
+mod sets;
+mod sliding;
+mod subqueries;
+mod text;
+mod times;
+mod using;
+mod windows;
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+pub(crate) use comparisons::comparable;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Window};
+pub(crate) use kernel::kernel;
+pub(crate) use operators::Operators;
+pub(crate) use sliding::Wrapped;
+pub(crate) use using::{MERGED_KEYS, UsingJoins};
+
+/// Gives the expression that replaces one node of a tree, if it needs mending. Its children have had their turn.
+type Rule = fn(&Expr, &DFSchema) -> Result<Option<Expr>>;
+
+/// For types as they were written.
+const BEFORE_COERCION: &[Rule] = &[
+    operators::quoted_booleans,
+    times::date_plus_hours,
+    times::distant_bound,
+    times::written_zone_cast,
+    windows::frame_bounds,
+];
+/// These need exact types and change them, so coercion must run again.
+const RETYPING: &[Rule] = &[integers::unsigned_difference];
+const AFTER_COERCION: &[Rule] = &[
+    integers::checked,
+    comparisons::of_intervals,
+    text::regex_with_backslash,
+    text::negative_padding,
+    times::same_instant,
+    times::fractional_seconds,
+];
+const AFTER_PUSH_DOWN: &[Rule] = &[comparisons::of_floats, percentile::exact, sliding::without_subtraction];
+
+/// Takes a plan from the SQL planner to one whose types all fit.
+pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    let coerce = |plan| state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {});
+    let plan = each_node(plan, &|node| {
+        using::unmark(node)?
+            .transform_data(sets::count_copies)?
+            .transform_data(subqueries::first_row_as_join)?
+            .transform_data(windows::computed_default)?
+            .transform_data(|node| apply(node, BEFORE_COERCION))
+    })?;
+    let retyped = each_node(coerce(plan.data)?, &|node| apply(node, RETYPING))?;
+    let plan = if retyped.transformed { coerce(retyped.data)? } else { retyped.data };
+    let mend = |node| {
+        apply(node, AFTER_COERCION)?.transform_data(|node| comparisons::keys(node, comparisons::is_interval))
+    };
+    Ok(each_node(plan, &mend)?.data)
+}
+
+/// The last step before a plan is made physical.
+pub(crate) fn finish(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mend = |node| {
+        integers::exact_sums(node)?.transform_data(|node| {
+            apply(node, AFTER_PUSH_DOWN)?
+                .transform_data(|node| comparisons::keys(node, DataType::is_floating))
+        })
+    };
+    Ok(upwards(plan, &mut { mend })?.data)
+}
+
+/// As [`analyse`], for an expression without columns.
+pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Result<Expr> {
+    let mend = |expr, rules| in_expr(expr, &DFSchema::empty(), rules).map(|mended| mended.data);
+    let retyped = mend(coerce(mend(expr, BEFORE_COERCION)?)?, RETYPING)?;
+    mend(coerce(retyped)?, AFTER_COERCION)
+}
+
+/// Rewrites each node, from the leaves up and into subqueries. The walk is large, so it is compiled only here.
+pub(crate) fn upwards(
+    plan: LogicalPlan,
+    rewrite: &mut dyn FnMut(LogicalPlan) -> Result<Transformed<LogicalPlan>>,
+) -> Result<Transformed<LogicalPlan>> {
+    plan.transform_up_with_subqueries(rewrite)
+}
+
+/// As [`upwards`], and carries changes of type along.
+fn each_node(
+    plan: LogicalPlan,
+    rewrite: &dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let mut has_changed = false;
+    upwards(plan, &mut |node| {
+        let node = rewrite(node)?;
+        has_changed |= node.transformed;
+        if has_changed { node.map_data(LogicalPlan::recompute_schema) } else { Ok(node) }
+    })
+}
+
+/// Applies `rules` to the expressions of one node.
+fn apply(node: LogicalPlan, rules: &[Rule]) -> Result<Transformed<LogicalPlan>> {
+    let schema = match node.inputs()[..] {
+        [input] => input.schema().clone(),
+        ref inputs => Arc::new(merge_schema(inputs)),
+    };
+    let names = NamePreserver::new(&node);
+    let keep_name = |expr: Expr| {
+        if let Expr::Column(_) = expr {
+            return Ok(Transformed::no(expr));
+        }
+        let name = names.save(&expr);
+        Ok(in_expr(expr, &schema, rules)?.update_data(|expr| name.restore(expr)))
+    };
+    node.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(keep_name),
+        _ => keep_name(expr),
+    })
+}
+
+fn in_expr(expr: Expr, schema: &DFSchema, rules: &[Rule]) -> Result<Transformed<Expr>> {
+    expr.transform_up(|expr| {
+        let mut mended = Transformed::no(expr);
+        for rule in rules {
+            if let Some(better) = rule(&mended.data, schema)? {
+                mended = Transformed::yes(better);
+            }
+        }
+        Ok(mended)
+    })
+}
+
+/// `Null` for an expression that is at fault, which DataFusion will report.
+fn type_of(expr: &Expr, schema: &DFSchema) -> DataType {
+    expr.get_type(schema).unwrap_or(DataType::Null)
+}
+
+fn unaliased(expr: &Expr) -> &Expr {
+    match expr {
+        Expr::Alias(alias) => unaliased(&alias.expr),
+        other => other,
+    }
+}
+
+/// The calls that an aggregate or a window is to make, of which [`Self::add`] gives the columns.
+#[derive(Default)]
+struct Calls(Vec<Expr>);
+
+impl Calls {
+    fn add(&mut self, call: Expr) -> Expr {
+        let name = format!("__call_{}", self.0.len());
+        self.0.push(call.alias(&name));
+        Expr::Column(Column::new_unqualified(name))
+    }
+}
+
+/// Has an aggregate or a window make other calls, and computes its columns from theirs. `replace` gives the
+/// expression that stands for a call, if it has added others in its place.
+fn replace_calls(
+    node: LogicalPlan,
+    replace: impl Fn(&Expr, &DFSchema, &mut Calls) -> Option<Expr>,
+) -> Result<Transformed<LogicalPlan>> {
+    let (input, old) = match &node {
+        LogicalPlan::Aggregate(aggregate) => (&aggregate.input, &aggregate.aggr_expr),
+        LogicalPlan::Window(window) => (&window.input, &window.window_expr),
+        _ => return Ok(Transformed::no(node)),
+    };
+    let mut calls = Calls::default();
+    let mut replace = |call: &Expr| {
+        let replacement = replace(unaliased(call), input.schema(), &mut calls);
+        calls.0.extend(replacement.is_none().then(|| call.clone()));
+        replacement
+    };
+    let replacements: Vec<_> = old.iter().map(&mut replace).collect();
+    if replacements.iter().all(Option::is_none) {
+        return Ok(Transformed::no(node));
+    }
+    let mut outputs: Vec<_> = node.schema().columns().into_iter().map(Expr::Column).collect();
+    let first = outputs.len() - old.len();
+    for (index, replacement) in (first..).zip(replacements) {
+        let (table, field) = node.schema().qualified_field(index);
+        if let Some(value) = replacement {
+            outputs[index] = value.alias_qualified(table.cloned(), field.name());
+        }
+    }
+    let below = match &node {
+        LogicalPlan::Aggregate(Aggregate { group_expr, .. }) => {
+            LogicalPlan::Aggregate(Aggregate::try_new(input.clone(), group_expr.clone(), calls.0)?)
+        }
+        _ => LogicalPlan::Window(Window::try_new(calls.0, input.clone())?),
+    };
+    Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(outputs, Arc::new(below))?)))
+}
+
+/// The name and the arguments of a call of an aggregate, over groups or over a window.
+fn aggregate_call(call: &Expr) -> Option<(&str, &[Expr])> {
+    match call {
+        Expr::AggregateFunction(call) => Some((call.func.name(), &call.params.args)),
+        Expr::WindowFunction(call) => Some((call.fun.name(), &call.params.args)),
+        _ => None,
+    }
+}
+
+/// The same call with other arguments.
+fn with_arguments(call: &Expr, arguments: Vec<Expr>) -> Expr {
+    let mut call = call.clone();
+    match &mut call {
+        Expr::AggregateFunction(call) => call.params.args = arguments,
+        Expr::WindowFunction(call) => call.params.args = arguments,
+        Expr::ScalarFunction(call) => call.args = arguments,
+        _ => {}
+    }
+    call
+}

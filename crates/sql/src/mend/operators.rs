@@ -1,0 +1,142 @@
+//! Operators on types for which DataFusion's planner has none, or the wrong one.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray};
+use arrow::compute::{cast, try_binary};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
+use arrow::error::ArrowError;
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::functions::math::power;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::logical_expr::{self as logical, Expr};
+use datafusion::sql::sqlparser::ast::BinaryOperator;
+
+use super::comparisons::{DAYS_IN_MONTH, is_interval};
+use super::{kernel, type_of};
+use crate::parse::MAX_NESTING;
+use crate::push::DAY;
+
+#[derive(Debug)]
+pub(crate) struct Operators;
+
+impl ExprPlanner for Operators {
+    fn plan_binary_op(
+        &self,
+        mut raw: RawBinaryExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{BitwiseXor, Divide, Eq, Multiply, NotEq, PGExp};
+        let planned = match raw.op {
+            BitwiseXor | PGExp => caret(&raw, schema)?,
+            Multiply => scaled(&raw.left, &raw.right, false, schema)
+                .or_else(|| scaled(&raw.right, &raw.left, false, schema)),
+            Divide => scaled(&raw.left, &raw.right, true, schema),
+            Eq | NotEq => {
+                unquote(&mut raw.right, &raw.left, schema);
+                unquote(&mut raw.left, &raw.right, schema);
+                None
+            }
+            _ => None,
+        };
+        if planned.as_ref().is_some_and(|call| nesting(call) > MAX_NESTING) {
+            return plan_err!("the query chains more than {MAX_NESTING} powers or multiples of an interval");
+        }
+        Ok(planned.map_or(PlannerResult::Original(raw), PlannerResult::Planned))
+    }
+}
+
+/// Each of these operators is a call, and the optimiser's time grows steeply with the nesting of calls.
+fn nesting(expr: &Expr) -> usize {
+    match expr {
+        Expr::ScalarFunction(call) => 1 + call.args.first().map_or(0, nesting),
+        _ => 0,
+    }
+}
+
+/// `^` is the exclusive or of two integers, and otherwise a power. `parse` has made it `PGExp` where those two
+/// would take different operands.
+fn caret(raw: &RawBinaryExpr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let kinds = [&raw.left, &raw.right].map(|side| type_of(side, schema));
+    let is_whole = |kind: &DataType| kind.is_integer() || matches!(kind, DataType::Decimal128(_, 0));
+    match (kinds.iter().all(is_whole), &raw.op) {
+        (true, BinaryOperator::PGExp) => {
+            plan_err!("^ of two integers is their exclusive or: add parentheses, or use power(a, b)")
+        }
+        (true, _) => Ok(None),
+        (false, _) => Ok(Some(power().call(vec![raw.left.clone(), raw.right.clone()]))),
+    }
+}
+
+/// Grafana puts quotes around every variable.
+fn unquote(value: &mut Expr, other: &Expr, schema: &DFSchema) -> bool {
+    let is_quoted = matches!(value, Expr::Literal(ScalarValue::Utf8(_), _));
+    let applies = is_quoted && type_of(other, schema) == DataType::Boolean;
+    if applies {
+        *value = logical::cast(std::mem::take(value), DataType::Boolean);
+    }
+    applies
+}
+
+pub(super) fn quoted_booleans(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::InList(list) = expr else { return Ok(None) };
+    let Some(mut list) = (type_of(&list.expr, schema) == DataType::Boolean).then(|| list.clone()) else {
+        return Ok(None);
+    };
+    let unquoted =
+        list.list.iter_mut().map(|value| unquote(value, &list.expr, schema)).filter(|&it| it).count();
+    Ok((unquoted > 0).then_some(Expr::InList(list)))
+}
+
+/// An interval or a duration times or over a number.
+fn scaled(span: &Expr, number: &Expr, divides: bool, schema: &DFSchema) -> Option<Expr> {
+    let kind = type_of(span, schema);
+    if !(is_interval(&kind) || matches!(kind, DataType::Duration(_))) || !type_of(number, schema).is_numeric()
+    {
+        return None;
+    }
+    let operands = vec![span.clone(), logical::cast(number.clone(), DataType::Float64)];
+    Some(match divides {
+        true => kernel("divide_span", kind, |of, kind| scale(of, kind, true), operands),
+        false => kernel("multiply_span", kind, |of, kind| scale(of, kind, false), operands),
+    })
+}
+
+fn scale(operands: &[ArrayRef], kind: &DataType, divides: bool) -> Result<ArrayRef> {
+    let numbers = operands[1].as_primitive::<Float64Type>();
+    let out_of_range = || ArrowError::ComputeError("an interval is out of range".into());
+    if let Some(intervals) = operands[0].as_primitive_opt::<IntervalMonthDayNanoType>() {
+        let each = |span, number| scale_interval(span, number, divides).ok_or_else(out_of_range);
+        let scaled: IntervalMonthDayNanoArray = try_binary(intervals, numbers, each)?;
+        return Ok(Arc::new(scaled));
+    }
+    let each = |ticks, number| scale_ticks(ticks, number, divides).ok_or_else(out_of_range);
+    let ticks = cast(&operands[0], &DataType::Int64)?;
+    let scaled: Int64Array = try_binary(ticks.as_primitive::<Int64Type>(), numbers, each)?;
+    Ok(cast(&scaled, kind)?)
+}
+
+/// Exact if `number` is whole.
+fn scale_ticks(ticks: i64, number: f64, divides: bool) -> Option<i64> {
+    match (whole(number).filter(|_| number.fract() == 0.0), divides) {
+        (Some(number), true) => ticks.checked_div(number),
+        (Some(number), false) => ticks.checked_mul(number),
+        (None, true) => whole((ticks as f64 / number).round()),
+        (None, false) => whole((ticks as f64 * number).round()),
+    }
+}
+
+/// What is left of a month becomes days, and of a day hours.
+fn scale_interval(span: IntervalMonthDayNano, number: f64, divides: bool) -> Option<IntervalMonthDayNano> {
+    let apply = |part: i32| if divides { f64::from(part) / number } else { f64::from(part) * number };
+    let months = apply(span.months);
+    let days = apply(span.days) + months.fract() * f64::from(DAYS_IN_MONTH);
+    // A float of days is exact to about a microsecond.
+    let rest = whole((days.fract() * (DAY / 1000) as f64).round())? * 1000;
+    let nanos = scale_ticks(span.nanoseconds, number, divides)?.checked_add(rest)?;
+    Some(IntervalMonthDayNano::new(whole(months)?.try_into().ok()?, whole(days)?.try_into().ok()?, nanos))
+}
+
+fn whole(number: f64) -> Option<i64> {
+    (number.abs() < i64::MAX as f64).then_some(number as i64)
+}

@@ -1,0 +1,148 @@
+//! Times, dates and zones.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::kernels::cast_utils::string_to_datetime;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Float64Type, TimeUnit, TimestampNanosecondType};
+use arrow::error::ArrowError;
+use chrono::Utc;
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{Between, BinaryExpr, Expr, Operator, binary_expr, cast, lit};
+
+use super::comparisons::{compares, is_interval};
+use super::{kernel, type_of};
+use crate::push::SECOND;
+use crate::table::TIME_TYPE;
+
+const IN_ZONE: &str = "in_zone";
+/// From about here on, a float of seconds has no digits for nanoseconds.
+const COARSE_SECONDS: f64 = 1e6;
+
+/// A date plus an interval stays a date only if the interval is plainly whole days.
+pub(super) fn date_plus_hours(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Plus | Operator::Minus), right }) = expr
+    else {
+        return Ok(None);
+    };
+    let may_have_hours = |span: &Expr| match span.as_literal() {
+        Some(ScalarValue::IntervalMonthDayNano(Some(span))) => span.nanoseconds != 0,
+        _ => {
+            matches!(type_of(span, schema), kind if is_interval(&kind) || matches!(kind, DataType::Duration(_)))
+        }
+    };
+    let is_date = |date: &Expr| matches!(type_of(date, schema), DataType::Date32 | DataType::Date64);
+    let as_time = |date: &Expr| cast(date.clone(), TIME_TYPE);
+    Ok(if may_have_hours(right) && is_date(left) {
+        Some(binary_expr(as_time(left), *op, (**right).clone()))
+    } else if is_date(right) && may_have_hours(left) {
+        Some(binary_expr((**left).clone(), *op, as_time(right)))
+    } else {
+        None
+    })
+}
+
+/// Times run from 1677 to 2262. A bound beyond them, such as `'9999-12-31'`, stands for no bound.
+pub(super) fn distant_bound(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let nearest = |bound: &Expr, time: &Expr| {
+        let written = match bound {
+            Expr::Cast(cast) if cast.field.data_type().is_temporal() => &cast.expr,
+            other => other,
+        };
+        let at = string_to_datetime(&Utc, written.as_literal()?.try_as_str()??).ok()?;
+        let (None, DataType::Timestamp(TimeUnit::Nanosecond, zone)) =
+            (at.timestamp_nanos_opt(), type_of(time, schema))
+        else {
+            return None;
+        };
+        let end = if at.timestamp() < 0 { i64::MIN } else { i64::MAX };
+        Some(Box::new(lit(ScalarValue::TimestampNanosecond(Some(end), zone))))
+    };
+    Ok(match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if compares(*op) => {
+            let sides = nearest(right, left).map(|right| (left.clone(), right));
+            let sides = sides.or_else(|| Some((nearest(left, right)?, right.clone())));
+            sides.map(|(left, right)| Expr::BinaryExpr(BinaryExpr::new(left, *op, right)))
+        }
+        Expr::Between(range) => match (nearest(&range.low, &range.expr), nearest(&range.high, &range.expr)) {
+            (None, None) => None,
+            (low, high) => {
+                let (low, high) = (low.unwrap_or(range.low.clone()), high.unwrap_or(range.high.clone()));
+                Some(Expr::Between(Between::new(range.expr.clone(), range.negated, low, high)))
+            }
+        },
+        _ => None,
+    })
+}
+
+/// The operand and the type of a cast from a time without a zone to one with a zone. Arrow reads the operand as
+/// the zone's local time.
+fn into_zone<'e>(expr: &'e Expr, schema: &DFSchema) -> Option<(&'e Expr, DataType)> {
+    let Expr::Cast(cast) = expr else { return None };
+    let to = cast.field.data_type();
+    let applies = matches!(to, DataType::Timestamp(_, Some(_)))
+        && matches!(type_of(&cast.expr, schema), DataType::Timestamp(_, None));
+    applies.then(|| (&*cast.expr, to.clone()))
+}
+
+fn strictly(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
+    Ok(cast_with_options(values, kind, &CastOptions { safe: false, ..CastOptions::default() })?)
+}
+
+/// That is what `AT TIME ZONE` asks for, so such a cast is hidden from [`same_instant`].
+pub(super) fn written_zone_cast(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let hide =
+        |(time, to): (&Expr, _)| kernel("as_local", to, |of, to| strictly(&of[0], to), vec![time.clone()]);
+    Ok(into_zone(expr, schema).map(hide))
+}
+
+/// Where coercion has made the cast, the time is in UTC, as `time` is. Two times are compared in UTC, which leaves a
+/// condition on `time` in a form that owners take.
+pub(super) fn same_instant(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    if let Some((time, to)) = into_zone(expr, schema) {
+        let relabel = |times: &[ArrayRef], to: &DataType| {
+            let DataType::Timestamp(unit, _) = to else { unreachable!("it was a cast to a time") };
+            let times = strictly(&times[0], &DataType::Timestamp(*unit, None))?;
+            strictly(&strictly(&times, &DataType::Int64)?, to)
+        };
+        return Ok(Some(kernel(IN_ZONE, to, relabel, vec![time.clone()])));
+    }
+    let unzoned = |time: &Expr| match time {
+        Expr::ScalarFunction(call) if matches!(call.name(), IN_ZONE | "tz") => {
+            Some(call.args[0].clone()).filter(|inner| type_of(inner, schema) == TIME_TYPE)
+        }
+        _ => None,
+    };
+    let in_utc = |time: &Expr| unzoned(time).unwrap_or_else(|| cast(time.clone(), TIME_TYPE));
+    Ok(match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right })
+            if compares(*op) && (unzoned(left).is_some() || unzoned(right).is_some()) =>
+        {
+            Some(binary_expr(in_utc(left), *op, in_utc(right)))
+        }
+        Expr::Between(Between { expr: time, negated, low, high }) => unzoned(time).map(|time| {
+            Expr::Between(Between::new(time.into(), *negated, in_utc(low).into(), in_utc(high).into()))
+        }),
+        _ => None,
+    })
+}
+
+/// Multiplying a float of seconds by a billion rounds it to 256 ns.
+pub(super) fn fractional_seconds(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::ScalarFunction(call) = expr else { return Ok(None) };
+    let ("to_timestamp", [seconds]) = (call.name(), &call.args[..]) else { return Ok(None) };
+    let run = |seconds: &[ArrayRef], _: &DataType| {
+        let nanos = |seconds: f64| {
+            let unit = if seconds.abs() < COARSE_SECONDS { 1 } else { 1000 };
+            let fraction = (seconds.fract() * (SECOND / unit) as f64).round() as i64 * unit;
+            let whole = (seconds as i64).checked_mul(SECOND).filter(|_| !seconds.is_nan());
+            let out_of_range = || ArrowError::ComputeError(format!("{seconds} seconds are not a time"));
+            whole.and_then(|whole| whole.checked_add(fraction)).ok_or_else(out_of_range)
+        };
+        let seconds = seconds[0].as_primitive::<Float64Type>();
+        Ok(Arc::new(seconds.try_unary::<_, TimestampNanosecondType, _>(nanos)?) as _)
+    };
+    let is_float = type_of(seconds, schema) == DataType::Float64;
+    Ok(is_float.then(|| kernel("from_seconds", TIME_TYPE, run, vec![seconds.clone()])))
+}

@@ -1,0 +1,141 @@
+//! `JOIN … USING` and `NATURAL JOIN`, whose key DataFusion takes from one side even where that side has no row.
+//!
+//! `parse` wraps each such join in brackets with the alias [`MERGED_KEYS`]. It is planned here as a join on
+//! conditions, with one more column for each key, under that qualifier.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Column, JoinConstraint, JoinType, Result, plan_err};
+use datafusion::functions::expr_fn::coalesce;
+use datafusion::logical_expr::planner::{
+    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
+};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::sql::sqlparser::ast::{self, JoinOperator, TableFactor};
+
+/// Of columns that are declared one key, `*` keeps the one whose qualifier sorts first.
+pub(crate) const MERGED_KEYS: &str = "(using)";
+
+#[derive(Debug)]
+pub(crate) struct UsingJoins;
+
+impl UsingJoins {
+    /// The kind of a join that names no condition but keys, and those.
+    pub fn kind_of(join: &JoinOperator) -> Option<(JoinType, &ast::JoinConstraint)> {
+        let (kind, constraint) = match join {
+            JoinOperator::Join(on) | JoinOperator::Inner(on) => (JoinType::Inner, on),
+            JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinType::Left, on),
+            JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinType::Right, on),
+            JoinOperator::FullOuter(on) => (JoinType::Full, on),
+            _ => return None,
+        };
+        let has_keys = matches!(constraint, ast::JoinConstraint::Using(_) | ast::JoinConstraint::Natural);
+        has_keys.then_some((kind, constraint))
+    }
+}
+
+impl RelationPlanner for UsingJoins {
+    fn plan_relation(
+        &self,
+        relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        let mut sides = match relation {
+            TableFactor::NestedJoin { table_with_joins, alias: Some(alias) }
+                if alias.name.value == MERGED_KEYS && table_with_joins.joins.len() == 1 =>
+            {
+                *table_with_joins
+            }
+            other => return Ok(RelationPlanning::Original(Box::new(other))),
+        };
+        let join = sides.joins.remove(0);
+        let Some((kind, constraint)) = Self::kind_of(&join.join_operator) else {
+            return plan_err!("the alias {MERGED_KEYS} is reserved");
+        };
+        let (left, right) = (context.plan(sides.relation)?, context.plan(join.relation)?);
+        let mut keys: Vec<String> = match constraint {
+            ast::JoinConstraint::Using(names) => {
+                names.iter().map(|name| crate::parse::last_part(name).unwrap_or_default()).collect()
+            }
+            _ => {
+                let names = right.schema().fields().iter().map(|field| field.name().clone());
+                names.filter(|name| left.schema().has_column_with_unqualified_name(name)).collect()
+            }
+        };
+        keys.sort();
+        keys.dedup();
+        let plan = merged(left, right, kind, &keys)?;
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
+    }
+}
+
+fn is_merged(column: &Column) -> bool {
+    column.relation.as_ref().is_some_and(|table| table.table() == MERGED_KEYS)
+}
+
+/// A subquery without an alias has columns without a qualifier, which could not stand beside the merged ones.
+fn qualified(side: LogicalPlan, name: &str) -> Result<LogicalPlan> {
+    let is_qualified = side.schema().iter().all(|(table, _)| table.is_some());
+    match is_qualified {
+        true => Ok(side),
+        false => LogicalPlanBuilder::new(side).alias(name)?.build(),
+    }
+}
+
+fn merged(left: LogicalPlan, right: LogicalPlan, kind: JoinType, keys: &[String]) -> Result<LogicalPlan> {
+    let left = qualified(left, "left")?;
+    let right = qualified(right, &format!("right{}", left.schema().fields().len()))?;
+    let key_of = |side: &LogicalPlan, name: &str| {
+        let earlier = side.schema().columns_with_unqualified_name(name).into_iter().find(is_merged);
+        earlier
+            .map_or_else(|| side.schema().qualified_field_with_unqualified_name(name).map(Column::from), Ok)
+    };
+    let pairs = keys.iter().map(|name| Ok((key_of(&left, name)?, key_of(&right, name)?)));
+    let pairs: Vec<_> = pairs.collect::<Result<_>>()?;
+    let equal = pairs.iter().map(|(left, right)| Expr::Column(left.clone()).eq(Expr::Column(right.clone())));
+    let joined = LogicalPlanBuilder::new(left).join_on(right, kind, equal.collect::<Vec<_>>())?;
+
+    let mut outputs = Vec::new();
+    for column in joined.schema().columns() {
+        let pair = pairs.iter().find(|(left, _)| *left == column);
+        if let Some((left, right)) = pair {
+            let [of_left, of_right] = [left, right].map(|key| Expr::Column(key.clone()));
+            let value = match kind {
+                JoinType::Right => of_right,
+                JoinType::Full => coalesce(vec![of_left, of_right]),
+                _ => of_left,
+            };
+            outputs.push(value.alias_qualified(Some(MERGED_KEYS), &column.name));
+        }
+        outputs.extend((pair.is_none() || !is_merged(&column)).then_some(Expr::Column(column)));
+    }
+    mark(joined.project(outputs)?.build()?)
+}
+
+/// The planner learns that columns are one key only from a `USING` join. So one is put on top, with nothing for
+/// its right side, until [`unmark`].
+fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let (schema, nothing) = (plan.schema().clone(), LogicalPlanBuilder::empty(true).build()?);
+    let twins = schema.columns().into_iter().filter(is_merged).flat_map(|key| {
+        let named = schema.columns_with_unqualified_name(&key.name).into_iter();
+        named.map(move |twin| (Expr::Column(key.clone()), Expr::Column(twin)))
+    });
+    let on = twins.collect();
+    let LogicalPlan::Join(mut marker) = LogicalPlanBuilder::new(plan).cross_join(nothing)?.build()? else {
+        unreachable!("a cross join is a join")
+    };
+    (marker.on, marker.join_constraint) = (on, JoinConstraint::Using);
+    Ok(LogicalPlan::Join(marker))
+}
+
+pub(super) fn unmark(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    Ok(match node {
+        LogicalPlan::Join(join)
+            if join.join_constraint == JoinConstraint::Using && join.right.schema().fields().is_empty() =>
+        {
+            Transformed::yes(Arc::unwrap_or_clone(join.left))
+        }
+        other => Transformed::no(other),
+    })
+}

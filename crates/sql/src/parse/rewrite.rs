@@ -1,0 +1,121 @@
+//! One pass over the syntax tree, which refuses what the planner would pass over, and puts what it would misread or
+//! refuse in other words.
+
+use std::convert::Infallible;
+use std::mem::take;
+use std::ops::ControlFlow;
+
+use datafusion::execution::SessionState;
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Ident, LimitClause, Query, Select, Statement, TableFactor, Value, VisitMut,
+    VisitorMut, visit_expressions,
+};
+
+use super::{clauses, names, precedence};
+use crate::{Error, Result};
+
+/// How many nodes the rewriting of a statement may copy. Copies of copies would grow exponentially.
+const MAX_COPIED: usize = 50_000;
+
+pub(super) fn rewrite(statement: &mut Statement, functions: &SessionState) -> Result<()> {
+    statement.visit(&mut Rewriter { functions, copied: 0 }).break_value().map_or(Ok(()), Err)
+}
+
+struct Rewriter<'a> {
+    functions: &'a SessionState,
+    copied: usize,
+}
+
+fn flow(outcome: Result<()>) -> ControlFlow<Error> {
+    outcome.err().map_or(ControlFlow::Continue(()), ControlFlow::Break)
+}
+
+impl VisitorMut for Rewriter<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        flow(clauses::of_query(query).and_then(|()| fetch_as_limit(query)))?;
+        names::in_order_by(query, self.functions);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        flow(clauses::of_select(select))?;
+        names::group_by_bucket(select);
+        names::tell_casts_apart(select, self.functions);
+        names::merge_using_keys(select);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+        flow(clauses::of_table(table))
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(clauses::of_expr(expr, self.functions).and_then(|()| precedence::regroup(expr)))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(self.compare_rows(expr))
+    }
+}
+
+fn fetch_as_limit(query: &mut Query) -> Result<()> {
+    let Some(fetch) = query.fetch.take() else { return Ok(()) };
+    let nothing = LimitClause::LimitOffset { limit: None, offset: None, limit_by: Vec::new() };
+    let LimitClause::LimitOffset { limit: limit @ None, .. } = query.limit_clause.get_or_insert(nothing)
+    else {
+        return Err(Error::Invalid("a query cannot have both LIMIT and FETCH".into()));
+    };
+    *limit = Some(fetch.quantity.unwrap_or_else(|| number(1)));
+    Ok(())
+}
+
+pub(super) fn number(value: usize) -> Expr {
+    Expr::value(Value::Number(value.to_string(), false))
+}
+
+fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::Nested(Box::new(Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }))
+}
+
+impl Rewriter<'_> {
+    /// `(a, b) > (x, y)` as `a >= x AND (a > x OR b > y)`, whose first half owners can apply.
+    fn compare_rows(&mut self, expr: &mut Expr) -> Result<()> {
+        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+        let Expr::BinaryOp { left, op: op @ (Eq | NotEq | Lt | LtEq | Gt | GtEq), right } = expr else {
+            return Ok(());
+        };
+        let (Expr::Tuple(left), Expr::Tuple(right)) = (&mut **left, &mut **right) else { return Ok(()) };
+        if left.len() != right.len() || left.is_empty() || left.len() > super::MAX_NESTING {
+            return Err(Error::Invalid("rows that are compared must be short, and of one length".into()));
+        }
+        let ControlFlow::<Infallible>::Continue(()) =
+            visit_expressions(&[&**left, &**right].concat(), |_| {
+                self.copied += 1;
+                ControlFlow::Continue(())
+            });
+        if self.copied > MAX_COPIED {
+            return Err(Error::Invalid("the query compares too many rows of values".into()));
+        }
+        let (op, mut pairs) = (op.clone(), take(left).into_iter().zip(take(right)).rev());
+        let last = pairs.next().map(|(left, right)| binary(left, op.clone(), right));
+        let rewritten = pairs.fold(last.expect("the rows are not empty"), |rest, (left, right)| {
+            let (weak, strict) = match op {
+                Eq => return binary(binary(left, Eq, right), And, rest),
+                NotEq => return binary(binary(left, NotEq, right), Or, rest),
+                Lt | LtEq => (LtEq, Lt),
+                _ => (GtEq, Gt),
+            };
+            let decided = binary(binary(left.clone(), strict, right.clone()), Or, rest);
+            binary(binary(left, weak, right), And, decided)
+        });
+        *expr = rewritten;
+        Ok(())
+    }
+}
+
+/// A name that the planner will read as it is.
+pub(super) fn quoted(name: impl Into<String>) -> Ident {
+    Ident::with_quote('"', name)
+}
