@@ -120,11 +120,11 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_FLUSH_INTERVAL", value_parser = interval)]
     flush_interval: Option<Duration>,
 
-    /// How long a busy node gathers writes for one WAL object
+    /// How long a busy stream gathers writes for one WAL object [default: 5ms]
     #[arg(long, env = "WINDLASS_WAL_LINGER", value_parser = parse_duration)]
     wal_linger: Option<Duration>,
 
-    /// WAL objects a second that this node may put: a number, "unlimited" or "auto" [default: auto]
+    /// WAL objects a second that a stream may put: a number, "unlimited" or "auto" [default: auto]
     #[arg(long, env = "WINDLASS_WAL_PUTS", value_name = "RATE", value_parser = put_budget)]
     wal_puts: Option<PutBudget>,
 
@@ -174,7 +174,8 @@ impl Tuning {
         set(&mut config.cluster.balance_interval, self.balance_interval);
         set(&mut config.shards.flush_interval, self.flush_interval);
         set(&mut config.shards.wal_linger, self.wal_linger);
-        set(&mut config.shards.wal_budget, self.wal_puts);
+        set(&mut config.shards.streams.linger, self.wal_linger);
+        set(&mut config.shards.streams.budget, self.wal_puts);
         set(&mut config.shards.disk_cache_bytes, self.disk_cache.map(|size| size.as_u64()));
     }
 }

@@ -122,10 +122,12 @@ pub enum Cause {
     Overloaded,
     /// The owner could not write to the store, or read the catalog, in time.
     Store,
+    /// The shard has lost something that it needs. Only a stream's writer says so.
+    Damaged,
 }
 
 /// A verdict's byte on the wire is its position here.
-const VERDICTS: [Verdict; 9] = [
+const VERDICTS: [Verdict; 10] = [
     Verdict::Saved,
     Verdict::Refused(Cause::Moved),
     Verdict::Refused(Cause::Stale),
@@ -135,7 +137,19 @@ const VERDICTS: [Verdict; 9] = [
     Verdict::Unknown(Cause::Stale),
     Verdict::Unknown(Cause::Overloaded),
     Verdict::Unknown(Cause::Store),
+    Verdict::Refused(Cause::Damaged),
 ];
+
+impl Verdict {
+    /// Its byte on the wire.
+    pub fn code(self) -> u8 {
+        VERDICTS.iter().position(|&known| known == self).expect("all that are given are listed") as u8
+    }
+
+    pub fn of_code(code: u8) -> Option<Self> {
+        VERDICTS.get(usize::from(code)).copied()
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteReply {
@@ -151,17 +165,14 @@ impl WriteReply {
         out.put_u8(FORM);
         out.put_varint(self.sequence.0);
         out.put_count(self.verdicts.len());
-        for verdict in &self.verdicts {
-            out.put_u8(VERDICTS.iter().position(|known| known == verdict).expect("all are listed") as u8);
-        }
+        out.extend(self.verdicts.iter().map(|verdict| verdict.code()));
         out.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut input = open(bytes)?;
         let sequence = Sequence(input.varint()?);
-        let verdict =
-            |&code: &u8| VERDICTS.get(usize::from(code)).copied().ok_or(DecodeError("unknown verdict"));
+        let verdict = |&code: &u8| Verdict::of_code(code).ok_or(DecodeError("unknown verdict"));
         let verdicts = input.bytes()?.iter().map(verdict).collect::<Result<_, _>>()?;
         input.finish()?;
         Ok(Self { sequence, verdicts })

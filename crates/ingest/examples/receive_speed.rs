@@ -10,12 +10,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use windlass_base::{Env, Sequence};
-use windlass_batch::{Verdict, WriteReply};
+use windlass_batch::Verdict;
 use windlass_blob::Bucket;
-use windlass_ingest::{Outcome, Precision, Receiver, ReceiverConfig, WriteOptions};
+use windlass_catalog::wire::Wire;
+use windlass_ingest::{Neighbours, Outcome, Precision, Receiver, ReceiverConfig, WriteOptions};
 use windlass_load::data::{Fleet, PeerData, Sender, Shape};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{MemoryHub, Service};
+use windlass_stream::{Streams, message::Reply};
 
 const OPTIONS: WriteOptions = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
 const ORIGIN: i64 = 1_740_787_200;
@@ -37,12 +39,18 @@ async fn main() {
 
 async fn measure(name: &str, requests: Vec<Request>) {
     let (env, network) = (Env::system(), MemoryHub::default().network("node"));
-    let saved = WriteReply { sequence: Sequence(0), verdicts: vec![Verdict::Saved] }.encode();
-    network.serve(&env, Service::Write, Arc::new(move |_| std::future::ready(saved.clone())));
-    let log = Log::open(&env, Bucket::in_memory(&env), network.clone(), LogConfig::default()).await.unwrap();
+    let bucket = Bucket::in_memory(&env);
+    let log = Log::open(&env, bucket.clone(), network.clone(), LogConfig::default()).await.unwrap();
     log.join("node", "", "").await.unwrap();
-    let receiver =
-        Receiver::new(&env, network, log, Arc::new(|| Box::pin(async { Ok(0) })), ReceiverConfig::default());
+    let neighbours = Neighbours {
+        streams: Streams::start(&env, bucket, network.clone(), log.clone(), Default::default()),
+        time: Arc::new(|| Box::pin(async { Ok(0) })),
+        inquest: Arc::new(|_, _| Box::pin(async { None })),
+    };
+    let saved =
+        Reply::Judged { verdict: Verdict::Saved.code().into(), sequence: Sequence(0), settled: 0 }.encode();
+    network.serve(&env, Service::Stream, Arc::new(move |_| std::future::ready(saved.clone().into())));
+    let receiver = Receiver::new(&env, network, log, neighbours, ReceiverConfig::default());
 
     let mut fastest = vec![Duration::MAX; requests.len()];
     for _ in 0..RUNS {

@@ -1,38 +1,30 @@
-//! Getting rows to the owners of their shards.
+//! Getting rows saved, each once.
 //!
-//! Delivery goes in rounds. Each routes what is left by the newest catalog, sends every owner one
-//! message, and waits until each has answered or has lost a shard. These rules keep a late copy of
-//! a batch from undoing a later write:
-//!
-//! - A batch without a verdict keeps its ID as long as its tenure lasts, so that the owner applies
-//!   it once. It is not given up, even if the rest of the request must be resolved again.
-//! - A batch that is sent after a verdict, or to another tenure, has a new ID.
-//! - Once a batch goes to a later epoch, the call to the earlier one has been dropped, so no answer
-//!   from it can count. Its owner could otherwise acknowledge while a copy is still on its way to
-//!   the new one, where it would land on top of the client's next write.
+//! Delivery goes in rounds. Each routes what is left by the newest catalog, sends one batch to each stream, and waits
+//! for the verdicts. Rows are sent again, under a new ID, only after a verdict that they were not saved and never will
+//! be. So no copy of a batch can undo a later write.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{DatabaseId, Incarnation, Sequence};
-use windlass_batch::{Batch, Cause, Rows, RowsBuilder, Verdict, WriteReply, WriteRequest};
+use futures::future::{Either, join_all};
+use tokio::time::{Instant, timeout};
+use windlass_base::{DatabaseId, Incarnation, Sequence, StreamId, obeys};
+use windlass_batch::{Cause, Rows, Verdict};
 use windlass_catalog::{Catalog, Database, Shard};
-use windlass_peer::{CallError, Service};
+use windlass_stream::{Batch, Sender};
 
+use crate::owner_wal;
+use crate::piece::Piece;
 use crate::progress::{Obstacle, Progress};
 use crate::receiver::Shared;
-use crate::tickets::Ticket;
 
-/// How long an owner may be silent before the log's tail is read, in case news of a move was missed.
-const TAIL_READ_INTERVAL: Duration = Duration::from_millis(250);
 /// A first copy sent this close to the deadline would mostly turn a clean failure into an unknown one.
 const LAST_CALL: Duration = Duration::from_millis(150);
 
-/// The most rows in flight for one request. They are copied into a message and again into a WAL object,
-/// and an owner can push back only between batches.
+/// The most rows in flight for one request. They are copied into a message and again into a slot, and a writer can
+/// push back only between batches.
 const SLICE_BYTES: usize = 8 << 20;
 
 /// Rows whose IDs were live at `stamp`.
@@ -44,210 +36,195 @@ pub(crate) struct Parcel {
 
 pub(crate) enum Delivered {
     Saved,
-    /// Something was dropped, and the request must be resolved again. No copy of any batch can
-    /// still gain a place in a current tenure.
-    Stale,
+    /// Something was dropped. The rows at these places, in order, left nothing behind and must be resolved again. The
+    /// others are saved.
+    Stale(Vec<u32>),
+    /// Some rows may or may not be saved, and nobody can tell.
+    InDoubt,
 }
 
-/// A batch that has an ID and no verdict.
-struct Addressed<'a> {
-    owner: Incarnation,
-    batch: Batch,
-    _ticket: Ticket<'a>,
+/// What one round leaves to do.
+#[derive(Default)]
+pub(crate) struct Left {
+    /// Not saved, and to be routed again. No two of these share a series, so their order does not matter.
+    pub refused: Vec<Piece>,
+    /// Not saved, and to be resolved again.
+    pub stale: Vec<u32>,
+    pub in_doubt: bool,
+    /// The newest catalog that a refusal referred to.
+    pub sequence: Sequence,
 }
 
-impl Addressed<'_> {
-    fn tenure_lasts(&self, catalog: &Catalog) -> bool {
-        catalog.shard(self.batch.shard).is_some_and(|shard| shard.is_held_by(self.owner, self.batch.epoch))
-    }
+/// Who saves a shard's rows.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Saver {
+    Stream(StreamId),
+    Owner(Incarnation),
 }
 
-struct Delivery<'a> {
-    shared: &'a Shared,
-    progress: &'a Progress,
-    database: DatabaseId,
-    stamp: Sequence,
-    /// No two of these, or of `addressed`, share a series, so their order does not matter.
-    unaddressed: Vec<Rows>,
-    addressed: Vec<Addressed<'a>>,
-}
+/// The rows of one request for some shards.
+pub(crate) type Load<'a> = Vec<(&'a Shard, Piece)>;
 
-/// Sends until every row is saved or the IDs turn out stale. Never gives up.
+/// Sends until every row is saved, stale or in doubt. Never gives up.
 pub(crate) async fn deliver(shared: &Shared, mut parcel: Parcel, progress: &Progress) -> Delivered {
+    let (count, mut sent) = (parcel.rows.len(), 0);
     // One after another, so that a later line still wins.
-    while !parcel.rows.is_empty() {
-        let slice = Parcel { rows: parcel.rows.take_front(SLICE_BYTES), ..parcel };
-        if let Delivered::Stale = deliver_slice(shared, slice, progress).await {
-            return Delivered::Stale;
+    while sent < count {
+        let slice = Piece::new(parcel.rows.take_front(SLICE_BYTES), sent);
+        sent += slice.rows.len();
+        match deliver_slice(shared, &parcel, slice, progress).await {
+            Delivered::Saved => {}
+            Delivered::Stale(places) => {
+                return Delivered::Stale(places.into_iter().chain(sent as u32..count as u32).collect());
+            }
+            Delivered::InDoubt => return Delivered::InDoubt,
         }
     }
     Delivered::Saved
 }
 
-async fn deliver_slice(shared: &Shared, parcel: Parcel, progress: &Progress) -> Delivered {
-    let Parcel { database, stamp, rows } = parcel;
-    let mut delivery =
-        Delivery { shared, progress, database, stamp, unaddressed: vec![rows], addressed: Vec::new() };
-    let mut last_call = LAST_CALL;
+async fn deliver_slice(shared: &Shared, parcel: &Parcel, slice: Piece, progress: &Progress) -> Delivered {
+    let (mut pending, mut stale, mut last_call) = (vec![slice], Vec::new(), LAST_CALL);
     loop {
-        let catalog = shared.log.current();
-        let stale = !delivery.address(&catalog);
-        if stale && delivery.addressed.is_empty() {
-            progress.note(Obstacle::Dropped);
-            return Delivered::Stale;
-        }
         if !progress.is_exposed() && Instant::now() + last_call > progress.deadline() {
             std::future::pending::<()>().await;
         }
-        let began = Instant::now();
-        let owners_sequence = delivery.send_all(&catalog).await;
-        // An owner that cannot reach the store takes a second to refuse, and would take as long again.
+        let (catalog, began) = (shared.log.current(), Instant::now());
+        let left = round(shared, &catalog, parcel, pending, progress).await;
+        stale.extend(left.stale);
+        if left.in_doubt {
+            return Delivered::InDoubt;
+        }
+        if left.refused.is_empty() {
+            if stale.is_empty() {
+                return Delivered::Saved;
+            }
+            let _ = shared.log.catch_up(left.sequence).await;
+            stale.sort_unstable();
+            progress.note(Obstacle::Dropped);
+            return Delivered::Stale(stale);
+        }
+        // A writer that cannot reach the store takes a second to refuse, and would take as long again.
         let refused_slowly =
             !progress.is_exposed() && catalog.topology_sequence() == shared.log.current().topology_sequence();
         last_call = LAST_CALL + if refused_slowly { began.elapsed() } else { Duration::ZERO };
-        if delivery.addressed.is_empty() && delivery.unaddressed.is_empty() {
-            return Delivered::Saved;
-        }
         shared.counters.retries.inc();
-        delivery.pause(&catalog, owners_sequence).await;
+        pending = left.refused;
+        pause(shared, &catalog, left.sequence, progress).await;
     }
 }
 
-impl<'a> Delivery<'a> {
-    /// Gives an ID and a tenure to all rows that can have one. Returns false if their IDs are stale.
-    fn address(&mut self, catalog: &Catalog) -> bool {
-        let ended = self.addressed.extract_if(.., |sent| !sent.tenure_lasts(catalog));
-        self.unaddressed.extend(ended.map(|sent| sent.batch.rows));
-        let tables = self.unaddressed.iter().flat_map(Rows::iter).map(|row| row.table());
-        if catalog.tables_invalidated_since(self.database, self.stamp, tables) {
-            return false;
-        }
-        let database = catalog.database(self.database).expect("it was not dropped");
-        for (shard, rows) in
-            std::mem::take(&mut self.unaddressed).into_iter().flat_map(|rows| split(database, rows))
+async fn round(
+    shared: &Shared,
+    catalog: &Catalog,
+    parcel: &Parcel,
+    pieces: Vec<Piece>,
+    progress: &Progress,
+) -> Left {
+    let tables = pieces.iter().flat_map(|piece| piece.rows.iter()).map(|row| row.table());
+    if catalog.tables_invalidated_since(parcel.database, parcel.stamp, tables) {
+        return Left {
+            stale: pieces.into_iter().flat_map(|piece| piece.places).collect(),
+            ..Left::default()
+        };
+    }
+    let database = catalog.database(parcel.database).expect("it was not dropped");
+    let (mut left, mut loads) = (Left::default(), BTreeMap::<Saver, Load<'_>>::new());
+    for (shard, piece) in pieces.into_iter().flat_map(|piece| by_shard(database, piece)) {
+        match catalog.route(shard).map(|route| Saver::Stream(route.stream)).or(shard.owner.map(Saver::Owner))
         {
-            let Some(owner) = shard.owner else {
-                self.progress.note(Obstacle::NoOwner);
-                self.unaddressed.push(rows);
-                continue;
-            };
-            let ticket = self.shared.tickets.issue();
-            let (id, stamp) = (ticket.id, catalog.sequence());
-            let batch =
-                Batch { id, database: self.database, shard: shard.id, epoch: shard.epoch, stamp, rows };
-            self.addressed.push(Addressed { owner, batch, _ticket: ticket });
-        }
-        true
-    }
-
-    /// One round. Returns the newest catalog that an owner's complaint referred to.
-    async fn send_all(&mut self, catalog: &Catalog) -> Sequence {
-        let mut all = std::mem::take(&mut self.addressed);
-        all.sort_by_key(|sent| sent.owner);
-        let messages = || all.chunk_by(|a, b| a.owner == b.owner);
-        let replies = join_all(messages().map(|batches| self.send(catalog, batches))).await;
-
-        let (mut verdicts, mut newest) = (Vec::with_capacity(all.len()), Sequence(0));
-        for (batches, reply) in messages().zip(replies) {
-            let Some(reply) = reply else {
-                verdicts.extend(batches.iter().map(|_| None));
-                continue;
-            };
-            newest = newest.max(reply.sequence);
-            verdicts.extend(reply.verdicts.into_iter().map(Some));
-        }
-        for (sent, verdict) in all.into_iter().zip(verdicts) {
-            match verdict {
-                None => self.addressed.push(sent),
-                Some(Verdict::Saved) => {}
-                Some(Verdict::Refused(cause) | Verdict::Unknown(cause)) => {
-                    self.progress.note(obstacle(cause));
-                    self.unaddressed.push(sent.batch.rows);
-                }
+            Some(saver) => loads.entry(saver).or_default().push((shard, piece)),
+            None => {
+                progress.note(Obstacle::NoOwner);
+                left.refused.push(piece);
             }
         }
-        newest
     }
-
-    /// Sends one owner its batches. Gives `None` if there is no answer, or no point in waiting for one.
-    async fn send(&self, catalog: &Catalog, batches: &[Addressed<'_>]) -> Option<WriteReply> {
-        let Self { shared, progress, .. } = self;
-        let owner = catalog.member(batches[0].owner).expect("a shard's owner is a member");
-        let request = WriteRequest {
-            receiver: shared.log.incarnation(),
-            low_water: shared.tickets.low_water(),
-            waited: progress.waited(),
-            batches: batches.iter().map(|sent| sent.batch.clone()).collect(),
-        };
-        let address = owner.peer_address.as_str().into();
-        progress.note(Obstacle::OwnerSilent);
-        progress.expose(batches.len());
-        let answer = tokio::select! {
-            biased;
-            answer = shared.network.call(&address, Service::Write, request.encode()) => answer,
-            () = self.watch_log(|catalog| !batches.iter().all(|sent| sent.tenure_lasts(catalog))) => return None,
-        };
-        if let Err(CallError::NotSent(_)) = answer {
-            progress.withdraw(batches.len());
+    let sends = loads.into_iter().map(|(saver, load)| match saver {
+        Saver::Stream(stream) => Either::Left(append(shared, catalog, stream, load, progress)),
+        Saver::Owner(owner) => {
+            Either::Right(Box::pin(owner_wal::send(shared, catalog, owner, load, progress)))
         }
-        let reply =
-            WriteReply::decode(&answer.ok()?).ok().filter(|reply| reply.verdicts.len() == batches.len())?;
-        progress
-            .withdraw(reply.verdicts.iter().filter(|verdict| matches!(verdict, Verdict::Refused(_))).count());
-        Some(reply)
+    });
+    for each in join_all(sends).await {
+        left.refused.extend(each.refused);
+        left.stale.extend(each.stale);
+        (left.in_doubt, left.sequence) = (left.in_doubt | each.in_doubt, left.sequence.max(each.sequence));
     }
+    left
+}
 
-    /// Waits until the next round is worth trying: the topology has changed, or some time has passed.
-    async fn pause(&self, routed_by: &Catalog, owners_sequence: Sequence) {
-        let log = &self.shared.log;
-        let news = async {
-            let _ = if owners_sequence > routed_by.sequence() {
-                log.catch_up(owners_sequence).await
-            } else {
-                log.fresh().await
-            };
-            std::future::pending().await
-        };
-        let changed = self.watch_log(|catalog| catalog.topology_sequence() > routed_by.sequence());
-        let either = async {
-            tokio::select! { biased; () = changed => {}, () = news => {} }
-        };
-        let _ = timeout(self.progress.next_pause(&self.shared.env), either).await;
+async fn append(
+    shared: &Shared,
+    catalog: &Catalog,
+    stream: StreamId,
+    load: Load<'_>,
+    progress: &Progress,
+) -> Left {
+    let ticket = shared.tickets.issue();
+    let parts = load.iter().map(|(shard, piece)| (shard.range, &piece.rows)).collect();
+    let batch = Batch { database: load[0].0.database, parts };
+    let sender = Sender { id: ticket.id, low_water: shared.tickets.low_water(), waited: progress.waited() };
+    progress.note(Obstacle::WriterSilent);
+    progress.expose(1);
+    let (verdict, sequence) = shared.streams.append(catalog, stream, batch, sender).await;
+    let mut left = Left { sequence, ..Left::default() };
+    match verdict {
+        Verdict::Saved => {}
+        Verdict::Unknown(_) if obeys("A batch in doubt is never sent again") => left.in_doubt = true,
+        Verdict::Refused(cause) | Verdict::Unknown(cause) => {
+            progress.withdraw(1);
+            load.into_iter().for_each(|(_, piece)| left.refuse(piece, cause, progress));
+        }
     }
+    left
+}
 
-    /// Returns once the catalog satisfies `condition`.
-    async fn watch_log(&self, mut condition: impl FnMut(&Catalog) -> bool) {
-        let log = &self.shared.log;
-        let mut updates = log.subscribe();
-        let pushed = async { updates.wait_for(|catalog| condition(catalog)).await.is_ok() };
-        let poll = async {
-            loop {
-                sleep(TAIL_READ_INTERVAL).await;
-                let _ = log.fresh().await;
-            }
-        };
-        tokio::select! { biased; true = pushed => {}, () = poll => {} }
+impl Left {
+    /// Notes rows that were not saved, and never will be under the ID that they had.
+    pub fn refuse(&mut self, piece: Piece, cause: Cause, progress: &Progress) {
+        progress.note(match cause {
+            Cause::Moved => Obstacle::NoOwner,
+            Cause::Stale => return self.stale.extend(piece.places),
+            Cause::Overloaded => Obstacle::OwnerOverloaded,
+            Cause::Store => Obstacle::Store,
+            Cause::Damaged => Obstacle::Damaged,
+        });
+        self.refused.push(piece);
     }
 }
 
-fn obstacle(cause: Cause) -> Obstacle {
-    match cause {
-        Cause::Moved => Obstacle::NoOwner,
-        Cause::Stale => Obstacle::Dropped,
-        Cause::Overloaded => Obstacle::OwnerOverloaded,
-        Cause::Store => Obstacle::Store,
-    }
+/// Waits until the next try is worth making: the topology has changed, or some time has passed. A refusal referred to
+/// the catalog at `sequence`.
+pub(crate) async fn pause(shared: &Shared, routed_by: &Catalog, sequence: Sequence, progress: &Progress) {
+    let log = &shared.log;
+    let news = async {
+        let _ =
+            if sequence > routed_by.sequence() { log.catch_up(sequence).await } else { log.fresh().await };
+        std::future::pending().await
+    };
+    let mut topology = log.subscribe_topology();
+    let is_newer = |catalog: &Arc<Catalog>| catalog.topology_sequence() > routed_by.topology_sequence();
+    let either = async {
+        tokio::select! { biased; true = async { topology.wait_for(is_newer).await.is_ok() } => {}, () = news => {} }
+    };
+    let _ = timeout(progress.next_pause(&shared.env), either).await;
 }
 
-/// Divides rows among shards, keeping their order. Most databases have one shard, and nothing is copied.
-fn split(database: &Database, rows: Rows) -> Vec<(&Arc<Shard>, Rows)> {
+/// Most databases have one shard, and most tables lie in one, so few rows are hashed.
+fn by_shard(database: &Database, piece: Piece) -> Vec<(&Shard, Piece)> {
     if let [only] = database.shards() {
-        return vec![(only, rows)];
+        return vec![(only, piece)];
     }
-    let mut parts = BTreeMap::new();
-    for row in rows.iter() {
-        let shard = database.shard_for(row.table(), row.hash());
-        parts.entry(shard.id).or_insert_with(|| (shard, RowsBuilder::default())).1.push_row(row);
-    }
-    parts.into_values().map(|(shard, rows)| (shard, rows.finish())).collect()
+    let mut last = (None, &[][..]);
+    let divided = piece.divide(|row| {
+        if last.0 != Some(row.table()) {
+            last = (Some(row.table()), database.shards_of_table(row.table()));
+        }
+        if let [only] = last.1 { only } else { database.shard_for(row.table(), row.hash()) }.range.start
+    });
+    divided
+        .into_iter()
+        .map(|(start, piece)| (&**database.shard_for(start.table, start.hash), piece))
+        .collect()
 }

@@ -5,10 +5,11 @@
 //! 1. **Resolve** (`resolve`): turn lines into rows of IDs. Lines that fit a cached layout (`cache`)
 //!    take one pass and no I/O. The rest wait while their tables are loaded and their new columns
 //!    are committed (`plan`).
-//! 2. **Deliver** (`deliver`): split the rows by shard and send them to the owners, following
-//!    moves, splits and failovers until each batch is saved.
+//! 2. **Deliver** (`deliver`): split the rows by shard and send them to the shards' streams, following
+//!    moves and failovers until each batch is saved. A shard that is on no stream yet gets its rows
+//!    through its owner (`owner_wal`).
 //!
-//! If something is dropped in between, the IDs are void and both steps run again.
+//! If something is dropped in between, the IDs are void and both steps run again for the unsaved lines.
 //!
 //! Neither step has a time-out or decides the answer. They retry until the receiver's patience
 //! ends, and leave behind a count of the batches that may have reached a WAL (`progress`). That
@@ -20,6 +21,8 @@ mod cache;
 mod deliver;
 mod expiry;
 mod outcome;
+mod owner_wal;
+mod piece;
 mod plan;
 mod progress;
 mod receiver;
@@ -29,5 +32,6 @@ mod tickets;
 
 pub use expiry::TimeSource;
 pub use outcome::{MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, RefusedLine, WriteOptions};
-pub use receiver::{Receiver, ReceiverConfig};
+pub use owner_wal::Inquest;
+pub use receiver::{Neighbours, Receiver, ReceiverConfig};
 pub use windlass_line::Precision;

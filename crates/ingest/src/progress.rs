@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use windlass_base::Env;
+use windlass_base::{Backoff, Env};
 
 use crate::Outcome;
 
@@ -19,9 +19,12 @@ pub(crate) enum Obstacle {
     Catalog,
     Dropped,
     NoOwner,
+    WriterSilent,
     OwnerSilent,
     OwnerOverloaded,
     Store,
+    Damaged,
+    InDoubt,
 }
 
 impl Obstacle {
@@ -31,12 +34,17 @@ impl Obstacle {
             Self::Departed => "this node is no longer a member of the cluster",
             Self::Catalog => "the catalog could not be read or changed in time",
             Self::Dropped => "a table or database was dropped during the write",
-            Self::NoOwner => "a shard is moving and has no owner yet",
+            Self::NoOwner => "a shard or its stream is moving to another node",
+            Self::WriterSilent => {
+                "a stream's writer did not answer in time, or the blob store did not take its write"
+            }
             Self::OwnerSilent => {
                 "a shard's owner did not answer in time, or the blob store did not take its write"
             }
-            Self::OwnerOverloaded => "a shard's owner is overloaded",
-            Self::Store => "the blob store is full, or a shard's owner cannot reach it",
+            Self::OwnerOverloaded => "a shard's owner or its stream's writer is overloaded",
+            Self::Store => "the blob store is full, or the node that saves this write cannot reach it",
+            Self::Damaged => "a shard has lost an object that it needs; `windlass verify` names it",
+            Self::InDoubt => "a node failed while it was saving this write",
         }
     }
 }
@@ -49,11 +57,11 @@ pub(crate) struct Progress {
 }
 
 struct State {
-    /// Copies of batches that were sent, less those known not to have been taken.
+    /// The batches that were sent, less those known not to have been taken.
     exposed: usize,
     added_schema: bool,
     obstacle: Obstacle,
-    pause: Duration,
+    backoff: Backoff,
 }
 
 impl Progress {
@@ -62,7 +70,7 @@ impl Progress {
             exposed: 0,
             added_schema: false,
             obstacle: Obstacle::ReceiverOverloaded,
-            pause: FIRST_PAUSE,
+            backoff: Backoff::new(FIRST_PAUSE, LONGEST_PAUSE),
         };
         let now = Instant::now();
         let (deadline, began) =
@@ -106,10 +114,7 @@ impl Progress {
 
     /// How long to wait before the next attempt. It doubles up to a bound.
     pub fn next_pause(&self, env: &Env) -> Duration {
-        let mut state = self.state.lock();
-        let pause = state.pause;
-        state.pause = LONGEST_PAUSE.min(pause * 2);
-        env.jitter(pause)
+        self.state.lock().backoff.next_pause(env)
     }
 
     /// Fails for the last reason noted.

@@ -8,17 +8,19 @@ use tokio::time::timeout_at;
 use windlass_base::metrics::Counter;
 use windlass_base::{Budget, Env};
 use windlass_catalog::check_database_name;
-use windlass_line::{Clock, first_line};
+use windlass_line::{Clock, first_line, next_line, skip_line};
 use windlass_log::Log;
 use windlass_peer::Network;
+use windlass_stream::Streams;
 
 use crate::cache::LayoutCache;
 use crate::deliver::{Delivered, deliver};
 use crate::expiry::{ClusterTime, TimeSource};
 use crate::progress::{Obstacle, Progress};
+use crate::refusals::Refusals;
 use crate::resolve::resolve;
 use crate::tickets::Tickets;
-use crate::{Outcome, WriteOptions};
+use crate::{Inquest, Outcome, WriteOptions};
 
 /// What a line may cost besides its text: a row's header, and its entry while it waits for schema.
 const LINE_OVERHEAD_BYTES: usize = 96;
@@ -42,6 +44,13 @@ impl Default for ReceiverConfig {
     }
 }
 
+/// What a receiver needs of the node's other parts.
+pub struct Neighbours {
+    pub streams: Streams,
+    pub time: TimeSource,
+    pub inquest: Inquest,
+}
+
 /// Takes writes on behalf of one incarnation. Clones share everything.
 #[derive(Clone)]
 pub struct Receiver(Arc<Shared>);
@@ -50,6 +59,8 @@ pub(crate) struct Shared {
     pub env: Env,
     pub network: Arc<dyn Network>,
     pub log: Log,
+    pub streams: Streams,
+    pub inquest: Inquest,
     pub layouts: LayoutCache,
     pub time: ClusterTime,
     pub tickets: Tickets,
@@ -81,7 +92,7 @@ impl Receiver {
         env: &Env,
         network: Arc<dyn Network>,
         log: Log,
-        time: TimeSource,
+        Neighbours { streams, time, inquest }: Neighbours,
         config: ReceiverConfig,
     ) -> Self {
         let counter = |name, help| env.metrics().counter(name, help);
@@ -95,6 +106,8 @@ impl Receiver {
             env: env.clone(),
             network,
             log,
+            streams,
+            inquest,
             layouts: LayoutCache::new(config.layout_cache_bytes, env.random()),
             time: ClusterTime::new(time),
             tickets: Tickets::default(),
@@ -147,23 +160,49 @@ impl Receiver {
 
 impl Shared {
     async fn write(&self, request: &Request<'_>, progress: &Progress) -> Outcome {
+        let (mut rest, mut refusals, mut points) = (None::<Vec<u8>>, Refusals::default(), None);
         loop {
-            let resolved = resolve(self, request, progress).await;
-            // A line that went out before a drop and is refused after it may have left points behind.
-            // So may a request that must stand or fall whole, in the form of columns.
-            let left_behind =
-                progress.is_exposed() || (!request.accept_partial && progress.has_added_schema());
-            if left_behind && !resolved.refusals.is_empty() {
+            let body = rest.as_deref().unwrap_or(request.body);
+            let resolved = resolve(self, &Request { body, ..*request }, progress).await;
+            // A request that must stand or fall whole may have left points or columns behind before a drop.
+            let left_behind = progress.is_exposed() || progress.has_added_schema();
+            if !request.accept_partial && left_behind && !resolved.refusals.is_empty() {
                 return progress.fail(Obstacle::Dropped);
             }
-            if let Some(parcel) = resolved.parcel {
-                match deliver(self, parcel, progress).await {
-                    Delivered::Saved => self.counters.points.inc_by(resolved.points),
-                    Delivered::Stale => continue,
-                };
+            let delivered = match resolved.parcel {
+                Some(parcel) => deliver(self, parcel, progress).await,
+                None => Delivered::Saved,
+            };
+            match delivered {
+                Delivered::InDoubt => return progress.fail(Obstacle::InDoubt),
+                // With nothing saved, the lines that were refused are judged again too.
+                Delivered::Stale(_) if !progress.is_exposed() => continue,
+                Delivered::Stale(places) => rest = Some(only_lines(body, &places, &resolved.refusals)),
+                Delivered::Saved => rest = None,
             }
-            self.counters.refused_lines.inc_by(resolved.refusals.count() as u64);
-            return resolved.refusals.into_outcome(request.body);
+            let points = *points.get_or_insert(resolved.points);
+            refusals.merge(resolved.refusals);
+            if rest.is_none() {
+                self.counters.points.inc_by(if request.accept_partial || refusals.is_empty() {
+                    points
+                } else {
+                    0
+                });
+                self.counters.refused_lines.inc_by(refusals.count() as u64);
+                return refusals.into_outcome(request.body);
+            }
         }
     }
+}
+
+/// A body that has only the lines whose rows were at `places`. The others are blank, so every offset stays.
+fn only_lines(body: &[u8], places: &[u32], refusals: &Refusals) -> Vec<u8> {
+    let (mut rest, refused) = (vec![b'\n'; body.len()], refusals.starts());
+    let line_at = |start: Option<usize>| start.map(|start| start..skip_line(body, start));
+    let lines = std::iter::successors(line_at(first_line(body)), |line| line_at(next_line(body, line.end)));
+    let rows = lines.filter(|line| refused.binary_search(&line.start).is_err());
+    for (line, _) in rows.zip(0..).filter(|(_, place)| places.binary_search(place).is_ok()) {
+        rest[line.clone()].copy_from_slice(&body[line]);
+    }
+    rest
 }

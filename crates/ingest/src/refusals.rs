@@ -1,4 +1,4 @@
-//! The refused lines of one request, in bounded memory.
+//! The refused lines of one request, of which only the first are kept with their reasons.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -11,12 +11,13 @@ use crate::{MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, RefusedLine};
 #[derive(Default)]
 pub(crate) struct Refusals {
     first: BTreeMap<usize, String>,
-    count: usize,
+    /// Of all of them, in no order.
+    starts: Vec<usize>,
 }
 
 impl Refusals {
     pub fn add(&mut self, start: usize, reason: impl Display) {
-        self.count += 1;
+        self.starts.push(start);
         if self.first.len() == MAX_REFUSALS_LISTED {
             match self.first.last_entry() {
                 Some(last) if *last.key() > start => drop(last.remove()),
@@ -26,12 +27,28 @@ impl Refusals {
         self.first.insert(start, reason.to_string());
     }
 
+    /// Adds the refusals of other lines of the same body.
+    pub fn merge(&mut self, other: Self) {
+        self.starts.extend(other.starts);
+        self.first.extend(other.first);
+        while self.first.len() > MAX_REFUSALS_LISTED {
+            self.first.pop_last();
+        }
+    }
+
+    /// In order.
+    pub fn starts(&self) -> Vec<usize> {
+        let mut starts = self.starts.clone();
+        starts.sort_unstable();
+        starts
+    }
+
     pub fn count(&self) -> usize {
-        self.count
+        self.starts.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.count == 0
+        self.starts.is_empty()
     }
 
     /// The answer, once every line that is to be saved has been.
@@ -45,7 +62,7 @@ impl Refusals {
             counted = start;
             RefusedLine { number, text: quote(&body[start..]), reason }
         };
-        Outcome::Refused { lines: self.first.into_iter().map(describe).collect(), count: self.count }
+        Outcome::Refused { lines: self.first.into_iter().map(describe).collect(), count: self.starts.len() }
     }
 }
 

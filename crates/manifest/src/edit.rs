@@ -19,8 +19,8 @@ pub enum Edit {
         parts: Vec<Part>,
         /// The slot at which the tenure's own log now begins, or `None` if it will never have more.
         wal: Option<Slot>,
-        /// How far the shard has followed its stream, if it is on one.
-        streamed: Option<StreamPosition>,
+        /// How far each part of the shard has followed its stream. Empty if it is on none.
+        streamed: Vec<(ShardRange, StreamPosition)>,
     },
     /// Puts `outputs` in the place of `inputs[anchor]`, and removes all of `inputs`, which are in order.
     Replace { inputs: Vec<Part>, anchor: usize, outputs: Vec<Part> },
@@ -49,9 +49,7 @@ impl Manifest {
                 let own = self.logs.pop().filter(|log| Some(log.epoch) == self.claimed);
                 let advanced = own.zip(*wal).map(|(own, wal)| Unflushed { from: own.from.max(wal), ..own });
                 self.logs = Vec::from_iter(advanced);
-                if let Some(position) = streamed {
-                    self.streamed = vec![(self.range.unwrap_or(ShardRange::ALL), *position)];
-                }
+                self.streamed.clone_from(streamed);
                 self.claims_since_flush = 0;
                 self.append(parts);
             }

@@ -10,7 +10,7 @@ use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::Departure;
 use windlass_cluster::{Arrival, Membership, Watched};
 use windlass_gather::Reader;
-use windlass_ingest::{Receiver, TimeSource};
+use windlass_ingest::{Inquest, Neighbours, Receiver, TimeSource};
 use windlass_log::{CommitError, Halt, Log, LogError};
 use windlass_peer::Network;
 use windlass_shard::Shards;
@@ -100,10 +100,20 @@ impl Lifecycle {
             self.config.shards.clone(),
         );
         membership.serve(scope, &log, incarnation, shards.clone());
-        let time = cluster_time(shards.clone());
+        let neighbours = Neighbours {
+            streams: shards.streams().clone(),
+            time: cluster_time(shards.clone()),
+            inquest: inquest(shards.clone()),
+        };
         let session = Session {
             incarnation,
-            receiver: Receiver::new(scope, network.clone(), log.clone(), time, self.config.receiver.clone()),
+            receiver: Receiver::new(
+                scope,
+                network.clone(),
+                log.clone(),
+                neighbours,
+                self.config.receiver.clone(),
+            ),
             reader: Reader::new(scope, network, log.clone()),
             log: log.clone(),
             shards,
@@ -134,6 +144,13 @@ fn cluster_time(shards: Shards) -> TimeSource {
     Arc::new(move || {
         let shards = shards.clone();
         Box::pin(async move { shards.settled_time().await.map_err(|error| error.to_string()) })
+    })
+}
+
+fn inquest(shards: Shards) -> Inquest {
+    Arc::new(move |owner, batch| {
+        let shards = shards.clone();
+        Box::pin(async move { shards.left_out(owner, &batch).await })
     })
 }
 

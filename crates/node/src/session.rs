@@ -42,7 +42,9 @@ impl Session {
             self.log.commit(Change::Drain { member: me }).await.ok()?;
             let is_done = |catalog: &Catalog| {
                 let nobody_is_left = catalog.members().all(|member| member.state == MemberState::Draining);
-                nobody_is_left || catalog.shards_of(me).next().is_none()
+                let is_free =
+                    catalog.shards_of(me).next().is_none() && catalog.streams().all(|it| it.writer() != me);
+                nobody_is_left || is_free
             };
             self.log.subscribe_topology().wait_for(|catalog| is_done(catalog)).await.ok().map(drop)
         };

@@ -18,6 +18,9 @@ pub struct ClusterView {
     pub committed_level: u16,
     pub held: bool,
     pub coordinator: Option<String>,
+    /// The members that write streams, by stream.
+    #[serde(default)]
+    pub writers: Vec<String>,
     pub databases: usize,
     pub tables: u64,
     /// The current members.

@@ -19,10 +19,10 @@ pub struct Config {
     pub cache_dir: Option<PathBuf>,
     /// How much of the disk that folder may take.
     pub disk_cache_bytes: u64,
-    /// How long a busy node gathers writes for one WAL object.
+    pub streams: windlass_stream::Config,
+    /// How long a busy node gathers writes for one object of its own WAL.
     pub wal_linger: Duration,
-    /// How many WAL objects a second this node may put, in the long run.
-    pub wal_budget: PutBudget,
+
     /// About how long a write stays unflushed. Each flush comes up to a quarter sooner or later.
     pub flush_interval: Duration,
     /// A shard with this many bytes of rows in the WAL flushes early, which bounds its replay after a crash.
@@ -36,21 +36,6 @@ pub struct Config {
     pub shared_scan_points: u64,
 }
 
-/// A limit on WAL puts, which are most of the bill on a store that charges by the request.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum PutBudget {
-    /// None on a store that has ever answered a put as fast as only a nearby one can, and
-    /// [`PutBudget::METERED`] puts a second on any other.
-    Automatic,
-    Unlimited,
-    PerSecond(f64),
-}
-
-impl PutBudget {
-    /// Costs $24 a month for each node on S3 Standard.
-    pub const METERED: f64 = 1.7;
-}
-
 impl Config {
     /// The defaults for shards that may use `bytes` of memory in all.
     pub fn with_memory(bytes: usize) -> Self {
@@ -62,7 +47,7 @@ impl Config {
             cache_dir: None,
             disk_cache_bytes: 8 << 30,
             wal_linger: Duration::from_millis(40),
-            wal_budget: PutBudget::Automatic,
+            streams: windlass_stream::Config::with_memory(bytes / 8),
             flush_interval: Duration::from_secs(60),
             flush_bytes: 512 << 20,
             wal_bytes: 1 << 30,

@@ -46,6 +46,13 @@ impl Damage {
         Self { key: key.into(), fault: Fault::Unreadable(why.to_string()) }
     }
 
+    pub fn of_slot(key: String, damage: windlass_stream::slot::Damage) -> Self {
+        match damage {
+            windlass_stream::slot::Damage::Missing => Self::missing(key),
+            unreadable => Self::unreadable(key, unreadable),
+        }
+    }
+
     /// The message for a client or the log.
     pub fn with_advice(&self) -> String {
         format!("{self}; `windlass verify` says what it held, and `windlass repair` mends it")

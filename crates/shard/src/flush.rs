@@ -6,10 +6,11 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Task;
 
-use crate::error::{Fenced, insist};
+use crate::error::Fenced;
 use crate::owner::Owner;
 use crate::takeover::Legacy;
 use crate::tenure::{Phase, Tenure};
+use windlass_base::insist;
 use windlass_catalog::records::MANIFEST_V2;
 use windlass_manifest::{Edit, Part, Unflushed};
 use windlass_segment::Snapshot;
@@ -64,7 +65,9 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
         .await?;
     let _alone = tenure.flushing.lock().await;
     let _turn = owner.flushes.acquire().await;
-    let (watermark, memtables) = {
+    // Once a shard is on a stream, its owner's WAL gets no more of it.
+    let is_streamed = owner.log.current().route(&tenure.shard).is_some();
+    let (watermark, places, memtables) = {
         let holds = owner.holds.lock();
         let mut contents = tenure.contents.lock();
         if contents.frozen.is_some() {
@@ -77,18 +80,20 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
         } else {
             holds.next()
         };
-        (end, contents.buffers().map(|buffer| buffer.memtable.snapshot()).collect())
+        let places = contents.places.clone();
+        (end, places, contents.buffers().map(|buffer| buffer.memtable.snapshot()).collect())
     };
     // An urge that came while this flush waited for its turn was about the memtable just frozen.
     let _ = futures::FutureExt::now_or_never(tenure.urged.notified());
     let parts = write(owner, tenure, memtables).await;
     let bytes: u64 = parts.iter().map(|part| part.summary.bytes).sum();
-    let edit = Edit::Flush { parts, wal: Some(watermark), streamed: None };
+    let edit = Edit::Flush { parts, wal: (!is_streamed).then_some(watermark), streamed: places.to_store() };
     let mut flushed = [None, None];
     tenure
         .commit(owner, edit, |contents| flushed = [contents.replayed.take(), contents.frozen.take()])
         .await?;
     owner.holds.lock().flushed(tenure.id(), watermark);
+    tenure.contents.lock().places.note_flushed(&places);
     tenure.flushed.send_modify(|total| *total += bytes);
     for buffer in flushed.into_iter().flatten() {
         crate::scan::release(owner, tenure.shard.id, buffer).await;

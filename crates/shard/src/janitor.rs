@@ -181,7 +181,7 @@ async fn is_named_by_none(owner: &Owner, catalog: &Catalog, incarnation: Incarna
     Ok(true)
 }
 
-async fn read_index(owner: &Owner, id: Identity) -> Result<Vec<format::Entry>, Error> {
+pub(crate) async fn read_index(owner: &Owner, id: Identity) -> Result<Vec<format::Entry>, Error> {
     let key = wal_key(id.incarnation, id.slot);
     let mut head = owner.bucket.get_range(&key, 0..HEAD_BYTES).await?;
     if let Some(length) = head.as_deref().map(format::head_length).transpose()?

@@ -30,7 +30,7 @@ mod flush;
 mod format_tests;
 mod janitor;
 mod layout;
-mod ledger;
+
 mod meter;
 mod metrics;
 mod owner;
@@ -38,6 +38,7 @@ mod reclaim;
 mod retire;
 mod scan;
 mod shards;
+mod stream;
 mod sweep;
 mod takeover;
 mod tenure;
@@ -45,7 +46,8 @@ mod vouch;
 mod wal;
 mod write;
 
-pub use config::{Config, PutBudget};
+pub use config::Config;
 pub use damage::{Damage, Fault};
 pub(crate) use error::Error;
 pub use shards::{CompactionFailed, ShardLoad, Shards, TimeUnknown};
+pub use windlass_stream::PutBudget;

@@ -13,17 +13,18 @@ use windlass_gather::Reader;
 use windlass_log::{Log, LogError};
 use windlass_peer::Network;
 use windlass_segment::Engine;
+use windlass_stream::Streams;
 
 use crate::cache::Cache;
 use crate::claim::Manifests;
 use crate::clock::Clock;
-use crate::ledger::{Judge, Ledger};
 use crate::metrics::ShardMetrics;
 use crate::scan::Scans;
 use crate::tenure::Tenure;
 use crate::wal::replay::Fetches;
 use crate::wal::{Holds, Queue};
 use crate::{Config, compact, takeover};
+use windlass_stream::ledger::{Judge, Ledger};
 
 const CLAIMS_AT_ONCE: usize = 128;
 /// A drain flushes hundreds of small shards, each waiting for two puts.
@@ -35,6 +36,7 @@ pub(crate) struct Owner {
     pub bucket: Bucket,
     pub log: Log,
     pub reader: Reader,
+    pub streams: Streams,
     pub config: Config,
     pub cluster: ClusterId,
     pub me: Incarnation,
@@ -65,10 +67,13 @@ struct Tenures {
 impl Owner {
     pub fn new(env: &Env, bucket: Bucket, network: Arc<dyn Network>, log: Log, config: Config) -> Self {
         let cluster = log.current().cluster();
+        let mut streams = config.streams.clone();
+        streams.trim_interval = streams.trim_interval.min(config.flush_interval / 2);
         Self {
             env: env.clone(),
             cluster,
             me: log.incarnation(),
+            streams: Streams::start(env, bucket.clone(), network.clone(), log.clone(), streams),
             reader: Reader::new(env, network, log.clone()),
             clock: Clock::new(env, bucket.clone(), log.clone()),
             engine: Engine::new(env.clone(), cluster, config.index_cache_bytes)
@@ -163,8 +168,12 @@ impl Owner {
         }
     }
 
+    pub fn tenure_of(&self, shard: ShardId) -> Option<Arc<Tenure>> {
+        self.tenures.read().by_shard.get(&shard).cloned()
+    }
+
     fn find(&self, id: (ShardId, Epoch)) -> Option<Arc<Tenure>> {
-        self.tenures.read().by_shard.get(&id.0).filter(|tenure| tenure.id() == id).cloned()
+        self.tenure_of(id.0).filter(|tenure| tenure.id() == id)
     }
 
     /// Flushes the largest memtable if those that are not being flushed take half of what is allowed.

@@ -16,6 +16,7 @@ use windlass_catalog::records::RETIRE_DELETES;
 use windlass_catalog::{Change, Database, MAX_DELETES_PER_TABLE};
 
 use crate::owner::Owner;
+use crate::stream::{Goal, Stuck, catch_up};
 use crate::tenure::Tenure;
 use crate::{Error, flush, reclaim};
 
@@ -24,7 +25,6 @@ const URGENT_DELETES: usize = MAX_DELETES_PER_TABLE / 4;
 const LOOKS_PER_ROUND: u32 = 16;
 /// How long the owners may take. Their work is not lost if this runs out.
 const PATIENCE: Duration = Duration::from_secs(300);
-const VERDICT_POLL: Duration = Duration::from_millis(20);
 
 /// Retires deletions while this node is the coordinator.
 pub(crate) async fn run(owner: Arc<Owner>) {
@@ -59,11 +59,13 @@ async fn retire(owner: &Owner, database: DatabaseId) -> Result<(), Box<dyn std::
 /// or its segments. Returns false if the tenure ended first.
 pub(crate) async fn purge(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bool, Error> {
     // A batch that was admitted before a deletion can reach the memtable long after it.
-    let admitted = owner.ledger.lock().close_cohort();
-    while windlass_base::obeys("A purge waits for earlier batches")
-        && admitted.iter().any(|cohort| cohort.strong_count() > 0)
-    {
-        sleep(VERDICT_POLL).await;
+    if windlass_base::obeys("A purge waits for earlier batches") {
+        crate::write::verdicts_given(owner).await;
+        match catch_up(owner, tenure, Goal::Purge).await {
+            Ok(_) => {}
+            Err(Stuck::Moved) => return Ok(false),
+            Err(Stuck::Damaged(damage)) => return Err(damage.into()),
+        }
     }
     let (owner, purged) = (owner.clone(), tenure.clone());
     let rewrite = tenure.env.spawn(async move {

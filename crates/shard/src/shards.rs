@@ -16,8 +16,13 @@ use windlass_peer::{Network, Service};
 use windlass_segment::Effort;
 
 use crate::owner::Owner;
+use crate::stream::{self, Goal};
 use crate::tenure::{Phase, Tenure};
 use crate::{Config, clock, compact, damage, flush, janitor, reclaim, scan, vouch, wal, write};
+use windlass_base::Incarnation;
+use windlass_batch::Batch;
+use windlass_catalog::ShardRange;
+use windlass_stream::Streams;
 
 /// Flushing this many bytes of rows a second takes about a third of a core.
 const GENTLE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
@@ -59,6 +64,7 @@ impl Shards {
     pub fn start(env: &Env, bucket: Bucket, network: Arc<dyn Network>, log: Log, config: Config) -> Self {
         let owner = Arc::new(Owner::new(env, bucket, network.clone(), log, config));
         env.spawn(owner.clone().follow_log());
+        env.spawn(stream::attend_streams(owner.clone()));
         env.spawn(wal::writer::run(owner.clone()));
         env.spawn(janitor::trim_own_wal(owner.clone()));
         env.spawn(janitor::patrol(owner.clone()));
@@ -87,6 +93,16 @@ impl Shards {
         network.serve(env, Service::Write, Arc::new(writes));
         network.serve(env, Service::Scan, Arc::new(scans));
         Self(owner)
+    }
+
+    pub fn streams(&self) -> &Streams {
+        &self.0.streams
+    }
+
+    /// For a batch that `owner` was putting in its WAL as the shard moved: the ranges whose next owners do not replay
+    /// it. `None` if that cannot be told.
+    pub async fn left_out(&self, owner: Incarnation, batch: &Batch) -> Option<Vec<ShardRange>> {
+        wal::inquest::left_out(&self.0, owner, batch).await
     }
 
     /// Whether every shard that is assigned to this node answers queries, or lacks an object.
@@ -167,6 +183,12 @@ impl Shards {
     async fn flush_tenures(&self, mut tenures: Vec<Arc<Tenure>>, spread: Duration) {
         const MAX_ROUNDS: usize = 3;
         const QUICK_REPLAY_BYTES: usize = 4 << 20;
+        let fetch = async |tenure: &Arc<Tenure>| {
+            if tenure.settled().await.is_ok() {
+                let _ = stream::catch_up(&self.0, tenure, Goal::Query).await;
+            }
+        };
+        join_all(tenures.iter().map(fetch).collect::<Vec<_>>()).await;
         for round in 0..MAX_ROUNDS {
             self.flush_in_turn(&tenures, if round == 0 { spread } else { Duration::ZERO }).await;
             tenures.retain(|tenure| !tenure.has_ended() && tenure.live_wal_bytes() > QUICK_REPLAY_BYTES);

@@ -19,10 +19,10 @@ use windlass_segment::RangeReader;
 
 use crate::Error;
 use crate::cache::StoredSegment;
-use crate::error::insist;
 use crate::layout::{FileId, shard_directory};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
+use windlass_base::insist;
 use windlass_manifest::Part;
 
 /// How often replaced segments are checked for scans that still read them.

@@ -19,12 +19,13 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::cache::warm;
 use crate::damage::LOOK_AGAIN;
-use crate::error::{Fenced, insist};
+use crate::error::Fenced;
 use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
 use crate::wal::Survey;
 use crate::wal::replay::{self, Heir};
 use crate::{Error, compact, flush, reclaim, sweep};
+use windlass_base::insist;
 use windlass_catalog::ShardRange;
 use windlass_manifest::Unflushed;
 
@@ -64,7 +65,8 @@ pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
     let mut claims = claims.filter_map(|claimed| std::future::ready(claimed.ok().and_then(Result::ok)));
     while let Some(first) = claims.next().await {
         let patience = match Legacy::of(&first.1) {
-            Legacy::Nothing | Legacy::Slight => GATHER_CLAIMS_BRIEFLY,
+            Legacy::Nothing => Duration::ZERO,
+            Legacy::Slight => GATHER_CLAIMS_BRIEFLY,
             Legacy::Large => GATHER_CLAIMS,
         };
         let (mut group, deadline) = (vec![first], Instant::now() + patience);
@@ -85,6 +87,7 @@ async fn claim(
     let from = owner.holds.lock().next();
     let (id, epoch, visible) = (shard.id, shard.epoch, ShardRange::ALL);
     let mine = Some(Unflushed { shard: id, epoch, incarnation: owner.me, from, until: None, visible });
+    let mine = mine.filter(|_| owner.log.current().route(shard).is_none());
     let claim = || async {
         let _turn = owner.claims.acquire().await;
         match owner.manifests(shard.database).claim(&owner.log.current(), shard, mine, &wals).await {
@@ -145,6 +148,7 @@ fn serve(owner: &Arc<Owner>, tenure: &Arc<Tenure>, legacy: Legacy) {
     tenure.advance(Phase::Serving);
     owner.metrics.takeover_seconds.observe(tenure.began.elapsed().as_secs_f64());
     tenure.env.spawn(flush::run(owner.clone(), tenure.clone(), legacy));
+    tenure.env.spawn(crate::stream::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(flush::upgrade(owner.clone(), tenure.clone()));
     tenure.env.spawn(compact::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));

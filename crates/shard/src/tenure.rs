@@ -17,10 +17,12 @@ use crate::cache::StoredSegment;
 use crate::claim::{Stored, upgrade};
 use crate::damage::Damage;
 use crate::erase::erasures;
-use crate::error::{Fenced, insist};
+use crate::error::Fenced;
 use crate::layout::manifest_key;
 use crate::meter::Meter;
 use crate::owner::Owner;
+use crate::stream::{Follower, Places};
+use windlass_base::insist;
 use windlass_manifest::{Edit, Manifest, Part, Rank};
 
 /// How far a takeover has come.
@@ -44,6 +46,7 @@ pub(crate) struct Tenure {
     /// The object for want of which the takeover has stopped.
     damage: watch::Sender<Option<Damage>>,
     pub contents: Mutex<Contents>,
+    pub follower: Follower,
     /// The manifest as last written. Held across each change, so that only a rival can make one fail.
     manifest: tokio::sync::Mutex<Option<Stored>>,
     /// Held for the whole of a flush, and of a compaction.
@@ -71,6 +74,8 @@ pub(crate) struct Contents {
     /// The highest catalog stamp in any of these.
     pub stamp: Sequence,
     pub meter: Meter,
+    /// How far all of these go in the shard's streams.
+    pub places: Places,
 }
 
 /// A memtable and its share of memory.
@@ -104,7 +109,9 @@ impl Tenure {
                 live: None,
                 stamp,
                 meter,
+                places: Places::default(),
             }),
+            follower: Follower::default(),
             manifest: Default::default(),
             flushing: Default::default(),
             compacting: Default::default(),
@@ -176,6 +183,7 @@ impl Tenure {
     }
 
     pub async fn claimed(&self, owner: &Owner, stored: Stored) {
+        self.contents.lock().places = Places::from_manifest(self.shard.range, &stored.manifest.streamed);
         self.contents.lock().show(owner, &self.shard, &stored.manifest);
         *self.manifest.lock().await = Some(stored);
         self.advance(Phase::Replaying);
@@ -183,11 +191,7 @@ impl Tenure {
 
     /// Makes a durable batch of this tenure visible.
     pub fn apply(&self, owner: &Owner, order: WriteOrder, batch: &Batch) {
-        let points = self.contents.lock().meter.record(&owner.env, Instant::now(), &batch.rows);
-        owner.metrics.points.inc_by(points as u64);
-        if self.restore(owner, order, batch.stamp, &batch.rows) >= owner.config.flush_bytes {
-            self.urged.notify_one();
-        }
+        self.add(owner, &mut self.contents.lock(), order, batch.stamp, &batch.rows, true);
     }
 
     /// Adds a batch of an earlier tenure. They come in write order.
@@ -198,13 +202,25 @@ impl Tenure {
         contents.replayed.get_or_insert_with(|| self.new_buffer(owner)).append(owner, order, stamp, rows);
     }
 
-    /// Adds a batch to the live memtable, and returns what that memtable takes in the WAL.
-    pub fn restore(&self, owner: &Owner, order: WriteOrder, stamp: Sequence, rows: &Rows) -> usize {
-        let mut contents = self.contents.lock();
+    /// Adds rows to the live memtable. Those that are `new`, and not applied again after a takeover, count as load.
+    pub fn add(
+        &self,
+        owner: &Owner,
+        contents: &mut Contents,
+        order: WriteOrder,
+        stamp: Sequence,
+        rows: &Rows,
+        new: bool,
+    ) {
+        if new {
+            owner.metrics.points.inc_by(contents.meter.record(&owner.env, Instant::now(), rows) as u64);
+        }
         contents.stamp = contents.stamp.max(stamp);
         let live = contents.live.get_or_insert_with(|| self.new_buffer(owner));
         live.append(owner, order, stamp, rows);
-        live.memtable.row_bytes()
+        if live.memtable.row_bytes() >= owner.config.flush_bytes {
+            self.urged.notify_one();
+        }
     }
 
     fn new_buffer(&self, owner: &Owner) -> Buffer {

@@ -1,17 +1,18 @@
 //! Admitting batches: the owner's half of a write.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use windlass_batch::{Batch, Cause, Verdict, WriteReply, WriteRequest};
 use windlass_catalog::Catalog;
 
-use crate::ledger::{Awaited, Judge, Sighting};
 use crate::owner::Owner;
 use crate::tenure::Phase;
 use crate::wal::Waiting;
+use windlass_stream::ledger::{Awaited, Judge, Sighting};
 
 /// How long a request waits for this node to learn of an assignment and claim the shard.
 const ADMISSION_PATIENCE: Duration = Duration::from_secs(1);
@@ -50,6 +51,15 @@ pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
         });
     }
     WriteReply { sequence: owner.log.current().sequence(), verdicts }.encode()
+}
+
+/// Waits until every batch that this node has seen so far has its verdict.
+pub(crate) async fn verdicts_given(owner: &Owner) {
+    const POLL: Duration = Duration::from_millis(2);
+    let seen = owner.ledger.lock().close_cohort();
+    while seen.iter().any(|cohort| cohort.strong_count() > 0) {
+        sleep(POLL).await;
+    }
 }
 
 /// Returns the batches never seen before, and the verdict to come for each that is still wanted.
@@ -92,6 +102,11 @@ async fn admit(owner: &Arc<Owner>, mut batch: Batch, judge: Judge, deadline: Ins
         };
         let tenure = owner.tenure((batch.shard, batch.epoch)).await.map_err(|_| Cause::Store)?;
         let tenure = tenure.filter(|tenure| tenure.shard.database == batch.database).ok_or(Cause::Moved)?;
+        let has_switched =
+            tenure.follower.has_switched.load(SeqCst) || owner.log.current().route(&tenure.shard).is_some();
+        if has_switched && windlass_base::obeys("A switched shard refuses batches for its owner's WAL") {
+            return Err(Cause::Moved);
+        }
         // Until the manifest names this tenure, a successor would not know to replay it.
         tenure.reached(Phase::Replaying).await.map_err(|_| Cause::Moved)?;
         if is_stale(&owner.log.current(), &batch) {

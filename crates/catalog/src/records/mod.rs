@@ -109,9 +109,9 @@ registry! {
     37 ROUTE_SHARD     Event(RouteShard)       "sending a shard's writes to a stream";
     38 RAISE_FLOOR     Event(RaiseFloor)       "trimming a stream";
     39 CLOSE_STREAM    Event(CloseStream)      "closing a stream";
-    40 STREAM_V1       Format                  "write streams";
-    41 MANIFESTED      Setting                 "recording which shards have a manifest";
-    42 RESHARD         Event(Reshard)          "merging shards, or splitting one many ways";
+    40 MANIFESTED      Setting                 "recording which shards have a manifest";
+    41 RESHARD         Event(Reshard)          "merging shards, or splitting one many ways";
+    42 STREAM_V1       Format                  "write streams";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

@@ -1,4 +1,5 @@
-//! A receiver with a real catalog, and owners that answer as a test tells them to.
+//! A receiver with a real catalog, and owners that answer as a test tells them to. The level is below that of
+//! streams, so the owners save the rows.
 
 mod delivery;
 mod schema;
@@ -11,10 +12,12 @@ use parking_lot::Mutex;
 use windlass_base::{Env, SeededHost, Sequence};
 use windlass_batch::{Batch, Cause, Verdict, WriteReply, WriteRequest};
 use windlass_blob::Bucket;
-use windlass_catalog::{Change, Limits};
-use windlass_ingest::{Outcome, Precision, Receiver, ReceiverConfig, WriteOptions};
+use windlass_catalog::records::RETIRE_DELETES;
+use windlass_catalog::{Change, Limits, ShardRange};
+use windlass_ingest::{Neighbours, Outcome, Precision, Receiver, ReceiverConfig, WriteOptions};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{MemoryHub, Service};
+use windlass_stream::Streams;
 
 const MAX_COLUMNS: usize = 8;
 const HOUR: i64 = 3_600_000_000_000;
@@ -27,6 +30,8 @@ enum Act {
     Answer(Verdict),
     /// As an owner whose WAL is stalled.
     RefuseSlowly,
+    /// As an owner whose put took a second, and was overtaken by the catalog's entry of this number.
+    Overtaken(Cause, u64),
     /// The reply is lost.
     Garble,
     Hang,
@@ -37,6 +42,8 @@ struct Owners {
     /// Once this is empty, everything is saved.
     script: VecDeque<Act>,
     received: Vec<WriteRequest>,
+    /// What an inquest finds.
+    left_out: Option<Vec<ShardRange>>,
 }
 
 struct Fixture {
@@ -64,20 +71,26 @@ impl Fixture {
         let start = async |name| {
             let (network, owners) = (hub.network(name), owners.clone());
             network.serve(&env, Service::Write, Arc::new(move |request| answer(owners.clone(), request)));
-            let config = LogConfig { limits, ..LogConfig::default() };
+            let config = LogConfig { limits, level: RETIRE_DELETES.level(), ..LogConfig::default() };
             let log = Log::open(&env, bucket.clone(), network.clone(), config).await.unwrap();
             log.join(name, "", "").await.unwrap();
             (log, network)
         };
         let ((admin, _), (log, network)) = (start("admin").await, start("receiver").await);
         let receiver_env = env.child();
-        let receiver = Receiver::new(
-            &receiver_env,
-            network,
-            log,
-            Arc::new(|| Box::pin(async { Ok(CLUSTER_TIME) })),
-            config,
-        );
+        let for_inquests = owners.clone();
+        let neighbours = Neighbours {
+            streams: Streams::start(
+                &receiver_env,
+                bucket.clone(),
+                network.clone(),
+                log.clone(),
+                Default::default(),
+            ),
+            time: Arc::new(|| Box::pin(async { Ok(CLUSTER_TIME) })),
+            inquest: Arc::new(move |_, _| Box::pin(std::future::ready(for_inquests.lock().left_out.clone()))),
+        };
+        let receiver = Receiver::new(&receiver_env, network, log, neighbours, config);
         Self { hub, receiver_env, receiver, admin, owners }
     }
 
@@ -133,6 +146,11 @@ async fn answer(owners: Arc<Mutex<Owners>>, request: Bytes) -> Bytes {
         Act::RefuseSlowly => {
             tokio::time::sleep(std::time::Duration::from_secs(1)).await;
             WriteReply { sequence: Sequence(0), verdicts: vec![Verdict::Refused(Cause::Store); count] }
+                .encode()
+        }
+        Act::Overtaken(cause, sequence) => {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            WriteReply { sequence: Sequence(sequence), verdicts: vec![Verdict::Unknown(cause); count] }
                 .encode()
         }
         Act::Garble => Bytes::new(),

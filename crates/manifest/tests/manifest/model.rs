@@ -117,7 +117,8 @@ impl World {
         let Manifest { shard, claimed, ref parts, .. } = self.shards[index];
         let rank = parts.last().map_or(Rank::NONE, |part| part.rank).next(claimed.unwrap());
         let (parts, slot) = (self.store(index, rank, self.logged(index)), self.next());
-        let streamed = Some(StreamPosition { stream: StreamId(1), slot });
+        let streamed =
+            vec![(self.shards[index].range.unwrap(), StreamPosition { stream: StreamId(1), slot })];
         self.shards[index].apply(&Edit::Flush { parts, wal: Some(Slot(slot)), streamed }).unwrap();
         self.wals.remove(&(shard, claimed.unwrap()));
         self.streamed.extend(self.series(index).into_iter().map(|at| (at, slot)));

@@ -54,6 +54,7 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> ClusterView {
         committed_level: catalog.level().0,
         held: catalog.held(),
         coordinator: catalog.coordinator().and_then(|member| Some(catalog.member(member)?.name.clone())),
+        writers: catalog.streams().filter_map(|it| Some(catalog.member(it.writer())?.name.clone())).collect(),
         databases: catalog.databases().len(),
         tables: catalog.databases().map(|database| u64::from(database.table_count)).sum(),
         nodes,

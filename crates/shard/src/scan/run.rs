@@ -17,6 +17,7 @@ use super::{Outlet, share};
 use crate::cache::StoredSegment;
 use crate::erase::erasures;
 use crate::owner::Owner;
+use crate::stream::{self, Goal, Stuck};
 use crate::tenure::{Pin, Tenure};
 use crate::{Fault, flush, retire};
 use windlass_manifest::Part;
@@ -78,7 +79,9 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, outlet: &Outlet) -> Res
     let pin = match kept.filter(|kept| kept.suits(&owner.log.current(), open.scan.table)) {
         Some(pin) => pin,
         None => {
-            keep(owner, &open, Pinned::of(owner, &open, &*serving(owner, (open.shard, open.epoch)).await?))
+            let tenure = serving(owner, (open.shard, open.epoch)).await?;
+            up_to_date(owner, &tenure).await?;
+            keep(owner, &open, Pinned::of(owner, &open, &tenure))
         }
     };
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
@@ -178,6 +181,19 @@ pub(super) async fn serving(owner: &Arc<Owner>, id: (ShardId, Epoch)) -> Result<
         .map_err(|_| Reply::Retry("its owner has not finished taking it over".into()))?
         .map_err(|damage| Reply::Failed(damage.with_advice()))?;
     if tenure.has_ended() { Err(moved()) } else { Ok(tenure) }
+}
+
+/// Fetches from the shard's stream every write that was acknowledged before the scan began.
+async fn up_to_date(owner: &Owner, tenure: &Tenure) -> Result<(), Reply> {
+    if !windlass_base::obeys("A scan waits for its stream's mark") {
+        return Ok(());
+    }
+    match timeout(PATIENCE, stream::catch_up(owner, tenure, Goal::Query)).await {
+        Ok(Ok(_)) => Ok(()),
+        Ok(Err(Stuck::Moved)) => Err(Reply::Moved(owner.log.current().sequence())),
+        Ok(Err(Stuck::Damaged(damage))) => Err(Reply::Failed(damage.with_advice())),
+        Err(_) => Err(Reply::Retry("its owner has not caught up with its stream".into())),
+    }
 }
 
 /// A snapshot of segments only. What reaches a memtable after this flush began is newer than the query.

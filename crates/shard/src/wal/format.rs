@@ -91,6 +91,13 @@ pub(crate) fn decode_index(id: Identity, head: &[u8]) -> Result<Vec<Entry>, Erro
 }
 
 impl Entry {
+    /// Whether this is that batch, or one with the same bytes.
+    pub fn is_of(&self, batch: &Batch) -> bool {
+        let rows = batch.rows.as_bytes();
+        (self.shard, self.epoch, self.stamp, self.length)
+            == (batch.shard, batch.epoch, batch.stamp, rows.len())
+            && self.checksum == crc32fast::hash(rows)
+    }
     /// This batch within its object.
     pub fn rows(&self, object: &Bytes) -> Result<Rows, DecodeError> {
         let bytes = object.get(self.offset..self.offset + self.length);

@@ -9,9 +9,9 @@
 //! settled slots are a prefix with no gaps, which is what a flush's watermark needs.
 
 pub(crate) mod format;
-mod hedge;
+
 mod holds;
-mod pace;
+pub(crate) mod inquest;
 mod queue;
 pub(crate) mod replay;
 mod survey;

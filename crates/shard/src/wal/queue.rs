@@ -8,8 +8,8 @@ use tokio::time::Instant;
 use windlass_base::Reservation;
 use windlass_batch::Batch;
 
-use crate::ledger::Judge;
 use crate::tenure::Tenure;
+use windlass_stream::ledger::Judge;
 
 /// An object takes no more batches once it has this many bytes.
 const MAX_OBJECT_BYTES: usize = 16 << 20;

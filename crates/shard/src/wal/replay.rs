@@ -18,11 +18,11 @@ use windlass_manifest::{Slot, Unflushed};
 use super::Survey;
 use super::format::{self, Entry, Identity};
 use crate::damage::Damage;
-use crate::error::insist;
 use crate::flush;
 use crate::layout::wal_key;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
+use windlass_base::insist;
 
 /// How many objects of one WAL are fetched at once.
 const GETS_AT_ONCE: usize = 32;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use windlass_base::Level;
 use windlass_batch::{Cause, Verdict};
 use windlass_catalog::Catalog;
@@ -15,13 +15,12 @@ use windlass_segment::WriteOrder;
 
 use super::Waiting;
 use super::format::{self, Identity};
-use super::hedge::Hedge;
-use super::pace::Pace;
-use crate::error::insist;
 use crate::layout::{Slot, wal_key};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::write::is_stale;
+use windlass_base::insist;
+use windlass_stream::{Hedge, Pace, Pacing};
 
 /// How many objects may be between their put and their verdicts. During an outage these are the only
 /// writes whose fate is unknown.
@@ -31,6 +30,10 @@ const MAX_IN_FLIGHT: usize = 8;
 const STALLED: Duration = Duration::from_millis(750);
 /// A batch that has waited this long behind a stalled WAL is refused.
 const MAX_QUEUED: Duration = Duration::from_secs(1);
+/// On a store that charges by the request: $24 a month for each node on S3 Standard, and half a cent a gigabyte.
+const BILLED_PUTS_PER_SECOND: f64 = 1.7;
+const BILLED_FULL_BYTES: usize = 1 << 20;
+const COPY_AFTER: Duration = Duration::from_millis(400);
 /// Release 0.2.0 and those before it keep rows in memory as they are in the WAL.
 const LAST_LEVEL_WITHOUT_PACKING: Level = Level(31);
 
@@ -39,16 +42,18 @@ struct Checked {
     slot: Slot,
     batches: Vec<Waiting>,
     requests: usize,
-    put_took: Duration,
     catalog: Arc<Catalog>,
 }
 
 pub(crate) async fn run(owner: Arc<Owner>) {
-    let mut pace = Pace::new(&owner.config, Instant::now());
-    let hedge = Mutex::new(Hedge::new());
+    let (linger, budget) = (owner.config.wal_linger, owner.config.streams.budget);
+    let pacing =
+        Pacing { linger, budget, billed_puts: BILLED_PUTS_PER_SECOND, billed_full_bytes: BILLED_FULL_BYTES };
+    let (mut pace, hedge) = (Pace::new(pacing, Instant::now()), Mutex::new(Hedge::new(COPY_AFTER, 4)));
     let mut in_flight = FuturesOrdered::new();
     let mut began = std::collections::VecDeque::new();
     loop {
+        pace.is_billed = owner.bucket.kind().is_billed();
         let now = Instant::now();
         let blocked = began.len() >= MAX_IN_FLIGHT || began.front().is_some_and(|&at| now >= at + STALLED);
         let wake = owner.queue.backlog().map(|backlog| match blocked {
@@ -72,7 +77,7 @@ pub(crate) async fn run(owner: Arc<Owner>) {
             Some(checked) = in_flight.next() => {
                 began.pop_front();
                 let alone = began.is_empty() && owner.queue.backlog().is_none();
-                pace.settled(checked.put_took, checked.requests, alone);
+                pace.settled(checked.requests, alone);
                 settle(&owner, checked);
             }
             () = owner.queue.arrived.notified() => {}
@@ -97,32 +102,21 @@ fn begin(owner: &Owner, hedge: &Mutex<Hedge>, now: Instant) -> Option<impl Futur
     owner.metrics.wal_bytes.inc_by(object.len() as u64);
     Some(async move {
         put(owner, hedge, slot, object).await;
-        let put_took = now.elapsed();
-        hedge.lock().landed(put_took);
+
         let catalog = match windlass_base::obeys("Put, then check") {
             true => insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await,
             false => owner.log.current(),
         };
         owner.metrics.wal_seconds.observe(now.elapsed().as_secs_f64());
-        Checked { slot, batches, requests, put_took, catalog }
+        Checked { slot, batches, requests, catalog }
     })
 }
 
 /// The put needs no condition: only this incarnation writes the key, and always with these bytes.
 async fn put(owner: &Owner, hedge: &Mutex<Hedge>, slot: Slot, object: Bytes) {
     let key = wal_key(owner.me, slot);
-    let put = || insist(&owner.env, "write the WAL", || owner.bucket.put(&key, object.clone()));
-    let delay = hedge.lock().delay();
-    let copy = async {
-        sleep(delay).await;
-        let allowed = hedge.lock().spend();
-        if allowed { put().await } else { std::future::pending().await }
-    };
-    tokio::select! {
-        biased;
-        () = put() => {}
-        () = copy => {}
-    }
+    Hedge::run(hedge, || insist(&owner.env, "write the WAL", || owner.bucket.put(&key, object.clone())))
+        .await;
 }
 
 fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use windlass_base::Level;
 use windlass_blob::{Backend, Condition};
-use windlass_catalog::{Change, SUPPORTED_LEVEL};
+use windlass_catalog::Change;
 use windlass_shard::Config;
 
 use crate::harness::{Cluster, fleet, pass};
@@ -209,7 +209,7 @@ async fn a_quiet_shard_does_not_keep_a_bulk_loads_wal_alive() {
 
 #[tokio::test(start_paused = true)]
 async fn rows_count_at_their_full_size_while_an_older_release_could_take_over() {
-    for (level, packed) in [(Level(31), false), (SUPPORTED_LEVEL, true)] {
+    for (level, packed) in [(Level(31), false), (Level(32), true)] {
         let cluster = Cluster::founded_at(level, Config::default()).await;
         let a = cluster.node("a").await;
         let table = cluster.table("db", &a).await;

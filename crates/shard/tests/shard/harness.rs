@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, Level, SeededHost, TableId, Task};
+use windlass_batch::Cause;
 use windlass_batch::{Batch, BatchId, RowsBuilder, SeriesKey, Value, Verdict, WriteReply, WriteRequest};
 use windlass_blob::{Backend, Bucket, MemoryBackend};
-use windlass_catalog::{Change, Position, SUPPORTED_LEVEL, Shard};
+use windlass_catalog::records::STREAM_V1;
+use windlass_catalog::{Catalog, Change, Position, SUPPORTED_LEVEL, Shard};
 use windlass_gather::{Error, Frames, Query, Reader};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{MemoryHub, Network, Service};
@@ -94,7 +96,20 @@ impl Cluster {
     }
 
     pub async fn with_config(config: Config) -> Self {
+        Self::founded_at(Level(STREAM_V1.level().0 - 1), config).await
+    }
+
+    /// A cluster whose shards are written through streams, and not through their owners.
+    pub async fn streamed(config: Config) -> Self {
         Self::founded_at(SUPPORTED_LEVEL, config).await
+    }
+
+    /// A cluster that began at `level`, and whose members all support every level.
+    pub async fn founded_at_level_of_new_nodes(level: Level) -> Self {
+        let mut cluster = Self::founded_at(level, Config::default()).await;
+        cluster.client.env.cancel();
+        cluster.client = cluster.node("client").await;
+        cluster
     }
 
     pub async fn founded_at(level: Level, config: Config) -> Self {
@@ -118,6 +133,10 @@ impl Cluster {
 
     pub async fn commit(&self, change: Change) {
         self.client.log.commit(change).await.unwrap();
+    }
+
+    pub async fn commit_all(&self, changes: Vec<Change>) {
+        self.client.log.commit(changes).await.unwrap();
     }
 
     /// Table `t`, in a database of this name that `owner` serves.
@@ -223,9 +242,41 @@ impl Cluster {
         })
     }
 
-    /// Writes points to their owners, who must acknowledge them.
+    /// Sends points to the stream of a table's first shard.
+    pub fn append(&self, table: Table, points: &[Point]) -> Task<Verdict> {
+        self.append_under(self.client.log.current(), table, points)
+    }
+
+    pub fn append_under(&self, catalog: Arc<Catalog>, table: Table, points: &[Point]) -> Task<Verdict> {
+        self.append_to(catalog, &self.shard(table), self.batch(table, &self.shard(table), points))
+    }
+
+    fn append_to(&self, catalog: Arc<Catalog>, shard: &Shard, batch: Batch) -> Task<Verdict> {
+        let (shards, range, stream) =
+            (self.client.shards.clone(), shard.range, catalog.route(shard).unwrap().stream);
+        self.env.spawn(async move {
+            let sender =
+                windlass_stream::Sender { id: batch.id, low_water: BatchId(0), waited: Duration::ZERO };
+            let batch =
+                windlass_stream::Batch { database: batch.database, parts: vec![(range, &batch.rows)] };
+            shards.streams().append(&catalog, stream, batch, sender).await.0
+        })
+    }
+
+    /// Writes points to their streams or their owners, who must acknowledge them.
     pub async fn write(&self, table: Table, points: &[Point]) {
         for shard in self.shards(table) {
+            if self.client.log.current().route(&shard).is_some() {
+                let append =
+                    || self.append_to(self.client.log.current(), &shard, self.batch(table, &shard, points));
+                let mut verdict = append().await.unwrap();
+                if verdict == Verdict::Refused(Cause::Moved) {
+                    pass(1).await;
+                    verdict = append().await.unwrap();
+                }
+                assert_eq!(verdict, Verdict::Saved);
+                continue;
+            }
             let owner = self.client.log.current().member(shard.owner.unwrap()).unwrap().name.clone();
             let verdict = self.send_above(&owner, &self.batch(table, &shard, points), BatchId(0));
             assert_eq!(verdict.await.unwrap(), Verdict::Saved);

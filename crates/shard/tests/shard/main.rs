@@ -12,4 +12,5 @@ mod merges;
 mod queries;
 mod splits;
 mod store;
+mod streams;
 mod writes;

@@ -41,8 +41,10 @@ async fn a_merge_shows_nothing_that_one_parent_had_overwritten_or_deleted() {
 
 #[tokio::test(start_paused = true)]
 async fn any_mix_of_splits_merges_moves_and_flushes_keeps_the_last_write() {
-    for seed in 0..20 {
-        let (cluster, env) = (Cluster::new().await, Env::seeded(seed));
+    for seed in 0..40 {
+        let cluster =
+            if seed < 20 { Cluster::new().await } else { Cluster::streamed(Default::default()).await };
+        let env = Env::seeded(seed);
         let below = |bound: usize| env.random() as usize % bound;
         let nodes = [cluster.node("a").await, cluster.node("b").await, cluster.node("c").await];
         let table = cluster.table("db", &nodes[0]).await;

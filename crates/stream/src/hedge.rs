@@ -6,33 +6,54 @@
 
 use std::time::Duration;
 
-const MIN_DELAY: Duration = Duration::from_millis(400);
-const TIMES_USUAL: u32 = 4;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
 const PUTS_PER_COPY: u32 = 10;
 /// Enough saved up to copy all that is in flight when a store process hangs.
 const MAX_CREDIT: u32 = 8 * PUTS_PER_COPY;
 
-pub(super) struct Hedge {
+pub struct Hedge {
+    min_delay: Duration,
+    times_usual: u32,
     /// A moving average of the time that a put takes.
     usual: Duration,
     credit: u32,
 }
 
 impl Hedge {
-    pub fn new() -> Self {
-        Self { usual: Duration::ZERO, credit: MAX_CREDIT }
+    /// A put is copied once it has taken both `min_delay` and this many times the usual.
+    pub fn new(min_delay: Duration, times_usual: u32) -> Self {
+        Self { min_delay, times_usual, usual: Duration::ZERO, credit: MAX_CREDIT }
     }
 
-    pub fn delay(&self) -> Duration {
-        MIN_DELAY.max(self.usual * TIMES_USUAL)
+    /// Makes a put, and a second if the first is slow. Gives the answer that comes first.
+    pub async fn run<F: Future>(hedge: &Mutex<Self>, put: impl Fn() -> F) -> F::Output {
+        let (began, delay) = (Instant::now(), hedge.lock().delay());
+        let copy = async {
+            sleep(delay).await;
+            let allowed = hedge.lock().spend();
+            if allowed { put().await } else { std::future::pending().await }
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = put() => answer,
+            answer = copy => answer,
+        };
+        hedge.lock().landed(began.elapsed());
+        answer
+    }
+
+    fn delay(&self) -> Duration {
+        self.min_delay.max(self.usual * self.times_usual)
     }
 
     /// Whether a copy may be sent now.
-    pub fn spend(&mut self) -> bool {
+    fn spend(&mut self) -> bool {
         self.credit.checked_sub(PUTS_PER_COPY).map(|left| self.credit = left).is_some()
     }
 
-    pub fn landed(&mut self, took: Duration) {
+    fn landed(&mut self, took: Duration) {
         self.usual = (self.usual * 7 + took) / 8;
         self.credit = MAX_CREDIT.min(self.credit + 1);
     }
@@ -44,7 +65,7 @@ mod tests {
 
     #[test]
     fn a_store_that_is_slow_throughout_gets_few_copies() {
-        let mut hedge = Hedge::new();
+        let mut hedge = Hedge::new(Duration::from_millis(400), 4);
         let mut copies = 0;
         for _ in 0..1000 {
             copies += u32::from(hedge.spend());

@@ -1,4 +1,4 @@
-//! The owner's memory of batch IDs.
+//! A writer's memory of batch IDs.
 //!
 //! A copy of a batch can arrive long after the first was acknowledged and its points overwritten, or
 //! after it was refused and the client told that nothing was saved. So each ID is judged once, and
@@ -15,16 +15,16 @@ use windlass_base::{HashMap, Incarnation};
 use windlass_batch::{BatchId, Verdict};
 
 /// Gives a batch its verdict.
-pub(crate) struct Judge {
+pub struct Judge {
     verdict: oneshot::Sender<Verdict>,
     _cohort: Arc<()>,
 }
 
 /// A verdict to come. It fails if the node stops first.
-pub(crate) type Awaited = Shared<oneshot::Receiver<Verdict>>;
+pub type Awaited = Shared<oneshot::Receiver<Verdict>>;
 
 #[derive(Default)]
-pub(crate) struct Ledger {
+pub struct Ledger {
     receivers: HashMap<Incarnation, Account>,
     /// Held by the judge of each batch that has been seen since [`Ledger::close_cohort`].
     cohort: Arc<()>,
@@ -33,14 +33,14 @@ pub(crate) struct Ledger {
 
 /// The batches of one receiver.
 #[derive(Default)]
-pub(crate) struct Account {
+pub struct Account {
     low_water: BatchId,
     verdicts: BTreeMap<BatchId, Awaited>,
     cohort: Weak<()>,
 }
 
 /// Whether a batch has been seen before.
-pub(crate) enum Sighting {
+pub enum Sighting {
     First(Judge, Awaited),
     Again(Awaited),
     /// Its receiver no longer waits for it.

@@ -1,9 +1,9 @@
-//! When to put the next WAL object.
+//! When to put the next object of a log.
 //!
 //! A put costs CPU in four processes on the bundled store and money on S3, whatever its size, so
 //! writes should share one. Waiting only pays if somebody else is coming, though. The rules:
 //!
-//! - Puts begin at least the *linger* apart. So an idle node puts at once.
+//! - Puts begin at least the *linger* apart. So an idle log puts at once.
 //! - If nobody wrote while the last put ran, its writers may be all there are, each waiting for its
 //!   answer before it sends again. Once as many have come back, the linger is skipped.
 //! - Whatever the above allow, puts stay within the budget, apart from a short burst.
@@ -15,24 +15,29 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::{Config, PutBudget};
+use crate::PutBudget;
 
-/// No cloud store's standard class answers a put this fast, and any nearby store does now and then.
-const NEARBY_PUT: Duration = Duration::from_millis(15);
-/// How many slow puts in a row, from the start, mark a store as one that charges for them.
-const PUTS_TO_JUDGE: u32 = 16;
-/// How many puts a node that has been quiet may make ahead of its budget.
+/// How many puts a log that has been quiet may make ahead of its budget.
 const BURST_PUTS: u32 = 32;
-/// What is worth a put of its own. On S3 such puts cost half a cent for each gigabyte.
+/// What is worth a put of its own on a store that does not charge for it.
 const FULL_BYTES: usize = 1 << 20;
+
+/// The settings of a [`Pace`].
+#[derive(Clone, Copy, Debug)]
+pub struct Pacing {
+    pub linger: Duration,
+    pub budget: PutBudget,
+    /// On a store that charges by the request: the automatic budget, and the bytes that are worth a put of their own.
+    pub billed_puts: f64,
+    pub billed_full_bytes: usize,
+}
 
 /// The policy, as a state machine with no I/O.
 #[derive(Debug)]
-pub(crate) struct Pace {
-    linger: Duration,
-    budget: PutBudget,
-    /// How many puts have been slow, or `None` once one was fast.
-    slow_puts: Option<u32>,
+pub struct Pace {
+    pacing: Pacing,
+    /// Whether the store charges by the request. Its owner keeps this up to date.
+    pub is_billed: bool,
     linger_until: Instant,
     /// When the puts so far will have been paid for.
     paid_until: Instant,
@@ -41,21 +46,14 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    pub fn new(config: &Config, now: Instant) -> Self {
-        Self {
-            linger: config.wal_linger,
-            budget: config.wal_budget,
-            slow_puts: Some(0),
-            linger_until: now,
-            paid_until: now,
-            regulars: None,
-        }
+    pub fn new(pacing: Pacing, now: Instant) -> Self {
+        Self { pacing, is_billed: false, linger_until: now, paid_until: now, regulars: None }
     }
 
     /// When to put a queue of this many requests and bytes, the oldest of which was sent at `began`.
     pub fn due(&self, now: Instant, requests: usize, bytes: usize, began: Instant) -> Instant {
         let price = self.price();
-        if bytes >= FULL_BYTES {
+        if bytes >= if self.is_billed { self.pacing.billed_full_bytes } else { FULL_BYTES } {
             return now;
         }
         let all_back = self.regulars.is_some_and(|regulars| requests >= regulars);
@@ -65,29 +63,28 @@ impl Pace {
             (began + interval).clamp(now + wait.saturating_sub(interval * 3 / 4), now + wait)
         };
         let affordable = after(debt.saturating_sub(price * BURST_PUTS), price);
-        let lingered = after(self.linger_until.saturating_duration_since(now), self.linger);
+        let lingered = after(self.linger_until.saturating_duration_since(now), self.pacing.linger);
         if all_back { affordable } else { affordable.max(lingered) }
     }
 
     pub fn began(&mut self, now: Instant) {
         let price = self.price();
-        self.linger_until = now + self.linger;
+        self.linger_until = now + self.pacing.linger;
         // Full objects may overdraw the budget, and small ones after them must not wait for that.
         self.paid_until = (self.paid_until.max(now) + price).min(now + price * (BURST_PUTS + 1));
         self.regulars = None;
     }
 
     /// An object of `requests` is about to be acknowledged; `alone` if no other write is waiting.
-    pub fn settled(&mut self, put_took: Duration, requests: usize, alone: bool) {
-        self.slow_puts = self.slow_puts.filter(|_| put_took >= NEARBY_PUT).map(|n| n.saturating_add(1));
+    pub fn settled(&mut self, requests: usize, alone: bool) {
         self.regulars = alone.then_some(requests);
     }
 
     /// How much time the budget asks for each put.
     fn price(&self) -> Duration {
-        let per_second = match self.budget {
+        let per_second = match self.pacing.budget {
             PutBudget::PerSecond(per_second) => per_second,
-            PutBudget::Automatic if self.slow_puts >= Some(PUTS_TO_JUDGE) => PutBudget::METERED,
+            PutBudget::Automatic if self.is_billed => self.pacing.billed_puts,
             PutBudget::Automatic | PutBudget::Unlimited => return Duration::ZERO,
         };
         // A client gives up after a few seconds, so a lower budget would only fail every write.
@@ -101,18 +98,23 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
+    fn pace(budget: PutBudget, is_billed: bool, now: Instant) -> Pace {
+        let pacing = Pacing { linger: 40 * MS, budget, billed_puts: 1.7, billed_full_bytes: 4 * FULL_BYTES };
+        Pace { is_billed, ..Pace::new(pacing, now) }
+    }
+
     #[test]
-    fn a_busy_node_lingers_but_not_for_writers_that_are_all_waiting() {
+    fn a_busy_log_lingers_but_not_for_writers_that_are_all_waiting() {
         let start = Instant::now();
-        let mut pace = Pace::new(&Config::default(), start);
+        let mut pace = pace(PutBudget::Automatic, false, start);
         assert_eq!(pace.due(start, 1, 100, start), start);
         pace.began(start);
-        pace.settled(2 * MS, 3, false);
+        pace.settled(3, false);
         let now = start + 3 * MS;
         assert_eq!(pace.due(now, 3, 100, now), start + 40 * MS);
         assert_eq!(pace.due(now, 3, 100, now - 13 * MS), start + 30 * MS);
         assert_eq!(pace.due(now, 3, FULL_BYTES, now), now);
-        pace.settled(2 * MS, 3, true);
+        pace.settled(3, true);
         assert_eq!(pace.due(now, 2, 100, now), start + 40 * MS);
         assert_eq!(pace.due(now, 3, 100, now), now);
     }
@@ -120,7 +122,7 @@ mod tests {
     #[test]
     fn time_lost_elsewhere_shortens_the_wait_by_three_quarters_at_most() {
         let now = Instant::now() + 1000 * MS;
-        let mut pace = Pace::new(&Config { wal_budget: PutBudget::PerSecond(2.0), ..Config::default() }, now);
+        let mut pace = pace(PutBudget::PerSecond(2.0), false, now);
         (0..100).for_each(|_| pace.began(now));
         assert_eq!(pace.due(now, 1, 100, now), now + 500 * MS);
         assert_eq!(pace.due(now, 1, 100, now - 150 * MS), now + 350 * MS);
@@ -128,33 +130,33 @@ mod tests {
     }
 
     #[test]
-    fn a_first_fast_put_cancels_the_debt() {
+    fn a_debt_ends_with_the_bill() {
         let now = Instant::now();
-        let mut pace = Pace::new(&Config::default(), now);
+        let mut pace = pace(PutBudget::Automatic, true, now);
         for _ in 0..100 {
             pace.began(now);
-            pace.settled(50 * MS, 1, true);
+            pace.settled(1, true);
         }
         assert!(pace.due(now, 1, 100, now) > now + 500 * MS);
-        pace.settled(MS, 1, true);
+        pace.is_billed = false;
         assert_eq!(pace.due(now, 1, 100, now), now);
     }
 
     #[test]
-    fn only_a_store_that_is_never_fast_gets_the_metered_budget() {
-        let puts_in_1000_seconds = |first_put: Duration| {
+    fn only_a_store_that_charges_gets_the_automatic_budget() {
+        let puts_in_1000_seconds = |is_billed| {
             let start = Instant::now();
-            let (mut pace, mut now, mut puts) = (Pace::new(&Config::default(), start), start, 0);
+            let (mut pace, mut now, mut puts) = (pace(PutBudget::Automatic, is_billed, start), start, 0);
             while now < start + Duration::from_secs(1000) {
                 now = pace.due(now, 1, 100, now);
                 pace.began(now);
                 now += 50 * MS;
-                pace.settled(if puts == 0 { first_put } else { 50 * MS }, 1, true);
+                pace.settled(1, true);
                 puts += 1;
             }
             puts
         };
-        assert!((1700..1760).contains(&puts_in_1000_seconds(50 * MS)));
-        assert_eq!(puts_in_1000_seconds(3 * MS), 20_000);
+        assert!((1700..1760).contains(&puts_in_1000_seconds(true)));
+        assert_eq!(puts_in_1000_seconds(false), 20_000);
     }
 }

@@ -1,0 +1,209 @@
+//! Fetching a tenure's rows and applying them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use tokio::sync::{MutexGuard, Notify};
+use tokio::task::yield_now;
+use tokio::time::sleep;
+use windlass_base::{Epoch, StreamId, StreamPosition, obeys};
+use windlass_catalog::Catalog;
+use windlass_segment::WriteOrder;
+use windlass_stream::{Piece, Run, Setback, Want};
+
+use super::switch;
+use crate::damage::{Damage, LOOK_AGAIN};
+use crate::owner::Owner;
+use crate::tenure::Tenure;
+
+/// Other tasks get a turn after this many bytes of rows: about a millisecond.
+const BYTES_PER_TURN: usize = 256 << 10;
+/// After this many bytes, more have surely come meanwhile, and are fetched without waiting to be told.
+const BUSY_BYTES: usize = 1 << 20;
+/// The share of the memory for unflushed rows that is kept for fetches on which a query waits.
+const KEPT_FOR_QUERIES: usize = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// Streamed rows rank above those of the owner's WAL, and among themselves by the order in which they are applied.
+const STREAMED: WriteOrder = WriteOrder { epoch: Epoch(1 << 62), slot: 0, position: 0 };
+
+/// One tenure's fetching.
+#[derive(Default)]
+pub(crate) struct Follower {
+    /// Held from a fetch until its rows are applied.
+    turn: tokio::sync::Mutex<()>,
+    /// Catch-ups are numbered as they begin, and one serves every caller that came before it began.
+    begun: AtomicU64,
+    done: AtomicU64,
+    /// It has caught up once, so all rows from now on are new ones.
+    is_current: AtomicBool,
+    /// Rows are waiting.
+    pub poked: Notify,
+    /// It takes no more batches for the owner's WAL.
+    pub has_switched: AtomicBool,
+}
+
+/// Why a tenure is catching up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Goal {
+    /// To have every write that was acknowledged before the call.
+    Query,
+    /// The same, with nobody waiting.
+    Upkeep,
+    /// To have every write that is stamped below this node's catalog, acknowledged or not.
+    Purge,
+}
+
+/// Why a tenure cannot catch up.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Stuck {
+    Moved,
+    Damaged(Damage),
+}
+
+impl Follower {
+    fn try_turn(&self) -> Option<MutexGuard<'_, ()>> {
+        self.turn.try_lock().ok()
+    }
+}
+
+/// Keeps a serving tenure up with its stream, once it has one.
+pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
+    switch::switch(&owner, &tenure).await;
+    loop {
+        let caught_up = catch_up(&owner, &tenure, Goal::Upkeep).await;
+        if caught_up.is_ok() && tenure.damage().is_some() {
+            tenure.mended();
+        }
+        match caught_up {
+            Ok(BUSY_BYTES..) => {}
+            Ok(_) => tenure.follower.poked.notified().await,
+            Err(Stuck::Moved) => return,
+            Err(Stuck::Damaged(damage)) => {
+                tenure.damaged(damage);
+                sleep(owner.env.jitter(LOOK_AGAIN)).await;
+            }
+        }
+    }
+}
+
+/// Applies a serving tenure's rows as far as `goal` asks, and returns their bytes. This has no time limit, and may be
+/// dropped at any time.
+///
+/// The writer that is asked may have been replaced. A query finds that out by its own read of the catalog's tail,
+/// and this node's catalog is at least as new as the query's.
+pub(crate) async fn catch_up(owner: &Owner, tenure: &Tenure, goal: Goal) -> Result<usize, Stuck> {
+    let follower = &tenure.follower;
+    if owner.log.current().route(&tenure.shard).is_none() {
+        return Ok(0);
+    }
+    if goal == Goal::Upkeep {
+        wait_for_memory(owner, goal).await;
+    }
+    let wanted = follower.begun.load(SeqCst) + 1;
+    let _turn = follower.turn.lock().await;
+    if goal != Goal::Purge && follower.done.load(SeqCst) >= wanted {
+        return Ok(0);
+    }
+    let (number, mut mark, mut bytes) = (follower.begun.fetch_add(1, SeqCst) + 1, None, 0);
+    while mark.is_none_or(|mark| tenure.contents.lock().places.least() < mark) {
+        wait_for_memory(owner, Goal::Query).await;
+        let catalog = owner.log.current();
+        let (stream, wants) = next_wants(owner, &catalog, tenure)?;
+        let is_last = catalog.route(&tenure.shard).is_some_and(|route| route.stream == stream);
+        let stream = catalog.stream(stream).expect("a stream stays open while a route uses it");
+        let barrier = goal == Goal::Purge && mark.is_none();
+        let Ok(fetched) = owner.streams.fetch(&catalog, stream, &wants, barrier).await else { continue };
+        mark = mark.or(is_last.then_some(StreamPosition { stream: stream.id, slot: fetched.settled }));
+        for (want, run) in wants.iter().zip(fetched.runs) {
+            match run {
+                Ok(run) => bytes += apply(owner, tenure, stream.id, want, run).await,
+                Err(Setback::Passing(_)) => sleep(owner.env.jitter(RETRY_PAUSE)).await,
+                Err(Setback::Damaged { key, damage }) => {
+                    follower.poked.notify_one();
+                    return Err(Stuck::Damaged(Damage::of_slot(key, damage)));
+                }
+            }
+        }
+    }
+    follower.done.store(number, SeqCst);
+    follower.is_current.store(true, SeqCst);
+    Ok(bytes)
+}
+
+/// Fetches once for several serving tenures. Those that need more, or another stream, go on by themselves.
+pub(super) async fn fetch_together(owner: Arc<Owner>, stream: StreamId, tenures: Vec<Arc<Tenure>>) {
+    wait_for_memory(&owner, Goal::Upkeep).await;
+    let (catalog, mut joined, mut wants) = (owner.log.current(), Vec::new(), Vec::new());
+    for tenure in &tenures {
+        match tenure.follower.try_turn().map(|turn| (turn, next_wants(&owner, &catalog, tenure))) {
+            Some((turn, Ok((next, own)))) if next == stream && own.len() == 1 => {
+                joined.push((tenure, turn));
+                wants.extend(own);
+            }
+            _ => tenure.follower.poked.notify_one(),
+        }
+    }
+    let Some(stream) = catalog.stream(stream).filter(|_| !wants.is_empty()) else { return };
+    let Ok(fetched) = owner.streams.fetch(&catalog, stream, &wants, false).await else {
+        return joined.iter().for_each(|(tenure, _)| tenure.follower.poked.notify_one());
+    };
+    for (((tenure, _turn), want), run) in joined.into_iter().zip(&wants).zip(fetched.runs) {
+        let is_last = catalog.route(&tenure.shard).is_some_and(|route| route.stream == stream.id);
+        if !(is_last && run.as_ref().is_ok_and(|run| run.through >= fetched.settled)) {
+            tenure.follower.poked.notify_one();
+        }
+        if let Ok(run) = run {
+            apply(&owner, tenure, stream.id, want, run).await;
+        }
+    }
+}
+
+/// The stream in which a tenure is furthest behind, and what it wants from there. The caller has the turn.
+fn next_wants(owner: &Owner, catalog: &Catalog, tenure: &Tenure) -> Result<(StreamId, Vec<Want>), Stuck> {
+    let lasts =
+        owner.holds_in(catalog, tenure.id()) || !obeys("Only a tenure that lasts passes over a floor");
+    let route = catalog.route(&tenure.shard).filter(|_| lasts).ok_or(Stuck::Moved)?;
+    let places = &mut tenure.contents.lock().places;
+    places.skip_trimmed(catalog, route);
+    let (stream, database) = (places.least().stream, tenure.shard.database);
+    let behind = places.applied().iter().filter(|(_, position)| position.stream == stream);
+    Ok((stream, behind.map(|&(range, position)| Want { database, range, from: position.slot }).collect()))
+}
+
+/// Each slot is applied together with the move past it, so a flush or a cancellation never cuts one in two.
+async fn apply(owner: &Owner, tenure: &Tenure, stream: StreamId, want: &Want, run: Run) -> usize {
+    let (is_current, mut bytes, mut turn_ends) = (tenure.follower.is_current.load(SeqCst), 0, BYTES_PER_TURN);
+    let advance = |pieces: &[Piece], to| {
+        let contents = &mut *tenure.contents.lock();
+        for Piece { stamp, fresh, rows, .. } in pieces.iter().filter(|piece| !piece.rows.is_empty()) {
+            tenure.add(owner, contents, STREAMED, *stamp, rows, is_current || *fresh);
+        }
+        contents.places.advance(want.range, to);
+        if contents.buffers().next().is_none() {
+            contents.places.note_empty();
+        }
+    };
+    for pieces in run.pieces.chunk_by(|a, b| a.slot == b.slot) {
+        let next = StreamPosition { stream, slot: pieces[0].slot + 1 };
+        advance(pieces, next);
+        bytes += pieces.iter().map(|piece| piece.rows.as_bytes().len()).sum::<usize>();
+        if bytes > turn_ends {
+            turn_ends = bytes + BYTES_PER_TURN;
+            yield_now().await;
+        }
+    }
+    advance(&[], StreamPosition { stream, slot: run.through });
+    owner.relieve_memory();
+    bytes
+}
+
+/// An owner that is short of memory just leaves its rows in the stream, whose writer then refuses more.
+async fn wait_for_memory(owner: &Owner, goal: Goal) {
+    let limit = owner.unflushed.limit();
+    let bound = if goal == Goal::Upkeep { limit - limit / KEPT_FOR_QUERIES } else { limit };
+    while owner.unflushed.used() >= bound {
+        owner.relieve_memory();
+        sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,95 @@
+//! How far a shard has come in its streams. This does no I/O.
+
+use windlass_base::{StreamId, StreamPosition};
+use windlass_catalog::{Catalog, Route, ShardRange};
+
+/// For each part of a shard's range, the place before which all its rows have been applied. There is one part,
+/// except after a merge until both halves have caught up.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Places {
+    applied: Vec<(ShardRange, StreamPosition)>,
+    /// Every row before this is in a segment that the manifest lists.
+    flushed: StreamPosition,
+}
+
+impl Places {
+    /// Starts from what a manifest says. A range that it leaves out has flushed nothing.
+    pub fn from_manifest(range: ShardRange, streamed: &[(ShardRange, StreamPosition)]) -> Self {
+        let mut listed: Vec<_> =
+            streamed.iter().filter_map(|(it, at)| Some((it.intersect(range)?, *at))).collect();
+        listed.sort_by_key(|(range, _)| range.start);
+        let (mut applied, mut next) = (Vec::new(), Some(range.start));
+        let gap =
+            |start: Option<_>, end| start.filter(|_| start != end).map(|start| ShardRange { start, end });
+        for (range, position) in listed {
+            applied.extend(gap(next, Some(range.start)).map(|gap| (gap, StreamPosition::default())));
+            applied.push((range, position));
+            next = range.end;
+        }
+        applied.extend(gap(next, range.end).map(|gap| (gap, StreamPosition::default())));
+        Self { flushed: least(&applied), applied }
+    }
+
+    pub fn applied(&self) -> &[(ShardRange, StreamPosition)] {
+        &self.applied
+    }
+
+    /// What a manifest should say once all that has been applied is flushed.
+    pub fn to_store(&self) -> Vec<(ShardRange, StreamPosition)> {
+        self.applied.iter().copied().filter(|&(_, position)| position > StreamPosition::default()).collect()
+    }
+
+    /// The place before which the whole shard has been applied.
+    pub fn least(&self) -> StreamPosition {
+        least(&self.applied)
+    }
+
+    pub fn flushed(&self) -> StreamPosition {
+        self.flushed
+    }
+
+    /// A manifest now lists all that had been applied `then`.
+    pub fn note_flushed(&mut self, then: &Self) {
+        self.flushed = self.flushed.max(then.least());
+    }
+
+    /// With nothing in memory, all that has been applied is flushed, whatever the manifest says.
+    pub fn note_empty(&mut self) {
+        self.flushed = self.least();
+    }
+
+    /// Moves on to the first slot that may hold rows: past the end of a stream that the shard has left, and past a floor.
+    ///
+    /// `catalog` must show that this tenure lasts. Otherwise the floor may have risen on a successor's flush.
+    pub fn skip_trimmed(&mut self, catalog: &Catalog, route: &Route) {
+        let floor = |stream| catalog.stream(stream).map_or(0, |stream| stream.floor);
+        let start = |stream: StreamId| StreamPosition { stream, slot: floor(stream) };
+        for (_, position) in &mut self.applied {
+            let has_more = |&&(stream, slot): &&(StreamId, u64)| {
+                start(stream).max(*position) < StreamPosition { stream, slot }
+            };
+            let stream = route.earlier.iter().find(has_more).map_or(route.stream, |&(stream, _)| stream);
+            *position = start(stream).max(*position);
+        }
+        self.applied.dedup_by(|later, earlier| {
+            let alike = later.1 == earlier.1;
+            if alike {
+                earlier.0.end = later.0.end;
+            }
+            alike
+        });
+    }
+
+    pub fn advance(&mut self, range: ShardRange, to: StreamPosition) {
+        let part = self
+            .applied
+            .iter_mut()
+            .find(|part| part.0 == range)
+            .expect("the parts change only between fetches");
+        part.1 = to.max(part.1);
+    }
+}
+
+fn least(places: &[(ShardRange, StreamPosition)]) -> StreamPosition {
+    places.iter().map(|&(_, position)| position).min().unwrap_or_default()
+}

@@ -1,0 +1,61 @@
+//! Finding out whether a batch is replayed, when its owner was putting it as the shard moved.
+//!
+//! A WAL holds no batch IDs, but its owner has said that the put landed, and an index has each batch's checksum. The
+//! next owner's claim fixes which slots it replays. So a planned move need neither fail the write nor save it twice.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use windlass_base::Incarnation;
+use windlass_batch::Batch;
+use windlass_catalog::{Shard, ShardRange};
+use windlass_manifest::Slot;
+
+use super::Survey;
+use super::format::Identity;
+use crate::janitor::read_index;
+use crate::owner::Owner;
+
+const CLAIM_POLL: Duration = Duration::from_millis(10);
+/// The batch is among its owner's last slots, unless that has gone on for seconds since.
+const MAX_SLOTS_READ: usize = 256;
+
+/// The ranges whose next owners leave the batch out. `None` if that cannot be told. This has no time limit.
+pub(crate) async fn left_out(owner: &Owner, writer: Incarnation, batch: &Batch) -> Option<Vec<ShardRange>> {
+    let catalog = owner.log.current();
+    let mut heirs = Vec::new();
+    for heir in catalog.heirs_of(batch.shard) {
+        heirs.push((heir.range, replayed_slots(owner, heir, batch).await?));
+    }
+    let Some(first) = heirs.iter().map(|(_, slots)| slots.start).min() else { return Some(Vec::new()) };
+    let slots = Survey::new(owner.bucket.clone()).slots(writer, first).await.ok()?;
+    // From the newest on: of two batches with the same bytes, one that is left out must not pass for saved.
+    for &(slot, _) in slots.iter().rev().take(MAX_SLOTS_READ) {
+        let index =
+            read_index(owner, Identity { cluster: owner.cluster, incarnation: writer, slot }).await.ok()?;
+        if index.iter().any(|entry| entry.is_of(batch)) {
+            return Some(
+                heirs.into_iter().filter(|(_, slots)| !slots.contains(&slot)).map(|it| it.0).collect(),
+            );
+        }
+    }
+    None
+}
+
+/// Waits for an heir's claim, and gives the slots of the batch's tenure that it replays.
+async fn replayed_slots(owner: &Owner, heir: &Shard, batch: &Batch) -> Option<Range<Slot>> {
+    loop {
+        if let Some(stored) = owner.manifests(heir.database).read(heir.id).await.ok()? {
+            let log = stored
+                .manifest
+                .logs
+                .iter()
+                .find(|log| (log.shard, log.epoch) == (batch.shard, batch.epoch))?;
+            if let Some(until) = log.until {
+                return Some(log.from..until);
+            }
+        }
+        sleep(CLAIM_POLL).await;
+    }
+}

@@ -1,0 +1,145 @@
+//! Saving a batch in a stream, and asking its writer what is due.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+use windlass_base::{Backoff, DatabaseId, Sequence, ShardId, StreamId};
+use windlass_batch::{BatchId, Cause, Rows, Verdict};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, ShardRange, Stream};
+use windlass_peer::CallError;
+
+use crate::Streams;
+use crate::config::DUE_HELD;
+use crate::link::ask;
+use crate::message::{Append, Ask, Reply, Report, Request, bytes_of};
+use crate::succession::ended;
+
+/// The pauses between copies of a batch. News of the generation's end cuts one short.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// What a part takes in a message besides its rows.
+const PART_BYTES: usize = 48;
+
+/// Rows of one database, saved all together or not at all.
+pub struct Batch<'a> {
+    pub database: DatabaseId,
+    /// Each with the range of the shard that it is for. Every ID in them is live in the catalog that routed them.
+    pub parts: Vec<(ShardRange, &'a Rows)>,
+}
+
+/// The receiver's account of one batch.
+pub struct Sender {
+    /// Never used before.
+    pub id: BatchId,
+    /// No batch of a lower ID will be sent again.
+    pub low_water: BatchId,
+    /// How long the client has already waited.
+    pub waited: Duration,
+}
+
+/// What an owner should do about one stream.
+#[derive(Debug, Default)]
+pub struct Due {
+    /// Shards to fetch for, with about how many bytes wait.
+    pub waiting: Vec<(ShardId, u64)>,
+    /// Shards to flush, since they keep too much of the stream from being deleted.
+    pub overdue: Vec<ShardId>,
+}
+
+impl Streams {
+    /// Sends a batch to the generation that is open in `catalog`, until it has a verdict. Also returns a catalog
+    /// sequence that shows the verdict's cause.
+    ///
+    /// If that generation ends first, the same message goes to the next writer, which only looks whether it was saved.
+    pub async fn append(
+        &self,
+        catalog: &Catalog,
+        stream: StreamId,
+        batch: Batch<'_>,
+        sender: Sender,
+    ) -> (Verdict, Sequence) {
+        let (node, began) = (&self.0, Instant::now());
+        let Some(first) = catalog.stream(stream) else {
+            return (Verdict::Refused(Cause::Moved), catalog.sequence());
+        };
+        let append = Append {
+            receiver: node.me,
+            id: sender.id.0,
+            low_water: sender.low_water.0,
+            not_before: node.links.settled(stream).max(first.floor).max(first.current().first_slot),
+            waited: sender.waited,
+            database: batch.database,
+            stamp: catalog.sequence(),
+            parts: batch.parts.iter().map(|&(range, rows)| (range, &rows.as_bytes()[..])).collect(),
+        };
+        let payload = append.parts.iter().map(|(_, rows)| PART_BYTES + rows.len()).sum();
+        let mut request = Request {
+            stream,
+            generation: first.current().number,
+            sequence: catalog.sequence(),
+            ask: Ask::Append(append),
+        };
+        let (mut backoff, mut newer, mut in_doubt) = (Backoff::new(FIRST_PAUSE, MAX_PAUSE), None, false);
+        loop {
+            let catalog = newer.as_deref().unwrap_or(catalog);
+            let Some(now) = catalog.stream(stream) else {
+                return (Verdict::Unknown(Cause::Moved), catalog.sequence());
+            };
+            request.sequence = catalog.sequence();
+            let reply = node.call(catalog, now, bytes_of(&request, payload)).await;
+            let mut news = None;
+            match reply.as_deref().map(Reply::decode) {
+                Ok(Ok(Reply::Judged { verdict, sequence, settled }))
+                    if let Some(verdict) = u8::try_from(verdict).ok().and_then(Verdict::of_code) =>
+                {
+                    let took = (verdict == Verdict::Saved && !in_doubt).then(|| began.elapsed());
+                    node.links.note(stream, settled, took);
+                    return (verdict, sequence);
+                }
+                Err(CallError::NotSent(_)) if !in_doubt => {
+                    return (Verdict::Refused(Cause::Moved), catalog.sequence());
+                }
+                Ok(Ok(Reply::Elsewhere(sequence))) => news = Some(sequence),
+                _ => {}
+            }
+            in_doubt = true;
+            self.pause(now, news, backoff.next_pause(&node.env)).await;
+            newer = Some(node.log.current());
+        }
+    }
+
+    /// Waits for a stream's open generation to end, for `most` at most. A push may have been missed, so this also reads
+    /// the catalog, as far as `news` or to its tail.
+    pub(crate) async fn pause(&self, stream: &Stream, news: Option<Sequence>, most: Duration) {
+        let (node, log) = (&*self.0, &self.0.log);
+        let read = async {
+            let _ = match news.filter(|&news| news > log.current().sequence()) {
+                Some(news) => log.catch_up(news).await,
+                None => log.fresh().await,
+            };
+            std::future::pending().await
+        };
+        let either = async {
+            tokio::select! { biased; () = ended(node, (stream.id, stream.current().number)) => {}, () = read => {} }
+        };
+        let _ = timeout(most, either).await;
+    }
+
+    /// Tells a writer how far some shards are flushed, and waits until it has something for this node or some
+    /// seconds have passed. `None`, after a pause, if it may not have heard.
+    pub async fn due(&self, catalog: &Catalog, stream: &Stream, report: Report) -> Option<Due> {
+        let node = &*self.0;
+        let question = ask(catalog, stream, Ask::Due { owner: node.me, report }, 0);
+        let reply = tokio::select! {
+            biased;
+            reply = timeout(2 * DUE_HELD, node.send(catalog, stream, question)) => reply.ok().and_then(Result::ok),
+            () = ended(node, (stream.id, stream.current().number)) => return None,
+        };
+        if let Some(Ok(Reply::Due { waiting, overdue })) = reply.as_deref().map(Reply::decode) {
+            return Some(Due { waiting, overdue });
+        }
+        let _ = timeout(node.env.jitter(MAX_PAUSE), ended(node, (stream.id, stream.current().number))).await;
+        None
+    }
+}

@@ -1,0 +1,81 @@
+//! What an operator may tune, and the timers of a stream. No promise depends on any of them.
+
+use std::time::Duration;
+
+/// The settings of the streams that one node writes.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a busy writer gathers batches for one slot.
+    pub linger: Duration,
+    /// How many slots a second each stream may put, in the long run.
+    pub budget: PutBudget,
+    /// Memory for batches that wait for a slot. The writer refuses more.
+    pub queue_bytes: usize,
+    /// Memory for recent slots, from which owners fetch. They read older ones from the store.
+    pub cache_bytes: usize,
+    /// How often the floor is raised, and the slots below it deleted.
+    pub trim_interval: Duration,
+    /// Shards that keep more than this much of a stream from being deleted are told to flush.
+    pub kept_bytes: u64,
+    /// A stream that takes more bytes a second is divided.
+    pub divide_above: u64,
+}
+
+/// A limit on the puts of a log, which are most of the bill on a store that charges by the request.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PutBudget {
+    /// The log's own default on such a store, and no limit on any other.
+    Automatic,
+    Unlimited,
+    PerSecond(f64),
+}
+
+impl Config {
+    /// The defaults for writers that may use `bytes` of memory in all.
+    pub fn with_memory(bytes: usize) -> Self {
+        Self {
+            linger: Duration::from_millis(5),
+            budget: PutBudget::Automatic,
+            queue_bytes: bytes / 4,
+            cache_bytes: bytes / 2,
+            trim_interval: Duration::from_secs(5),
+            kept_bytes: 3 << 29,
+            divide_above: 32 << 20,
+        }
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self::with_memory(256 << 20)
+    }
+}
+
+/// No slot is cut while an earlier one has been unsettled this long: it would have to wait for that one, and a
+/// batch that has no slot can still be refused cleanly.
+pub(crate) const STALLED: Duration = Duration::from_millis(750);
+/// A batch that has waited this long for a slot is refused.
+pub(crate) const MAX_QUEUED: Duration = Duration::from_secs(1);
+
+/// An owner is told of rows that have waited this long, however few they are.
+pub(crate) const ROWS_WAIT: Duration = Duration::from_millis(1500);
+/// How long a writer holds an owner's question about what is due, if nothing is.
+pub(crate) const DUE_HELD: Duration = Duration::from_secs(4);
+/// How long a slot stays in its writer's memory.
+pub(crate) const CACHED_FOR: Duration = Duration::from_secs(4);
+
+/// A call to a writer that has been silent for this long, or for twice as long as a write usually takes, is overdue.
+pub(crate) const QUIET: Duration = Duration::from_millis(50);
+pub(crate) const MAX_QUIET: Duration = Duration::from_millis(400);
+/// How long a node with an overdue call waits for the answer to a ping, and then the peer that it asks for help.
+pub(crate) const PING_PATIENCE: Duration = Duration::from_millis(90);
+/// Each seal after the first within this time doubles that patience, up to a bound, as they may be false alarms.
+pub(crate) const SEALS_REMEMBERED: Duration = Duration::from_secs(20);
+pub(crate) const MAX_DOUBLINGS: usize = 4;
+/// How long a generation that has ended still answers from its memory, and its successor for it.
+pub(crate) const AFTERLIFE: Duration = Duration::from_secs(15);
+
+// Rows that are announced in time must still be in memory.
+const _: () = assert!(2 * ROWS_WAIT.as_millis() < CACHED_FOR.as_millis());
+const _: () = assert!(ROWS_WAIT.as_millis() < DUE_HELD.as_millis());
+const _: () = assert!(STALLED.as_millis() < MAX_QUEUED.as_millis());

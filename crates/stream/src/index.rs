@@ -1,0 +1,255 @@
+//! A writer's knowledge of where each range's rows lie, and of which nobody has fetched. It does no I/O.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use windlass_base::{DatabaseId, Sequence};
+use windlass_catalog::ShardRange;
+
+use crate::config::ROWS_WAIT;
+use crate::message::Want;
+use crate::slot::{Part, SlotIndex};
+
+/// An owner is told at once of this many waiting bytes. A query may have to wait for them, about half a millisecond.
+const URGENT_BYTES: u64 = 128 << 10;
+/// An owner that was told, and has not fetched, is told again after this.
+const REMINDER: Duration = Duration::from_secs(1);
+/// A range takes no more writes while this many bytes have waited for this long, since its queries wait for them.
+/// The first bounds a step in load, the second an owner that is too slow, and the third one that has stopped.
+const MAX_BACKLOGS: [(u64, Duration); 3] =
+    [(96 << 20, Duration::ZERO), (16 << 20, Duration::from_secs(3)), (1, Duration::from_secs(30))];
+
+/// The settled slots from the floor on.
+#[derive(Default)]
+pub(crate) struct Index {
+    databases: BTreeMap<DatabaseId, Vec<Lane>>,
+    /// The databases that may have rows waiting.
+    waiting: BTreeSet<DatabaseId>,
+    /// The bytes of rows in each slot.
+    sizes: BTreeMap<u64, u64>,
+}
+
+/// The parts that were sent for one range. A shard's rows lie in several for a while after a split or a merge.
+struct Lane {
+    range: ShardRange,
+    /// In slot order.
+    entries: VecDeque<Entry>,
+    /// The entries before this slot have been fetched.
+    fetched: u64,
+    waiting_bytes: u64,
+    told: Option<Instant>,
+    /// The bytes settled since [`Index::take_loads`].
+    recent_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    slot: u64,
+    stamp: Sequence,
+    offset: u32,
+    length: u32,
+    checksum: u32,
+    settled_at: Instant,
+}
+
+/// One part of one slot.
+pub(crate) struct Found {
+    pub slot: u64,
+    pub stamp: Sequence,
+    pub offset: u64,
+    pub part: Part,
+    pub fresh: bool,
+}
+
+/// What one reply may still take.
+pub(crate) struct Room {
+    pub bytes: usize,
+    pub parts: usize,
+}
+
+impl Lane {
+    fn from(&self, slot: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.range(self.entries.partition_point(|entry| entry.slot < slot)..)
+    }
+
+    fn waiting_since(&self) -> Option<Instant> {
+        (self.waiting_bytes > 0).then(|| self.from(self.fetched).next()).flatten().map(|it| it.settled_at)
+    }
+
+    fn fetch_through(&mut self, slot: u64) {
+        let taken = self.from(self.fetched).take_while(|entry| entry.slot < slot);
+        self.waiting_bytes -= taken.map(|entry| u64::from(entry.length)).sum::<u64>();
+        (self.fetched, self.told) = (self.fetched.max(slot), None);
+    }
+}
+
+impl Index {
+    /// Adds a slot of an earlier generation, which counts as fetched: owners look for themselves when one ends.
+    pub fn inherit(&mut self, slot: &SlotIndex, now: Instant) {
+        self.add(slot, now, |lane, _| lane.fetched = lane.fetched.max(slot.slot + 1));
+    }
+
+    /// Adds the next slot, and tells `urgent` of each range whose owner should come for its rows now.
+    pub fn settle(&mut self, slot: &SlotIndex, now: Instant, mut urgent: impl FnMut(&Part)) {
+        self.waiting.extend(slot.parts.iter().map(|part| part.database));
+        self.add(slot, now, |lane, part| {
+            lane.waiting_bytes += u64::from(part.length);
+            lane.recent_bytes += u64::from(part.length);
+            if lane.waiting_bytes >= URGENT_BYTES && lane.told.is_none() {
+                urgent(part);
+            }
+        });
+    }
+
+    fn add(&mut self, slot: &SlotIndex, now: Instant, mut count: impl FnMut(&mut Lane, &Part)) {
+        self.sizes.insert(slot.slot, slot.parts.iter().map(|part| u64::from(part.length)).sum());
+        for (part, place) in slot.places() {
+            let Part { database, range, length, checksum } = *part;
+            let lanes = self.databases.entry(database).or_default();
+            let at = lanes.iter().position(|lane| lane.range == range).unwrap_or_else(|| {
+                let entries = VecDeque::new();
+                lanes.push(Lane {
+                    range,
+                    entries,
+                    fetched: 0,
+                    waiting_bytes: 0,
+                    told: None,
+                    recent_bytes: 0,
+                });
+                lanes.len() - 1
+            });
+            let (lane, offset) = (&mut lanes[at], place.start as u32);
+            let entry =
+                Entry { slot: slot.slot, stamp: slot.stamp, offset, length, checksum, settled_at: now };
+            match lane.entries.back() {
+                Some(last) if last.slot > entry.slot => {
+                    lane.entries.insert(lane.entries.partition_point(|it| it.slot < entry.slot), entry);
+                }
+                _ => lane.entries.push_back(entry),
+            }
+            count(lane, part);
+        }
+    }
+
+    /// The wanted parts of whole slots, in write order, and the slot before which they are complete.
+    pub fn fetch(&mut self, want: &Want, settled: u64, room: &mut Room) -> (Vec<Found>, u64) {
+        let Want { database, range, from } = *want;
+        let lanes = self.databases.get_mut(&database).map_or(&mut [][..], |lanes| lanes);
+        let (mut found, mut through) = (Vec::new(), settled.max(from));
+        for lane in lanes.iter().filter(|lane| lane.range.overlaps(&range)) {
+            // One more than fit, which tells where to stop.
+            found.extend(lane.from(from).take(room.parts + 2).map(|entry| Found {
+                slot: entry.slot,
+                stamp: entry.stamp,
+                offset: entry.offset.into(),
+                part: Part { database, range: lane.range, length: entry.length, checksum: entry.checksum },
+                fresh: entry.slot >= lane.fetched,
+            }));
+        }
+        found.sort_by_key(|it| (it.slot, it.offset));
+        for slot in found.chunk_by(|a, b| a.slot == b.slot) {
+            if room.bytes == 0 || room.parts == 0 {
+                through = slot[0].slot;
+                break;
+            }
+            room.parts = room.parts.saturating_sub(slot.len());
+            room.bytes = room.bytes.saturating_sub(slot.iter().map(|it| it.part.length as usize).sum());
+        }
+        found.retain(|it| it.slot < through);
+        let taken = through.min(settled);
+        lanes
+            .iter_mut()
+            .filter(|lane| lane.range.overlaps(&range))
+            .for_each(|lane| lane.fetch_through(taken));
+        (found, through)
+    }
+
+    /// Whether a range's owner is so far behind that it should get no more.
+    pub fn is_backed_up(&self, database: DatabaseId, range: ShardRange, now: Instant) -> bool {
+        let lane =
+            self.databases.get(&database).and_then(|lanes| lanes.iter().find(|lane| lane.range == range));
+        lane.and_then(|lane| Some((lane.waiting_bytes, lane.waiting_since()?))).is_some_and(
+            |(bytes, since)| MAX_BACKLOGS.iter().any(|&(most, age)| bytes >= most && now >= since + age),
+        )
+    }
+
+    /// Offers each range with waiting rows to `owned`, which gives the shards of one owner among it. Returns those
+    /// to announce now, with their bytes, and otherwise when there may be some. Once the rows of one have waited
+    /// long enough all are announced, so that they share a fetch.
+    pub fn take_due<S: IntoIterator>(
+        &mut self,
+        now: Instant,
+        mut owned: impl FnMut(DatabaseId, ShardRange) -> Option<S>,
+    ) -> Result<Vec<(S::Item, u64)>, Instant> {
+        let databases = &mut self.databases;
+        self.waiting
+            .retain(|id| databases.get(id).is_some_and(|it| it.iter().any(|lane| lane.waiting_bytes > 0)));
+        let (mut mine, mut next) = (Vec::new(), now + ROWS_WAIT);
+        for &database in &self.waiting {
+            for (at, lane) in
+                databases[&database].iter().enumerate().filter(|(_, lane)| lane.waiting_bytes > 0)
+            {
+                let Some(shards) = owned(database, lane.range) else { continue };
+                match lane.told.map(|told| told + REMINDER).filter(|&again| again > now) {
+                    Some(again) => next = next.min(again),
+                    None => {
+                        next = lane.waiting_since().map_or(next, |since| next.min(since + ROWS_WAIT));
+                        mine.push((database, at, shards));
+                    }
+                }
+            }
+        }
+        let mut due = Vec::new();
+        for (database, at, shards) in mine {
+            let lane = &mut databases.get_mut(&database).expect("it was just read")[at];
+            if next <= now || lane.waiting_bytes >= URGENT_BYTES {
+                lane.told = Some(now);
+                due.extend(shards.into_iter().map(|shard| (shard, lane.waiting_bytes)));
+            }
+        }
+        if due.is_empty() { Err(next) } else { Ok(due) }
+    }
+
+    /// The first slot from `from` on that has rows for a range.
+    pub fn first_slot(&self, database: DatabaseId, range: ShardRange, from: u64) -> Option<u64> {
+        let lanes = self.databases.get(&database)?.iter().filter(|lane| lane.range.overlaps(&range));
+        lanes.filter_map(|lane| Some(lane.from(from).next()?.slot)).min()
+    }
+
+    /// The first slot of the newest `bytes`, if there are more than that.
+    pub fn newest(&self, bytes: u64) -> Option<u64> {
+        let mut total = 0;
+        let beyond = self.sizes.iter().rev().find(|&(_, size)| {
+            total += size;
+            total > bytes
+        });
+        beyond.map(|(slot, _)| slot + 1)
+    }
+
+    /// Forgets the slots before `floor`, and the databases that are not `kept`.
+    pub fn trim(&mut self, floor: u64, kept: impl Fn(DatabaseId) -> bool) {
+        self.sizes = self.sizes.split_off(&floor);
+        self.databases.retain(|&database, lanes| {
+            for lane in lanes.iter_mut().filter(|lane| lane.entries.front().is_some_and(|it| it.slot < floor))
+            {
+                lane.fetch_through(floor);
+                lane.entries.drain(..lane.entries.partition_point(|entry| entry.slot < floor));
+            }
+            lanes.retain(|lane| !lane.entries.is_empty());
+            kept(database) && !lanes.is_empty()
+        });
+    }
+
+    pub fn waiting_bytes(&self) -> u64 {
+        self.databases.values().flatten().map(|lane| lane.waiting_bytes).sum()
+    }
+
+    /// The bytes that each range has been sent since the last call.
+    pub fn take_loads(&mut self) -> Vec<(DatabaseId, ShardRange, u64)> {
+        let lanes =
+            self.databases.iter_mut().flat_map(|(&id, lanes)| lanes.iter_mut().map(move |lane| (id, lane)));
+        let busy = lanes.filter(|(_, lane)| lane.recent_bytes > 0);
+        busy.map(|(database, lane)| (database, lane.range, std::mem::take(&mut lane.recent_bytes))).collect()
+    }
+}

@@ -1,0 +1,41 @@
+//! Write streams: where a write becomes durable.
+//!
+//! ```text
+//!  receivers ──append──► writer ──read the tail, put a slot──► store
+//!                          ▲ │                                   │
+//!                    fetch │ ▼ rows                              │ after a failure
+//!                         owners ◄───────────────────────────────┘
+//! ```
+//!
+//! A *stream* is a numbered run of objects, its *slots*, that carries the writes of whole shards. One member is its
+//! *writer* for each *generation*. A slot is *settled* once it and all before it have landed. Its batches are then
+//! acknowledged, and owners may fetch its rows. So puts follow the bytes written and not the number of nodes, and
+//! no write waits for an owner.
+//!
+//! Anybody can end a generation by putting a *seal* in its first empty slot. Slots are create-only, so the old
+//! writer can never settle another. No rule depends on a clock: timers only decide how soon a seal is put.
+//!
+//! This crate knows rows only as bytes with a place in a range. `models/stream.pml` checks its protocol.
+
+mod client;
+mod config;
+mod hedge;
+pub mod history;
+mod index;
+pub mod ledger;
+mod link;
+pub mod message;
+mod pace;
+mod read;
+pub mod slot;
+mod streams;
+mod succession;
+mod writer;
+
+pub use client::{Batch, Due, Sender};
+pub use config::{Config, PutBudget};
+pub use hedge::Hedge;
+pub use message::{Report, Want};
+pub use pace::{Pace, Pacing};
+pub use read::{Fetched, Piece, Run, Setback};
+pub use streams::Streams;

@@ -1,0 +1,246 @@
+//! Reaching a stream's writer, and acting when it is silent.
+//!
+//! Nothing is sent while all is well. A node whose call is overdue pings the writer, and then appeals to a peer. If
+//! the peer gets an answer, calls go through it for a while. If not, the peer takes the stream over. So it takes two
+//! nodes that can reach each other to end a generation, and one that is cut off ends none.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use windlass_base::{HashMap, Incarnation, StreamId};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, Stream};
+use windlass_peer::{CallError, Service};
+
+use crate::config::{MAX_DOUBLINGS, MAX_QUIET, PING_PATIENCE, QUIET, SEALS_REMEMBERED};
+use crate::message::{Ask, Reply, Request, bytes_of};
+use crate::streams::Node;
+use crate::succession::{self, ended};
+
+/// How long calls go through a peer before the writer is tried again.
+const DETOUR: Duration = Duration::from_secs(5);
+/// How many peers are appealed to in turn, and how long each has for its seal and its commit.
+const HELPERS: usize = 3;
+const APPEAL_PATIENCE: Duration = Duration::from_millis(700);
+/// A writer that ends its own generation has answered every call, but the catalog's news may come first.
+const LAST_REPLIES: Duration = Duration::from_millis(10);
+/// A ping's patience is counted in this many sleeps. If this node is the one that stalled, that uses up only one.
+const PING_TICKS: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct Links(Mutex<HashMap<StreamId, Link>>);
+
+/// What this node has heard of one stream.
+#[derive(Default)]
+struct Link {
+    heard: Option<Instant>,
+    /// The slots before this have settled.
+    settled: u64,
+    /// A moving average of how long a write takes.
+    usual: Duration,
+    /// For one generation, the peer through which its writer is called, and until when.
+    detour: Option<(u64, Incarnation, Instant)>,
+    investigating: bool,
+    seals: VecDeque<Instant>,
+}
+
+impl Link {
+    fn quiet(&self) -> Duration {
+        (self.usual * 2).clamp(QUIET, MAX_QUIET)
+    }
+
+    fn helper(&self, generation: u64) -> Option<Incarnation> {
+        self.detour.filter(|&(of, _, until)| of == generation && Instant::now() < until).map(|it| it.1)
+    }
+}
+
+impl Links {
+    fn with<T>(&self, stream: StreamId, look: impl FnOnce(&mut Link) -> T) -> T {
+        look(self.0.lock().entry(stream).or_default())
+    }
+
+    pub fn settled(&self, stream: StreamId) -> u64 {
+        self.with(stream, |link| link.settled)
+    }
+
+    /// Notes a reply's word on the settled slots and, if it saved a write, how long that took.
+    pub fn note(&self, stream: StreamId, settled: u64, took: Option<Duration>) {
+        self.with(stream, |link| {
+            link.settled = link.settled.max(settled);
+            link.usual = took.map_or(link.usual, |took| (link.usual * 7 + took.min(MAX_QUIET)) / 8);
+        });
+    }
+
+    pub fn note_seal(&self, stream: StreamId) {
+        self.with(stream, |link| link.seals.push_back(Instant::now()));
+    }
+
+    pub fn forget_closed(&self, catalog: &Catalog) {
+        self.0.lock().retain(|&stream, _| catalog.stream(stream).is_some());
+    }
+
+    fn patience(&self, stream: StreamId) -> Duration {
+        self.with(stream, |link| {
+            link.seals.retain(|at| at.elapsed() < SEALS_REMEMBERED);
+            PING_PATIENCE * (1 << link.seals.len().saturating_sub(1).min(MAX_DOUBLINGS))
+        })
+    }
+}
+
+impl Node {
+    /// Sends a request to the writer of a stream's open generation. Gives up when that ends.
+    pub async fn call(
+        self: &Arc<Self>,
+        catalog: &Catalog,
+        stream: &Stream,
+        request: Bytes,
+    ) -> Result<Bytes, CallError> {
+        let id = (stream.id, stream.current().number);
+        let (helper, quiet) = self.links.with(stream.id, |link| (link.helper(id.1), link.quiet()));
+        let mut sending = pin!(self.send_by(catalog, stream, helper, request));
+        let overdue = async {
+            loop {
+                if self.links.with(id.0, |link| link.heard.is_none_or(|at| at.elapsed() >= quiet)) {
+                    self.suspect(id);
+                }
+                if timeout(QUIET / 2, ended(self, id)).await.is_ok() {
+                    return sleep(LAST_REPLIES).await;
+                }
+                if self.links.with(id.0, |link| link.helper(id.1)).is_some_and(|now| Some(now) != helper) {
+                    return;
+                }
+            }
+        };
+        let reply = match timeout(quiet, &mut sending).await {
+            Ok(reply) => reply,
+            Err(_) => tokio::select! {
+                biased;
+                reply = sending => reply,
+                () = overdue => return Err(CallError::Lost("the stream's writer is silent".into())),
+            },
+        };
+        match reply {
+            Ok(_) => self.links.with(id.0, |link| link.heard = Some(Instant::now())),
+            Err(_) => self.suspect(id),
+        }
+        reply
+    }
+
+    /// Like [`Self::call`], for a request that the writer may rightly hold for long.
+    pub async fn send(&self, catalog: &Catalog, stream: &Stream, request: Bytes) -> Result<Bytes, CallError> {
+        let helper = self.links.with(stream.id, |link| link.helper(stream.current().number));
+        self.send_by(catalog, stream, helper, request).await
+    }
+
+    pub async fn send_by(
+        &self,
+        catalog: &Catalog,
+        stream: &Stream,
+        helper: Option<Incarnation>,
+        request: Bytes,
+    ) -> Result<Bytes, CallError> {
+        let Some(helper) = helper else { return self.send_to(catalog, stream.writer(), request).await };
+        let forward = ask(catalog, stream, Ask::Forward { request: &request }, request.len());
+        let reply = self.send_to(catalog, helper, forward).await?;
+        if reply.is_empty() {
+            Err(CallError::Lost("a peer could not pass the request on".into()))
+        } else {
+            Ok(reply)
+        }
+    }
+
+    async fn send_to(&self, catalog: &Catalog, to: Incarnation, request: Bytes) -> Result<Bytes, CallError> {
+        let member =
+            catalog.member(to).ok_or_else(|| CallError::NotSent("it has left the cluster".into()))?;
+        self.network.call(&member.peer_address.as_str().into(), Service::Stream, request).await
+    }
+
+    /// The load of a stream, if its writer answers in time.
+    pub async fn ping(&self, catalog: &Catalog, stream: &Stream, patience: Duration) -> Option<u64> {
+        let mut reply = pin!(self.send_to(catalog, stream.writer(), ask(catalog, stream, Ask::Ping, 0)));
+        for _ in 0..PING_TICKS {
+            if let Ok(reply) = timeout(patience / PING_TICKS, &mut reply).await {
+                let Reply::Alive { bytes_per_second } = Reply::decode(&reply.ok()?).ok()? else {
+                    return None;
+                };
+                return Some(bytes_per_second);
+            }
+        }
+        None
+    }
+
+    /// Looks into a writer's silence, unless this node is doing so already.
+    fn suspect(self: &Arc<Self>, id: (StreamId, u64)) {
+        if !self.links.with(id.0, |link| std::mem::replace(&mut link.investigating, true)) {
+            let node = self.clone();
+            self.env.spawn(async move {
+                tokio::select! { biased; () = ended(&node, id) => {}, () = node.investigate(id) => {} }
+                node.links.with(id.0, |link| link.investigating = false);
+            });
+        }
+    }
+
+    async fn investigate(self: &Arc<Self>, id: (StreamId, u64)) {
+        let (catalog, patience, began) =
+            (self.log.current(), self.links.patience(id.0), Some(Instant::now()));
+        let Some(stream) = catalog.stream(id.0) else { return };
+        let writer = stream.writer();
+        if writer == self.me || catalog.member(writer).is_none() {
+            return;
+        }
+        if self.ping(&catalog, stream, patience).await.is_some() {
+            return self.links.with(id.0, |link| (link.heard, link.detour) = (Some(Instant::now()), None));
+        }
+        // Any other reply is as good, and the ping may be queued behind many.
+        if self.links.with(id.0, |link| link.heard > began) {
+            return;
+        }
+        let settled = self.links.settled(id.0);
+        let others = catalog.possible_writers().into_iter().map(|member| member.incarnation);
+        let helpers: Vec<_> = others.filter(|&it| it != self.me && it != writer).take(HELPERS).collect();
+        if helpers.is_empty() {
+            self.hear_appeal(id, settled).await;
+        }
+        for helper in helpers {
+            let appeal = self.send_to(&catalog, helper, ask(&catalog, stream, Ask::Appeal { settled }, 0));
+            let Ok(Ok(reply)) = timeout(patience + APPEAL_PATIENCE, appeal).await else { continue };
+            match Reply::decode(&reply) {
+                Ok(Reply::Alive { .. }) => {
+                    return self
+                        .links
+                        .with(id.0, |link| link.detour = Some((id.1, helper, Instant::now() + DETOUR)));
+                }
+                Ok(Reply::Elsewhere(sequence)) => return drop(self.log.catch_up(sequence).await),
+                _ => {}
+            }
+        }
+    }
+
+    /// Tries a writer on another node's behalf, and takes its place if it is silent here too.
+    pub async fn hear_appeal(self: &Arc<Self>, id: (StreamId, u64), settled: u64) -> Reply<'static> {
+        let (catalog, began) = (self.log.current(), Some(Instant::now()));
+        if let Some(stream) = catalog.stream(id.0).filter(|_| succession::is_open(&catalog, id)) {
+            let load = self.ping(&catalog, stream, self.links.patience(id.0)).await;
+            if load.is_some()
+                || self.links.with(id.0, |link| link.heard > began && link.helper(id.1).is_none())
+            {
+                return Reply::Alive { bytes_per_second: load.unwrap_or(0) };
+            }
+            // A task of its own, so that a seal is not left without its commit.
+            let (node, settled) = (self.clone(), settled.max(self.links.settled(id.0)));
+            let _ = self.env.spawn(async move { succession::take_over(&node, id, settled).await }).await;
+        }
+        Reply::Elsewhere(self.log.current().sequence())
+    }
+}
+
+/// A request to the open generation, with about `payload` bytes of rows.
+pub(crate) fn ask(catalog: &Catalog, stream: &Stream, ask: Ask<'_>, payload: usize) -> Bytes {
+    let (generation, sequence) = (stream.current().number, catalog.sequence());
+    bytes_of(&Request { stream: stream.id, generation, sequence, ask }, payload)
+}

@@ -1,0 +1,170 @@
+//! Fetching the rows of settled slots: from their writer or, where it no longer has them, from the store.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
+use windlass_base::{Sequence, StreamId, obeys};
+use windlass_batch::{Rows, RowsBuilder};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, ShardRange, Stream};
+
+use crate::Streams;
+use crate::link::ask;
+use crate::message::{Answer, Ask, Offer, Reply, Source, Want};
+use crate::slot::{Damage, Head, Part, SlotId};
+
+const GETS_AT_ONCE: usize = 32;
+/// How long a writer that answers pings may take over a fetch.
+const FETCH_PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+pub struct Fetched {
+    /// Every write that this generation acknowledged before the fetch began lies before this slot.
+    pub settled: u64,
+    /// One for each want.
+    pub runs: Vec<Result<Run, Setback>>,
+}
+
+/// All the wanted rows before slot `through`, in write order.
+pub struct Run {
+    pub through: u64,
+    pub pieces: Vec<Piece>,
+}
+
+pub struct Piece {
+    pub slot: u64,
+    /// This node's catalog is at least as new.
+    pub stamp: Sequence,
+    /// No owner has fetched it before, so it tells of the present load.
+    pub fresh: bool,
+    pub rows: Rows,
+}
+
+/// Why there are no rows.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Setback {
+    /// Another try, by a newer catalog, may work.
+    #[error("{0}")]
+    Passing(String),
+    /// Nothing after this slot can be applied until it is repaired.
+    #[error("{key} cannot be read: {damage}")]
+    Damaged { key: String, damage: Damage },
+}
+
+fn passing(reason: impl ToString) -> Setback {
+    Setback::Passing(reason.to_string())
+}
+
+impl Streams {
+    /// Fetches some of the wanted rows. With `barrier`, every slot that is stamped below `catalog` lies before
+    /// [`Fetched::settled`]. An error comes after a pause, so the caller may try again at once.
+    pub async fn fetch(
+        &self,
+        catalog: &Catalog,
+        stream: &Stream,
+        wants: &[Want],
+        barrier: bool,
+    ) -> Result<Fetched, Setback> {
+        let node = &self.0;
+        node.metrics.fetches.inc();
+        let request = ask(catalog, stream, Ask::Fetch { wants: wants.to_vec(), barrier }, 0);
+        let reply = timeout(FETCH_PATIENCE, node.call(catalog, stream, request)).await;
+        let reply = reply.ok().and_then(Result::ok).unwrap_or_default();
+        let (settled, news, answers) = match Reply::decode(&reply) {
+            Ok(Reply::Rows { settled, news, answers }) if answers.len() == wants.len() => {
+                (settled, news, answers)
+            }
+            other => {
+                let news = if let Ok(Reply::Elsewhere(sequence)) = other { Some(sequence) } else { None };
+                self.pause(stream, news, node.env.jitter(RETRY_PAUSE)).await;
+                return Err(passing("the writer of its stream does not answer"));
+            }
+        };
+        node.links.note(stream.id, settled, None);
+        // Before anything is decoded: the catalog may say that this node is too old to read the slots.
+        if obeys("An owner catches up with a slot's stamp") {
+            node.log.learn(news).await.map_err(passing)?;
+        }
+        let runs = wants.iter().zip(answers).map(|(want, answer)| self.read(stream.id, want, answer, &reply));
+        Ok(Fetched { settled, runs: join_all(runs).await })
+    }
+
+    async fn read(
+        &self,
+        stream: StreamId,
+        want: &Want,
+        answer: Answer<'_>,
+        reply: &Bytes,
+    ) -> Result<Run, Setback> {
+        let (through, offers) = match answer {
+            Answer::Found { through, pieces } => (through, pieces),
+            Answer::Trimmed => return Err(passing("its stream has been trimmed")),
+            Answer::Hole { generation, slot } => {
+                return Err(Setback::Damaged {
+                    key: SlotId { stream, generation, slot }.key(),
+                    damage: Damage::Missing,
+                });
+            }
+        };
+        let inline = |rows| Rows::decode(reply.slice_ref(rows)).map_err(passing);
+        // The writer has the newest slots, so those in the store come first.
+        let stored = offers.partition_point(|offer| matches!(offer.source, Source::Stored { .. }));
+        let mut pieces = Vec::with_capacity(offers.len());
+        let mut gets = Vec::new();
+        for (at, Offer { slot, stamp, fresh, source }) in offers.into_iter().enumerate() {
+            match source {
+                Source::Inline(rows) => pieces.push(Piece { slot, stamp, fresh, rows: inline(rows)? }),
+                Source::Stored { .. } if at >= stored => {
+                    return Err(passing("a writer's reply is out of order"));
+                }
+                Source::Stored { generation, offset, part } => gets.push(async move {
+                    let rows = self.get(SlotId { stream, generation, slot }, offset, part).await?;
+                    let rows = if want.range.covers(&part.range) { rows } else { within(rows, want.range) };
+                    Ok::<_, Setback>(Piece { slot, stamp, fresh, rows })
+                }),
+            }
+        }
+        if !gets.is_empty() {
+            let earlier: Vec<_> = Box::pin(stream::iter(gets).buffered(GETS_AT_ONCE).try_collect()).await?;
+            pieces.splice(..0, earlier);
+        }
+        Ok(Run { through, pieces })
+    }
+
+    /// Reads one part of a slot from the store.
+    async fn get(&self, id: SlotId, offset: u64, part: Part) -> Result<Rows, Setback> {
+        let node = &*self.0;
+        node.metrics.stored_bytes.inc_by(part.length.into());
+        let bytes = id.read(&node.bucket, offset..offset + u64::from(part.length)).await.map_err(passing)?;
+        let damage = match bytes.ok_or(Damage::Missing).and_then(|bytes| part.rows(bytes)) {
+            Ok(rows) => return Ok(rows),
+            Err(damage) => damage,
+        };
+        let catalog = node.log.fresh().await.map_err(passing)?;
+        if catalog.stream(id.stream).is_none_or(|stream| id.slot < stream.floor) {
+            return Err(passing("its stream has been trimmed"));
+        }
+        if let Some(object) = node.bucket.get(&id.key()).await.map_err(passing)?
+            && let Ok(Head { salvaged: true, own, .. }) = Head::decode(catalog.cluster(), id, &object.body)
+        {
+            let kept =
+                own.places().find(|(kept, _)| (kept.database, kept.range) == (part.database, part.range));
+            if let Ok(rows) =
+                kept.map_or(Ok(Rows::default()), |(kept, place)| kept.rows_in(&object.body, place))
+            {
+                return Ok(rows);
+            }
+        }
+        Err(Setback::Damaged { key: id.key(), damage })
+    }
+}
+
+/// The rows that lie in a range.
+pub(crate) fn within(rows: Rows, range: ShardRange) -> Rows {
+    let mut kept = RowsBuilder::default();
+    rows.iter().filter(|row| range.contains(row.table(), row.hash())).for_each(|row| kept.push_row(row));
+    kept.finish()
+}

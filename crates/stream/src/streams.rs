@@ -1,0 +1,231 @@
+//! One incarnation's part in the streams: running the writers that the catalog gives it, and answering peers.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use windlass_base::metrics::{Counter, Gauge, Histogram};
+use windlass_base::{Budget, Env, Incarnation, Sequence, StreamId};
+use windlass_blob::Bucket;
+use windlass_catalog::wire::Wire;
+use windlass_log::Log;
+use windlass_peer::{Network, Service};
+
+use crate::Config;
+use crate::config::AFTERLIFE;
+use crate::link::Links;
+use crate::message::{Ask, Reply, Request, bytes_of};
+use crate::succession::succeed_departed;
+use crate::writer::Writer;
+
+/// How one incarnation writes to streams and reads from them. Clones share everything.
+#[derive(Clone)]
+pub struct Streams(pub(crate) Arc<Node>);
+
+/// What the writers and the calls of one incarnation share.
+pub(crate) struct Node {
+    pub env: Env,
+    pub bucket: Bucket,
+    pub network: Arc<dyn Network>,
+    pub log: Log,
+    pub config: Config,
+    pub me: Incarnation,
+    pub links: Links,
+    pub metrics: Metrics,
+    /// Memory for batches that have no verdict, and for settled slots.
+    pub queued: Budget,
+    pub cached: Budget,
+    /// Held while this node seals a generation.
+    pub sealing: tokio::sync::Mutex<()>,
+    backlogs: Mutex<BTreeMap<StreamId, u64>>,
+}
+
+pub(crate) struct Metrics {
+    pub puts: Counter,
+    pub put_bytes: Counter,
+    pub put_seconds: Histogram,
+    pub refused: Counter,
+    pub takeovers: Counter,
+    pub fetches: Counter,
+    pub stored_bytes: Counter,
+    pub holes: Gauge,
+    writing: Gauge,
+    backlog: Gauge,
+}
+
+/// The generations that this node writes, or lately did.
+struct Writers {
+    node: Arc<Node>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The catalog's topology that this reflects.
+    as_of: Sequence,
+    writers: BTreeMap<(StreamId, u64), Arc<Writer>>,
+    /// Each stream's open generation, and whether its writer is known to have departed.
+    seen: BTreeMap<StreamId, (u64, bool)>,
+}
+
+impl Streams {
+    /// Writes whatever streams the log gives its incarnation, until `env` is cancelled. The log must have joined.
+    pub fn start(env: &Env, bucket: Bucket, network: Arc<dyn Network>, log: Log, config: Config) -> Self {
+        let node = Arc::new(Node {
+            env: env.clone(),
+            me: log.incarnation(),
+            links: Links::default(),
+            metrics: Metrics::new(env),
+            queued: Budget::new(config.queue_bytes),
+            cached: Budget::new(config.cache_bytes),
+            sealing: Default::default(),
+            backlogs: Mutex::default(),
+            network: network.clone(),
+            bucket,
+            log,
+            config,
+        });
+        let writers = Arc::new(Writers { node: node.clone(), state: Mutex::default() });
+        // The network outlives an incarnation, and must not keep its slots in memory.
+        let weak = Arc::downgrade(&writers);
+        network.serve(env, Service::Stream, Arc::new(move |message| Writers::handle(weak.clone(), message)));
+        env.spawn(async move {
+            let mut topology = writers.node.log.subscribe_topology();
+            writers.reconcile();
+            while topology.changed().await.is_ok() {
+                writers.reconcile();
+            }
+        });
+        Self(node)
+    }
+}
+
+impl Node {
+    pub fn note_backlog(&self, stream: StreamId, bytes: u64) {
+        let mut backlogs = self.backlogs.lock();
+        backlogs.insert(stream, bytes);
+        backlogs.retain(|_, bytes| *bytes > 0);
+        self.metrics.backlog.set(backlogs.values().sum::<u64>() as i64);
+    }
+}
+
+impl Writers {
+    /// Begins and ends writers to match the newest catalog that this node has.
+    fn reconcile(self: &Arc<Self>) {
+        let (node, mut state) = (&self.node, self.state.lock());
+        let catalog = node.log.current();
+        if std::mem::replace(&mut state.as_of, catalog.topology_sequence()) == state.as_of {
+            return;
+        }
+        for (&id, writer) in &state.writers {
+            if !writer.is_open_in(&catalog) && state.seen.get(&id.0).is_some_and(|seen| seen.0 == id.1) {
+                writer.end();
+                node.note_backlog(id.0, 0);
+                let writers = self.clone();
+                node.env.spawn(async move {
+                    sleep(AFTERLIFE).await;
+                    writers.state.lock().writers.remove(&id);
+                });
+            }
+        }
+        let before = std::mem::take(&mut state.seen);
+        for stream in catalog.streams() {
+            let (open, seen) = (stream.current(), before.get(&stream.id));
+            let (id, departed) = ((stream.id, open.number), catalog.has_departed(open.writer));
+            if open.writer == node.me {
+                state.writers.entry(id).or_insert_with(|| Writer::start(node, stream.clone()));
+            } else if departed && seen != Some(&(open.number, true)) {
+                node.env.spawn(succeed_departed(node.clone(), id));
+            }
+            if open.follows_seal && seen.is_some_and(|&(number, departed)| number < open.number && !departed)
+            {
+                node.links.note_seal(stream.id);
+            }
+            state.seen.insert(stream.id, (open.number, departed));
+        }
+        node.links.forget_closed(&catalog);
+        node.metrics
+            .writing
+            .set(catalog.streams().filter(|stream| stream.writer() == node.me).count() as i64);
+    }
+
+    /// A request that cannot be read gets an empty reply, which nobody takes for an answer.
+    async fn handle(writers: Weak<Self>, message: Bytes) -> Bytes {
+        let (Some(writers), Ok(request)) = (writers.upgrade(), Request::decode(&message)) else {
+            return Bytes::new();
+        };
+        let elsewhere = || bytes_of(&Reply::Elsewhere(writers.node.log.current().sequence()), 0);
+        writers.answer(request, &message).await.unwrap_or_else(elsewhere)
+    }
+
+    async fn answer(self: &Arc<Self>, request: Request<'_>, message: &Bytes) -> Option<Bytes> {
+        let Request { stream, generation, sequence, ask } = request;
+        let (node, id) = (&self.node, (stream, generation));
+        let reply = match ask {
+            Ask::Append(append) => {
+                let writer = self.find(id, sequence).await?;
+                let verdict = match writer.id() == id {
+                    true => writer.take(append, message).await?,
+                    false => writer.look_for(&append).await?,
+                };
+                let (sequence, settled) = (node.log.current().sequence(), writer.settled());
+                Reply::Judged { verdict: verdict.code().into(), sequence, settled }
+            }
+            Ask::Fetch { wants, barrier } => {
+                return self.find(id, sequence).await?.fetch(&wants, barrier, sequence).await;
+            }
+            Ask::Due { owner, report } => self.find(id, sequence).await?.due(owner, report).await?,
+            Ask::Ping => Reply::Alive { bytes_per_second: self.find(id, sequence).await?.bytes_per_second() },
+            Ask::Appeal { settled } => {
+                node.log.catch_up(sequence).await.ok()?;
+                node.hear_appeal(id, settled).await
+            }
+            Ask::Forward { request } => {
+                let catalog = node.log.catch_up(sequence).await.ok()?;
+                let stream = catalog.stream(stream).filter(|stream| stream.current().number == generation)?;
+                return Some(
+                    node.send_by(&catalog, stream, None, message.slice_ref(request))
+                        .await
+                        .unwrap_or_default(),
+                );
+            }
+        };
+        Some(bytes_of(&reply, 0))
+    }
+
+    /// This node's writer of a generation or, failing that, its newest of a later one. A peer may have heard first.
+    async fn find(self: &Arc<Self>, id: (StreamId, u64), sequence: Sequence) -> Option<Arc<Writer>> {
+        if let Some(writer) = self.state.lock().writers.get(&id).filter(|writer| !writer.has_ended()) {
+            return Some(writer.clone());
+        }
+        self.node.log.catch_up(sequence).await.ok()?;
+        self.reconcile();
+        self.state.lock().writers.range(id..=(id.0, u64::MAX)).next_back().map(|(_, writer)| writer.clone())
+    }
+}
+
+impl Metrics {
+    fn new(env: &Env) -> Self {
+        let metrics = env.metrics();
+        Self {
+            puts: metrics.counter("wal_objects", "WAL objects put"),
+            put_bytes: metrics.counter("wal_bytes", "Bytes of WAL objects put"),
+            put_seconds: metrics.seconds("wal_seconds", "Time to put a WAL object and read the catalog tail"),
+            refused: metrics
+                .counter("stream_refused_batches", "Batches that this node refused as a stream's writer"),
+            takeovers: metrics
+                .counter("stream_takeovers", "Times that this node sealed a stream and became its writer"),
+            fetches: metrics
+                .counter("stream_fetches", "Times that this node asked a stream's writer for rows"),
+            stored_bytes: metrics
+                .counter("stream_stored_read_bytes", "Bytes of slots that were read from the store"),
+            holes: metrics
+                .gauge("stream_lost_slots", "Slots that are missing or damaged, with no copy of their index"),
+            writing: metrics.gauge("streams", "Streams that this node writes"),
+            backlog: metrics
+                .gauge("stream_backlog_bytes", "Acknowledged rows that no owner has fetched from this node"),
+        }
+    }
+}

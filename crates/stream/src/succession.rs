@@ -1,0 +1,98 @@
+//! Ending the generation of a writer that is gone or silent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use windlass_base::{StreamId, obeys};
+use windlass_blob::{Created, StoreError};
+use windlass_catalog::{Catalog, Change, Stream};
+
+use crate::slot::{self, SEAL_BYTES, SlotId, directory};
+use crate::streams::Node;
+
+/// How long each possible successor of a departed writer leaves to those before it.
+const TURN: Duration = Duration::from_millis(400);
+const MAX_TURNS: usize = 8;
+/// How many of the last slots are asked which had settled, if they are damaged themselves.
+const HEADS_TRIED: usize = 4;
+
+pub(crate) fn is_open(catalog: &Catalog, (stream, generation): (StreamId, u64)) -> bool {
+    catalog.stream(stream).is_some_and(|stream| stream.current().number == generation)
+}
+
+/// Waits until this node's catalog shows that a generation, which it has shown open, has ended.
+pub(crate) async fn ended(node: &Node, id: (StreamId, u64)) {
+    if node.log.subscribe_topology().wait_for(|catalog| !is_open(catalog, id)).await.is_err() {
+        std::future::pending().await
+    }
+}
+
+/// Sees to it that a generation whose writer has left the cluster gets a successor.
+pub(crate) async fn succeed_departed(node: Arc<Node>, id: (StreamId, u64)) {
+    let rank = node.log.current().possible_writers().iter().position(|member| member.incarnation == node.me);
+    let mut wait = TURN * rank.unwrap_or(0).min(MAX_TURNS) as u32;
+    while timeout(wait, ended(&node, id)).await.is_err() {
+        take_over(&node, id, node.links.settled(id.0)).await;
+        wait = node.env.jitter(TURN);
+    }
+}
+
+/// Makes one attempt to seal a generation and become the next writer. The slots before `settled` are known to have.
+pub(crate) async fn take_over(node: &Node, id: (StreamId, u64), settled: u64) {
+    let _alone = node.sealing.lock().await;
+    let catalog = node.log.current();
+    let Some(stream) = catalog.stream(id.0).filter(|_| is_open(&catalog, id)) else { return };
+    let (generation, writer) = (id.1, node.me);
+    let sealed = async {
+        let end = seal(node, &catalog, stream, settled).await.map_err(|error| error.to_string())?;
+        let change =
+            Change::EndGeneration { stream: id.0, generation, end, sealed: true, writer, handoffs: vec![] };
+        node.log.commit(change).await.map_err(|error| error.to_string())
+    };
+    match sealed.await {
+        Ok(_) => {
+            node.metrics.takeovers.inc();
+            tracing::warn!(stream = %id.0, generation, from = %stream.writer(), "took a stream over");
+        }
+        Err(error) if is_open(&node.log.current(), id) => {
+            tracing::info!(stream = %id.0, error, "cannot take a stream over yet");
+            sleep(node.env.jitter(TURN / 4)).await;
+        }
+        Err(_) => {}
+    }
+}
+
+/// Puts a seal in the first hole of the open generation, or finds one there, and returns that slot.
+///
+/// Later slots may have landed, but none of them has settled. If the hole is one that trimming made after `catalog`,
+/// the seal is a stray and its commit is refused.
+async fn seal(node: &Node, catalog: &Catalog, stream: &Stream, settled: u64) -> Result<u64, StoreError> {
+    let (generation, cluster) = (stream.current(), catalog.cluster());
+    let id = |slot| SlotId { stream: stream.id, generation: generation.number, slot };
+    let mut next = settled.max(stream.floor).max(generation.first_slot);
+    let before = next.checked_sub(1).map(|before| id(before).key());
+    let listed = node.bucket.list(&directory(stream.id), before.as_deref()).await?;
+    let listed = listed.iter().filter_map(|it| Some((SlotId::parse(&it.key)?, it.size == SEAL_BYTES)));
+    let slots: Vec<_> = listed
+        .filter(|&(it, is_seal)| it.generation == generation.number && !is_seal)
+        .map(|it| it.0.slot)
+        .collect();
+    let first_hole = |from| (from..).find(|slot| slots.binary_search(slot).is_err()).expect("the list ends");
+    next = first_hole(next);
+    // A slot that the store has lost looks like a hole, and a seal there would cut off all that came after it.
+    let beyond = slots.iter().rev().take_while(|&&slot| slot > next && obeys("A lost slot is no end"));
+    for &slot in beyond.take(HEADS_TRIED).collect::<Vec<_>>() {
+        if let Ok(head) = id(slot).read_head(&node.bucket, cluster).await? {
+            next = first_hole(next.max(head.own.settled));
+            break;
+        }
+    }
+    if !obeys("A seal goes in the first hole") {
+        next = slots.last().map_or(next, |last| next.max(last + 1));
+    }
+    while let Created::Lost(_) = node.bucket.create(&id(next).key(), slot::seal(cluster)).await? {
+        next = first_hole(next + 1);
+    }
+    Ok(next)
+}

@@ -1,0 +1,243 @@
+//! Taking batches in, and the loop that gives them slots and verdicts.
+//!
+//! **Read, then put.** A slot is cut under a read of the catalog's tail that began after its batches arrived. No read
+//! follows the put: whoever ends the generation first fills its first hole, so a put that wins lies before the end.
+//!
+//! Several puts run at once, but slots settle strictly in order and none is given up. So the settled slots have no
+//! gap, and a batch beyond a hole is never acknowledged.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until, timeout};
+use windlass_base::{insist, obeys};
+use windlass_batch::{BatchId, Cause, Rows, Verdict};
+use windlass_blob::Created;
+
+use super::cut::{Cutter, Slot};
+use super::queue::{Queue, Waiting};
+use super::{Retirement, Writer};
+use crate::config::{MAX_QUEUED, STALLED};
+use crate::ledger::{Awaited, Judge, Ledger, Sighting};
+use crate::message::Append;
+use crate::slot::SlotId;
+use crate::{Hedge, Pace, Pacing};
+
+/// A slot takes no more batches once it has this many bytes.
+const MAX_SLOT_BYTES: usize = 4 << 20;
+/// How many slots, and bytes, may be between their read and their verdicts. A small write waits behind them, and
+/// during an outage they are the only writes whose fate is unknown.
+const MAX_IN_FLIGHT: usize = 8;
+const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
+/// What a waiting batch takes besides its rows.
+const BATCH_OVERHEAD_BYTES: usize = 256;
+/// On a store that charges by the request: $130 a month on S3 Standard.
+const BILLED_PUTS_PER_SECOND: f64 = 10.0;
+const COPY_AFTER: std::time::Duration = std::time::Duration::from_millis(100);
+
+pub(super) struct Intake {
+    ledger: Ledger,
+    queue: Queue,
+    closed: bool,
+    retirement: Option<Retirement>,
+    /// The slot that is cut next. It is locked while one is, so a slot that is not counted here yet has a later stamp
+    /// than any catalog that this node has had.
+    pub next_slot: u64,
+}
+
+/// Why no more slots are cut.
+pub(super) enum Stop {
+    Retired(Retirement),
+    Sealed,
+}
+
+impl Intake {
+    pub fn new(next_slot: u64) -> Self {
+        Self {
+            ledger: Ledger::default(),
+            queue: Queue::default(),
+            closed: false,
+            retirement: None,
+            next_slot,
+        }
+    }
+}
+
+impl Writer {
+    /// Judges a batch of this generation, once. `None` if there will be no verdict from here.
+    pub async fn take(&self, append: Append<'_>, message: &Bytes) -> Option<Verdict> {
+        let parts =
+            append.parts.iter().map(|&(range, rows)| Ok((range, Rows::decode(message.slice_ref(rows))?)));
+        let parts = parts
+            .collect::<Result<Vec<_>, windlass_base::DecodeError>>()
+            .inspect_err(|error| tracing::warn!(%error, "a peer sent rows that cannot be read"))
+            .ok()?;
+        self.admit(&append, parts)?.await.ok()
+    }
+
+    fn admit(
+        &self,
+        append: &Append<'_>,
+        parts: Vec<(windlass_catalog::ShardRange, Rows)>,
+    ) -> Option<Awaited> {
+        let Append { receiver, id, database, stamp, .. } = *append;
+        let arrived = Instant::now();
+        let mut intake = self.intake.lock();
+        // Asked under the lock, so that the catalog is at least as new as any that made the ledger forget.
+        if self.node.log.current().has_departed(receiver) {
+            return None;
+        }
+        let (judge, verdict) =
+            match intake.ledger.account(receiver, BatchId(append.low_water)).sight(BatchId(id)) {
+                Sighting::First(judge, verdict) => (judge, verdict),
+                Sighting::Again(verdict) => return Some(verdict),
+                Sighting::Forgotten => return None,
+            };
+        let budget = &self.node.queued;
+        // Capped, so that a batch larger than the whole bound can still be saved.
+        let bytes = parts.iter().map(|(_, rows)| rows.as_bytes().len()).sum::<usize>() + BATCH_OVERHEAD_BYTES;
+        let reserve = || {
+            let is_fair = intake.queue.bytes_of(database) < budget.limit() / 2;
+            is_fair
+                .then(|| budget.try_reserve(bytes.min(budget.limit() / 2)))
+                .flatten()
+                .ok_or(Cause::Overloaded)
+        };
+        let ranges = parts.iter().map(|&(range, _)| range);
+        match intake
+            .closed
+            .then_some(Cause::Moved)
+            .or_else(|| self.holds_back(database, ranges))
+            .map_or_else(reserve, Err)
+        {
+            Err(cause) => self.refuse(judge, cause),
+            Ok(memory) => {
+                let began = arrived.checked_sub(append.waited).unwrap_or(arrived);
+                intake.queue.push(Waiting {
+                    receiver,
+                    id,
+                    database,
+                    stamp,
+                    parts,
+                    judge,
+                    memory,
+                    arrived,
+                    began,
+                });
+                self.stirred.notify_one();
+            }
+        }
+        Some(verdict)
+    }
+
+    pub(super) fn refuse(&self, judge: Judge, cause: Cause) {
+        self.node.metrics.refused.inc();
+        let _ = judge.send(Verdict::Refused(cause));
+    }
+
+    /// Refuses what waits and all that comes later.
+    pub(super) fn close_intake(&self, retirement: Option<Retirement>) {
+        let mut intake = self.intake.lock();
+        if !std::mem::replace(&mut intake.closed, true) {
+            intake.retirement = retirement;
+        }
+        for batch in intake.queue.take(Instant::now(), usize::MAX) {
+            self.refuse(batch.judge, Cause::Moved);
+        }
+        self.stirred.notify_one();
+    }
+
+    pub(super) fn forget_departed_receivers(&self) {
+        let mut intake = self.intake.lock();
+        let catalog = self.node.log.current();
+        intake.ledger.forget(|receiver| catalog.has_departed(receiver));
+    }
+
+    pub(super) async fn append(&self) -> Stop {
+        let node = &*self.node;
+        let (linger, budget) = (node.config.linger, node.config.budget);
+        let pacing =
+            Pacing { linger, budget, billed_puts: BILLED_PUTS_PER_SECOND, billed_full_bytes: MAX_SLOT_BYTES };
+        let (mut pace, hedge) = (Pace::new(pacing, Instant::now()), Mutex::new(Hedge::new(COPY_AFTER, 2)));
+        let (mut cutter, mut reads, mut puts) =
+            (Cutter::default(), FuturesOrdered::new(), FuturesOrdered::new());
+        // When each read and put in flight began, and its bytes. The puts come first.
+        let mut in_flight = VecDeque::<(Instant, usize)>::new();
+        loop {
+            pace.is_billed = node.bucket.kind().is_billed();
+            let now = Instant::now();
+            let stalled = in_flight.front().is_some_and(|&(began, _)| now >= began + STALLED);
+            let full = in_flight.len() >= MAX_IN_FLIGHT
+                || in_flight.iter().map(|&(_, bytes)| bytes).sum::<usize>() >= MAX_IN_FLIGHT_BYTES;
+            let wake = {
+                let mut intake = self.intake.lock();
+                if in_flight.is_empty()
+                    && let Some(retirement) = intake.retirement.take()
+                {
+                    return Stop::Retired(retirement);
+                }
+                let wake = intake.queue.backlog().map(|backlog| match stalled || full {
+                    true => backlog.arrived + MAX_QUEUED,
+                    false => pace.due(now, backlog.batches, backlog.bytes, backlog.began),
+                });
+                if wake.is_some_and(|wake| wake <= now) {
+                    if stalled || full {
+                        let cause = if stalled { Cause::Store } else { Cause::Overloaded };
+                        let late = intake.queue.take(now - MAX_QUEUED, usize::MAX);
+                        late.into_iter().for_each(|batch| self.refuse(batch.judge, cause));
+                        continue;
+                    }
+                    let batches = intake.queue.take(now, MAX_SLOT_BYTES);
+                    pace.began(now);
+                    in_flight.push_back((now, batches.iter().map(|batch| batch.memory.bytes()).sum()));
+                    reads.push_back(async move { (self.read_tail().await, batches) });
+                    continue;
+                }
+                wake
+            };
+            tokio::select! {
+                biased;
+                Some((slot, won)) = puts.next() => {
+                    let (slot, won): (Slot, bool) = (slot, won);
+                    if !won {
+                        self.close_intake(None);
+                        return Stop::Sealed;
+                    }
+                    let (began, _) = in_flight.pop_front().expect("its put was in flight");
+                    node.metrics.put_seconds.observe(began.elapsed().as_secs_f64());
+                    let alone = in_flight.is_empty() && self.intake.lock().queue.backlog().is_none();
+                    pace.settled(slot.judges.len(), alone);
+                    self.settle(slot.index, slot.object);
+                    slot.judges.into_iter().for_each(|judge| _ = judge.send(Verdict::Saved));
+                }
+                Some((read, batches)) = reads.next() => match cutter.cut(self, read, batches) {
+                    Some(slot) => puts.push_back(self.put(&hedge, slot)),
+                    None => drop(in_flight.remove(puts.len())),
+                },
+                () = self.stirred.notified() => {}
+                () = sleep_until(wake.unwrap_or(now)), if wake.is_some() => {}
+            }
+        }
+    }
+
+    /// Whether this node's catalog now has every entry that was committed before the call.
+    async fn read_tail(&self) -> bool {
+        !obeys("Read the tail before cutting a slot")
+            || matches!(timeout(MAX_QUEUED, self.node.log.fresh()).await, Ok(Ok(_)))
+    }
+
+    /// Returns whether the key holds these bytes. If it holds others, they are a seal.
+    async fn put(&self, hedge: &Mutex<Hedge>, slot: Slot) -> (Slot, bool) {
+        let ((stream, generation), node) = (self.id(), &*self.node);
+        let key = SlotId { stream, generation, slot: slot.index.slot }.key();
+        node.metrics.puts.inc();
+        node.metrics.put_bytes.inc_by(slot.object.len() as u64);
+        let put = || insist(&self.env, "put a slot", || node.bucket.create(&key, slot.object.clone()));
+        let won =
+            matches!(Hedge::run(hedge, put).await, Created::Won(_)) || !obeys("A seal stops the writer");
+        (slot, won)
+    }
+}

@@ -1,0 +1,154 @@
+//! Deciding when a writer ends its own generation: to leave the stream to another member, to divide it, or to fold
+//! it into a newer one.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use windlass_base::{DatabaseId, HashMap, Incarnation, ShardId};
+use windlass_catalog::{Catalog, Destination, Handoff, MemberState, ShardRange};
+
+use super::{Retirement, Writer};
+use crate::config::PING_PATIENCE;
+
+/// How often the load is measured.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// About how long a stream must be light before it is folded into another.
+const CALM: Duration = Duration::from_secs(20);
+/// Streams are folded while they take less than this share of the load that divides one, together.
+const FOLD_BELOW: f64 = 0.65;
+/// No stream is opened for less than this share of that load.
+const WORTH_A_STREAM: f64 = 0.125;
+
+impl Writer {
+    pub(super) async fn balance(&self) {
+        let mut catalogs = self.node.log.subscribe_topology();
+        let unsuited = async { drop(catalogs.wait_for(|catalog| self.should_leave(catalog)).await) };
+        let retirement = tokio::select! {
+            biased;
+            () = unsuited => Retirement { leaves: true, handoffs: Vec::new() },
+            handoffs = self.watch_load() => Retirement { leaves: false, handoffs },
+        };
+        self.close_intake(Some(retirement));
+    }
+
+    /// Whether another member is better placed, because this one is about to stop or has other work.
+    fn should_leave(&self, catalog: &Catalog) -> bool {
+        let me = self.node.me;
+        let is_active = |id| catalog.member(id).is_some_and(|member| member.state == MemberState::Active);
+        let Some(heir) = self.heir(catalog).filter(|&heir| is_active(heir)) else { return false };
+        let writes = |id| catalog.streams().filter(move |stream| stream.writer() == id);
+        let has_other_work = catalog.coordinator() == Some(me) || writes(me).any(|it| it.id > self.stream.id);
+        !is_active(me)
+            || has_other_work && writes(heir).next().is_none() && catalog.coordinator() != Some(heir)
+    }
+
+    async fn watch_load(&self) -> Vec<Handoff> {
+        let (node, limit) = (&*self.node, self.node.config.divide_above as f64);
+        let (mut looked, mut calm_until, mut usual) = (Instant::now(), Instant::now() + CALM, 0.0);
+        loop {
+            sleep(LOOK_EVERY).await;
+            let seconds = std::mem::replace(&mut looked, Instant::now()).elapsed().as_secs_f64();
+            let (loads, waiting) = {
+                let mut feed = self.feed.lock();
+                (feed.index.take_loads(), feed.index.waiting_bytes())
+            };
+            node.note_backlog(self.stream.id, waiting);
+            let rate = loads.iter().map(|&(.., bytes)| bytes as f64).sum::<f64>() / seconds;
+            usual = rate.max(usual * 0.75 + rate * 0.25);
+            self.bytes_per_second.store(usual as u64, Relaxed);
+            let catalog = node.log.current();
+            if rate > limit {
+                let handoffs = self.divide(&catalog, &loads, limit * seconds);
+                if !handoffs.is_empty() {
+                    return handoffs;
+                }
+            }
+            if usual > limit * FOLD_BELOW {
+                calm_until = looked + CALM;
+            } else if calm_until <= looked {
+                calm_until = looked + self.env.jitter(CALM / 2);
+                if let Some(fold) = self.fold(&catalog, limit * FOLD_BELOW - usual).await {
+                    return vec![fold];
+                }
+            }
+        }
+    }
+
+    pub fn bytes_per_second(&self) -> u64 {
+        self.bytes_per_second.load(Relaxed)
+    }
+
+    /// This stream's shards, with neighbours side by side.
+    fn shards(&self, catalog: &Catalog) -> Vec<ShardId> {
+        let all = catalog.databases().flat_map(|database| database.shards());
+        all.filter(|it| catalog.route(it).is_some_and(|it| it.stream == self.stream.id))
+            .map(|it| it.id)
+            .collect()
+    }
+
+    /// Cuts the shards into runs of about half of `limit` bytes each, for members that write no stream yet.
+    fn divide(&self, catalog: &Catalog, loads: &[(DatabaseId, ShardRange, u64)], limit: f64) -> Vec<Handoff> {
+        let mut by_shard = HashMap::<ShardId, f64>::default();
+        for &(database, range, bytes) in loads {
+            let shards = catalog.database(database).map_or(&[][..], |database| database.shards_in(range));
+            shards
+                .iter()
+                .for_each(|it| *by_shard.entry(it.id).or_default() += bytes as f64 / shards.len() as f64);
+        }
+        let is_free = |id: &Incarnation| catalog.streams().all(|stream| stream.writer() != *id);
+        let active = catalog.possible_writers().into_iter().filter(|it| it.state == MemberState::Active);
+        let mut free: Vec<_> = active.map(|member| member.incarnation).filter(is_free).collect();
+        // Other writers may be dividing at this moment, and must not all choose the same members.
+        let others = free.iter().filter(|&&it| Some(it) != catalog.coordinator()).count();
+        let rank = catalog.streams().position(|stream| stream.id == self.stream.id).unwrap_or(0);
+        free[..others].rotate_left(rank * others / catalog.streams().len().max(1));
+        let shards =
+            self.shards(catalog).into_iter().map(|id| (id, by_shard.get(&id).copied().unwrap_or(0.0)));
+        let runs = runs(shards.collect(), limit / 2.0, limit * WORTH_A_STREAM, free.len() + 1);
+        let to_others = runs.into_iter().skip(1).zip(free);
+        to_others.map(|(shards, writer)| Handoff { shards, to: Destination::New(writer) }).collect()
+    }
+
+    /// Gives everything to the next stream, if that takes fewer than `room` bytes a second.
+    async fn fold(&self, catalog: &Catalog, room: f64) -> Option<Handoff> {
+        let shards = Some(self.shards(catalog)).filter(|shards| !shards.is_empty())?;
+        let carries =
+            |id| catalog.shards().any(|shard| catalog.route(shard).is_some_and(|it| it.stream == id));
+        let newer: Vec<_> = catalog.streams().filter(|stream| stream.id > self.stream.id).collect();
+        let next = newer.iter().find(|stream| carries(stream.id)).or(newer.last())?;
+        let load = self.node.ping(catalog, next, PING_PATIENCE).await?;
+        ((load as f64) < room).then_some(Handoff { shards, to: Destination::Existing(next.id) })
+    }
+}
+
+/// Cuts a list into at most `most` runs of equal load, each of about `usual` and none below `least`.
+fn runs<T>(items: Vec<(T, f64)>, usual: f64, least: f64, most: usize) -> Vec<Vec<T>> {
+    let mut left: f64 = items.iter().map(|(_, load)| load).sum();
+    let mut to_make = ((left / usual).ceil() as usize).clamp(1, most);
+    let (mut runs, mut last) = (vec![Vec::new()], 0.0);
+    for (item, load) in items {
+        let share = (last + left) / to_make as f64;
+        if to_make > 1 && last + load / 2.0 > share && last >= least && left >= least {
+            runs.push(Vec::new());
+            (to_make, last) = (to_make - 1, 0.0);
+        }
+        runs.last_mut().expect("there is one").push(item);
+        (last, left) = (last + load, left - load);
+    }
+    runs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::runs;
+
+    #[test]
+    fn a_stream_is_cut_into_even_runs_and_never_for_next_to_nothing() {
+        let cut = |loads: &[f64], most| runs(loads.iter().copied().enumerate().collect(), 16.0, 4.0, most);
+        assert_eq!(cut(&[8.0; 6], 9), [[0, 1], [2, 3], [4, 5]]);
+        assert_eq!(cut(&[8.0; 6], 2), [[0, 1, 2], [3, 4, 5]]);
+        assert_eq!(cut(&[3.0, 3.0, 90.0, 3.0, 3.0], 9), [vec![0, 1], vec![2], vec![3, 4]]);
+        assert_eq!(cut(&[1.0, 90.0, 1.0], 9), [[0, 1, 2]]);
+    }
+}

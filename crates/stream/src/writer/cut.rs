@@ -1,0 +1,112 @@
+//! Judging batches by the catalog, and laying out the slot of those that pass.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use windlass_base::{Reservation, TableId, obeys};
+use windlass_batch::{Cause, Rows};
+use windlass_catalog::{Catalog, ShardRange};
+
+use super::Writer;
+use super::queue::Waiting;
+use crate::ledger::Judge;
+use crate::slot::{Head, Part, SUMMARY_SLOTS, SlotIndex};
+
+/// A slot that has its number, and the batches that wait for it to settle.
+pub(super) struct Slot {
+    pub index: SlotIndex,
+    pub object: Bytes,
+    pub judges: Vec<Judge>,
+    _memory: Vec<Reservation>,
+}
+
+/// Remembers the indexes that later slots repeat.
+#[derive(Default)]
+pub(super) struct Cutter {
+    /// The last slot's, and all since the last summary.
+    recent: Vec<SlotIndex>,
+}
+
+impl Cutter {
+    /// `has_read` says that the tail has been read since the batches arrived. Returns `None` if all were refused.
+    pub fn cut(&mut self, writer: &Writer, has_read: bool, batches: Vec<Waiting>) -> Option<Slot> {
+        let mut intake = writer.intake.lock();
+        let catalog = writer.node.log.current();
+        let mut passed = Vec::with_capacity(batches.len());
+        for batch in batches {
+            match if has_read { objection(writer, &catalog, &batch) } else { Some(Cause::Store) } {
+                Some(cause) => writer.refuse(batch.judge, cause),
+                None => passed.push(batch),
+            }
+        }
+        if passed.is_empty() {
+            return None;
+        }
+        let slot = intake.next_slot;
+        intake.next_slot += 1;
+        drop(intake);
+
+        // None of these was acknowledged before another was sent, so any order among them is right.
+        let mut ranges = BTreeMap::<_, Vec<&[u8]>>::new();
+        for batch in &passed {
+            for (range, rows) in &batch.parts {
+                ranges.entry((batch.database, range.start, range.end)).or_default().push(rows.as_bytes());
+            }
+        }
+        let parts = ranges.iter().map(|(&(database, start, end), rows)| {
+            let mut checksum = crc32fast::Hasher::new();
+            rows.iter().for_each(|rows| checksum.update(rows));
+            let length = rows.iter().map(|rows| rows.len() as u32).sum();
+            Part { database, range: ShardRange { start, end }, length, checksum: checksum.finalize() }
+        });
+        let own = SlotIndex {
+            slot,
+            stamp: catalog.sequence(),
+            settled: *writer.settled.borrow(),
+            rows_at: 0,
+            batches: passed.iter().map(|batch| (batch.receiver, batch.id)).collect(),
+            parts: parts.collect(),
+        };
+        let earlier = match slot % SUMMARY_SLOTS == SUMMARY_SLOTS - 1 {
+            true => std::mem::take(&mut self.recent),
+            false => self.recent.last().cloned().into_iter().collect(),
+        };
+        let (stream, generation) = writer.id();
+        let mut head = Head { stream, generation, salvaged: false, earlier, own };
+        let object = head.encode(catalog.cluster(), ranges.into_values().flatten());
+        self.recent.push(head.own.clone());
+        let (judges, _memory) = passed.into_iter().map(|batch| (batch.judge, batch.memory)).unzip();
+        Some(Slot { index: head.own, object, judges, _memory })
+    }
+}
+
+/// Why a batch may not be saved under a catalog. A row deletion is no reason: the slot's stamp is above it.
+fn objection(writer: &Writer, catalog: &Catalog, batch: &Waiting) -> Option<Cause> {
+    let is_mine =
+        |&(range, _): &(ShardRange, Rows)| catalog.is_routed_to(batch.database, range, writer.stream.id);
+    if obeys("A writer refuses a batch whose names have changed") && is_stale(catalog, batch) {
+        Some(Cause::Stale)
+    } else if !writer.is_open_in(catalog)
+        || obeys("A writer refuses a departed receiver's batch") && catalog.has_departed(batch.receiver)
+        || obeys("A writer refuses a range that is not its own") && !batch.parts.iter().all(is_mine)
+    {
+        Some(Cause::Moved)
+    } else {
+        None
+    }
+}
+
+/// Whether the batch's database, or a table or field that it names, was dropped or renamed after its stamp.
+fn is_stale(catalog: &Catalog, &Waiting { database, stamp, ref parts, .. }: &Waiting) -> bool {
+    if !catalog.invalidated_since(database, stamp) {
+        return false;
+    }
+    let mut changed = (None::<TableId>, Vec::new());
+    parts.iter().flat_map(|(_, rows)| rows.iter()).any(|row| {
+        if changed.0 != Some(row.table()) {
+            changed =
+                (Some(row.table()), catalog.columns_changed_since(database, row.table(), stamp).collect());
+        }
+        catalog.is_table_dropped(database, row.table()) || changed.1.iter().any(|&it| row.get(it).is_some())
+    })
+}

@@ -1,0 +1,201 @@
+//! Giving owners the rows of settled slots.
+//!
+//! Owners fetch, and the writer only tells them when that is worth it. A query's fetch has to be made anyway, to
+//! learn how far the stream goes. And an owner that cannot keep up just stops fetching, which bounds its memory and
+//! shows here as a backlog.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+use windlass_base::{
+    DatabaseId, HashMap, Incarnation, Reservation, Sequence, ShardId, StreamPosition, obeys,
+};
+use windlass_batch::{Cause, Rows};
+use windlass_catalog::{Shard, ShardRange};
+
+use super::Writer;
+use crate::config::{CACHED_FOR, DUE_HELD};
+use crate::index::{Found, Index, Room};
+use crate::message::{Answer, Offer, Reply, Report, Source, Want, bytes_of};
+use crate::read::within;
+use crate::slot::SlotIndex;
+
+/// What one reply holds, give or take a slot. The owner applies it in some 10 ms.
+const REPLY_BYTES: usize = 2 << 20;
+const REPLY_PARTS: usize = 512;
+/// What a part takes in a reply besides its rows.
+const OFFER_BYTES: usize = 64;
+
+pub(super) struct Feed {
+    pub index: Index,
+    /// The index has no slot before this.
+    pub floor: u64,
+    /// Consecutive slots up to the last settled one.
+    cached: VecDeque<Cached>,
+    /// What owners have reported: every row of the shard before that place is in a segment.
+    pub flushed: HashMap<ShardId, StreamPosition>,
+    pub owners: HashMap<Incarnation, Owner>,
+    /// The shards that their owners have set aside.
+    pub halted: Vec<Arc<Shard>>,
+}
+
+struct Cached {
+    slot: u64,
+    object: Bytes,
+    since: Instant,
+    _memory: Reservation,
+}
+
+#[derive(Default)]
+pub(super) struct Owner {
+    pub stirred: Arc<Notify>,
+    /// Its shards that hold the floor too far back.
+    pub overdue: Vec<ShardId>,
+}
+
+impl Feed {
+    pub fn new(floor: u64) -> Self {
+        let (flushed, owners, halted) = Default::default();
+        Self { index: Index::default(), floor, cached: VecDeque::new(), flushed, owners, halted }
+    }
+
+    pub fn drop_old_slots(&mut self, now: Instant) {
+        while self.cached.pop_front_if(|oldest| now >= oldest.since + CACHED_FOR).is_some() {}
+    }
+
+    fn bytes_of(&self, found: &Found) -> Option<Bytes> {
+        let cached = self.cached.get(found.slot.checked_sub(self.cached.front()?.slot)? as usize)?;
+        Some(cached.object.slice(found.offset as usize..found.offset as usize + found.part.length as usize))
+    }
+}
+
+impl Writer {
+    /// Lets owners see the next slot. This comes before its acknowledgements.
+    pub(super) fn settle(&self, index: SlotIndex, object: Bytes) {
+        let (now, catalog, budget) = (Instant::now(), self.node.log.current(), &self.node.cached);
+        let feed = &mut *self.feed.lock();
+        feed.index.settle(&index, now, |part| {
+            let shards = catalog.database(part.database).map_or(&[][..], |it| it.shards_in(part.range));
+            let owners = shards.iter().filter_map(|shard| feed.owners.get(&shard.owner?));
+            owners.for_each(|owner| owner.stirred.notify_one());
+        });
+        feed.drop_old_slots(now);
+        let _memory = budget.reserve_anyway(object.len());
+        feed.cached.push_back(Cached { slot: index.slot, object, since: now, _memory });
+        while budget.used() > budget.limit() && feed.cached.pop_front().is_some() {}
+        self.settled.send_replace(index.slot + 1);
+    }
+
+    /// Why some ranges take no writes at present: an owner has set its shard aside, or is too far behind.
+    pub(super) fn holds_back(
+        &self,
+        database: DatabaseId,
+        mut ranges: impl Iterator<Item = ShardRange>,
+    ) -> Option<Cause> {
+        let (feed, now) = (self.feed.lock(), Instant::now());
+        ranges.find_map(|range| {
+            match feed.halted.iter().any(|shard| shard.database == database && shard.range.overlaps(&range)) {
+                true => Some(Cause::Damaged),
+                false => feed.index.is_backed_up(database, range, now).then_some(Cause::Overloaded),
+            }
+        })
+    }
+
+    /// Answers a fetch by an owner whose catalog is at `sequence`.
+    pub async fn fetch(&self, wants: &[Want], barrier: bool, sequence: Sequence) -> Option<Bytes> {
+        if barrier && obeys("A purge waits for the slots in flight") {
+            self.node.log.catch_up(sequence).await.ok()?;
+            let cut = self.intake.lock().next_slot;
+            self.env.run(self.settled.subscribe().wait_for(|&settled| settled >= cut)).await?.ok()?;
+        }
+        let holes = match wants.iter().any(|want| want.from < self.generation.first_slot) {
+            true => self.inherited(|it| it.holes.clone()).await?,
+            false => Default::default(),
+        };
+        let mut room = Room { bytes: REPLY_BYTES, parts: REPLY_PARTS };
+        let (settled, mut found) = {
+            let mut feed = self.feed.lock();
+            let settled = *self.settled.borrow();
+            let find = |want: &Want| {
+                if want.from < feed.floor {
+                    return Err(Answer::Trimmed);
+                }
+                if let Some(&slot) = holes.range(want.from..).next() {
+                    return Err(Answer::Hole { generation: self.stream.generation_of(slot).number, slot });
+                }
+                let (parts, through) = feed.index.fetch(want, settled, &mut room);
+                Ok((parts.into_iter().map(|part| (feed.bytes_of(&part), part)).collect::<Vec<_>>(), through))
+            };
+            (settled, wants.iter().map(find).collect::<Vec<_>>())
+        };
+        let mut payload = 0;
+        for (want, found) in wants.iter().zip(&mut found) {
+            for (bytes, found) in found.iter_mut().flat_map(|(parts, _)| parts) {
+                // Each child of a split gets only its own share of what was sent to the parent.
+                if let Some(bytes) = bytes.as_mut().filter(|_| !want.range.covers(&found.part.range)) {
+                    let rows = Rows::decode(bytes.clone()).expect("they were checked on their way in");
+                    *bytes = within(rows, want.range).as_bytes().clone();
+                }
+                payload += OFFER_BYTES + bytes.as_ref().map_or(0, Bytes::len);
+            }
+        }
+        let answers = found.iter().map(|found| match found {
+            Ok((parts, through)) => {
+                let pieces = parts.iter().map(|(bytes, found)| self.offer(bytes.as_deref(), found)).collect();
+                Answer::Found { through: *through, pieces }
+            }
+            Err(answer) => answer.clone(),
+        });
+        let news = self.node.log.news(sequence);
+        Some(bytes_of(&Reply::Rows { settled, news, answers: answers.collect() }, payload))
+    }
+
+    fn offer<'a>(
+        &self,
+        rows: Option<&'a [u8]>,
+        &Found { slot, stamp, offset, part, fresh }: &Found,
+    ) -> Offer<'a> {
+        let stored = || Source::Stored { generation: self.stream.generation_of(slot).number, offset, part };
+        Offer { slot, stamp, fresh, source: rows.map_or_else(stored, Source::Inline) }
+    }
+
+    /// Notes how far an owner has flushed, and waits until it has something to fetch or to flush.
+    pub async fn due(&self, owner: Incarnation, report: Report) -> Option<Reply<'static>> {
+        let stirred = {
+            let (mut feed, catalog) = (self.feed.lock(), self.node.log.current());
+            feed.halted.retain(|shard| shard.owner != Some(owner));
+            let halted = report.halted.iter().filter_map(|&shard| catalog.shard(shard));
+            feed.halted.extend(halted.filter(|shard| shard.owner == Some(owner)).cloned());
+            for (shard, position) in report.flushed {
+                let known = feed.flushed.entry(shard).or_default();
+                *known = position.max(*known);
+            }
+            // An earlier question may still be waiting, with nobody to hear its answer.
+            std::mem::take(&mut feed.owners.entry(owner).or_default().stirred);
+            feed.owners[&owner].stirred.clone()
+        };
+        let deadline = Instant::now() + DUE_HELD.min(self.node.config.trim_interval);
+        loop {
+            let (now, catalog) = (Instant::now(), self.node.log.current());
+            let owned = |database, range| {
+                let shards = catalog.database(database)?.shards_in(range).iter();
+                let mut own =
+                    shards.filter(|shard| shard.owner == Some(owner)).map(|shard| shard.id).peekable();
+                own.peek().is_some().then_some(own)
+            };
+            let next = {
+                let mut feed = self.feed.lock();
+                let asker = feed.owners.get_mut(&owner).filter(|it| Arc::ptr_eq(&it.stirred, &stirred))?;
+                let overdue = std::mem::take(&mut asker.overdue);
+                match feed.index.take_due(now, owned) {
+                    Err(next) if overdue.is_empty() && now < deadline => next.min(deadline),
+                    waiting => return Some(Reply::Due { waiting: waiting.unwrap_or_default(), overdue }),
+                }
+            };
+            let _ = self.env.run(timeout_at(next, stirred.notified())).await?;
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Answering for earlier generations: where their rows lie, and which batches they saved.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tokio::time::{Instant, sleep};
+use windlass_base::{HashSet, Incarnation, insist, obeys};
+use windlass_batch::{Cause, Verdict};
+
+use super::Writer;
+use crate::config::AFTERLIFE;
+use crate::history;
+use crate::message::Append;
+use crate::slot::SlotId;
+
+/// What was found between the floor and this generation's first slot.
+pub(super) struct Inheritance {
+    /// Slots of which nothing is known. Every shard that has not got past one waits for it to be repaired.
+    pub holes: Arc<BTreeSet<u64>>,
+    /// The batches in the other slots, for as long as a receiver may ask.
+    batches: Option<HashSet<(Incarnation, u64)>>,
+}
+
+impl Writer {
+    /// Reads the indexes of earlier generations, and goes on trying those that are damaged. Writes do not wait.
+    pub(super) async fn inherit(&self) {
+        let (node, mut missing) = (&*self.node, (self.stream.floor..self.generation.first_slot).collect());
+        let batches = self.load(&mut missing).await;
+        self.inheritance
+            .send_replace(Some(Inheritance { holes: Arc::new(missing.clone()), batches: Some(batches) }));
+        let forget = async {
+            sleep(AFTERLIFE).await;
+            self.inheritance.send_modify(|it| it.iter_mut().for_each(|it| it.batches = None));
+        };
+        let retry = async {
+            while let Some(&slot) = missing.first() {
+                let generation = self.stream.generation_of(slot).number;
+                let key = SlotId { stream: self.stream.id, generation, slot }.key();
+                tracing::error!(key, others = missing.len() - 1, "a slot of a stream is missing or damaged");
+                node.metrics.holes.set(missing.len() as i64);
+                sleep(node.config.trim_interval).await;
+                let batches = self.load(&mut missing).await;
+                self.inheritance.send_modify(|inheritance| {
+                    let inheritance = inheritance.as_mut().expect("it was set above");
+                    inheritance.holes = Arc::new(missing.clone());
+                    inheritance.batches.iter_mut().for_each(|known| known.extend(&batches));
+                });
+                node.metrics.holes.set(missing.len() as i64);
+            }
+        };
+        futures::join!(forget, retry);
+    }
+
+    async fn load(&self, missing: &mut BTreeSet<u64>) -> HashSet<(Incarnation, u64)> {
+        let (node, cluster) = (&*self.node, self.node.log.current().cluster());
+        let load = || async {
+            let mut missing = missing.clone();
+            let found = history::load(&node.bucket, cluster, &self.stream, &mut missing).await;
+            found.map(|found| (found, missing))
+        };
+        let (found, holes) = insist(&self.env, "read a stream's indexes", load).await;
+        // A successor may have trimmed them, and then this generation is about to be ended here.
+        if !holes.is_empty()
+            && !self.is_open_in(&*insist(&self.env, "read the catalog tail", || node.log.fresh()).await)
+        {
+            std::future::pending::<()>().await;
+        }
+        *missing = holes;
+        let (now, mut feed) = (Instant::now(), self.feed.lock());
+        found.values().for_each(|slot| feed.index.inherit(slot, now));
+        found.into_values().flat_map(|slot| slot.batches).collect()
+    }
+
+    /// Looks at the inheritance once it is there. `None` if the generation ends first.
+    pub(super) async fn inherited<T>(&self, look: impl FnOnce(&Inheritance) -> T) -> Option<T> {
+        let mut inheritance = self.inheritance.subscribe();
+        if inheritance.borrow().is_none() {
+            self.env.run(inheritance.wait_for(Option::is_some)).await?.ok()?;
+        }
+        inheritance.borrow().as_ref().map(look)
+    }
+
+    /// What became of a batch that was sent to an earlier generation. That one's end is committed, so this is final.
+    pub async fn look_for(&self, batch: &Append<'_>) -> Option<Verdict> {
+        self.inherited(|Inheritance { holes, batches }| {
+            let is_covered =
+                batch.not_before >= self.stream.floor && holes.range(batch.not_before..).next().is_none();
+            match batches.as_ref().map(|batches| batches.contains(&(batch.receiver, batch.id))) {
+                Some(true) if obeys("A batch in doubt is looked for before it is sent again") => {
+                    Verdict::Saved
+                }
+                Some(_) if is_covered || !obeys("A batch is absent only if every slot was read") => {
+                    Verdict::Refused(Cause::Moved)
+                }
+                _ => Verdict::Unknown(Cause::Moved),
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,128 @@
+//! One generation of a stream, on the node that writes it.
+
+mod append;
+mod balance;
+mod cut;
+mod feed;
+mod inherit;
+mod queue;
+mod trim;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
+use windlass_base::{Env, Incarnation, StreamId};
+use windlass_catalog::{Catalog, Change, Generation, Handoff, Stream};
+
+use self::append::{Intake, Stop};
+use self::feed::Feed;
+use self::inherit::Inheritance;
+use crate::config::PING_PATIENCE;
+use crate::streams::Node;
+use crate::succession;
+
+pub(crate) struct Writer {
+    node: Arc<Node>,
+    /// The stream as the catalog had it when this generation began here.
+    stream: Arc<Stream>,
+    generation: Generation,
+    /// Ends when the catalog shows that the generation has.
+    env: Env,
+    intake: Mutex<Intake>,
+    /// A batch has joined the queue, or the intake has closed.
+    stirred: Notify,
+    feed: Mutex<Feed>,
+    /// The first slot that has not settled.
+    settled: watch::Sender<u64>,
+    /// There once the indexes of earlier generations have been read.
+    inheritance: watch::Sender<Option<Inheritance>>,
+    bytes_per_second: AtomicU64,
+}
+
+/// How a writer means to end its own generation.
+struct Retirement {
+    /// Whether another member is to go on.
+    leaves: bool,
+    handoffs: Vec<Handoff>,
+}
+
+impl Writer {
+    pub fn start(node: &Arc<Node>, stream: Arc<Stream>) -> Arc<Self> {
+        let generation = *stream.current();
+        let writer = Arc::new(Self {
+            node: node.clone(),
+            env: node.env.child(),
+            intake: Mutex::new(Intake::new(generation.first_slot)),
+            stirred: Notify::new(),
+            feed: Mutex::new(Feed::new(stream.floor)),
+            settled: watch::Sender::new(generation.first_slot),
+            inheritance: watch::Sender::new(None),
+            bytes_per_second: AtomicU64::new(0),
+            generation,
+            stream,
+        });
+        let it = writer.clone();
+        writer.env.spawn(async move { it.run().await });
+        let it = writer.clone();
+        writer.env.spawn(async move { futures::join!(it.inherit(), it.trim(), it.balance()) });
+        writer
+    }
+
+    pub fn id(&self) -> (StreamId, u64) {
+        (self.stream.id, self.generation.number)
+    }
+
+    /// Whether `catalog` has this generation open.
+    pub fn is_open_in(&self, catalog: &Catalog) -> bool {
+        succession::is_open(catalog, self.id())
+    }
+
+    pub fn settled(&self) -> u64 {
+        *self.settled.borrow()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.env.is_cancelled()
+    }
+
+    /// Stops all work. Batches that have a slot get no verdict here, and the next writer looks for them.
+    pub fn end(&self) {
+        self.close_intake(None);
+        self.env.cancel();
+    }
+
+    async fn run(&self) {
+        match self.append().await {
+            Stop::Retired(retirement) => self.commit_end(retirement).await,
+            // Whoever put the seal commits the end, unless it has failed since.
+            Stop::Sealed => loop {
+                sleep(self.env.jitter(8 * PING_PATIENCE)).await;
+                succession::take_over(&self.node, self.id(), self.settled()).await;
+            },
+        }
+    }
+
+    /// Every slot has settled and no more is cut, so this needs no seal. The writer never resumes: an attempt that
+    /// seems to have failed may yet be granted.
+    async fn commit_end(&self, Retirement { leaves, handoffs }: Retirement) {
+        let ((stream, generation), end) = (self.id(), self.settled());
+        loop {
+            let heir = leaves.then(|| self.heir(&self.node.log.current())).flatten();
+            let (writer, handoffs) = (heir.unwrap_or(self.node.me), handoffs.clone());
+            let change = Change::EndGeneration { stream, generation, end, sealed: false, writer, handoffs };
+            match self.node.log.commit(change).await {
+                Ok(_) => return tracing::info!(%stream, generation, %writer, "handed a stream on"),
+                Err(error) => tracing::info!(%stream, %error, "cannot hand a stream on yet"),
+            }
+            sleep(self.env.jitter(PING_PATIENCE)).await;
+        }
+    }
+
+    /// The best other member to write this stream.
+    fn heir(&self, catalog: &Catalog) -> Option<Incarnation> {
+        catalog.possible_writers().into_iter().map(|member| member.incarnation).find(|&it| it != self.node.me)
+    }
+}
