@@ -27,4 +27,28 @@ snapshot open, none forgets deleted chunks.
 The snapshot is served as a folder, `.snapshot/NAME/`. A bucket name such as `windlass.NAME` was the first idea, but pointed
 at S3 by mistake it would have sent requests to a stranger's bucket.
 
-What is given up: on S3 the nodes must be stopped, and backups are not incremental.
+## Without snapshots
+
+On S3 the second option turned out to be enough for a cluster that flushes now and then, once the WAL is left out of the comparison. If the manifests,
+the segments and the catalog are the same in two listings, they did not change in between. Meanwhile the WAL only grew, and any whole beginning of it
+goes with them. One listing of the WAL is not such a beginning: it can pass a slot just before that lands, and then show a later slot which counts on it.
+A second listing fills those holes. Copies are kept from one look to the next, so each look is short.
+
+It still needs a lull as long as two listings. A cluster whose catalog or manifests change several times a second has none, and the command then says so.
+Pins that every deleter honours would lift that, and release 0.3.0 honours none.
+
+## Running it again
+
+A listing gives each object's version, so an unchanged object costs nothing. Manifests change under the same key, and the last finished backup needs the
+old form until the new index is in place. Naming files by their checksum would have solved that, but no earlier release could then restore the folder.
+So a changed object waits in `incoming/`, a reader looks in both places, and the files are moved once the index is committed.
+
+The old index had no end mark: cut by a quarter, it restored with exit 0 and rows missing. The new one ends in its own checksum. An old one is checked
+against the files beside it.
+
+A restore used to put the catalog last, in the hope that an early node would find no cluster. It founded a new one over the data instead. Now a marker goes first,
+under a key that also stops nodes of 0.3.0. A bucket with the marker has never been served, which is what makes it safe for a second restore to update it,
+and so to move a cluster with a short pause.
+
+A request for a snapshot can reach the wrong process behind a load balancer. Forwarding it needed a new message between store processes. Answering 503 and
+closing the connection needs none, and the client's pool soon holds only connections to the right one.

@@ -1,26 +1,98 @@
 //! `windlass backup` and `windlass restore`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
-use windlass_store::{BackupArgs, Copied};
+use windlass_blob::s3::S3Args;
+use windlass_store::{BackupArgs, Copied, Place};
 
 use crate::bucket::WhichBucket;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The backup's folder
-    folder: PathBuf,
+    /// The backup's folder, or s3://BUCKET/PREFIX
+    ///
+    /// That bucket is reached as AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY say or,
+    /// without them, at --store with its keys
+    place: PathBuf,
+    /// Finish even if some objects cannot be copied. The exit status is still not 0
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     bucket: WhichBucket,
 }
 
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// Leave the bucket closed to nodes, so that a later restore has only to add what is new
+    #[arg(long)]
+    prepare: bool,
+    #[command(flatten)]
+    ends: Args,
+}
+
 impl Args {
-    pub async fn run(self, copy: impl AsyncFnOnce(&BackupArgs) -> Result<Copied>) -> Result<()> {
-        let args = BackupArgs { folder: self.folder, store: self.bucket.store()? };
-        let Copied { objects, bytes } = copy(&args).await?;
-        println!("copied {objects} objects, {}", ByteSize(bytes));
-        Ok(())
+    fn resolve(self) -> Result<BackupArgs> {
+        let store = self.bucket.store()?;
+        Ok(BackupArgs { place: place(&self.place, &store)?, store, accept_loss: self.accept_loss })
     }
+}
+
+pub async fn backup(args: Args) -> Result<()> {
+    windlass_store::backup(&args.resolve()?).await.map(report)
+}
+
+pub async fn restore(args: RestoreArgs) -> Result<()> {
+    windlass_store::restore(&args.ends.resolve()?, args.prepare).await.map(report)
+}
+
+fn report(Copied { objects, bytes, unchanged }: Copied) {
+    let rest = if unchanged > 0 { format!("; {unchanged} were there already") } else { String::new() };
+    println!("copied {objects} objects, {}{rest}", ByteSize(bytes));
+}
+
+/// Reads the name of a backup that is kept beside the bucket `own`.
+pub fn place(name: &Path, own: &S3Args) -> Result<Place> {
+    let is_scheme =
+        |word: &str| word.starts_with(char::is_alphabetic) && word.chars().all(char::is_alphanumeric);
+    let url = name.to_str().and_then(|name| name.split_once(":/")).filter(|(scheme, _)| is_scheme(scheme));
+    let path = match url {
+        None => return Ok(Place::Folder(name.to_owned())),
+        Some(("s3", rest)) if let Some(path) = rest.strip_prefix('/') => path.trim_end_matches('/'),
+        Some(_) => bail!("a backup is kept in a folder or at s3://BUCKET/PREFIX, not at {}", name.display()),
+    };
+    let (bucket, prefix) =
+        path.split_once('/').map_or((path, String::new()), |(it, rest)| (it, format!("{rest}/")));
+    let store = S3Args { bucket: bucket.into(), ..store_in_environment(own).unwrap_or_else(|| own.clone()) };
+    ensure!(
+        store.bucket != own.bucket || !store.endpoints.iter().any(|url| own.endpoints.contains(url)),
+        "a backup cannot be kept in the cluster's own bucket"
+    );
+    Ok(Place::Bucket { store: store.into(), prefix })
+}
+
+/// The store that the usual variables of S3 tools name, if they name one.
+fn store_in_environment(own: &S3Args) -> Option<S3Args> {
+    let var =
+        |names: &[&str]| names.iter().find_map(|name| std::env::var(name).ok().filter(|it| !it.is_empty()));
+    let (endpoint, access_key) =
+        (var(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"]), var(&["AWS_ACCESS_KEY_ID"]));
+    // With that flag, the keys in the environment are those of --store.
+    if endpoint.is_none() && (access_key.is_none() || own.instance_credentials) {
+        return None;
+    }
+    let region = var(&["AWS_REGION", "AWS_DEFAULT_REGION"]).unwrap_or_else(|| own.region.clone());
+    let endpoint = endpoint.unwrap_or_else(|| format!("https://s3.{region}.amazonaws.com"));
+    let own_ca = own.ca.clone().filter(|_| own.endpoints.contains(&endpoint));
+    Some(S3Args {
+        instance_credentials: access_key.is_none(),
+        secret_key: access_key.as_ref().and_then(|_| var(&["AWS_SECRET_ACCESS_KEY"])),
+        session_token: var(&["AWS_SESSION_TOKEN"]),
+        ca: var(&["AWS_CA_BUNDLE"]).map(PathBuf::from).or(own_ca),
+        endpoints: vec![endpoint],
+        access_key,
+        region,
+        ..own.clone()
+    })
 }

@@ -51,10 +51,10 @@ enum Command {
     Upgrade(upgrade::Args),
     /// Print and verify the catalog log and its checkpoint
     Catalog(catalog::Args),
-    /// Copy the bucket to a folder, while the cluster runs
+    /// Copy what is new in the bucket to a folder or to s3://, while the cluster runs
     Backup(backup::Args),
     /// Fill an empty bucket from a backup
-    Restore(backup::Args),
+    Restore(backup::RestoreArgs),
 }
 
 /// `upgrade roll` reads the levels here before it stops any process.
@@ -77,8 +77,8 @@ fn main() -> ExitCode {
         Command::Token(args) => on_this_thread(args.run(admin::token::run)),
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
         Command::Catalog(args) => on_this_thread(catalog::run(args)),
-        Command::Backup(args) => on_this_thread(args.run(windlass_store::backup)),
-        Command::Restore(args) => on_this_thread(args.run(windlass_store::restore)),
+        Command::Backup(args) => on_this_thread(backup::backup(args)),
+        Command::Restore(args) => on_this_thread(backup::restore(args)),
     };
     outcome.map_or_else(report, |()| ExitCode::SUCCESS)
 }

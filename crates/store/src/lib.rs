@@ -32,7 +32,7 @@ mod state;
 mod tls;
 
 pub use args::{Args, Latency};
-pub use backup::{BackupArgs, Copied, backup, restore};
+pub use backup::{Backup, BackupArgs, Copied, Place, backup, restore};
 pub use tls::tls_configs;
 
 /// The highest store level that this binary supports. It governs the store's files and the messages

@@ -15,7 +15,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 
 use crate::command::{Meta, Object, Operation, Outcome, Query, Refusal};
-use crate::layout::GroupId;
+use crate::layout::{GroupId, Slot};
 use crate::router::Router;
 use crate::state::State;
 
@@ -30,6 +30,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Taking one more drops the one that was read least recently.
 const MAX_SNAPSHOTS: usize = 4;
+
+/// The process that holds the snapshot which `path` is in, or is the folder of.
+pub fn holder(path: &str) -> Option<Slot> {
+    path.strip_prefix(FOLDER)?.split_once('-')?.0.parse().ok().map(Slot)
+}
 
 pub struct Snapshot(BTreeMap<GroupId, State>);
 
@@ -74,7 +79,7 @@ pub struct Snapshots(Mutex<HashMap<String, (Instant, Arc<Snapshot>)>>);
 impl Snapshots {
     pub async fn take(&self, router: &Router) -> Result<String, Refusal> {
         let snapshot = Arc::new(Snapshot::take(router).await?);
-        let name = format!("{:016x}", rand::random::<u64>());
+        let name = format!("{}-{:016x}", router.peers.me, rand::random::<u64>());
         let mut open = self.0.lock();
         if open.len() >= MAX_SNAPSHOTS {
             let oldest = open.values().map(|(read, _)| *read).min();

@@ -70,6 +70,11 @@ impl S3 {
         })
     }
 
+    /// Which `windlass store` this is, once it has answered. No other store has a name.
+    pub fn store_name(&self) -> Option<StoreName> {
+        self.endpoints.own_store.name()
+    }
+
     async fn ask<T>(
         &self,
         request: Request<'_>,

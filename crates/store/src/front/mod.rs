@@ -68,9 +68,9 @@ pub struct Front {
 
 impl Front {
     pub fn new(args: &Args, router: Arc<Router>, tls: Tls) -> io::Result<Arc<Self>> {
-        let mut s3 = S3ServiceBuilder::new(s3::Api::new(router.clone(), args.bucket.clone()));
-        s3.set_auth(SimpleAuth::from_single(args.access_key.clone(), args.secret_key.clone()));
         let is_itself = args.latency.unwrap_or_default() == Latency::default();
+        let mut s3 = S3ServiceBuilder::new(s3::Api::new(router.clone(), args.bucket.clone(), is_itself));
+        s3.set_auth(SimpleAuth::from_single(args.access_key.clone(), args.secret_key.clone()));
         Ok(Arc::new(Self {
             lookups: is_itself.then(|| Lookups::start(args, &router)).transpose()?,
             router,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::try_join_all;
-use http::StatusCode;
+use http::header::CONNECTION;
+use http::{HeaderMap, HeaderValue, StatusCode};
 use s3s::dto::{
     DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETag,
     GetObjectInput, GetObjectOutput, HeadBucketInput, HeadBucketOutput, HeadObjectInput, HeadObjectOutput,
@@ -26,6 +27,8 @@ pub struct Api {
     router: Arc<Router>,
     bucket: String,
     uploads: Uploads,
+    /// False while the store stands in for S3, which has none.
+    takes_snapshots: bool,
 }
 
 impl From<Refusal> for S3Error {
@@ -56,7 +59,19 @@ pub fn modified(meta: &Meta) -> Timestamp {
     (SystemTime::UNIX_EPOCH + Duration::from_millis(meta.modified)).into()
 }
 
+/// Behind a load balancer, a request for a snapshot may come to any process. The client is to try again, and on
+/// a new connection, since many balancers choose once for each.
+fn check_holder(router: &Router, path: &str) -> S3Result<()> {
+    if snapshot::holder(path).is_none_or(|holder| holder == router.peers.me) {
+        return Ok(());
+    }
+    let mut error = s3_error!(ServiceUnavailable, "another process holds this snapshot");
+    error.set_headers(HeaderMap::from_iter([(CONNECTION, HeaderValue::from_static("close"))]));
+    Err(error)
+}
+
 pub fn open_snapshot<'a>(router: &Router, path: &'a str) -> S3Result<(Arc<Snapshot>, &'a str)> {
+    check_holder(router, path)?;
     router
         .snapshots
         .open(path)
@@ -64,8 +79,8 @@ pub fn open_snapshot<'a>(router: &Router, path: &'a str) -> S3Result<(Arc<Snapsh
 }
 
 impl Api {
-    pub fn new(router: Arc<Router>, bucket: String) -> Self {
-        Self { router, bucket, uploads: Uploads::default() }
+    pub fn new(router: Arc<Router>, bucket: String, takes_snapshots: bool) -> Self {
+        Self { router, bucket, takes_snapshots, uploads: Uploads::default() }
     }
 
     fn check_bucket(&self, bucket: &str) -> S3Result<()> {
@@ -79,6 +94,7 @@ impl Api {
     async fn delete(&self, keys: impl Iterator<Item = &String>) -> S3Result<()> {
         let mut by_group: BTreeMap<GroupId, Vec<String>> = BTreeMap::new();
         for key in keys {
+            check_holder(&self.router, key)?;
             self.router.snapshots.release(key);
             if let Some(group) = self.router.find_group(key).await? {
                 by_group.entry(group).or_default().push(key.clone());
@@ -108,6 +124,9 @@ impl S3 for Api {
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> S3Result<S3Response<GetObjectOutput>> {
         self.check_bucket(&request.input.bucket)?;
         if request.input.key == snapshot::TAKE {
+            if !self.takes_snapshots {
+                return Err(s3_error!(NoSuchKey));
+            }
             let name = self.router.snapshots.take(&self.router).await?;
             return Ok(S3Response::new(GetObjectOutput {
                 content_length: Some(name.len() as i64),

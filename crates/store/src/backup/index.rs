@@ -1,0 +1,115 @@
+//! The list of a backup's objects. It is text: a heading, a line for each key, and a last line with the XXH3-128
+//! of all before it, so that an index which was cut or altered is never taken for a smaller backup.
+//!
+//! ```text
+//! windlass backup 2
+//! SUM SIZE STAMP KEY
+//! lost KEY
+//! end SUM
+//! ```
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use windlass_blob::Version;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+const HEADING: &str = "windlass backup 2\n";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// XXH3-128 of the object.
+    pub sum: u128,
+    pub size: u64,
+    /// A hash of its version in the bucket, by which a listing shows that it has not changed.
+    pub stamp: u64,
+}
+
+impl Entry {
+    pub fn of(body: &[u8], version: &Version) -> Self {
+        Self { sum: xxh3_128(body), size: body.len() as u64, stamp: stamp(version) }
+    }
+}
+
+pub fn stamp(version: &Version) -> u64 {
+    xxh3_64(version.0.trim_matches('"').as_bytes())
+}
+
+/// `None` stands for an object that the bucket listed, and that could not be read.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Index(pub BTreeMap<String, Option<Entry>>);
+
+impl Index {
+    pub fn get(&self, key: &str) -> Option<Entry> {
+        *self.0.get(key)?
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let mut text = HEADING.to_owned();
+        for (key, entry) in &self.0 {
+            _ = match entry {
+                Some(Entry { sum, size, stamp }) => writeln!(text, "{sum:032x} {size} {stamp:016x} {key}"),
+                None => writeln!(text, "lost {key}"),
+            };
+        }
+        format!("{text}end {:032x}\n", xxh3_128(text.as_bytes())).into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let whole = str::from_utf8(bytes).ok().and_then(|text| text.strip_suffix('\n')?.rsplit_once("end "));
+        let whole =
+            whole.filter(|(text, sum)| u128::from_str_radix(sum, 16) == Ok(xxh3_128(text.as_bytes())));
+        let (text, _) = whole.context("it is cut short or damaged")?;
+        ensure!(text.starts_with(HEADING), "a later release wrote it");
+        let line = |line: &str| {
+            if let Some(key) = line.strip_prefix("lost ") {
+                return Some((key.to_owned(), None));
+            }
+            let [sum, size, stamp, key] = line.splitn(4, ' ').collect::<Vec<_>>().try_into().ok()?;
+            let (sum, stamp) = (u128::from_str_radix(sum, 16).ok()?, u64::from_str_radix(stamp, 16).ok()?);
+            Some((key.to_owned(), Some(Entry { sum, size: size.parse().ok()?, stamp })))
+        };
+        text.lines().skip(1).map(line).collect::<Option<_>>().map(Self).context("a line is malformed")
+    }
+
+    /// The form of release 0.3.0: a line of sum and key for each object. It cannot say that one is lost.
+    pub fn encode_old(&self) -> Option<Bytes> {
+        let line =
+            |(key, entry): (&String, &Option<Entry>)| Some(format!("{:032x} {key}\n", entry.as_ref()?.sum));
+        self.0.iter().map(line).collect::<Option<String>>().map(Bytes::from)
+    }
+
+    pub fn decode_old(bytes: &[u8]) -> Option<Self> {
+        let line = |line: &str| {
+            let (sum, key) = line.split_once(' ')?;
+            Some((
+                key.to_owned(),
+                Some(Entry { sum: u128::from_str_radix(sum, 16).ok()?, size: 0, stamp: 0 }),
+            ))
+        };
+        str::from_utf8(bytes).ok()?.lines().map(line).collect::<Option<_>>().map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_text_is_as_released_and_any_cut_or_flipped_bit_is_refused() {
+        let entry = Entry { sum: 1, size: 2, stamp: 3 };
+        let index = Index([("a b".into(), Some(entry)), ("the end ".into(), None)].into());
+        let text = index.encode();
+        assert!(text.starts_with(
+            b"windlass backup 2\n00000000000000000000000000000001 2 0000000000000003 a b\nlost the end \nend "
+        ));
+        assert_eq!(Index::decode(&text).unwrap(), index);
+        for at in 0..text.len() {
+            let mut flipped = text.to_vec();
+            flipped[at] ^= 1;
+            assert!(Index::decode(&text[..at]).is_err() && Index::decode(&flipped).is_err(), "{at}");
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Copying a bucket to a folder or another bucket, and back.
+//!
+//! | Name in a backup | Holds |
+//! |---|---|
+//! | `objects/KEY` | Each object |
+//! | `index2` | The [`Index`] of the last finished backup. Replacing it is what finishes the next |
+//! | `index` | The same for release 0.3.0 and earlier, whose restores read nothing else |
+//! | `index2.partial` | What an unfinished backup has copied so far |
+//! | `incoming/KEY` | A newer form of an object that the last finished backup still needs |
+
+mod index;
+mod place;
+mod restore;
+mod source;
+mod take;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use windlass_base::Env;
+use windlass_blob::s3::{S3, S3Args};
+use windlass_blob::{Bucket, StoreError};
+use xxhash_rust::xxh3::xxh3_128;
+
+use self::index::Index;
+use self::place::Files;
+pub use self::place::Place;
+pub use self::restore::restore;
+pub use self::take::backup;
+
+const INDEX: &str = "index2";
+const OLD_INDEX: &str = "index";
+const PARTIAL_INDEX: &str = "index2.partial";
+const OBJECTS: &str = "objects/";
+const INCOMING: &str = "incoming/";
+
+/// Objects in flight, each whole in memory.
+const CONCURRENT_COPIES: usize = 16;
+
+/// This often, a long copy notes how far it has come, so that another run can go on from there.
+const NOTE_PROGRESS_EVERY: Duration = Duration::from_secs(30);
+
+/// An error names this many of the objects that could not be copied.
+const NAMED_FAILURES: usize = 20;
+
+/// The two ends of a backup or a restore.
+#[derive(Clone)]
+pub struct BackupArgs {
+    pub place: Place,
+    pub store: S3Args,
+    /// Finish even though some objects cannot be copied. It is still an error.
+    pub accept_loss: bool,
+}
+
+/// What a backup or restore did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Copied {
+    pub objects: usize,
+    pub bytes: u64,
+    /// Objects that were there already.
+    pub unchanged: usize,
+}
+
+/// A finished backup, to read from.
+pub struct Backup {
+    files: Files,
+    index: Index,
+}
+
+impl Backup {
+    pub async fn open(place: &Place) -> Result<Self> {
+        let files = Files::new(place)?;
+        let index =
+            finished_index(&files).await?.with_context(|| format!("{place} is not a finished backup"))?;
+        Ok(Self { files, index })
+    }
+
+    /// Every key that the bucket had, in order, even if its object could not be copied.
+    pub fn keys(&self) -> impl Iterator<Item = &str> {
+        self.index.0.keys().map(String::as_str)
+    }
+
+    /// An object, checked against the index.
+    pub async fn read(&self, key: &str) -> Result<Bytes> {
+        let entry = self.index.0.get(key).with_context(|| format!("{key} is not in the backup"))?;
+        let sum = entry.with_context(|| format!("{key} could not be read when the backup was taken"))?.sum;
+        let mut problem = "missing from";
+        for folder in [OBJECTS, INCOMING] {
+            match self.files.read(&format!("{folder}{key}")).await? {
+                Some(body) if xxh3_128(&body) == sum => return Ok(body),
+                Some(_) => problem = "damaged in",
+                None => {}
+            }
+        }
+        bail!("{key} is {problem} the backup")
+    }
+}
+
+async fn finished_index(files: &Files) -> Result<Option<Index>> {
+    if let Some(text) = files.read(INDEX).await? {
+        return Index::decode(&text).map(Some).with_context(|| format!("cannot use the backup's {INDEX}"));
+    }
+    let Some(text) = files.read(OLD_INDEX).await? else { return Ok(None) };
+    let index = Index::decode_old(&text).with_context(|| format!("the backup's {OLD_INDEX} is damaged"))?;
+    // That form does not mark its end, so only the objects can show that it was cut. One that is being added to
+    // has more objects, and was checked before that began.
+    if files.read(PARTIAL_INDEX).await?.is_none()
+        && let Some(key) = files.list(OBJECTS).await?.into_keys().find(|key| !index.0.contains_key(key))
+    {
+        bail!("the backup's {OLD_INDEX} is cut short: it does not list {key}");
+    }
+    ensure!(!index.0.is_empty(), "the backup's {OLD_INDEX} is empty");
+    Ok(Some(index))
+}
+
+fn connect(args: &S3Args) -> Result<Bucket, StoreError> {
+    Ok(Bucket::new(&Env::system(), Arc::new(S3::new(args)?)))
+}
+
+/// A starting node leaves these when it tests the store. It does so even in an emptied bucket that it then
+/// refuses, which must still count as empty.
+fn is_trial(key: &str) -> bool {
+    key.starts_with("cluster/trial-")
+}
+
+/// The reasons why objects could not be copied, as the lines of an error.
+fn describe_failures(failures: &BTreeMap<String, String>) -> String {
+    let mut lines: Vec<String> =
+        failures.values().take(NAMED_FAILURES).map(|it| format!("\n  {it}")).collect();
+    lines.extend((failures.len() > NAMED_FAILURES).then(|| "\n  and more".into()));
+    format!("{} of the objects could not be copied:{}\n", failures.len(), lines.concat())
+}
