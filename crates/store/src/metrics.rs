@@ -33,6 +33,7 @@ pub struct Metrics {
     pub syncs: Counter,
     pub read_rounds: Counter,
     pub lookups: Counter,
+    pub channel_writes: Counter,
     pub moved_bytes: Counter,
     pub damaged_chunks: Counter,
     pub damaged_files: Counter,
@@ -68,6 +69,7 @@ impl Metrics {
             ("syncs", "Syncs of a log file", &self.syncs),
             ("read_rounds", "Rounds that confirmed the lead for reads", &self.read_rounds),
             ("lookups", "Gets that were answered on a lookup channel", &self.lookups),
+            ("channel_writes", "Puts and deletes that came on a write channel", &self.channel_writes),
             ("full_refusals", "Puts refused for lack of room", &self.full_refusals),
             ("moved_bytes", "Bytes copied to free the files they lay in", &self.moved_bytes),
             (

@@ -21,7 +21,7 @@ use super::liveness::Liveness;
 use super::lookup::wire::OFFER_HEADER;
 use super::routes::Routes;
 use super::store_name::{OwnStore, STORE_HEADER, StoreName};
-use super::{LEADER_HEADER, S3Args};
+use super::{LEADER_HEADER, S3Args, writes};
 use crate::BackendError;
 
 /// Requests in flight to one endpoint, in each lane. Each is a connection, and when the store slows down every
@@ -47,6 +47,8 @@ struct Endpoint {
     /// As [`LEADER_HEADER`] gives it.
     address: String,
     lanes: [Semaphore; LANES],
+    /// As of its latest response. The processes of one store differ while it is upgraded or rolled back.
+    takes_writes: AtomicBool,
 }
 
 pub struct Endpoints {
@@ -69,7 +71,7 @@ impl Endpoint {
             .and_then(|url| Some((address(&url)?, url.origin().ascii_serialization())))
             .ok_or(format!("--store takes http(s)://HOST:PORT, not {text:?}"))?;
         let lane = |lane| Semaphore::new(if lane == MANIFEST_LANE { SOLE_LANE_WIDTH } else { width });
-        Ok(Self { url, address, lanes: std::array::from_fn(lane) })
+        Ok(Self { url, address, lanes: std::array::from_fn(lane), takes_writes: AtomicBool::new(false) })
     }
 }
 
@@ -131,6 +133,10 @@ impl Endpoints {
 
     pub fn is_bundled(&self) -> bool {
         self.is_bundled.load(Ordering::Relaxed)
+    }
+
+    pub fn takes_writes(&self, at: usize) -> bool {
+        self.all[at].takes_writes.load(Ordering::Relaxed)
     }
 
     /// Makes a request of the best endpoint for `key` and, for as long as they turn out unfit, of the others.
@@ -231,6 +237,7 @@ impl Endpoints {
                 });
             }
         }
+        self.all[at].takes_writes.store(headers.contains_key(writes::wire::OFFER_HEADER), Ordering::Relaxed);
         let offers = headers.contains_key(OFFER_HEADER);
         if offers || named.is_some() {
             self.is_bundled.store(offers, Ordering::Relaxed);

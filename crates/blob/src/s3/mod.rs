@@ -1,13 +1,14 @@
 //! The [`Backend`] for anything that speaks S3: `windlass store`, MinIO or S3 itself.
 //!
 //! Each call is one attempt: only [`crate::Bucket`] knows how to repeat a conditional put. `endpoints` chooses
-//! where it goes, `request` sends it and `response` says what came of it. Gets of the catalog's log take a
-//! shorter way, [`lookup`], where the store offers it.
+//! where it goes, `request` sends it and `response` says what came of it. Where the store offers them,
+//! gets of the catalog's log take a shorter way, [`lookup`], and so do puts and deletes, [`writes`].
 
 mod args;
 mod credentials;
 mod endpoints;
 mod fault;
+mod identity;
 mod keys;
 mod liveness;
 pub mod lookup;
@@ -15,6 +16,7 @@ mod request;
 mod response;
 mod routes;
 mod store_name;
+pub mod writes;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,13 +30,15 @@ use xxhash_rust::xxh3::xxh3_128;
 pub use self::args::S3Args;
 use self::endpoints::Endpoints;
 pub use self::fault::Fault;
+pub use self::identity::{CHALLENGE_HEADER, Identity};
 use self::keys::CHECKPOINTS;
 pub use self::keys::{CATALOG, MAX_KEY_BYTES, VITAL, directory};
-use self::lookup::wire::Identity;
 use self::lookup::{Dialer, Lookups};
 use self::request::{Request, Sender};
 pub use self::response::Response;
 pub use self::store_name::{STORE_HEADER, StoreName};
+use self::writes::Writes;
+use self::writes::wire::{Outcome, Write};
 use crate::{Backend, BackendError, Condition, Listed, Object, Page, StoreError, Version};
 
 /// In a response from `windlass store`: the HOST:PORT of the process that leads the key's group.
@@ -47,8 +51,9 @@ const CHECKSUM_HEADER: &str = "x-amz-meta-xxh3";
 pub struct S3 {
     endpoints: Arc<Endpoints>,
     sender: Sender,
-    /// Only for a client that has keys of its own.
+    /// These two are only for a client that has keys of its own.
     lookups: Option<Lookups>,
+    writes: Option<Writes>,
     /// Whether the last signed request was refused, as after a jump of our clock. Channels would go on working
     /// and hide that from [`crate::Bucket::silence`], so they are not used meanwhile.
     is_shut_out: AtomicBool,
@@ -60,10 +65,13 @@ impl S3 {
     pub fn new(args: &S3Args) -> Result<Self, StoreError> {
         let endpoints = Arc::new(Endpoints::new(args).map_err(StoreError::Refused)?);
         let keys = args.access_key.as_ref().zip(args.secret_key.as_ref());
-        let identity = keys.map(|(access, secret)| Identity::new(access, secret, &args.bucket));
+        let identity =
+            |protocol| keys.map(|(access, secret)| Identity::new(protocol, access, secret, &args.bucket));
         Ok(Self {
             sender: Sender::new(args, endpoints.clone()).map_err(StoreError::Refused)?,
-            lookups: identity.map(|identity| Lookups::new(Dialer { endpoints: endpoints.clone(), identity })),
+            writes: identity(writes::wire::PROTOCOL).map(|identity| Writes::new(endpoints.clone(), identity)),
+            lookups: identity(lookup::wire::PROTOCOL)
+                .map(|identity| Lookups::new(Dialer { endpoints: endpoints.clone(), identity })),
             is_shut_out: AtomicBool::new(false),
             versioning_warning: Once::new(),
             endpoints,
@@ -94,6 +102,22 @@ impl S3 {
         }
         self.lookups.iter().filter(|_| self.endpoints.is_bundled()).for_each(Lookups::take_up_offer);
         answer
+    }
+
+    /// Makes a write on a channel. It is declined if it is to go as an S3 request.
+    async fn write(&self, key: &str, write: &Write, body: &[u8]) -> Result<Outcome, BackendError> {
+        let Some(writes) = self.writes.as_ref().filter(|_| self.may_use_channels()) else {
+            return Ok(Outcome::Declined);
+        };
+        let send = |at| async move {
+            match writes.send(at, key, write, body).await? {
+                Outcome::Unavailable(reason) => {
+                    Err(Fault::unavailable(format!("{}: {reason}", self.endpoints.url(at))))
+                }
+                outcome => Ok(outcome),
+            }
+        };
+        self.endpoints.attempt(key, send).await
     }
 
     fn may_use_channels(&self) -> bool {
@@ -130,6 +154,12 @@ impl Backend for S3 {
     async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {
         keys::check(key)?;
         let checksum = xxh3_128(&body);
+        let write = Write::Put { key: key.to_owned(), condition: condition.clone(), checksum };
+        match self.write(key, &write, &body).await? {
+            Outcome::Stored(version) => return Ok(version),
+            Outcome::ConditionFailed => return Err(BackendError::Precondition),
+            _ => {}
+        }
         let read = |response: Response| {
             if response.shows_versioning() {
                 self.warn_of_versioning();
@@ -148,6 +178,9 @@ impl Backend for S3 {
             return Ok(());
         }
         keys.iter().try_for_each(|key| keys::check(key))?;
+        if self.write(&keys[0], &Write::Delete { keys: keys.to_vec() }, &[]).await? == Outcome::Done {
+            return Ok(());
+        }
         self.ask(Request::delete(keys), Response::into_deleted).await
     }
 

@@ -1,4 +1,4 @@
-//! Measures the store: `cargo bench -p windlass-store -- [puts] [bulk] [reads] [mix] [failover] [restarts] [scale]`.
+//! Measures the store: `cargo bench -p windlass-store -- [puts] [bulk] [reads] [mix] [slots] [pauses] [failover] [restarts] [scale]`.
 //!
 //! With `WINDLASS_MINIO` set, `puts` alternates between the store and MinIO. With `WINDLASS_STORE_BINARY`
 //! set to a `windlass` binary, that is the store.
@@ -11,6 +11,7 @@ mod failover;
 mod minio;
 mod mix;
 mod reads;
+mod slots;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -143,6 +144,12 @@ async fn main() {
     }
     if wanted("mix") {
         mix::run().await;
+    }
+    if wanted("slots") {
+        slots::run(false);
+    }
+    if wanted("pauses") {
+        slots::run(true);
     }
     if wanted("failover") {
         failover::run(&[Signal::SIGKILL, Signal::SIGSTOP]).await;

@@ -6,19 +6,16 @@ use std::io;
 use std::sync::Arc;
 
 use futures::{SinkExt, StreamExt};
-use http::header::{CONNECTION, UPGRADE};
-use http::{HeaderValue, Request, Response, StatusCode};
+use http::{Request, Response, StatusCode};
 use hyper::body::Incoming;
-use hyper::upgrade::OnUpgrade;
-use hyper_util::rt::TokioIo;
 use s3s::Body;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use windlass_blob::Version;
-use windlass_blob::s3::CATALOG;
-use windlass_blob::s3::lookup::wire::{self, Answer, Get, Identity, Reply};
+use windlass_blob::s3::lookup::wire::{self, Answer, Get, Reply};
+use windlass_blob::s3::{CATALOG, Identity};
 
-use super::s3::etag;
+use super::opening::Opening;
+use super::s3::version;
 use super::{OPENING_TIMEOUT, download, status};
 use crate::command::Object;
 use crate::group::Group;
@@ -35,12 +32,6 @@ pub struct Lookups {
     runtime: Handle,
 }
 
-/// A channel that has been agreed to, and whose client has yet to prove itself.
-pub struct Opening {
-    upgrade: OnUpgrade,
-    challenge: String,
-}
-
 impl Lookups {
     pub fn start(args: &Args, router: &Router) -> io::Result<Self> {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
@@ -49,35 +40,26 @@ impl Lookups {
         std::thread::Builder::new()
             .name("store-lookup".into())
             .spawn(move || runtime.block_on(pending::<()>()))?;
-        let identity = Identity::new(&args.access_key, &args.secret_key, &args.bucket);
+        let identity = Identity::new(wire::PROTOCOL, &args.access_key, &args.secret_key, &args.bucket);
         Ok(Self { identity, catalog: router.groups.get(&GroupId::CATALOG).cloned(), runtime: handle })
     }
 
     /// Answers a request to open a channel.
     pub fn open(&self, request: Request<Incoming>) -> (Response<Body>, Option<Opening>) {
-        if request.headers().get(UPGRADE).is_none_or(|protocol| protocol != wire::PROTOCOL) {
-            return (status::text(StatusCode::BAD_REQUEST, format!("upgrade to {}\n", wire::PROTOCOL)), None);
-        }
         if self.catalog.is_none() {
             return (
                 status::text(StatusCode::MISDIRECTED_REQUEST, "the catalog is elsewhere\n".into()),
                 None,
             );
         }
-        let challenge = format!("{:032x}", rand::random::<u128>());
-        let response = Response::builder()
-            .status(StatusCode::SWITCHING_PROTOCOLS)
-            .header(CONNECTION, HeaderValue::from_static("upgrade"))
-            .header(UPGRADE, wire::PROTOCOL)
-            .header(wire::CHALLENGE_HEADER, &challenge);
-        let opening = Opening { upgrade: hyper::upgrade::on(request), challenge };
-        (response.body(Body::empty()).expect("the headers are valid"), Some(opening))
+        Opening::agree(request, wire::PROTOCOL)
     }
 
     /// Answers the frames on a channel until it closes.
-    pub async fn serve(&self, Opening { upgrade, challenge }: Opening) -> io::Result<()> {
+    pub async fn serve(&self, opening: Opening) -> io::Result<()> {
         let catalog = self.catalog.clone().expect("only a replica opens channels");
-        let mut frames = wire::frames(TokioIo::new(upgrade.await.map_err(io::Error::other)?));
+        let (stream, challenge) = opening.complete().await?;
+        let mut frames = wire::frames(stream);
         let proof = timeout(OPENING_TIMEOUT, frames.next()).await?.transpose()?.unwrap_or_default();
         if !self.identity.is_proved(challenge.as_bytes(), &proof) {
             return Err(io::Error::other("it has other keys, or names another bucket"));
@@ -117,7 +99,7 @@ async fn read(catalog: &Group, object: &Object, get: &Get, room: &mut usize) -> 
     *room = room.checked_sub(range.len())?;
     let body = catalog.storage.read(chunk, range).await?;
     METRICS.get_bytes.inc_by(body.len() as u64);
-    let version = Version(format!("\"{}\"", etag(&object.meta).value()).into());
+    let version = version(&object.meta);
     // To the second, as an S3 response has it.
     Some(Answer::Found { body, version, modified: (object.meta.modified / 1000 * 1_000_000_000) as i64 })
 }

@@ -1,11 +1,13 @@
-//! The listening port: S3 requests, lookup channels, the operator's pages, and links from other store processes.
+//! The listening port: S3 requests, lookup and write channels, the operator's pages, and links from other store processes.
 
 mod download;
 mod listing;
 mod lookup;
+mod opening;
 mod s3;
 mod status;
 mod upload;
+mod writes;
 
 pub use self::status::RESERVED_NAMES;
 
@@ -27,10 +29,12 @@ use tokio::io::AsyncBufReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
-use windlass_blob::s3::lookup::wire;
-use windlass_blob::s3::{LEADER_HEADER, STORE_HEADER, StoreName};
+use windlass_blob::s3::lookup::wire as lookup_wire;
+use windlass_blob::s3::writes::wire as write_wire;
+use windlass_blob::s3::{Identity, LEADER_HEADER, STORE_HEADER, StoreName};
 
-use self::lookup::{Lookups, Opening};
+use self::lookup::Lookups;
+use self::opening::Opening;
 use crate::args::{Args, Latency};
 use crate::metrics::METRICS;
 use crate::peer::link::{PREAMBLE, Stream};
@@ -51,11 +55,19 @@ fn quarters_of_descriptors(quarters: usize) -> Semaphore {
     Semaphore::new(limit as usize / 4 * quarters)
 }
 
+/// What the store offers beyond S3.
+struct Additions {
+    lookups: Lookups,
+    /// Who may open a write channel.
+    writer: Identity,
+}
+
 pub struct Front {
     router: Arc<Router>,
     s3: S3Service,
-    /// `None` while the store stands in for S3, which has no such thing.
-    lookups: Option<Lookups>,
+    api: s3::Api,
+    /// `None` while the store stands in for S3, which has no such things.
+    additions: Option<Additions>,
     /// The value of [`STORE_HEADER`], once this process knows which store it is of.
     name: OnceLock<HeaderValue>,
     tls: Tls,
@@ -69,10 +81,15 @@ pub struct Front {
 impl Front {
     pub fn new(args: &Args, router: Arc<Router>, tls: Tls) -> io::Result<Arc<Self>> {
         let is_itself = args.latency.unwrap_or_default() == Latency::default();
-        let mut s3 = S3ServiceBuilder::new(s3::Api::new(router.clone(), args.bucket.clone(), is_itself));
+        let api = s3::Api::new(router.clone(), args.bucket.clone(), is_itself);
+        let writer = Identity::new(write_wire::PROTOCOL, &args.access_key, &args.secret_key, &args.bucket);
+        let mut s3 = S3ServiceBuilder::new(api.clone());
         s3.set_auth(SimpleAuth::from_single(args.access_key.clone(), args.secret_key.clone()));
         Ok(Arc::new(Self {
-            lookups: is_itself.then(|| Lookups::start(args, &router)).transpose()?,
+            additions: is_itself
+                .then(|| Lookups::start(args, &router).map(|lookups| Additions { lookups, writer }))
+                .transpose()?,
+            api,
             router,
             s3: s3.build(),
             name: OnceLock::new(),
@@ -132,20 +149,28 @@ impl Front {
     async fn serve_client(&self, stream: Stream) -> io::Result<()> {
         let opening = Mutex::new(None);
         self.serve_http(stream, &opening).await.map_err(io::Error::other)?;
-        match self.lookups.as_ref().zip(opening.into_inner()) {
-            Some((lookups, opening)) => lookups.serve(opening).await,
+        match self.additions.as_ref().zip(opening.into_inner()) {
+            Some((additions, opening)) if opening.protocol == write_wire::PROTOCOL => {
+                self.serve_writes(opening, &additions.writer).await
+            }
+            Some((additions, opening)) => additions.lookups.serve(opening).await,
             None => Ok(()),
         }
     }
 
-    /// Returns when the connection ends, or when it has become the lookup channel left in `opening`.
+    /// Returns when the connection ends, or when it has become the channel left in `opening`.
     async fn serve_http(&self, stream: Stream, opening: &Mutex<Option<Opening>>) -> hyper::Result<()> {
         let service = hyper::service::service_fn(|request: Request<Incoming>| async move {
             let mut response;
-            match self.lookups.as_ref().filter(|_| request.uri().path() == wire::PATH) {
+            match (&self.additions, request.uri().path()) {
                 _ if let Some(refusal) = self.refuse_if_misdirected(&request) => response = refusal,
-                Some(lookups) => (response, *opening.lock()) = lookups.open(request),
-                None => response = self.respond(request).await,
+                (Some(additions), lookup_wire::PATH) => {
+                    (response, *opening.lock()) = additions.lookups.open(request)
+                }
+                (Some(_), write_wire::PATH) => {
+                    (response, *opening.lock()) = Opening::agree(request, write_wire::PROTOCOL)
+                }
+                _ => response = self.respond(request).await,
             }
             self.introduce(response.headers_mut());
             Ok::<_, Infallible>(response)
@@ -175,8 +200,10 @@ impl Front {
         if let Some(name) = self.name() {
             headers.insert(STORE_HEADER, name.clone());
         }
-        if self.lookups.is_some() {
-            headers.insert(wire::OFFER_HEADER, HeaderValue::from_static("1"));
+        for offer in
+            [lookup_wire::OFFER_HEADER, write_wire::OFFER_HEADER].iter().filter(|_| self.additions.is_some())
+        {
+            headers.insert(*offer, HeaderValue::from_static("1"));
         }
     }
 
@@ -210,20 +237,21 @@ impl Front {
                 status::text(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:?}"))
             });
         lag(delay / 2).await;
-        if let Some(leader) = self.better_address(uri.path()).filter(|_| self.lookups.is_some()) {
+        let key = uri.path().strip_prefix(&self.bucket_path).filter(|_| self.additions.is_some());
+        if let Some(leader) = key.and_then(|key| self.better_address(key)?.try_into().ok()) {
             response.headers_mut().insert(LEADER_HEADER, leader);
         }
         METRICS.observe(&method, response.status(), started.elapsed());
         response
     }
 
-    /// Where requests like this one would not need forwarding, if not here.
-    fn better_address(&self, path: &str) -> Option<HeaderValue> {
-        let group = self.router.cached_group(path.strip_prefix(&self.bucket_path)?)?;
+    /// Where requests for this key would not need forwarding, if not here.
+    fn better_address(&self, key: &str) -> Option<String> {
+        let group = self.router.cached_group(key)?;
         let peers = &self.router.peers;
         let leader =
             self.router.leader(group).filter(|leader| *leader != peers.me && peers.is_up(*leader))?;
-        peers.address(leader)?.try_into().ok()
+        peers.address(leader)
     }
 }
 

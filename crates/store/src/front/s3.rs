@@ -13,6 +13,7 @@ use s3s::dto::{
     ListObjectsV2Input, ListObjectsV2Output, PutObjectInput, PutObjectOutput, Timestamp,
 };
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use windlass_blob::Version;
 
 use super::upload::Uploads;
 use super::{download, listing};
@@ -21,12 +22,13 @@ use crate::layout::GroupId;
 use crate::router::Router;
 use crate::snapshot::{self, Snapshot};
 
-const MAX_KEYS_PER_DELETE: usize = 1000;
+pub const MAX_KEYS_PER_DELETE: usize = 1000;
 
+#[derive(Clone)]
 pub struct Api {
     router: Arc<Router>,
     bucket: String,
-    uploads: Uploads,
+    pub uploads: Arc<Uploads>,
     /// False while the store stands in for S3, which has none.
     takes_snapshots: bool,
 }
@@ -55,6 +57,15 @@ pub fn parse_etag(etag: &ETag) -> Option<u128> {
     u128::from_str_radix(etag.as_strong()?.strip_suffix("-1")?, 16).ok()
 }
 
+/// An ETag as the client's library has it from a header.
+pub fn version(meta: &Meta) -> Version {
+    Version(format!("\"{}\"", etag(meta).value()).into())
+}
+
+pub fn parse_version(version: &Version) -> Option<u128> {
+    parse_etag(&ETag::Strong(version.0.trim_matches('"').into()))
+}
+
 pub fn modified(meta: &Meta) -> Timestamp {
     (SystemTime::UNIX_EPOCH + Duration::from_millis(meta.modified)).into()
 }
@@ -80,7 +91,7 @@ pub fn open_snapshot<'a>(router: &Router, path: &'a str) -> S3Result<(Arc<Snapsh
 
 impl Api {
     pub fn new(router: Arc<Router>, bucket: String, takes_snapshots: bool) -> Self {
-        Self { router, bucket, takes_snapshots, uploads: Uploads::default() }
+        Self { router, bucket, takes_snapshots, uploads: Arc::default() }
     }
 
     fn check_bucket(&self, bucket: &str) -> S3Result<()> {
@@ -91,7 +102,7 @@ impl Api {
         }
     }
 
-    async fn delete(&self, keys: impl Iterator<Item = &String>) -> S3Result<()> {
+    pub async fn delete(&self, keys: impl Iterator<Item = &String>) -> S3Result<()> {
         let mut by_group: BTreeMap<GroupId, Vec<String>> = BTreeMap::new();
         for key in keys {
             check_holder(&self.router, key)?;

@@ -7,9 +7,9 @@ use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use s3s::dto::{ETagCondition, PutObjectInput, StreamingBlob};
 use s3s::{S3Result, s3_error};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use windlass_blob::s3::CHECKSUM_METADATA;
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use super::s3::parse_etag;
 use crate::body::{Body, MAX_BODY};
@@ -25,7 +25,7 @@ const MAX_OBJECT_BYTES: u64 = 5 << 30;
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 
 /// A client that sends nothing for this long gives up its share of that memory.
-const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Uploads {
     memory: Semaphore,
@@ -106,6 +106,11 @@ fn condition(input: &PutObjectInput) -> S3Result<Condition> {
 }
 
 impl Uploads {
+    /// Waits for the memory to take in a body of this size.
+    pub async fn reserve(&self, size: u64) -> SemaphorePermit<'_> {
+        self.memory.acquire_many(size.min(2 * MAX_BODY as u64) as u32).await.expect("it is never closed")
+    }
+
     pub async fn put(&self, router: &Router, input: PutObjectInput) -> S3Result<Meta> {
         let condition = condition(&input)?;
         let size = input
@@ -115,7 +120,7 @@ impl Uploads {
         if size > MAX_OBJECT_BYTES {
             return Err(s3_error!(EntityTooLarge, "an object holds at most {MAX_OBJECT_BYTES} bytes"));
         }
-        let _memory = self.memory.acquire_many(size.min(2 * MAX_BODY as u64) as u32).await;
+        let _memory = self.reserve(size).await;
         let mut source =
             Parts { stream: input.body, unread: Bytes::new(), remaining: size, hash: Xxh3Default::new() };
         let staged = source.stage(router, &input.key).await;
@@ -124,22 +129,50 @@ impl Uploads {
             while let Ok(Some(_)) = source.more().await {}
         }
         let (group, parts, body) = staged?;
-        let modified = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let meta = Meta { etag: source.hash.digest128(), size, modified };
         let claimed = input.metadata.as_ref().and_then(|metadata| metadata.get(CHECKSUM_METADATA));
-        if claimed.is_some_and(|claimed| u128::from_str_radix(claimed, 16) != Ok(meta.etag)) {
-            return Err(s3_error!(BadDigest, "the body does not match x-amz-meta-{CHECKSUM_METADATA}"));
-        }
+        let claimed = claimed.map(|claimed| u128::from_str_radix(claimed, 16).unwrap_or_default());
+        let meta = describe(source.hash.digest128(), claimed, size)?;
         let command = Command::Put { key: input.key, condition, meta, parts };
-        match router.execute(group, Operation::Write(Proposal { command, body })).await? {
-            Outcome::Done => {
-                METRICS.put_bytes.inc_by(size);
-                Ok(meta)
-            }
-            Outcome::Missing => Err(s3_error!(NoSuchKey)),
-            Outcome::ConditionFailed => Err(s3_error!(PreconditionFailed)),
-            Outcome::Expired => Err(s3_error!(RequestTimeout, "the upload took too long")),
-            _ => Err(Refusal::Unknown.into()),
+        commit(router, group, Proposal { command, body }, meta).await
+    }
+}
+
+/// Puts a body that is here already, and fits one log entry.
+pub async fn put_whole(
+    router: &Router,
+    key: String,
+    condition: Condition,
+    claimed: u128,
+    body: Bytes,
+) -> S3Result<Meta> {
+    const { assert!(windlass_blob::s3::writes::wire::MAX_BODY_BYTES <= MAX_BODY) };
+    let meta = describe(xxh3_128(&body), Some(claimed), body.len() as u64)?;
+    let (body, group) = (Body::new(body), router.place(&key).await?);
+    let command = Command::Put { key, condition, meta, parts: Vec::new() };
+    commit(router, group, Proposal { command, body }, meta).await
+}
+
+/// What is kept about a body whose XXH3-128 is `sum`, if that is the one that its sender claimed.
+fn describe(sum: u128, claimed: Option<u128>, size: u64) -> S3Result<Meta> {
+    if claimed.is_some_and(|claimed| claimed != sum) {
+        return Err(s3_error!(BadDigest, "the body does not match x-amz-meta-{CHECKSUM_METADATA}"));
+    }
+    Ok(Meta {
+        etag: sum,
+        size,
+        modified: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+    })
+}
+
+async fn commit(router: &Router, group: GroupId, put: Proposal, meta: Meta) -> S3Result<Meta> {
+    match router.execute(group, Operation::Write(put)).await? {
+        Outcome::Done => {
+            METRICS.put_bytes.inc_by(meta.size);
+            Ok(meta)
         }
+        Outcome::Missing => Err(s3_error!(NoSuchKey)),
+        Outcome::ConditionFailed => Err(s3_error!(PreconditionFailed)),
+        Outcome::Expired => Err(s3_error!(RequestTimeout, "the upload took too long")),
+        _ => Err(Refusal::Unknown.into()),
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use windlass_blob::s3::S3;
-use windlass_blob::s3::lookup::wire::{self, Identity};
+use windlass_blob::s3::lookup::wire;
+use windlass_blob::s3::{CHALLENGE_HEADER, Identity, S3};
 use windlass_blob::{Backend, BackendError, Condition};
 
 use crate::cluster::{ACCESS_KEY, Cluster, SECRET_KEY, bucket_at, eventually};
@@ -95,7 +95,7 @@ async fn answer_to(cluster: &Cluster, identity: Identity) -> usize {
     while !head.ends_with("\r\n\r\n") {
         head.push(stream.read_u8().await.unwrap().into());
     }
-    let challenge = head.lines().find_map(|line| line.strip_prefix(wire::CHALLENGE_HEADER)).unwrap();
+    let challenge = head.lines().find_map(|line| line.strip_prefix(CHALLENGE_HEADER)).unwrap();
     let proof = identity.proof(challenge.trim_start_matches(": ").as_bytes());
     stream.write_all(&[&(proof.len() as u32).to_be_bytes()[..], &proof].concat()).await.unwrap();
     stream.read(&mut [0; 64]).await.unwrap()
@@ -104,13 +104,13 @@ async fn answer_to(cluster: &Cluster, identity: Identity) -> usize {
 #[tokio::test]
 async fn a_channel_needs_the_right_keys_and_bucket() {
     let cluster = Cluster::running(1).await;
-    assert!(answer_to(&cluster, Identity::new(ACCESS_KEY, SECRET_KEY, "windlass")).await > 0);
+    assert!(answer_to(&cluster, Identity::new(wire::PROTOCOL, ACCESS_KEY, SECRET_KEY, "windlass")).await > 0);
     for (access, secret, bucket) in [
         ("wrong", SECRET_KEY, "windlass"),
         (ACCESS_KEY, "wrong", "windlass"),
         (ACCESS_KEY, SECRET_KEY, "other"),
     ] {
-        assert_eq!(answer_to(&cluster, Identity::new(access, secret, bucket)).await, 0);
+        assert_eq!(answer_to(&cluster, Identity::new(wire::PROTOCOL, access, secret, bucket)).await, 0);
     }
 }
 

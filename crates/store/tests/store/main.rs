@@ -15,6 +15,7 @@ mod minio;
 mod relay;
 #[cfg(target_os = "linux")]
 mod stalls;
+mod writes;
 
 use std::ops::Range;
 

@@ -12,8 +12,9 @@ use futures::{FutureExt, SinkExt, StreamExt};
 use reqwest::{StatusCode, Upgraded};
 use tokio::time::{Instant, timeout};
 
-use super::wire::{self, Frames, Identity, Reply, Role, Standing};
+use super::wire::{self, Frames, Reply, Role, Standing};
 use crate::s3::endpoints::Endpoints;
+use crate::s3::{CHALLENGE_HEADER, Identity};
 
 const REPLICAS: usize = 3;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,7 +44,7 @@ impl Dialer {
         if response.status() == StatusCode::MISDIRECTED_REQUEST {
             return Err(REST_UNINVOLVED);
         }
-        let challenge = response.headers().get(wire::CHALLENGE_HEADER).ok_or(REST_UNWILLING)?;
+        let challenge = response.headers().get(CHALLENGE_HEADER).ok_or(REST_UNWILLING)?;
         let proof = self.identity.proof(challenge.as_bytes());
         let mut frames = wire::frames(response.upgrade().await.map_err(|_| REST_UNWILLING)?);
         frames.send(proof).await.map_err(|_| REST_UNREACHABLE)?;

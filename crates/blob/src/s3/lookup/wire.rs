@@ -7,8 +7,6 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use hmac::{Hmac, KeyInit, Mac};
-use sha2::Sha256;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use windlass_base::{DecodeError, Reader, Writer};
 
@@ -17,7 +15,6 @@ use crate::Version;
 /// No bucket can have this name.
 pub const PATH: &str = "/.lookups";
 pub const PROTOCOL: &str = "windlass-lookups/1";
-pub const CHALLENGE_HEADER: &str = "x-windlass-challenge";
 
 /// In a response to an S3 request: the store takes lookups. Nothing but S3 is sent to one that never says so.
 pub const OFFER_HEADER: &str = "x-windlass-lookups";
@@ -35,30 +32,6 @@ pub type Frames<T> = Framed<T, LengthDelimitedCodec>;
 
 pub fn frames<T>(stream: T) -> Frames<T> {
     Framed::new(stream, LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME).new_codec())
-}
-
-/// What shows that a client may read a bucket.
-#[derive(Clone)]
-pub struct Identity(Hmac<Sha256>);
-
-impl Identity {
-    pub fn new(access_key: &str, secret_key: &str, bucket: &str) -> Self {
-        let mut names = Vec::new();
-        [PROTOCOL, access_key, bucket].into_iter().for_each(|name| names.put_str(name));
-        Self(
-            Hmac::new_from_slice(secret_key.as_bytes())
-                .map(|mac: Hmac<_>| mac.chain_update(names))
-                .expect("HMAC takes any key"),
-        )
-    }
-
-    pub fn proof(&self, challenge: &[u8]) -> Bytes {
-        Bytes::copy_from_slice(&self.0.clone().chain_update(challenge).finalize().into_bytes())
-    }
-
-    pub fn is_proved(&self, challenge: &[u8], proof: &[u8]) -> bool {
-        self.0.clone().chain_update(challenge).verify_slice(proof).is_ok()
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
