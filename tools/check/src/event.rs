@@ -29,6 +29,8 @@ pub enum Promise {
     P6,
     /// No request to a ready node fails while nothing unplanned is going on.
     P7,
+    /// One write takes effect once: what was shown and then replaced does not come back.
+    Once,
     /// 400 lists exactly the bad lines, and they leave nothing behind.
     Status400,
     /// After 503 no point of the request is ever seen.
@@ -72,6 +74,9 @@ pub struct Call {
     /// Whether it carried a scoped token, and not the operator's.
     #[serde(default)]
     pub scoped: bool,
+    /// Whether the node ran release 0.3.0, which sends rows again when it is in doubt, beside newer ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub resends: bool,
     pub start: Time,
 }
 

@@ -3,13 +3,15 @@
 //! Most seeds are a *storm*: random settings, a random subset of the faults, and clients throughout.
 //! Leaving faults out matters as much as putting them in, since a crash every second would never let
 //! a compaction finish. One seed in eight is an *upgrade*, with no faults and no failed request, and
-//! another has exactly *one failure*, which the rest of the cluster must hide.
+//! another has exactly *one failure*, which the rest of the cluster must hide. One in sixteen has only
+//! *erasures*, which must fail no write that they do not touch.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Level;
@@ -38,6 +40,7 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
     match seed % 8 {
         0 => upgrade(&sim).await,
+        2 if seed % 16 == 2 => erasures(&sim).await,
         4 => one_failure(&sim).await,
         _ => storm(&sim).await,
     }
@@ -125,6 +128,13 @@ async fn storm(sim: &Sim) {
     if workload.retention && world.chance(0.2) {
         sleep(UNTIL_DESTROYED).await;
     }
+}
+
+async fn erasures(sim: &Sim) {
+    sim.start_cluster(sim.world.range(1..=4), SUPPORTED_LEVEL).await;
+    let end = Instant::now() + Duration::from_secs(4);
+    let workload = Workload { think: 100, drops: true, retention: false, strict: true, avoid: None };
+    join_all([(); 6].map(|()| workload.client(sim.clone(), move |now| now > end))).await;
 }
 
 /// One node is lost, and clients of the others must not notice. Or the store is lost for a while. Either

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use windlass_ingest::Outcome;
 
 use crate::Sim;
-use crate::history::{Field, Line, Place, Table, Target};
+use crate::history::{Field, Line, Place, Removal, Table, Target};
 use crate::world::{NodeId, START_NANOS};
 
 /// Never dropped, so every check applies in full.
@@ -98,12 +98,25 @@ impl Workload {
         let neighbours: Vec<_> = tables()
             .filter(|it| it.database == table.database && (self.retention || !AGEING.contains(it)))
             .collect();
-        let lines = (0..world.range(1..=4)).map(|_| random_line(sim, world.pick(&neighbours))).collect();
-        match sim.write(node, lines, world.chance(0.85)).await {
+        let lines: Vec<_> =
+            (0..world.range(1..=4)).map(|_| random_line(sim, world.pick(&neighbours))).collect();
+        match sim.write(node, lines.clone(), world.chance(0.85)).await {
             Some(Outcome::Saved | Outcome::Refused { .. }) => None,
+            _ if races_a_removal(sim, &lines) => None,
             failure => Some(format!("{failure:?}")),
         }
     }
+}
+
+/// Whether one of the lines, which have just been answered, names something that was removed meanwhile.
+fn races_a_removal(sim: &Sim, lines: &[Line]) -> bool {
+    let history = sim.history.lock();
+    let meets = |removal: &Removal, line: &Line| {
+        removal.span.end > line.id
+            && removal.concerns(line.table)
+            && line.fields.iter().any(|field| removal.takes_value(line.place, &field.name))
+    };
+    history.removals.iter().any(|removal| lines.iter().any(|line| meets(removal, line)))
 }
 
 /// Some end during the run, for rows of the present or of two hours ago.

@@ -111,7 +111,7 @@ impl Judge {
         let mut breaches = Breaches::new();
         match event {
             Event::Sent { request, call, database, lines, all_or_nothing } => {
-                lines.iter().for_each(|line| self.points.sent(*database, line, *request, call.start));
+                lines.iter().for_each(|line| self.points.sent(*database, line, *request, call));
                 self.open.insert(
                     *request,
                     Request { call: *call, lines: lines.clone(), all_or_nothing: *all_or_nothing },

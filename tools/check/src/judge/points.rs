@@ -6,9 +6,12 @@
 //! - **certain**: it was acknowledged, or a query had shown it. From then on its slot may not be empty.
 //! - **overwritten**: some other line was known to come after it. From then on it may not be shown.
 //!
-//! Line B is known to come after an acknowledged line A once B is certain and was sent after A's
-//! acknowledgement, or once a query that started after A's acknowledgement has shown B. A line with an
-//! attempt of unknown outcome is never overwritten, as that attempt may apply at any later time.
+//! One attempt takes effect once, so a line has had all its effect as soon as it is certain. Line B is known to
+//! come after such a line A once B is certain and was sent after that time, or once a query that started after that
+//! time has shown B.
+//!
+//! Two kinds of line may take effect twice: one that the client sent again after an unknown outcome, and one that went
+//! through a node of release 0.3.0. They are done with only when acknowledged, and never if an attempt is unaccounted for.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -37,13 +40,26 @@ struct Written {
     in_flight: u32,
     /// Whether any attempt ended without telling.
     doubtful: bool,
+    /// Whether it may take effect more than once.
+    repeatable: bool,
     refused: Option<Promise>,
     acknowledged: Option<Time>,
     certain: Option<Time>,
-    overwritten: Option<(Time, LineId)>,
+    /// Since when, by which line, and the promise by which it may not come back.
+    overwritten: Option<(Time, LineId, Promise)>,
 }
 
 impl Written {
+    /// The promise by which the line has had all its effect before `time`.
+    fn done_before(&self, time: Time) -> Option<Promise> {
+        let before = |event: Option<Time>| event.is_some_and(|at| at < time);
+        if before(self.acknowledged) && !self.doubtful {
+            Some(Promise::P6)
+        } else {
+            (before(self.certain) && !self.repeatable).then_some(Promise::Once)
+        }
+    }
+
     /// The promise by which no attempt can have saved the line.
     fn impossible(&self) -> Option<Promise> {
         self.refused.filter(|_| self.in_flight == 0 && !self.doubtful && self.acknowledged.is_none())
@@ -59,7 +75,7 @@ impl Written {
 struct Slot {
     /// The line that first made the slot certain.
     witness: Option<LineId>,
-    /// Acknowledged lines that are not yet known to be overwritten.
+    /// Certain lines that are not yet known to be overwritten.
     standing: Vec<LineId>,
     /// Certain lines with a new column, which no overwrite touches.
     columns: Vec<LineId>,
@@ -72,21 +88,26 @@ pub(super) struct Points {
 }
 
 impl Points {
-    pub fn sent(&mut self, database: u8, line: &Line, request: RequestId, sent: Time) {
+    pub fn sent(&mut self, database: u8, line: &Line, request: RequestId, call: &Call) {
         let new = || Written {
             table: Table::of(database, line.slot),
             slot: line.slot,
             new_column: line.new_column,
             request,
-            sent,
+            sent: call.start,
             in_flight: 0,
             doubtful: false,
+            repeatable: false,
             refused: None,
             acknowledged: None,
             certain: None,
             overwritten: None,
         };
-        self.lines.entry(line.id).or_insert_with(new).in_flight += 1;
+        let written = self.lines.entry(line.id).or_insert_with(new);
+        written.in_flight += 1;
+        if written.doubtful || call.resends {
+            (written.repeatable, written.overwritten) = (true, None);
+        }
     }
 
     pub fn answered(&mut self, now: Time, id: LineId, fate: Fate, breaches: &mut Breaches) {
@@ -105,29 +126,27 @@ impl Points {
             }
             Fate::Saved => {
                 line.acknowledged = Some(now);
-                let (key, sent, doubtful) = ((line.table, line.slot), line.sent, line.doubtful);
+                let sent = line.sent;
                 self.establish(now, id, sent);
-                if !doubtful {
-                    self.slots.entry(key).or_default().standing.push(id);
-                }
             }
         }
     }
 
-    /// Notes that line `id` is certain, and that it comes after every line acknowledged before `after`.
+    /// Notes that line `id` is certain, and that it comes after every line that was done with before `after`.
     fn establish(&mut self, now: Time, id: LineId, after: Time) {
         let line = self.lines.get_mut(&id).expect("it was sent");
         let slot = self.slots.entry((line.table, line.slot)).or_default();
         if line.certain.is_none() {
             line.certain = Some(now);
             slot.witness.get_or_insert(id);
+            slot.standing.push(id);
             slot.columns.extend(line.new_column.then_some(id));
         }
         slot.standing.retain(|other| {
             let earlier = self.lines.get_mut(other).expect("it was sent");
-            let overwritten = *other != id && earlier.acknowledged.is_some_and(|at| at < after);
-            earlier.overwritten = overwritten.then_some((now, id));
-            !overwritten
+            let promise = earlier.done_before(after).filter(|_| *other != id);
+            earlier.overwritten = promise.map(|promise| (now, id, promise));
+            promise.is_none() && !(earlier.doubtful && earlier.repeatable)
         });
     }
 
@@ -217,10 +236,10 @@ impl Points {
             }
         }
         let line = &self.lines[&id];
-        if let Some((since, by)) = line.overwritten.filter(|(since, _)| *since < start) {
+        if let Some((since, by, promise)) = line.overwritten.filter(|(since, ..)| *since < start) {
             let (old, new) = (line.describe(id), self.lines[&by].describe(by));
             return Err((
-                Promise::P6,
+                promise,
                 format!("shows {old} in slot {slot}, overwritten since {} by {new}", clock(since)),
             ));
         }

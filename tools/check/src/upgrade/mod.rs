@@ -5,6 +5,7 @@
 mod features;
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -24,6 +25,8 @@ const SOAK: Duration = Duration::from_secs(3);
 const WATCH: Duration = Duration::from_secs(10);
 const EXIT_WITHIN: Duration = Duration::from_secs(30);
 const MOST_RACES: u32 = 40;
+/// That of release 0.3.0.
+const LAST_LEVEL_THAT_RESENDS: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Story {
@@ -77,6 +80,7 @@ pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> 
     let (old, new) = (args.from.canonicalize().context("no binary at --from")?, args.check.cluster.binary()?);
     let mut check = args.check.clone();
     check.cluster.binary = Some(old.clone());
+    check.starts_old = level_of(&old).await? <= LAST_LEVEL_THAT_RESENDS;
     check.cluster.dir = check.cluster.dir.map(|dir| dir.join(format!("{story:?}").to_lowercase()));
     let flags = Some(&*check.cluster.serve_flags).filter(|flags| !flags.is_empty()).unwrap_or(RESTLESS_FLAGS);
     check.cluster.serve_flags = format!("{flags} --soak {}s", SOAK.as_secs());
@@ -121,6 +125,7 @@ impl Upgrade<'_> {
         let risen = async || self.driver.view().await.is_ok_and(|view| view.committed_level > self.old_level);
         Rig::until(EXIT_WITHIN, risen).await.context("the level did not rise after the soak time")?;
         features::use_all(self.driver, &self.driver.rig.nodes).await?;
+        self.driver.workload.below_streams.store(false, Relaxed);
         self.faults().await
     }
 
@@ -236,8 +241,11 @@ impl Upgrade<'_> {
             ));
         }
         self.driver.rig.set_binary(node, &self.new)?;
+        self.driver.workload.old_nodes.lock().clear();
         cluster.spawn(node)?;
-        self.driver.recover().await
+        self.driver.recover().await?;
+        self.driver.workload.below_streams.store(false, Relaxed);
+        Ok(())
     }
 
     /// Restarts nodes and store processes into `binary` in random order, with faults halfway and at the end.
@@ -259,7 +267,15 @@ impl Upgrade<'_> {
     async fn switch(&self, name: &str, binary: &Path) -> Result<()> {
         self.driver.workload.history.note(format!("{name} is to run {}", binary.display()));
         self.driver.rig.set_binary(name, binary)?;
-        self.driver.restart(name).await
+        let (node, old_nodes) = (self.driver.rig.node_number(name), &self.driver.workload.old_nodes);
+        if binary == self.old && self.old_level <= LAST_LEVEL_THAT_RESENDS {
+            old_nodes.lock().extend(node);
+        }
+        self.driver.restart(name).await?;
+        if binary == self.new {
+            old_nodes.lock().retain(|&old| Some(old) != node);
+        }
+        Ok(())
     }
 
     async fn faults(&mut self) -> Result<()> {

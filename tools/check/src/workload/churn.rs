@@ -17,7 +17,7 @@ use crate::rig::Rig;
 const NEW_DATABASE_EVERY: Duration = Duration::from_secs(45);
 const HEAT_LASTS: Duration = Duration::from_secs(10);
 /// With 32 series, this makes 12,800 points a second.
-const BALLAST_FIELDS: usize = 40;
+pub(super) const BALLAST_FIELDS: usize = 40;
 const BALLAST_INTERVAL: Duration = Duration::from_millis(100);
 const BALLAST_TIMEOUT: Duration = Duration::from_millis(500);
 

@@ -1,12 +1,14 @@
 //! The checker's clients. They never retry on the quiet: every attempt is an event with its own answer.
 
 mod churn;
+mod contest;
 mod derived;
 mod erase;
 mod wire;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -48,6 +50,10 @@ pub struct Workload {
     pub history: Arc<History>,
     /// The requests in flight.
     pub tasks: TaskTracker,
+    /// The nodes that run release 0.3.0 in an upgrade, and are excused its known faults.
+    pub old_nodes: Mutex<BTreeSet<usize>>,
+    /// Whether the level is still that of 0.3.0 in an upgrade. An erasure may then fail any write to its table.
+    pub below_streams: AtomicBool,
     /// The same nodes, reached with a scoped token.
     scoped: OnceLock<Nodes>,
     rng: Mutex<Rng>,
@@ -65,6 +71,8 @@ impl Workload {
             nodes,
             history,
             tasks: TaskTracker::new(),
+            old_nodes: Mutex::default(),
+            below_streams: false.into(),
             scoped: OnceLock::new(),
             rng,
             next_id: 1.into(),
@@ -97,6 +105,8 @@ impl Workload {
             self.erase_in_rounds(),
             self.erase_in_rounds(),
             self.revisit_rounds(),
+            self.erase_beside_writes(),
+            self.rename_under_writes(),
             self.check_derived_queries(),
             every(period, &write),
             every(period * 2, &read),
@@ -182,7 +192,7 @@ impl Workload {
         let outcome = select(copy, 0, table, &table.slots()).await;
         ensure!(outcome.is_answer(), "the restored cluster does not answer: {outcome:?}");
         self.history.record(Event::Restored {
-            call: Call { node: 0, ready: true, scoped: false, start: began },
+            call: Call { node: 0, ready: true, scoped: false, resends: false, start: began },
             table,
             outcome,
         });
@@ -220,7 +230,8 @@ impl Workload {
 
     fn call(&self, node: usize, ready: bool) -> Call {
         let start = self.history.now();
-        Call { node, ready, scoped: self.scoped.get().is_some() && hash(3, start).is_multiple_of(2), start }
+        let scoped = self.scoped.get().is_some() && hash(3, start).is_multiple_of(2);
+        Call { node, ready, scoped, resends: self.old_nodes.lock().contains(&node), start }
     }
 
     fn newest_slot(&self, database: u8) -> u32 {

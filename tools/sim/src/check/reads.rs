@@ -3,6 +3,9 @@
 //! A line is *known to be in* once it has been acknowledged, or once a query has shown it: only
 //! durable data may become visible. Every later query must then show each of its fields, with its
 //! value or that of a line that does not precede it.
+//!
+//! A line takes effect once. So one that is known to be in precedes whatever is sent later, and a value that a
+//! query has then failed to show is gone for good.
 
 use std::collections::BTreeMap;
 
@@ -18,11 +21,13 @@ pub(super) fn check(facts: &Facts<'_>, reads: &[&Read]) -> Vec<String> {
         facts,
         by_id: facts.sent.iter().enumerate().map(|(index, sent)| (sent.line.id, index)).collect(),
         known_from: facts.sent.iter().map(Sent::acknowledged).collect(),
+        gone_from: BTreeMap::new(),
         violations: Vec::new(),
     };
     for read in reads {
         let values = checker.trace(read);
         checker.check_nothing_is_missing(read, &values);
+        checker.check_nothing_came_back(read, &values);
         for &index in values.values().flatten() {
             checker.known_from[index] = checker.known_from[index].min(read.span.end);
         }
@@ -34,6 +39,8 @@ struct Checker<'a> {
     facts: &'a Facts<'a>,
     by_id: BTreeMap<u64, usize>,
     known_from: Vec<Tick>,
+    /// When a line's field was first seen to be replaced or erased.
+    gone_from: BTreeMap<(usize, &'a str), Tick>,
     violations: Vec<String>,
 }
 
@@ -77,7 +84,11 @@ impl Checker<'_> {
                 if let Some(fault) = fault {
                     self.report(read, format!("{fault}: {}", sent.line));
                 }
-                values.entry((*place, first_name)).or_default().push(index);
+                let lines = values.entry((*place, first_name)).or_default();
+                if lines.contains(&index) {
+                    self.report(read, format!("once: a value is stored under two names: {}", sent.line));
+                }
+                lines.push(index);
             }
         }
         values
@@ -108,17 +119,39 @@ impl Checker<'_> {
                 }
                 let Facts { sent: all, expiry, .. } = self.facts;
                 let expired = || expiry.maybe_takes(sent.line.place.time, sent.span.start, read.span.end);
+                let is_earlier =
+                    |&winner: &usize| all[winner].precedes(sent) || self.known_from[winner] < sent.span.start;
                 match values.get(&(sent.line.place, &field.name)) {
                     None if !shown[index] && expired() => continue,
                     None => self.report(read, format!("{promise}: {}", sent.line)),
                     // Expiry is no excuse here: it takes the value under an overwrite too.
-                    Some(winners) if winners.iter().all(|&winner| all[winner].precedes(sent)) => {
+                    Some(winners) if winners.iter().all(is_earlier) => {
                         let winner = all[winners[0]].line;
                         self.report(read, format!("P6: `{winner}` won over the later `{}`", sent.line));
                     }
                     Some(_) => continue,
                 }
                 break;
+            }
+        }
+    }
+
+    fn check_nothing_came_back(&mut self, read: &Read, values: &Values<'_>) {
+        let Facts { sent: all, expiry, .. } = self.facts;
+        for (index, sent) in all.iter().enumerate() {
+            // A row that a wrong clock has hidden may show again.
+            if self.known_from[index] > read.span.start
+                || expiry.maybe_takes(sent.line.place.time, sent.span.start, read.span.end)
+            {
+                continue;
+            }
+            for field in sent.line.fields.iter().map(|field| field.name.as_str()) {
+                if values.get(&(sent.line.place, field)).is_none_or(|lines| !lines.contains(&index)) {
+                    self.gone_from.entry((index, field)).or_insert(read.span.end);
+                } else if self.gone_from.get(&(index, field)).is_some_and(|&gone| gone < read.span.start) {
+                    self.report(read, format!("once: a value that was gone is back: {}", sent.line));
+                    break;
+                }
             }
         }
     }

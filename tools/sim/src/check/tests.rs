@@ -149,3 +149,13 @@ fn retention_takes_what_has_expired_for_good_and_nothing_else() {
     aged(1).retain(false, Some(9)).wait(2).read(&[]).breaks("P1");
     aged(2).write(&["a"], 204).read(&[("a", 1)]).breaks("P6");
 }
+
+#[test]
+fn a_write_that_takes_effect_twice_is_caught() {
+    let shown = || Script::default().write(&["a"], 504).read(&[("a", 1)]);
+    shown().write(&["a"], 204).read(&[("a", 1)]).breaks("P6");
+    shown().write(&["a"], 504).read(&[("a", 2)]).read(&[("a", 1)]).breaks("once");
+    shown().drop_table(true).read(&[]).read(&[("a", 1)]).breaks("once");
+    shown().remove(Target::FieldName("a"), true).read(&[("a", 1), ("a~1", 1)]).breaks("once");
+    shown().remove(Target::FieldName("a"), true).read(&[("a~1", 1)]).passes();
+}
