@@ -140,7 +140,10 @@ def main() -> None:
     if not rules:
         sys.exit("no such rule")
     programs = build()
-    # A race that always fails would seem to notice everything.
+    # A race or a seed that always fails would seem to notice everything.
+    seeds = run_without("", programs.seeds, f"--count={options.seeds}", f"--threads={options.jobs}")
+    if seeds.returncode != 0:
+        sys.exit(f"seeds fail with every rule in place:\n{seeds.stdout}")
     if broken := failing_races(programs, ""):
         sys.exit(f"these fail with every rule in place: {', '.join(broken)}")
     print(

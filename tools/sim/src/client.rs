@@ -75,7 +75,9 @@ impl Sim {
                 let span = Span { start, end: self.tick() };
                 self.history.lock().reads.push(Read { span, table, contents: contents.clone() });
             }
-            Err(Error::Failed(reason)) => {
+            Err(Error::Failed(reason))
+                if !self.world.store.spoiled.lock().iter().any(|key| reason.contains(key)) =>
+            {
                 self.world.violate(format_args!("query {start} failed for good: {reason}"))
             }
             Err(_) => {}

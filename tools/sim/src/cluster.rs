@@ -18,8 +18,11 @@ use crate::history::History;
 use crate::world::{Moment, NodeId, Process, Step, Trap, World};
 
 const NODE_MEMORY_BYTES: usize = 64 << 20;
-/// Those of the earlier releases.
-pub(crate) const OLD_LEVELS: [Level; 2] = [BASE_LEVEL, records::BLOCK_KEEPERS.level()];
+/// That of release 0.3.0, whose owners each write a WAL of their own.
+pub const LEVEL_WITHOUT_STREAMS: Level = records::RETIRE_DELETES.level();
+/// Those of the earlier releases, whose buckets must all open. The last, from which clusters roll, counts twice.
+pub(crate) const OLD_LEVELS: [Level; 4] =
+    [BASE_LEVEL, records::BLOCK_KEEPERS.level(), LEVEL_WITHOUT_STREAMS, LEVEL_WITHOUT_STREAMS];
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One run's world, nodes and history. Clones share them.
@@ -135,6 +138,22 @@ impl Sim {
     /// The newest catalog that any node has held.
     pub fn catalog(&self) -> Arc<Catalog> {
         self.catalogs.newest().expect("a node has joined")
+    }
+
+    /// The nodes that write a stream.
+    pub fn writers(&self) -> Vec<NodeId> {
+        let catalog = self.catalog();
+        let writes = |node: &NodeId| {
+            let member = catalog.member_named(&Self::name(*node));
+            member.is_some_and(|it| catalog.streams().any(|stream| stream.writer() == it.incarnation))
+        };
+        self.nodes().into_iter().filter(writes).collect()
+    }
+
+    /// Any node, but a stream's writer more often than the rest.
+    pub(crate) fn victim(&self) -> NodeId {
+        let writers = Some(self.writers()).filter(|writers| !writers.is_empty() && self.world.chance(0.4));
+        self.world.pick(&writers.unwrap_or_else(|| self.nodes()))
     }
 
     /// Waits for something that has no event of its own.

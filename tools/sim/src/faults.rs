@@ -1,5 +1,6 @@
 //! The faults of a random run. Each is a task that does some harm, waits, and undoes it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ const TENDER_SPOTS: &[(Step, &str)] = &[
     (Step::Put, "manifest"),
     (Step::Get, "manifest"),
     (Step::Call(Service::Write), ""),
+    (Step::Call(Service::Stream), ""),
     (Step::Call(Service::Scan), ""),
     (Step::Put, "shard/"),
     (Step::Put, "catalog/log/"),
@@ -38,7 +40,7 @@ const TENDER_SPOTS: &[(Step, &str)] = &[
     (Step::Call(Service::Log), ""),
     (Step::Call(Service::Tail), ""),
 ];
-const SHARD_SPOTS: usize = 7;
+const SHARD_SPOTS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -56,6 +58,10 @@ pub(crate) enum Fault {
     /// A node is slow to read shards' files, so it shares its scans with others.
     SlowFiles,
     Partition,
+    /// One node cannot reach a stream's writer, and the others can.
+    CutFromWriter,
+    /// A writer is cut from all its peers amid a put, so that rivals seal its stream while it lives on.
+    Depose,
     StoreOutage,
     ClockJump,
     /// A node crashes, and starts again with a wrong clock.
@@ -64,13 +70,15 @@ pub(crate) enum Fault {
     Evict,
     Move,
     Split,
+    /// Neighbouring shards are merged, or one is split many ways.
+    Reshard,
     Flush,
     Compact,
     Raise,
 }
 
 impl Fault {
-    pub const ALL: [Self; 19] = {
+    pub const ALL: [Self; 22] = {
         use Fault::*;
         [
             Crash,
@@ -83,12 +91,15 @@ impl Fault {
             Deafen,
             SlowFiles,
             Partition,
+            CutFromWriter,
+            Depose,
             StoreOutage,
             ClockJump,
             WrongBoot,
             Evict,
             Move,
             Split,
+            Reshard,
             Flush,
             Compact,
             Raise,
@@ -97,7 +108,7 @@ impl Fault {
 
     pub async fn inflict(self, sim: Sim) {
         let (world, nodes) = (&sim.world, sim.nodes());
-        let (node, lasts) = (world.pick(&nodes), world.any_scale(LONGEST_FAULT_MILLIS));
+        let (node, lasts) = (sim.victim(), world.any_scale(LONGEST_FAULT_MILLIS));
         let some =
             || nodes.iter().copied().filter(|&other| other == node || world.chance(0.5)).collect::<Vec<_>>();
         let process = sim.instance(node).process;
@@ -137,6 +148,11 @@ impl Fault {
                 let _ = timeout(world.millis(500..=4_000), join_all(queries)).await;
             }
             Self::Partition => partition(&sim, &some(), lasts).await,
+            Self::CutFromWriter => {
+                let links = sim.writers().into_iter().flat_map(|writer| [(node, writer), (writer, node)]);
+                cut_for(&sim, links.collect(), lasts).await;
+            }
+            Self::Depose => depose(&sim).await,
             Self::StoreOutage => {
                 let victims = if world.chance(0.5) { nodes.clone() } else { vec![node] };
                 let outage = world.pick(&[Outage::Refusing, Outage::Silent, Outage::Deaf]);
@@ -153,7 +169,7 @@ impl Fault {
             }
             Self::Flush => drop(sim.on(node, async |session| session.shards.flush_all().await).await),
             Self::Compact => drop(sim.on(node, async |session| session.shards.compact_all().await).await),
-            Self::Evict | Self::Move | Self::Split | Self::Raise => {
+            Self::Evict | Self::Move | Self::Split | Self::Reshard | Self::Raise => {
                 if let Some(change) = self.change(&sim) {
                     let _ = sim.commit(node, change).await;
                 }
@@ -180,7 +196,7 @@ impl Fault {
                 home: world.chance(0.5).then(|| member.name.clone()),
             },
             Self::Split => {
-                let at = Position::new(TableId(world.range(1..7)), world.range(0..=u64::MAX));
+                let at = any_position(sim);
                 Change::Split {
                     shard: shard.id,
                     expected,
@@ -188,9 +204,42 @@ impl Fault {
                     owners: [owner, world.pick(&members).incarnation],
                 }
             }
+            Self::Reshard => {
+                let all = catalog.database(shard.database)?.shards();
+                let parents = all[world.range(0..all.len())..].iter().take(world.range(1..=3));
+                let parents: Vec<_> = parents.collect();
+                let is_within = |at: &Position| parents.iter().any(|it| it.range.contains(at.table, at.hash));
+                let cuts = (0..world.pick(&[0, 0, 1, 8])).map(|_| any_position(sim)).filter(is_within);
+                let starts: BTreeSet<_> = cuts.chain([parents[0].range.start]).collect();
+                Change::Reshard {
+                    parents: parents.iter().map(|it| (it.id, it.epoch)).collect(),
+                    forgotten: Vec::new(),
+                    children: starts.into_iter().map(|at| (at, world.pick(&members).incarnation)).collect(),
+                }
+            }
             _ => Change::Raise { level: SUPPORTED_LEVEL, despite_hold: true },
         })
     }
+}
+
+fn any_position(sim: &Sim) -> Position {
+    Position::new(TableId(sim.world.range(1..7)), sim.world.range(0..=u64::MAX))
+}
+
+/// The held put, and perhaps a sealer's request, go on long after the generation has ended.
+async fn depose(sim: &Sim) {
+    let world = &sim.world;
+    let Some(&writer) = sim.writers().first() else { return };
+    let put = world.trap(writer, world.pick(&[Moment::Before, Moment::After]), Step::Put, "wal/s").once();
+    let _ = timeout(AMBUSH, put.sprung()).await;
+    let (step, moment) = (world.pick(&[Step::List, Step::Put]), world.pick(&[Moment::Before, Moment::After]));
+    let _slow_sealer = world.chance(0.5).then(|| world.trap(None, moment, step, "wal/s").once());
+    let _deaf = world.chance(0.5).then(|| sim.deafen(writer));
+    let links = sim.nodes().into_iter().flat_map(|other| [(other, writer), (writer, other)]);
+    cut_for(sim, links.collect(), world.millis(200..=1_200)).await;
+    sleep(world.any_scale(4_000)).await;
+    drop(put);
+    sleep(world.any_scale(2_000)).await;
 }
 
 /// Sets a clock wrong, or right again. In one run that is the store's or any of the nodes', never both.
@@ -286,7 +335,11 @@ async fn partition(sim: &Sim, side: &[NodeId], lasts: Duration) {
         (2, from, to) => !from && to,
         _ => world.chance(0.3),
     };
-    let links: Vec<_> = pairs.filter(is_cut).collect();
+    cut_for(sim, pairs.filter(is_cut).collect(), lasts).await;
+}
+
+async fn cut_for(sim: &Sim, links: Vec<(NodeId, NodeId)>, lasts: Duration) {
+    let world = &sim.world;
     tracing::info!(target: "sim", "cutting {links:?}");
     world.wires.cut(links.clone());
     sleep(lasts).await;

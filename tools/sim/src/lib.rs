@@ -12,6 +12,7 @@
 pub mod check;
 mod client;
 mod cluster;
+mod damage;
 mod faults;
 pub mod history;
 mod scenario;
@@ -22,7 +23,7 @@ pub mod world;
 use std::time::Duration;
 
 pub use client::select;
-pub use cluster::{Instance, Sim};
+pub use cluster::{Instance, LEVEL_WITHOUT_STREAMS, Sim};
 pub use faults::LONG_PAUSE;
 use tokio::runtime::{Builder, RngSeed};
 
@@ -30,8 +31,10 @@ use tokio::runtime::{Builder, RngSeed};
 const LONGEST_RUN: Duration = Duration::from_secs(1_200);
 
 /// Metrics that show whether the rare paths were taken at all.
-pub const COUNTERS: [&str; 7] = [
+pub const COUNTERS: [&str; 9] = [
     "evictions",
+    "stream_takeovers",
+    "stream_stored_read_bytes",
     "write_retries",
     "shard_fenced_batches",
     "wal_replayed_bytes",

@@ -4,7 +4,7 @@
 //! Leaving faults out matters as much as putting them in, since a crash every second would never let
 //! a compaction finish. One seed in eight is an *upgrade*, with no faults and no failed request, and
 //! another has exactly *one failure*, which the rest of the cluster must hide. One in sixteen has only
-//! *erasures*, which must fail no write that they do not touch.
+//! *erasures*, which must fail no write that they do not touch, and another has *damage* to stored objects.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Level;
 use windlass_catalog::{Change, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
+use windlass_stream::slot::SlotId;
 
 use crate::Sim;
 use crate::cluster::OLD_LEVELS;
@@ -41,6 +42,7 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     match seed % 8 {
         0 => upgrade(&sim).await,
         2 if seed % 16 == 2 => erasures(&sim).await,
+        2 => damage(&sim).await,
         4 => one_failure(&sim).await,
         _ => storm(&sim).await,
     }
@@ -68,6 +70,11 @@ fn choose_settings(sim: &Sim) {
     config.shards.index_cache_bytes = world.pick(&[1, 1 << 20]);
     config.shards.memory_cache_bytes = world.pick(&[1, 1 << 20]);
     config.shards.shared_scan_points = world.pick(&[1, 1 << 30]);
+    let streams = &mut config.shards.streams;
+    streams.trim_interval = Duration::from_millis(world.pick(&[100, 1_000, 5_000]));
+    streams.cache_bytes = world.pick(&[1, 1 << 20]);
+    streams.kept_bytes = world.pick(&[1 << 10, 1 << 30, 1 << 30]);
+    streams.divide_above = world.pick(&[300, 1 << 30, 1 << 30]);
     config.cluster.split_above = world.pick(&[1, 50_000]);
     let mut weather = Weather { lax_swaps: world.chance(0.3), ..Weather::default() };
     weather.store_latency = world.pick(&[0..=2, 1..=10, 5..=40]);
@@ -137,14 +144,49 @@ async fn erasures(sim: &Sim) {
     join_all([(); 6].map(|()| workload.client(sim.clone(), move |now| now > end))).await;
 }
 
+/// Objects are lost or garbled while nodes crash, and are then put back.
+async fn damage(sim: &Sim) {
+    let world = &sim.world;
+    sim.start_cluster(world.range(1..=4), SUPPORTED_LEVEL).await;
+    let end = Instant::now() + Duration::from_secs(12);
+    let workload = Workload { think: 400, drops: false, retention: false, strict: false, avoid: None };
+    let clients = join_all([(); 3].map(|()| workload.client(sim.clone(), move |now| now > end)));
+    let harm = async {
+        sleep(world.millis(1_000..=4_000)).await;
+        let keys = match world.range(0..4) {
+            0 => world.store.keys("shard/").await,
+            1 => world.store.keys("catalog/checkpoint/").await,
+            _ => sim.named_slots().await,
+        };
+        let (mut spoiled, share) = (Vec::new(), world.pick(&[0.05, 0.3, 1.0]));
+        for key in keys.iter().filter(|_| world.chance(share)) {
+            spoiled.extend(sim.spoil(key, world.chance(0.5)).await);
+        }
+        for _ in 0..world.range(1..=3) {
+            let fault =
+                world.pick(&[Fault::Crash, Fault::CrashMany, Fault::Move, Fault::Split, Fault::Flush]);
+            tokio::join!(fault.inflict(sim.clone()), sleep(world.any_scale(3_000)));
+        }
+        spoiled
+    };
+    let (_, spoiled) = tokio::join!(clients, harm);
+    // Long enough for a sweep.
+    sleep(world.pick(&[Duration::ZERO, UNTIL_DESTROYED])).await;
+    for object in spoiled {
+        sim.mend(object).await;
+    }
+}
+
 /// One node is lost, and clients of the others must not notice. Or the store is lost for a while. Either
 /// way no healthy node may be evicted.
 async fn one_failure(sim: &Sim) {
     const LASTS: Duration = Duration::from_secs(10);
     let world = &sim.world;
     sim.start_cluster(world.range(3..=6), SUPPORTED_LEVEL).await;
+    // The first write opens a stream, whose writer is then a likely victim.
+    recover(sim).await;
     let (nodes, before, failure) = (sim.nodes(), sim.catalog(), world.range(0..5));
-    let victim = (failure < 4).then(|| world.pick(&nodes));
+    let victim = (failure < 4).then(|| sim.victim());
     let (mut clients, end) = (JoinSet::new(), Instant::now() + LASTS);
     for _ in 0..3 {
         let workload =
@@ -254,7 +296,14 @@ async fn expect_wal_to_empty(sim: &Sim) {
     for node in sim.nodes() {
         let _ = timeout(RECOVERY, sim.on(node, async |session| session.shards.flush_all().await)).await;
     }
-    while let keys @ [_, ..] = &sim.world.store.keys("wal/").await[..] {
+    loop {
+        let mut keys = sim.world.store.keys("wal/").await;
+        // Seals stay.
+        keys.retain(|key| SlotId::parse(key).is_none());
+        keys.extend(sim.slots().await.iter().map(SlotId::key));
+        if keys.is_empty() {
+            return;
+        }
         if Instant::now() > deadline {
             return sim.world.violate(format_args!("WAL objects are never deleted: {keys:?}"));
         }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use windlass_gather::Error;
 use windlass_ingest::Outcome;
 
 use crate::Sim;
@@ -93,7 +94,9 @@ impl Workload {
                 .then(|| "a retention".into());
         }
         if world.chance(0.3) {
-            return sim.read(node, table).await.err().map(|error| error.to_string());
+            let failure =
+                sim.read(node, table).await.err().filter(|error| !(self.drops && *error == Error::Dropped));
+            return failure.map(|error| error.to_string());
         }
         let neighbours: Vec<_> = tables()
             .filter(|it| it.database == table.database && (self.retention || !AGEING.contains(it)))

@@ -20,7 +20,7 @@ pub(crate) use catalogs::Catalogs;
 use windlass_ingest::Outcome;
 
 use self::expiry::Expiry;
-use crate::history::{History, Line, NEVER, Removal, Span, Table, Tick};
+use crate::history::{History, Line, NEVER, RENAMED, Removal, Span, Table, Tick};
 
 /// Everything in `history` that breaks a promise.
 pub fn check(history: &History) -> Vec<String> {
@@ -97,6 +97,12 @@ impl Sent<'_> {
 }
 
 impl Facts<'_> {
+    /// Whether `name` comes from a rename that was acknowledged before `time`.
+    fn was_renamed_before(&self, name: &str, time: Tick) -> bool {
+        let began = name.split_once(RENAMED).and_then(|(_, began)| began.parse::<Tick>().ok());
+        self.removals.iter().any(|it| Some(it.span.start) == began && it.span.end < time)
+    }
+
     /// The removals that could have come between `sent` and `time`.
     fn maybe_between(&self, sent: &Sent<'_>, time: Tick) -> impl Iterator<Item = &Removal> {
         let start = sent.span.start;

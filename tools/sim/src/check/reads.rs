@@ -73,6 +73,9 @@ impl Checker<'_> {
                 let fault = match sent.fate {
                     Fate::Refused | Fate::Voided => Some("400: a refused line is visible"),
                     Fate::NotSaved => Some("503: a line that was not saved is visible"),
+                    _ if self.facts.was_renamed_before(name, sent.span.start) => {
+                        Some("a value has a name that its field got before it was sent")
+                    }
                     _ if self.facts.expiry.surely_takes(place.time, sent.acknowledged(), read.span.start) => {
                         Some("retention: an expired line is visible")
                     }

@@ -2,7 +2,7 @@
 //!
 //! A request is a task of the world, so it lands even if its sender has given up or died.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -41,6 +41,8 @@ pub struct Store {
     pub objects: MemoryBackend,
     /// Whether every conditional put is refused as if it had overlapped a rival.
     pub colliding: AtomicBool,
+    /// The keys that the store has lost or garbled at some time.
+    pub spoiled: Mutex<BTreeSet<String>>,
     outages: watch::Sender<BTreeMap<NodeId, Outage>>,
     newest_format: Mutex<Option<(Level, String)>>,
 }
@@ -50,6 +52,7 @@ impl Store {
         Self {
             objects: MemoryBackend::new(clock),
             colliding: false.into(),
+            spoiled: Mutex::default(),
             outages: watch::Sender::default(),
             newest_format: Mutex::default(),
         }

@@ -127,7 +127,7 @@ fn a_retired_deletion_stays_done_through_a_replay() {
 fn a_write_that_a_deletion_overtook_does_not_surface_after_the_retirement() {
     play(async |sim| {
         sim.config.lock().shards.flush_interval = Duration::from_millis(200);
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let check = it.world.trap(A, Moment::After, Step::Put, "wal/");
         let write = it.send(RECEIVER, 1);
         check.sprung().await;

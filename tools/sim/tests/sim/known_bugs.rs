@@ -12,7 +12,7 @@ use windlass_peer::Service;
 use windlass_sim::history::{Place, Table, Target};
 use windlass_sim::world::Moment::{After, Before};
 use windlass_sim::world::Step;
-use windlass_sim::{LONG_PAUSE, Sim};
+use windlass_sim::{LEVEL_WITHOUT_STREAMS, LONG_PAUSE, Sim};
 
 use crate::{A, ADMIN, B, RECEIVER, Stage, TABLE, play, settle};
 
@@ -92,7 +92,7 @@ fn a_node_paused_through_eviction_and_clean_up_does_no_harm() {
     for key in ["wal/", "shard/", "manifest"] {
         play(async |sim| {
             sim.config.lock().shards.flush_interval = Duration::from_secs(2);
-            let it = Stage::new(sim, SUPPORTED_LEVEL).await;
+            let it = Stage::new(sim, LEVEL_WITHOUT_STREAMS).await;
             let (old_wal, evicted) =
                 (it.world.store.keys("wal/").await, it.instance(A).node.session().unwrap());
             let put = it.world.trap(A, Before, Step::Put, key);
@@ -131,7 +131,7 @@ fn tighter_limits_bind_new_columns_and_not_replay() {
 #[test]
 fn a_flush_covers_only_a_settled_prefix_of_the_wal() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let put = it.world.trap(A, Before, Step::Put, "wal/").once();
         let first = it.send(RECEIVER, 1);
         put.sprung().await;

@@ -1,9 +1,11 @@
 //! Staged races, and a few hundred random runs.
 
+mod change_over;
 mod erasing;
 mod known_bugs;
 mod rules;
 mod seeds;
+mod streams;
 
 use std::ops::Deref;
 use std::time::Duration;
@@ -14,9 +16,9 @@ use windlass_base::Level;
 use windlass_catalog::{Change, Refusal, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
 use windlass_log::CommitError;
-use windlass_sim::Sim;
 use windlass_sim::history::{Place, Table};
 use windlass_sim::world::NodeId;
+use windlass_sim::{LEVEL_WITHOUT_STREAMS, Sim};
 
 /// The first owner of the only shard.
 const A: NodeId = 0;
@@ -27,6 +29,7 @@ const RECEIVER: NodeId = 2;
 /// The coordinator, which also takes the other requests.
 const ADMIN: NodeId = 3;
 
+const SAVED: Option<Outcome> = Some(Outcome::Saved);
 const TABLE: Table = Table { database: "grid", name: "turbine" };
 
 /// Plays a script under several schedules. The history that it leaves is checked like any other.
@@ -56,12 +59,26 @@ impl Deref for Stage {
 impl Stage {
     /// Failure detection is slowed down, so that shards move only when the script says.
     async fn manual(sim: Sim) -> Self {
+        Self::manual_at(sim, SUPPORTED_LEVEL).await
+    }
+
+    /// The same, on a cluster whose owners write WALs of their own.
+    async fn on_wals(sim: Sim) -> Self {
+        Self::manual_at(sim, LEVEL_WITHOUT_STREAMS).await
+    }
+
+    async fn manual_at(sim: Sim, level: Level) -> Self {
         sim.config.lock().cluster.failure_timeout = Duration::from_secs(120);
-        Self::new(sim, SUPPORTED_LEVEL).await
+        Self::new(sim, level).await
     }
 
     async fn new(sim: Sim, level: Level) -> Self {
-        for node in [ADMIN, A, B, RECEIVER] {
+        Self::of(sim, level, &[ADMIN, A, B, RECEIVER]).await
+    }
+
+    /// Starts `nodes` one after another.
+    async fn of(sim: Sim, level: Level, nodes: &[NodeId]) -> Self {
+        for &node in nodes {
             sim.start_at(node, level);
             sim.until(|| sim.ready_nodes().contains(&node)).await;
         }
@@ -100,7 +117,7 @@ impl Stage {
     }
 
     async fn save(&self, node: NodeId, time: i64) {
-        assert_eq!(self.send(node, time).await.unwrap(), Some(Outcome::Saved));
+        assert_eq!(self.send(node, time).await.unwrap(), SAVED);
     }
 
     /// Starts a query, and gives its number of rows if it succeeds.

@@ -1,36 +1,38 @@
-//! One race for each rule of the write, takeover and query protocols. Each test fails without its rule.
+//! One race for each rule of the owners' own WALs, of takeovers and of queries. Each test fails without its rule.
 
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use windlass_base::TableId;
 use windlass_catalog::{Change, Position};
-use windlass_ingest::Outcome;
 use windlass_peer::Service;
 use windlass_sim::Sim;
 use windlass_sim::history::{Place, Table, Target};
 use windlass_sim::world::Moment::{After, Before};
-use windlass_sim::world::{Outage, Step, World};
+use windlass_sim::world::{Outage, Step};
 
-use crate::{A, ADMIN, B, RECEIVER, Stage, TABLE, play, settle};
+use crate::{A, ADMIN, B, RECEIVER, SAVED, Stage, TABLE, play, settle};
 
 const WRITE: Step = Step::Call(Service::Write);
-const SAVED: Option<Outcome> = Some(Outcome::Saved);
 
-/// A batch for A's first tenure arrives in its second, after the point was overwritten on B.
+/// A batch for A's first tenure arrives in its second. Release 0.3.0 would by then have sent the rows to B as well.
 #[test]
 fn a_batch_names_its_epoch() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let first_copy = it.world.trap(RECEIVER, Before, WRITE, "").once();
         let write = it.send(RECEIVER, 1);
         first_copy.sprung().await;
         it.move_to(B).await;
-        assert_eq!(write.await.unwrap(), SAVED);
         it.save(ADMIN, 1).await;
         it.move_to(A).await;
+        let (second_copy, before) =
+            (it.world.trap(RECEIVER, Before, WRITE, ""), it.world.store.keys("wal/").await);
         drop(first_copy);
-        settle().await;
+        second_copy.sprung().await;
+        assert!(it.world.store.keys("wal/").await.iter().all(|key| before.contains(key)));
+        drop(second_copy);
+        assert_eq!(write.await.unwrap(), SAVED);
         it.look().await;
     });
 }
@@ -39,7 +41,7 @@ fn a_batch_names_its_epoch() {
 #[test]
 fn the_owner_puts_and_then_checks() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let put = it.world.trap(A, Before, Step::Put, "wal/");
         let write = it.send(A, 1);
         put.sprung().await;
@@ -58,7 +60,7 @@ fn the_owner_puts_and_then_checks() {
 #[test]
 fn the_check_demands_the_same_epoch() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let put = it.world.trap(A, Before, Step::Put, "wal/");
         let write = it.send(RECEIVER, 1);
         put.sprung().await;
@@ -77,7 +79,7 @@ fn the_check_demands_the_same_epoch() {
 /// A copy that seemed lost arrives after its resend was saved and overwritten through `overwriter`.
 fn a_late_copy_undoes_nothing(overwriter: usize) {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let first_copy = it.world.trap(RECEIVER, Before, WRITE, "").once().failing();
         it.save(RECEIVER, 1).await;
         it.save(overwriter, 1).await;
@@ -102,7 +104,7 @@ fn the_owner_ignores_ids_below_the_low_water_mark() {
 #[test]
 fn a_batch_resolved_again_gets_a_new_id() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let put = it.world.trap(A, Before, Step::Put, "wal/");
         let write = it.send(RECEIVER, 1);
         put.sprung().await;
@@ -113,23 +115,19 @@ fn a_batch_resolved_again_gets_a_new_id() {
     });
 }
 
-/// A's acknowledgement arrives while the copy for B is on its way, to land on the client's next write.
+/// A's put lands and the shard moves. B replays the point, which is shown and overwritten before A gives its verdict.
 #[test]
-fn only_the_highest_epoch_may_answer() {
+fn a_batch_that_a_move_overtook_is_not_saved_twice() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
-        let old_answer = it.world.trap(RECEIVER, After, WRITE, &World::address(A));
-        let new_copy = it.world.trap(RECEIVER, Before, WRITE, &World::address(B));
+        let it = Stage::on_wals(sim).await;
+        let put = it.world.trap(A, After, Step::Put, "wal/");
         let write = it.send(RECEIVER, 1);
-        old_answer.sprung().await;
+        put.sprung().await;
         it.move_to(B).await;
-        new_copy.sprung().await;
-        drop(old_answer);
-        settle().await;
+        assert_eq!(it.ask(ADMIN).await.unwrap(), Some(2));
         it.save(ADMIN, 1).await;
-        drop(new_copy);
+        drop(put);
         assert_eq!(write.await.unwrap(), SAVED);
-        settle().await;
         it.look().await;
     });
 }
@@ -138,7 +136,7 @@ fn only_the_highest_epoch_may_answer() {
 #[test]
 fn a_request_that_may_have_reached_a_wal_fails_only_with_504() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let put = it.world.trap(A, After, Step::Put, "wal/");
         let write = it.send(RECEIVER, 1);
         put.sprung().await;
@@ -155,7 +153,7 @@ fn a_request_that_may_have_reached_a_wal_fails_only_with_504() {
 #[test]
 fn nothing_is_flushed_until_replay_is_done() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let _replay = it.world.trap(B, Before, Step::Get, "wal/");
         it.move_to(B).await;
         it.save(RECEIVER, 1).await;
@@ -170,7 +168,7 @@ fn nothing_is_flushed_until_replay_is_done() {
 fn a_new_owner_answers_only_if_its_claim_is_still_the_newest() {
     play(async |sim| {
         sim.config.lock().shards.flush_interval = Duration::from_secs(1);
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let replay = it.world.trap(B, Before, Step::Get, "wal/");
         it.move_to(B).await;
         let (wal, query) = (it.world.store.keys("wal/").await, it.ask(RECEIVER));
@@ -190,7 +188,7 @@ fn a_new_owner_answers_only_if_its_claim_is_still_the_newest() {
 #[test]
 fn a_scan_names_its_epoch() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let deaf = it.deafen(A);
         it.move_to(B).await;
         it.save(RECEIVER, 1).await;
@@ -206,7 +204,7 @@ fn a_scan_names_its_epoch() {
 #[test]
 fn a_query_catches_up_with_the_stamp_of_its_data() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let scan = it.world.trap(RECEIVER, Before, Step::Call(Service::Scan), "").once();
         let query = it.ask(RECEIVER);
         scan.sprung().await;
@@ -221,7 +219,7 @@ fn a_query_catches_up_with_the_stamp_of_its_data() {
 #[test]
 fn the_tail_is_read_before_a_line_is_refused() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let deaf = it.deafen(RECEIVER);
         assert!(it.remove(ADMIN, TABLE, Target::Table).await);
         let mut line = it.line(TABLE, Place { series: 0, time: 1 }, &["kw"]);
@@ -238,7 +236,7 @@ fn the_tail_is_read_before_a_line_is_refused() {
 #[test]
 fn drops_do_not_starve_writes_to_other_tables() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let doomed = Table { name: "doomed", ..TABLE };
         let line = it.line(doomed, Place { series: 0, time: 0 }, &["kw"]);
         assert_eq!(it.write(ADMIN, vec![line], true).await, SAVED);
@@ -257,7 +255,7 @@ fn drops_do_not_starve_writes_to_other_tables() {
 #[test]
 fn a_write_that_lands_in_an_ended_tenure_is_not_replayed_under_a_later_one() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let place = Place { series: 0, time: 1 };
         assert_eq!(it.write(A, vec![it.line(TABLE, place, &["kw", "rpm"])], true).await, SAVED);
         let _deaf = it.deafen(A);
@@ -274,7 +272,7 @@ fn a_write_that_lands_in_an_ended_tenure_is_not_replayed_under_a_later_one() {
 #[test]
 fn a_split_seals_the_parent() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let (catalog, deaf) = (it.catalog(), it.deafen(A));
         let (shard, heir) = (catalog.shards().next().unwrap(), catalog.member_named(&Sim::name(B)).unwrap());
         let (at, owners) = (Position::new(TableId(1), 1 << 63), [heir.incarnation; 2]);
@@ -292,7 +290,7 @@ fn a_split_seals_the_parent() {
 #[test]
 fn a_lower_epoch_never_claims_over_a_higher() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let claim = it.world.trap(B, Before, Step::Get, "manifest");
         it.move_to(B).await;
         let _deaf = it.deafen(B);
@@ -310,7 +308,7 @@ fn a_lower_epoch_never_claims_over_a_higher() {
 #[test]
 fn a_query_planned_without_a_dropped_field_gets_no_row_that_had_no_other() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let line = it.line(TABLE, Place { series: 0, time: 1 }, &["rpm"]);
         assert_eq!(it.write(A, vec![line], true).await, SAVED);
         let deaf = it.deafen(A);
@@ -335,7 +333,7 @@ fn a_query_planned_without_a_dropped_field_gets_no_row_that_had_no_other() {
 #[test]
 fn a_fields_drop_is_acknowledged_only_once_the_owners_know() {
     play(async |sim| {
-        let it = Stage::manual(sim).await;
+        let it = Stage::on_wals(sim).await;
         let line = || vec![it.line(TABLE, Place { series: 0, time: 1 }, &["kw", "rpm"])];
         assert_eq!(it.write(A, line(), true).await, SAVED);
         let deaf = it.deafen(A);

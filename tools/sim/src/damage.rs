@@ -1,0 +1,70 @@
+//! Objects that the store loses or garbles, and that somebody later puts back.
+//!
+//! Meanwhile a request may fail, but no answer may be wrong. Afterwards everything must be there, so nothing
+//! intact may have been deleted for want of the rest.
+
+use bytes::Bytes;
+use windlass_blob::{Backend, Condition};
+use windlass_stream::slot::{SEAL_BYTES, SlotId};
+
+use crate::Sim;
+
+/// An object that is not as it was put.
+#[must_use]
+pub struct Spoiled {
+    pub key: String,
+    intact: Bytes,
+    /// `None` if it is missing.
+    garbled: Option<Bytes>,
+}
+
+impl Sim {
+    /// Deletes an object, or flips one of its bits. `None` if it has gone by itself.
+    pub async fn spoil(&self, key: &str, garble: bool) -> Option<Spoiled> {
+        let (world, objects) = (&self.world, &self.world.store.objects);
+        let intact = objects.get(key, None).await.ok()?.body;
+        let garbled = garble.then(|| {
+            let mut bytes = intact.to_vec();
+            bytes[world.range(0..intact.len())] ^= 1 << world.range(0..8);
+            Bytes::from(bytes)
+        });
+        tracing::info!(target: "sim", "spoiling {key}, garbled: {garble}");
+        world.store.spoiled.lock().insert(key.into());
+        match garbled.clone() {
+            Some(bytes) => objects.put(key, bytes, Condition::Always).await.map(drop),
+            None => objects.delete(key).await,
+        }
+        .expect("memory does not fail");
+        Some(Spoiled { key: key.into(), intact, garbled })
+    }
+
+    /// Puts an object back, unless the cluster has replaced it.
+    pub async fn mend(&self, Spoiled { key, intact, garbled }: Spoiled) {
+        let objects = &self.world.store.objects;
+        if objects.get(&key, None).await.ok().map(|it| it.body) == garbled {
+            tracing::info!(target: "sim", "mending {key}");
+            objects.put(&key, intact, Condition::Always).await.expect("memory does not fail");
+        }
+    }
+
+    /// The slots that the last slot of their generation calls settled. The loss of a newer one cannot be told
+    /// from a put that never landed.
+    pub async fn named_slots(&self) -> Vec<String> {
+        let slots = self.slots().await;
+        let mut named = Vec::new();
+        for generation in slots.chunk_by(|a, b| (a.stream, a.generation) == (b.stream, b.generation)) {
+            let last = generation[generation.len() - 1];
+            let body = self.world.store.objects.get(&last.key(), None).await.expect("it was listed").body;
+            let head = windlass_stream::slot::Head::decode(self.catalog().cluster(), last, &body);
+            let settled = head.map_or(0, |head| head.own.settled);
+            named.extend(generation.iter().filter(|it| it.slot < settled).map(SlotId::key));
+        }
+        named
+    }
+
+    /// All slots that hold rows, in order.
+    pub async fn slots(&self) -> Vec<SlotId> {
+        let listed = self.world.store.objects.list("wal/", None).await.expect("memory does not fail");
+        listed.iter().filter(|it| it.size != SEAL_BYTES).filter_map(|it| SlotId::parse(&it.key)).collect()
+    }
+}

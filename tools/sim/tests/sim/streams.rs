@@ -1,0 +1,381 @@
+//! One race for each rule of the write streams. Each test fails without its rule.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use windlass_catalog::{Change, SUPPORTED_LEVEL, Stream};
+use windlass_ingest::Outcome;
+use windlass_peer::Service;
+use windlass_sim::Sim;
+use windlass_sim::history::{Place, Target};
+use windlass_sim::world::Moment::{After, Before};
+use windlass_sim::world::{NodeId, Step, Trap};
+use windlass_stream::slot::SlotId;
+
+use crate::{A, ADMIN, B, RECEIVER, SAVED, Stage, TABLE, play, settle};
+
+/// The first writer of the only stream.
+const WRITER: NodeId = 4;
+const STREAM: Step = Step::Call(Service::Stream);
+
+impl Stage {
+    /// As [`Self::manual`], with a fifth node that writes the stream, and trims it at once.
+    async fn streaming(sim: Sim) -> Self {
+        sim.config.lock().cluster.failure_timeout = Duration::from_secs(120);
+        sim.config.lock().shards.streams.trim_interval = Duration::from_millis(100);
+        let it = Self::of(sim, SUPPORTED_LEVEL, &[ADMIN, A, B, WRITER, RECEIVER]).await;
+        assert_eq!(it.writers(), [WRITER]);
+        it
+    }
+
+    fn stream(&self) -> Stream {
+        Stream::clone(self.catalog().streams().next().unwrap())
+    }
+
+    /// Holds every copy of the put of the next slot, which must follow one that is still stored.
+    async fn hold_next_slot(&self, moment: windlass_sim::world::Moment) -> Trap {
+        let last = self.slots().await.pop().unwrap();
+        self.world.trap(WRITER, moment, Step::Put, &SlotId { slot: last.slot + 1, ..last }.key())
+    }
+
+    fn links(&self, node: NodeId) -> Vec<(NodeId, NodeId)> {
+        self.nodes().into_iter().flat_map(|other| [(node, other), (other, node)]).collect()
+    }
+
+    /// Cuts the writer off, and has a query find that out. The cut stays.
+    async fn depose(&self) {
+        let (writer, generation) = (self.writers()[0], self.stream().current().number);
+        self.world.wires.cut(self.links(writer));
+        self.ask(ADMIN);
+        self.until(|| self.stream().current().number > generation).await;
+    }
+
+    /// Flushes, and waits until every slot that has settled is deleted.
+    async fn trim(&self, owner: NodeId) {
+        self.look().await;
+        let slots: Vec<_> = self.slots().await.iter().map(SlotId::key).collect();
+        self.flush(owner).await;
+        while self.world.store.keys("wal/").await.iter().any(|key| slots.contains(key)) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    /// Only the store is left to say how far the stream had come.
+    async fn restart_all(&self) {
+        self.nodes().into_iter().for_each(|node| self.kill(node));
+        self.start_cluster(self.nodes().len(), SUPPORTED_LEVEL).await;
+    }
+}
+
+/// The writer's put lands after its generation has ended, at once or once all around the seal has been trimmed.
+#[test]
+fn a_seal_stops_a_writer_that_has_not_heard() {
+    for trimmed in [false, true] {
+        play(async |sim| {
+            let it = Stage::streaming(sim).await;
+            let put = it.hold_next_slot(Before).await;
+            let write = it.send(WRITER, 1);
+            put.sprung().await;
+            let deaf = it.deafen(WRITER);
+            it.depose().await;
+            if trimmed {
+                it.save(RECEIVER, 2).await;
+                it.trim(A).await;
+                settle().await;
+            }
+            drop(put);
+            settle().await;
+            drop(deaf);
+            it.world.wires.mend(it.links(WRITER));
+            assert!(write.await.unwrap().is_some());
+            it.look().await;
+        });
+    }
+}
+
+/// A later slot has landed beyond one that has not. Neither has settled, so the generation ends before both.
+#[test]
+fn a_seal_goes_in_the_first_hole() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        let put = it.hold_next_slot(Before).await;
+        let first = it.send(RECEIVER, 1);
+        put.sprung().await;
+        let second = it.send(B, 2);
+        settle().await;
+        assert_eq!(it.slots().await.len(), 2);
+        it.depose().await;
+        assert_eq!([first.await.unwrap(), second.await.unwrap()], [SAVED; 2]);
+        assert_eq!(it.ask(ADMIN).await.unwrap(), Some(3));
+    });
+}
+
+/// The store loses a slot that later ones call settled. Queries fail until it is back, and nothing after it is cut off.
+#[test]
+fn a_lost_or_garbled_slot_is_damage_and_no_end() {
+    for garble in [false, true] {
+        play(async |sim| {
+            let it = Stage::streaming(sim).await;
+            for time in 1..5 {
+                it.save(RECEIVER, time).await;
+            }
+            let spoiled = it.spoil(&it.slots().await[1].key(), garble).await.unwrap();
+            it.nodes().into_iter().for_each(|node| it.kill(node));
+            it.nodes().into_iter().for_each(|node| it.start(node));
+            sleep(Duration::from_secs(10)).await;
+            it.ask(ADMIN).await.unwrap();
+            it.mend(spoiled).await;
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(it.ask(ADMIN).await.unwrap(), Some(5));
+        });
+    }
+}
+
+/// The writer cannot commit a floor. If it deleted all the same, the next sealer would end the stream too early.
+#[test]
+fn slots_are_deleted_only_below_the_committed_floor() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        it.save(RECEIVER, 1).await;
+        it.look().await;
+        let _commits = [(Step::Call(Service::Log), ""), (Step::Put, "catalog/log/")]
+            .map(|(step, target)| it.world.trap(WRITER, Before, step, target).failing());
+        it.flush(A).await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(it.slots().await.len(), if it.stream().floor == 0 { 2 } else { 0 });
+    });
+}
+
+/// A sealer stalls before its listing. The writer lives on and trims, and the hole that the sealer finds is no end.
+#[test]
+fn no_generation_ends_below_the_floor() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        let listings = [A, B, RECEIVER, ADMIN].map(|node| it.world.trap(node, Before, Step::List, "wal/s"));
+        it.world.wires.cut(it.links(WRITER));
+        it.ask(ADMIN);
+        futures::future::select_all(listings.iter().map(|trap| Box::pin(trap.sprung()))).await;
+        it.world.wires.mend(it.links(WRITER));
+        it.save(WRITER, 1).await;
+        it.save(WRITER, 2).await;
+        it.trim(A).await;
+        drop(listings);
+        settle().await;
+        it.save(RECEIVER, 3).await;
+        it.look().await;
+    });
+}
+
+#[test]
+fn the_floor_waits_for_flushes() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        it.look().await;
+        sleep(Duration::from_secs(1)).await;
+        it.restart_all().await;
+        it.look().await;
+    });
+}
+
+/// A asks for rows that B, its successor, has since flushed and let go. A must not pass over them and answer.
+#[test]
+fn only_a_tenure_that_lasts_passes_over_a_floor() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        let fetch = it.world.trap(A, Before, STREAM, "");
+        it.save(RECEIVER, 1).await;
+        let query = it.ask(A);
+        settle().await;
+        let deaf = it.deafen(A);
+        it.move_to(B).await;
+        it.trim(B).await;
+        drop(fetch);
+        settle().await;
+        drop(deaf);
+        assert_eq!(query.await.unwrap(), Some(2));
+    });
+}
+
+/// The writer has not heard of a deletion that was acknowledged before the write was sent.
+#[test]
+fn a_deletion_takes_no_later_write() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        let deaf = it.deafen(WRITER);
+        let delete_and_write = async {
+            assert!(it.remove(ADMIN, TABLE, Target::Rows { series: None, times: 0..=9 }).await);
+            it.save(RECEIVER, 1).await;
+        };
+        let hear = async {
+            sleep(Duration::from_millis(400)).await;
+            drop(deaf);
+        };
+        tokio::join!(delete_and_write, hear);
+        assert_eq!(it.ask(ADMIN).await.unwrap(), Some(1));
+    });
+}
+
+/// The receiver has not heard, and resolves a line to the ID that its field used to have.
+#[test]
+fn a_writer_refuses_a_batch_whose_names_have_changed() {
+    for change in [Target::Field("kw"), Target::FieldName("kw"), Target::Table, Target::Database] {
+        play(async |sim| {
+            let it = Stage::streaming(sim).await;
+            let deaf = it.deafen(RECEIVER);
+            assert!(it.remove(ADMIN, TABLE, change.clone()).await);
+            let write = it.send(RECEIVER, 1);
+            settle().await;
+            drop(deaf);
+            assert_eq!(write.await.unwrap(), SAVED);
+            it.look().await;
+        });
+    }
+}
+
+/// The writer learns of the eviction only by its read of the tail.
+#[test]
+fn an_evicted_receiver_gets_nothing_acknowledged() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        let (_deaf, deaf_writer) = (it.deafen(RECEIVER), it.deafen(WRITER));
+        let member = it.instance(RECEIVER).node.session().unwrap().incarnation;
+        it.commit(ADMIN, Change::Evict { member }).await.unwrap();
+        let write = it.send(RECEIVER, 1);
+        sleep(Duration::from_millis(30)).await;
+        drop(deaf_writer);
+        assert_ne!(write.await.unwrap(), SAVED);
+    });
+}
+
+/// The owner has not heard of a column, and a query that was planned without it gets a row that has it.
+#[test]
+fn an_owner_catches_up_with_a_slots_stamp() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        let scan = it.world.trap(RECEIVER, Before, Step::Call(Service::Scan), "").once();
+        let query = it.ask(RECEIVER);
+        scan.sprung().await;
+        let deaf = it.deafen(A);
+        let line = it.line(TABLE, Place { series: 0, time: 1 }, &["kw", "new"]);
+        assert_eq!(it.write(ADMIN, vec![line], true).await, SAVED);
+        drop(scan);
+        settle().await;
+        drop(deaf);
+        assert_eq!(query.await.unwrap(), Some(2));
+    });
+}
+
+/// A slot that was cut before a deletion is still in the air. It must not land once the deletion is forgotten.
+#[test]
+fn a_deletion_is_not_retired_past_a_slot_in_flight() {
+    play(async |sim| {
+        sim.config.lock().shards.flush_interval = Duration::from_millis(200);
+        let it = Stage::streaming(sim).await;
+        let put = it.world.trap(WRITER, Before, Step::Put, "wal/s");
+        let write = it.send(RECEIVER, 1);
+        put.sprung().await;
+        assert!(it.remove(ADMIN, TABLE, Target::Rows { series: None, times: 0..=9 }).await);
+        write.await.unwrap();
+        drop(put);
+        it.until(|| it.count("delete_retirements") > 0).await;
+        assert_eq!(it.ask(ADMIN).await.unwrap(), Some(0));
+    });
+}
+
+/// A batch's slot lands and its writer is deposed. The point is shown and overwritten before the receiver asks again.
+/// If that slot is gone by then, nobody can tell.
+#[test]
+fn a_batch_in_doubt_is_looked_for_and_never_saved_twice() {
+    for trimmed in [false, true] {
+        play(async |sim| {
+            let it = Stage::streaming(sim).await;
+            let put = it.hold_next_slot(After).await;
+            let write = it.send(RECEIVER, 1);
+            put.sprung().await;
+            let cut: Vec<_> = it.nodes().into_iter().map(|other| (RECEIVER, other)).collect();
+            it.world.wires.cut(cut.clone());
+            let deaf = it.deafen(RECEIVER);
+            it.depose().await;
+            assert_eq!(it.ask(ADMIN).await.unwrap(), Some(2));
+            it.save(ADMIN, 1).await;
+            if trimmed {
+                it.trim(A).await;
+                // As the idle writer would end its own generation. The next one never sees the trimmed slots.
+                let (stream, writer) = (it.stream(), it.stream().writer());
+                let (stream, generation, end) = (stream.id, stream.current().number, stream.floor);
+                let ended = Change::EndGeneration {
+                    stream,
+                    generation,
+                    end,
+                    sealed: false,
+                    writer,
+                    handoffs: vec![],
+                };
+                it.commit(ADMIN, ended).await.unwrap();
+            }
+            it.look().await;
+            drop(deaf);
+            it.world.wires.mend(cut.into_iter().filter(|link| link.1 != WRITER));
+            let outcome = write.await.unwrap();
+            assert!(
+                if trimmed { matches!(outcome, Some(Outcome::Unknown(_))) } else { outcome == SAVED },
+                "{outcome:?}"
+            );
+            it.look().await;
+        });
+    }
+}
+
+/// A copy that seemed lost arrives after its resend was saved and overwritten, by another receiver or by its own.
+#[test]
+fn a_late_copy_undoes_nothing() {
+    for overwriter in [ADMIN, RECEIVER] {
+        play(async |sim| {
+            let it = Stage::streaming(sim).await;
+            let first_copy = it.world.trap(RECEIVER, Before, STREAM, "").once().failing();
+            it.save(RECEIVER, 1).await;
+            it.save(overwriter, 1).await;
+            drop(first_copy);
+            settle().await;
+            it.look().await;
+        });
+    }
+}
+
+/// Whichever node stands still, and however many find that out at once, the others' writes go on.
+#[test]
+fn a_paused_writer_or_owner_holds_writes_up_for_under_half_a_second() {
+    for (victim, generations) in [(WRITER, 1), (A, 0), (ADMIN, 0)] {
+        play(async |sim| {
+            let it = Stage::streaming(sim).await;
+            let mut others = it.nodes();
+            others.retain(|&node| node != victim);
+            for &node in &others {
+                it.save(node, 0).await;
+            }
+            let (before, began) = (it.stream().current().number, Instant::now());
+            it.instance(victim).process.pause();
+            futures::future::join_all(others.iter().map(|&node| it.save(node, 1 + node as i64))).await;
+            assert!(began.elapsed() < Duration::from_millis(500), "{:?}", began.elapsed());
+            it.instance(victim).process.resume();
+            assert_eq!(it.ask(B).await.unwrap(), Some(5));
+            assert_eq!(it.stream().current().number, before + generations);
+        });
+    }
+}
+
+/// If each sealed, two such nodes would end generations in turn.
+#[test]
+fn nodes_that_are_cut_from_the_writer_alone_go_through_a_peer() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        let before = it.stream().current().number;
+        it.world.wires.cut([A, RECEIVER].into_iter().flat_map(|node| [(node, WRITER), (WRITER, node)]));
+        for time in 1..40 {
+            it.save(RECEIVER, time).await;
+            it.look().await;
+            settle().await;
+        }
+        assert!(it.stream().current().number <= before + 1, "{:?}", it.stream());
+    });
+}
