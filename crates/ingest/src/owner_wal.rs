@@ -21,6 +21,9 @@ use crate::receiver::Shared;
 /// How long an owner may be silent before the log's tail is read, in case news of its departure was missed.
 const TAIL_READ_INTERVAL: Duration = Duration::from_millis(250);
 
+/// An owner gives its verdicts before it leaves, but the news of that may come first.
+const LAST_REPLY: Duration = Duration::from_millis(100);
+
 /// Given an owner and a batch that it was putting as its shard moved, finds the ranges whose next owners leave that
 /// batch out of their replay. `None` if that cannot be told.
 pub type Inquest =
@@ -102,7 +105,9 @@ async fn ask(
                         return reply;
                     }
                     // A process that has joined again would refuse a copy of what its last incarnation took.
-                    let is_same = |catalog: Arc<Catalog>| catalog.member(owner).is_some();
+                    let is_same = |catalog: Arc<Catalog>| {
+                        catalog.members().all(|it| it.incarnation <= owner || *it.peer_address != *address)
+                    };
                     if shared.log.catch_up(reply.sequence).await.is_ok_and(is_same) {
                         return reply;
                     }
@@ -115,6 +120,10 @@ async fn ask(
         WriteReply { sequence: Sequence(0), verdicts: vec![Verdict::Refused(Cause::Moved); batches.len()] }
     };
     let mut topology = shared.log.subscribe_topology();
+    let departed = async {
+        let _ = topology.wait_for(|it| it.has_departed(owner)).await;
+        sleep(LAST_REPLY).await;
+    };
     let poll = async {
         loop {
             sleep(TAIL_READ_INTERVAL).await;
@@ -124,7 +133,7 @@ async fn ask(
     tokio::select! {
         biased;
         reply = copies => Some(reply),
-        true = async { topology.wait_for(|it| it.has_departed(owner)).await.is_ok() } => None,
+        () = departed => None,
         never = poll => never,
     }
 }

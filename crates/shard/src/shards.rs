@@ -159,6 +159,11 @@ impl Shards {
         join_all(compactions).await.into_iter().flatten().collect()
     }
 
+    /// Waits until every batch that was sent for this node's own WAL has its verdict.
+    pub async fn verdicts_given(&self) {
+        write::verdicts_given(&self.0).await;
+    }
+
     /// Waits until no scan is running here. A scan goes on after its shard has moved, but not after the
     /// node has left, so a drain waits for this in between, for as long as it cares to.
     pub async fn scans_finished(&self) {

@@ -32,8 +32,7 @@ pub(crate) async fn attend_streams(owner: Arc<Owner>) {
 }
 
 async fn attend(owner: Arc<Owner>, id: StreamId) {
-    let (mut topology, mut as_of, mut tenures) =
-        (owner.log.subscribe_topology(), Sequence(0), HashMap::default());
+    let (mut topology, mut as_of, mut shards) = (owner.log.subscribe_topology(), Sequence(0), Vec::new());
     let (mut generation, mut reported, mut report_due) = (0, HashMap::default(), Instant::now());
     let mut halted = Vec::new();
     loop {
@@ -43,24 +42,26 @@ async fn attend(owner: Arc<Owner>, id: StreamId) {
         if std::mem::replace(&mut as_of, catalog.topology_sequence()) != as_of {
             owner.reconcile();
             let is_carried = |it: &Arc<Tenure>| catalog.route(&it.shard).is_some_and(|route| route.uses(id));
-            tenures = owner.tenures().into_iter().filter(is_carried).map(|it| (it.shard.id, it)).collect();
-            reported.retain(|shard, _| tenures.contains_key(shard));
+            shards = owner.tenures().into_iter().filter(is_carried).map(|it| it.shard.id).collect();
+            reported.retain(|shard, _| shards.binary_search(shard).is_ok());
         }
-        if tenures.is_empty() {
+        // Looked up each time, so that no memtable is kept alive here.
+        let tenures = || shards.iter().filter_map(|&shard| owner.tenure_of(shard));
+        if shards.is_empty() {
             let _ = topology.changed().await;
             continue;
         }
         // A new writer knows neither what has been flushed nor what has been fetched.
         if std::mem::replace(&mut generation, stream.current().number) != generation {
             (reported, report_due) = (HashMap::default(), Instant::now());
-            fetch(&owner, id, tenures.values().map(|tenure| (tenure.clone(), 0)));
+            fetch(&owner, id, tenures().map(|tenure| (tenure, 0)));
         }
         let mut flushed: Vec<(ShardId, _)> = Vec::new();
         if report_due <= Instant::now() {
             report_due = Instant::now() + REPORT_EVERY;
-            flushed.extend(tenures.iter().map(|(&shard, it)| (shard, it.contents.lock().places.flushed())));
+            flushed.extend(tenures().map(|it| (it.shard.id, it.contents.lock().places.flushed())));
             flushed.retain(|(shard, position)| reported.get(shard) != Some(position));
-            halted = tenures.values().filter(|it| it.damage().is_some()).map(|it| it.shard.id).collect();
+            halted = tenures().filter(|it| it.damage().is_some()).map(|it| it.shard.id).collect();
         }
         let report = Report { flushed: flushed.clone(), halted: halted.clone() };
         let Some(due) = owner.streams.due(&catalog, stream, report).await else { continue };

@@ -98,7 +98,7 @@ pub(crate) async fn catch_up(owner: &Owner, tenure: &Tenure, goal: Goal) -> Resu
         return Ok(0);
     }
     if goal == Goal::Upkeep {
-        wait_for_memory(owner, goal).await;
+        wait_for_memory(owner, tenure, goal).await?;
     }
     let wanted = follower.begun.load(SeqCst) + 1;
     let _turn = follower.turn.lock().await;
@@ -107,7 +107,7 @@ pub(crate) async fn catch_up(owner: &Owner, tenure: &Tenure, goal: Goal) -> Resu
     }
     let (number, mut mark, mut bytes) = (follower.begun.fetch_add(1, SeqCst) + 1, None, 0);
     while mark.is_none_or(|mark| tenure.contents.lock().places.least() < mark) {
-        wait_for_memory(owner, Goal::Query).await;
+        wait_for_memory(owner, tenure, Goal::Query).await?;
         let catalog = owner.log.current();
         let (stream, wants) = next_wants(owner, &catalog, tenure)?;
         let is_last = catalog.route(&tenure.shard).is_some_and(|route| route.stream == stream);
@@ -133,7 +133,9 @@ pub(crate) async fn catch_up(owner: &Owner, tenure: &Tenure, goal: Goal) -> Resu
 
 /// Fetches once for several serving tenures. Those that need more, or another stream, go on by themselves.
 pub(super) async fn fetch_together(owner: Arc<Owner>, stream: StreamId, tenures: Vec<Arc<Tenure>>) {
-    wait_for_memory(&owner, Goal::Upkeep).await;
+    if !has_memory(&owner, Goal::Upkeep) {
+        return tenures.iter().for_each(|tenure| tenure.follower.poked.notify_one());
+    }
     let (catalog, mut joined, mut wants) = (owner.log.current(), Vec::new(), Vec::new());
     for tenure in &tenures {
         match tenure.follower.try_turn().map(|turn| (turn, next_wants(&owner, &catalog, tenure))) {
@@ -198,12 +200,20 @@ async fn apply(owner: &Owner, tenure: &Tenure, stream: StreamId, want: &Want, ru
     bytes
 }
 
-/// An owner that is short of memory just leaves its rows in the stream, whose writer then refuses more.
-async fn wait_for_memory(owner: &Owner, goal: Goal) {
+fn has_memory(owner: &Owner, goal: Goal) -> bool {
     let limit = owner.unflushed.limit();
-    let bound = if goal == Goal::Upkeep { limit - limit / KEPT_FOR_QUERIES } else { limit };
-    while owner.unflushed.used() >= bound {
+    owner.unflushed.used() < if goal == Goal::Upkeep { limit - limit / KEPT_FOR_QUERIES } else { limit }
+}
+
+/// An owner that is short of memory just leaves its rows in the stream, whose writer then refuses more. A tenure that
+/// has ended does not wait: its own memtables may be what takes the memory.
+async fn wait_for_memory(owner: &Owner, tenure: &Tenure, goal: Goal) -> Result<(), Stuck> {
+    while !tenure.has_ended() {
+        if has_memory(owner, goal) {
+            return Ok(());
+        }
         owner.relieve_memory();
         sleep(RETRY_PAUSE).await;
     }
+    Err(Stuck::Moved)
 }

@@ -23,11 +23,20 @@ const MAX_SLOTS_READ: usize = 256;
 
 /// The ranges whose next owners leave the batch out. `None` if that cannot be told. This has no time limit.
 pub(crate) async fn left_out(owner: &Owner, writer: Incarnation, batch: &Batch) -> Option<Vec<ShardRange>> {
-    let catalog = owner.log.current();
     let mut heirs = Vec::new();
-    for heir in catalog.heirs_of(batch.shard) {
-        heirs.push((heir.range, replayed_slots(owner, heir, batch).await?));
+    // An heir may be split again before it has claimed.
+    loop {
+        let catalog = owner.log.current();
+        for heir in catalog.heirs_of(batch.shard) {
+            heirs.push(replayed_slots(owner, heir, batch).await?.map(|slots| (heir.range, slots)));
+        }
+        if heirs.iter().all(Option::is_some) {
+            break;
+        }
+        heirs.clear();
+        sleep(CLAIM_POLL).await;
     }
+    let heirs: Vec<_> = heirs.into_iter().flatten().collect();
     let Some(first) = heirs.iter().map(|(_, slots)| slots.start).min() else { return Some(Vec::new()) };
     let slots = Survey::new(owner.bucket.clone()).slots(writer, first).await.ok()?;
     // From the newest on: of two batches with the same bytes, one that is left out must not pass for saved.
@@ -43,19 +52,9 @@ pub(crate) async fn left_out(owner: &Owner, writer: Incarnation, batch: &Batch) 
     None
 }
 
-/// Waits for an heir's claim, and gives the slots of the batch's tenure that it replays.
-async fn replayed_slots(owner: &Owner, heir: &Shard, batch: &Batch) -> Option<Range<Slot>> {
-    loop {
-        if let Some(stored) = owner.manifests(heir.database).read(heir.id).await.ok()? {
-            let log = stored
-                .manifest
-                .logs
-                .iter()
-                .find(|log| (log.shard, log.epoch) == (batch.shard, batch.epoch))?;
-            if let Some(until) = log.until {
-                return Some(log.from..until);
-            }
-        }
-        sleep(CLAIM_POLL).await;
-    }
+/// The slots of the batch's tenure that an heir replays, once it has claimed. `None` if it no longer says.
+async fn replayed_slots(owner: &Owner, heir: &Shard, batch: &Batch) -> Option<Option<Range<Slot>>> {
+    let Some(stored) = owner.manifests(heir.database).read(heir.id).await.ok()? else { return Some(None) };
+    let log = stored.manifest.logs.iter().find(|log| (log.shard, log.epoch) == (batch.shard, batch.epoch))?;
+    Some(log.until.map(|until| log.from..until))
 }
