@@ -45,6 +45,8 @@ enum Command {
     Field(admin::Args<admin::field::Command>),
     /// Delete rows by time and tags
     Delete(admin::rows::Args),
+    /// List the running queries of the whole cluster, and kill one
+    Queries(admin::Args<admin::queries::Command>),
     /// Make and revoke tokens that are good for some databases only
     Token(admin::Args<admin::token::Command>),
     /// Watch and steer a rolling upgrade
@@ -74,6 +76,7 @@ fn main() -> ExitCode {
         Command::Table(args) => on_this_thread(args.run(admin::table::run)),
         Command::Field(args) => on_this_thread(args.run(admin::field::run)),
         Command::Delete(args) => on_this_thread(admin::rows::run(args)),
+        Command::Queries(args) => on_this_thread(args.run(admin::queries::run)),
         Command::Token(args) => on_this_thread(args.run(admin::token::run)),
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
         Command::Catalog(args) => on_this_thread(catalog::run(args)),

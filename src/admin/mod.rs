@@ -2,6 +2,7 @@
 
 pub mod database;
 pub mod field;
+pub mod queries;
 pub mod rows;
 pub mod table;
 pub mod token;

@@ -144,6 +144,10 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_QUERY_TIMEOUT", value_parser = interval)]
     pub query_timeout: Option<Duration>,
 
+    /// A query that takes this long is logged [default: 1s]
+    #[arg(long, env = "WINDLASS_SLOW_QUERY", value_parser = interval)]
+    pub slow_query: Option<Duration>,
+
     /// Threads that requests spread over when one cannot keep up [default: one for each core and 128MiB of --memory]
     #[arg(long, env = "WINDLASS_THREADS")]
     pub threads: Option<NonZeroUsize>,

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use bytesize::ByteSize;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,7 +19,7 @@ use windlass_base::Env;
 use windlass_blob::Bucket;
 use windlass_blob::s3::S3;
 use windlass_node::{Node, NodeConfig};
-use windlass_peer::{PeerTls, TcpConfig, TcpNetwork};
+use windlass_peer::{Network, PeerTls, Service, TcpConfig, TcpNetwork};
 use windlass_server::{Config, Listener, Server, Tokens};
 use windlass_sql::{Engine, Limits};
 use windlass_store::tls_configs;
@@ -74,7 +75,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     let familiar = Familiar::new(args.dir.as_deref());
     config.familiar = familiar.take();
     args.tuning.apply(&mut config);
-    let node = Node::start(&env, bucket, network, config);
+    let node = Node::start(&env, bucket, network.clone(), config);
     let stop = async {
         let grace = stop.await;
         node.session().inspect(|session| familiar.keep(&session.log.loaded_parts()));
@@ -83,6 +84,10 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
 
     let mut limits = Limits::with_memory(memory.queries);
     limits.time = args.tuning.query_timeout.unwrap_or(limits.time);
+    limits.slow = args.tuning.slow_query.unwrap_or(limits.slow);
+    let engine = Engine::new(&env, limits);
+    let asked = engine.clone();
+    network.serve(&env, Service::Queries, Arc::new(move |ask: Bytes| std::future::ready(asked.report(&ask))));
     let memory_limit = memory.total.as_u64() as usize;
     let config = Config {
         tokens,
@@ -91,7 +96,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
         memory_limit,
         query_time: limits.time,
     };
-    let server = Server::new(&env, node.clone(), Engine::new(&env, limits), config);
+    let server = Server::new(&env, node.clone(), engine, config);
     tokio::select! {
         () = server.run(listener, stop) => Ok(()),
         () = hurry => Ok(()),

@@ -11,6 +11,7 @@ mod http;
 mod limits;
 mod loading;
 mod promises;
+mod queries;
 mod releases;
 mod restarts;
 mod settings;

@@ -13,6 +13,7 @@ mod retry;
 mod rules;
 mod seal;
 mod threads;
+mod turns;
 
 pub use budget::{Budget, Reservation};
 pub use codec::{DecodeError, Reader, Writer, unzigzag, zigzag};
@@ -25,6 +26,8 @@ pub use retry::{Backoff, insist};
 pub use rules::obeys;
 pub use seal::{SEAL_HEADER_BYTES, Seal, SealError};
 pub use threads::{Aside, step_aside};
+
+pub use turns::{Turn, Turns};
 
 /// The hasher behind [`HashMap`] and [`HashSet`].
 pub type Hasher = foldhash::fast::FixedState;

@@ -15,9 +15,11 @@
 //! This crate knows nothing of SQL, nor of how an owner stores its rows.
 
 mod cursor;
+mod members;
 pub mod message;
 mod query;
 
+pub use members::NodeReply;
 pub use message::SegmentInfo;
 pub use query::{Frames, Query, Reader};
 use windlass_log::LogError;

@@ -128,6 +128,10 @@ impl Reader {
 }
 
 impl Query {
+    pub fn reader(&self) -> &Reader {
+        &self.0.reader
+    }
+
     /// The catalog as of the query's start.
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.0.catalog

@@ -32,10 +32,12 @@ pub enum Service {
     Block = 6,
     /// Batches for a stream's writer, and fetches from it.
     Stream = 7,
+    /// Listing and ending queries, and each database's usage.
+    Queries = 8,
 }
 
 impl Service {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Probe,
         Self::Placement,
         Self::Log,
@@ -44,6 +46,7 @@ impl Service {
         Self::Scan,
         Self::Block,
         Self::Stream,
+        Self::Queries,
     ];
 }
 

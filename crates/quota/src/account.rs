@@ -12,6 +12,9 @@ const HANDLE: i64 = 1 << 44;
 /// Work this small runs even when the pool is spent, so that heavy queries do not shut out light ones.
 const ALWAYS_ALLOWED_BYTES: i64 = 128 << 10;
 
+/// So does the work of a tenant that holds less than the pool over this, until the pool is a quarter over.
+const SMALL_TENANT: i64 = 16;
+
 /// Which limit was passed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exceeded {
@@ -23,7 +26,7 @@ pub enum Exceeded {
 
 /// Memory that quotas share. Clones share it too.
 #[derive(Clone)]
-pub struct Pool(Arc<Shared>);
+pub struct Pool(Arc<Shared>, Arc<AtomicI64>);
 
 struct Shared {
     limit: i64,
@@ -37,6 +40,8 @@ pub struct Quota(NonNull<Account>);
 
 pub struct Account {
     pool: Arc<Shared>,
+    /// The bytes of all the accounts of its tenant.
+    tenant: Arc<AtomicI64>,
     limit: i64,
     /// Bytes, plus [`HANDLE`] for each handle. The bytes can be negative for a moment, while a thread that holds a
     /// handle has yet to report a block that another has freed.
@@ -49,7 +54,17 @@ pub struct Account {
 impl Pool {
     pub fn new(limit: usize) -> Self {
         crate::allocator::prepare();
-        Self(Arc::new(Shared { limit: limit as i64, used: 0.into(), claimed: 0.into() }))
+        Self(Arc::new(Shared { limit: limit as i64, used: 0.into(), claimed: 0.into() }), Arc::default())
+    }
+
+    /// The same memory, for another tenant, whom the others cannot shut out.
+    pub fn for_tenant(&self) -> Self {
+        Self(self.0.clone(), Arc::default())
+    }
+
+    /// What the quotas of this tenant hold.
+    pub fn used_by_tenant(&self) -> usize {
+        self.1.load(Relaxed).max(0) as usize
     }
 
     pub fn used(&self) -> usize {
@@ -59,7 +74,15 @@ impl Pool {
     pub fn quota(&self, limit: usize) -> Quota {
         let (pool, held) = (self.0.clone(), AtomicI64::new(HANDLE));
         let (exceeded, deadline, is_abandoned) = Default::default();
-        let account = Account { pool, limit: limit as i64, held, exceeded, deadline, is_abandoned };
+        let account = Account {
+            pool,
+            tenant: self.1.clone(),
+            limit: limit as i64,
+            held,
+            exceeded,
+            deadline,
+            is_abandoned,
+        };
         Quota(NonNull::from(Box::leak(Box::new(account))))
     }
 }
@@ -93,10 +116,16 @@ impl Account {
         let own = self.used() as i64 + more;
         if own > self.limit {
             _ = self.exceeded.set(Exceeded::Quota(self.limit as usize));
-        } else if own > ALWAYS_ALLOWED_BYTES && self.pool.used.load(Relaxed) + claimed > self.pool.limit {
+        } else if own > ALWAYS_ALLOWED_BYTES && self.pool.used.load(Relaxed) + claimed > self.pool_limit(more)
+        {
             _ = self.exceeded.set(Exceeded::Pool);
         }
         self.verdict()
+    }
+
+    fn pool_limit(&self, more: i64) -> i64 {
+        let is_small = self.tenant.load(Relaxed) + more < self.pool.limit / SMALL_TENANT;
+        self.pool.limit + if is_small { self.pool.limit / 4 } else { 0 }
     }
 
     /// Changes the pool's claims, and returns their total.
@@ -112,6 +141,7 @@ impl Account {
         // SAFETY: the account is alive until `hold` has given the bytes up.
         unsafe {
             account.as_ref().pool.used.fetch_add(bytes, Relaxed);
+            account.as_ref().tenant.fetch_add(bytes, Relaxed);
             Self::hold(account, bytes);
         }
     }

@@ -3,9 +3,10 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
-use windlass_base::{ClusterId, Env, Hasher, Sequence, TableId};
+use windlass_base::{ClusterId, Env, Hasher, Sequence, TableId, Turns};
 use windlass_scan::{Scan, TimeRange};
 
 use crate::format::{Root, TableIndex};
@@ -36,6 +37,7 @@ pub struct Engine {
     pub(crate) sizes: Sizes,
     pub(crate) cluster: ClusterId,
     pub(crate) erase: Option<Erase>,
+    turns: Option<(Turns, u64)>,
     cache: Arc<Cache<CacheKey, Decoded, ByHeapBytes, Hasher>>,
 }
 
@@ -82,7 +84,7 @@ impl Engine {
             .expect("both capacities are given");
         let cache = Cache::with_options(options, ByHeapBytes, Hasher::default(), DefaultLifecycle::default());
         let sizes = Sizes { segment_bytes: SEGMENT_BYTES, slice_cost: SLICE_COST };
-        Self { env, sizes, cluster, erase: None, cache: Arc::new(cache) }
+        Self { env, sizes, cluster, erase: None, turns: None, cache: Arc::new(cache) }
     }
 
     #[must_use]
@@ -95,6 +97,12 @@ impl Engine {
     #[must_use]
     pub fn erasing(&self, erase: Erase) -> Self {
         Self { erase: Some(erase), ..self.clone() }
+    }
+
+    /// The same engine, which takes one of `turns` for each job that it gives to a compute thread.
+    #[must_use]
+    pub fn taking_turns(self, turns: Turns, tenant: u64) -> Self {
+        Self { turns: Some((turns, tenant)), ..self }
     }
 
     /// The stamp of a segment made of data stamped up to `newest`. `None` if the catalog behind the
@@ -202,6 +210,10 @@ impl Engine {
         heavy: bool,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if heavy { self.env.compute(work).await } else { work() }
+        if !heavy {
+            return work();
+        }
+        let turn = OptionFuture::from(self.turns.as_ref().map(|(turns, tenant)| turns.take(*tenant))).await;
+        self.env.compute(move || (work(), turn).0).await
     }
 }

@@ -5,7 +5,9 @@
 //! read of the log's tail that began after the request arrived: a new token must not be refused, because
 //! Telegraf would drop the batch, and a revoked one must not be accepted.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::http::StatusCode;
@@ -13,7 +15,7 @@ use axum::http::request::Parts;
 use sha2::{Digest, Sha256};
 use windlass_catalog::{Token, TokenHash};
 use windlass_node::Session;
-use windlass_sql::{Answer, Attempt, Error, Source, View};
+use windlass_sql::{Answer, Attempt, Error, Origin, Source, View};
 
 use crate::error::{ApiError, ApiResult};
 use crate::{Server, auth};
@@ -92,6 +94,7 @@ impl Caller {
 pub(crate) struct Reading {
     pub server: Arc<Server>,
     pub caller: Caller,
+    pub address: Option<SocketAddr>,
 }
 
 impl Reading {
@@ -129,6 +132,11 @@ impl Reading {
 
 #[async_trait]
 impl Source for Reading {
+    fn origin(&self) -> Origin {
+        let token = if let Caller::Scoped(token) = &self.caller { Some(token.clone()) } else { None };
+        Origin { token, address: self.address }
+    }
+
     async fn open(&self, database: &str) -> Result<Box<dyn View>, Error> {
         self.guarded(database, |session| async move { Source::open(&session.reader, database).await }).await
     }
@@ -139,5 +147,17 @@ impl Source for Reading {
             |session| async move { Source::read(&session.reader, database, attempt).await },
         )
         .await
+    }
+}
+
+/// Ends the queries of tokens that have been revoked since they began.
+pub(crate) async fn end_revoked_queries(server: &Server) -> std::convert::Infallible {
+    const INTERVAL: Duration = Duration::from_millis(250);
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        if let Some(session) = server.node.session() {
+            // Asked for each query in turn, so that the catalog is no older than that query's token.
+            server.engine.end_unless(|token| session.log.current().token(&token.hash).is_some());
+        }
     }
 }

@@ -115,10 +115,11 @@ impl Server {
             tokio::join!(server.node.hand_over(), tokio::time::sleep(grace));
         };
         tokio::select! {
-            never = listener.accept(&server.env, &server.slots, Routes::new(server.clone())) => match never {},
-            never = server.slots.sweep() => match never {},
-            () = drained => {}
-        }
+                    never = listener.accept(&server.env, &server.slots, Routes::new(server.clone())) => match never {},
+                    never = server.slots.sweep() => match never {},
+                    never = access::end_revoked_queries(&server) => match never {},
+        () = drained => {}
+                }
         let deadline = tokio::time::Instant::now() + server.query_time + FINISH_MARGIN;
         if tokio::time::timeout_at(deadline, server.slots.finish()).await.is_err() {
             tracing::warn!("some requests have run for longer than a query may, and are cut off");

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use windlass_base::DatabaseId;
 use windlass_catalog::{Catalog, TableSchema};
-use windlass_gather::{Query, Reader};
+use windlass_gather::{NodeReply, Query, Reader};
 use windlass_quota::{outside, stream_outside};
 use windlass_scan::Scan;
 
@@ -55,6 +56,10 @@ impl View for ClusterView {
             Err(windlass_gather::Error::Replan) => Ok(None),
             frames => Ok(Some(stream_outside(frames?).err_into().boxed())),
         }
+    }
+
+    async fn ask_every_node(&self, ask: Bytes) -> Vec<NodeReply> {
+        outside(self.query.reader().ask_every_node(ask)).await
     }
 
     async fn segments(&self) -> Result<Vec<SegmentInfo>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::SessionState;
 use futures::StreamExt;
-use tokio::time::{Instant, timeout_at};
+
 use windlass_base::Env;
 use windlass_base::metrics::Counter;
 use windlass_quota::Quota;
@@ -14,9 +14,9 @@ use crate::parse::{Parsed, Tokens};
 use crate::pool::Pool;
 use crate::push::Constants;
 use crate::route::Query;
-use crate::running::{Entry, Running};
+use crate::running::Running;
 use crate::session::{Admitted, Session};
-use crate::{Answer, Error, Limits, Params, Result, Route, Source, View, general};
+use crate::{Answer, Limits, Params, Result, Route, Source, Tenants, View, general};
 
 /// A query up to this long and this deep is parsed on the caller's thread, which has little time or stack.
 const INLINE_SQL_BYTES: usize = 16 << 10;
@@ -41,7 +41,7 @@ pub struct Description {
 /// Runs queries. A process needs one; it is cheap to clone.
 #[derive(Clone)]
 pub struct Engine {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     route: Route,
 }
 
@@ -53,32 +53,31 @@ pub(crate) struct Shared {
     pub direct_queries: Counter,
     pub general_queries: Counter,
     pub limits: Limits,
-    memory: windlass_quota::Pool,
-}
-
-impl Shared {
-    pub fn late(&self) -> Error {
-        Error::Invalid(format!("the query ran for longer than its limit of {:?}", self.limits.time))
-    }
+    tenants: Tenants,
 }
 
 impl Engine {
     pub fn new(env: &Env, limits: Limits) -> Self {
         let shared = Shared {
             state: general::shared_state(),
-            running: Arc::new(Running::new(env, limits.concurrent)),
+            running: Arc::new(Running::new(env, limits)),
             env: env.clone(),
             pool: Pool::default(),
             direct_queries: env.metrics().counter("sql_direct_queries", "SQL queries that were one scan"),
             general_queries: env.metrics().counter("sql_general_queries", "SQL queries that needed a plan"),
             limits,
-            memory: windlass_quota::Pool::new(limits.memory_bytes),
+            tenants: Tenants::new(limits.memory_bytes),
         };
         Self { shared: Arc::new(shared), route: Route::Best }
     }
 
     pub fn env(&self) -> &Env {
         &self.shared.env
+    }
+
+    /// What each database has used of this node.
+    pub fn usage(&self) -> &Tenants {
+        &self.shared.tenants
     }
 
     /// The same engine, held to one route.
@@ -89,14 +88,14 @@ impl Engine {
 
     /// Starts a query. It sees every write that was acknowledged, on any node, before this call.
     pub async fn query(&self, source: &dyn Source, request: Request) -> Result<Answer> {
-        let admitted = self.admit(request)?;
-        let (Admitted { request, deadline, memory, .. }, pool) = (&*admitted, &self.shared.pool);
+        let admitted = self.admit(source, request)?;
+        let (request, pool) = (&admitted.request, &self.shared.pool);
         let start =
             |parsed: Arc<Parsed>, view| Query { parsed, session: self.session(&admitted, view) }.run();
         let work = async {
             let Some(parsed) = parse_if_small(request, &self.shared.state)? else {
                 let session = self.session(&admitted, source.open(&request.database).await?);
-                return pool.run(memory, Box::pin(async { large(session, true)?.0.run().await })).await;
+                return pool.run(&admitted, Box::pin(async { large(session, true)?.0.run().await })).await;
             };
             // System tables look at the view while their rows are read, which is too late to try again.
             if parsed.may_read_system_tables() {
@@ -104,15 +103,15 @@ impl Engine {
             }
             source.read(&request.database, &|view| Box::pin(start(parsed.clone(), view))).await
         };
-        let wanted = Wanted(memory.clone());
-        let mut answer = timeout_at(*deadline, work).await.map_err(|_| self.shared.late())??;
+        let wanted = Wanted(admitted.memory.clone());
+        let mut answer = admitted.within_limits(work).await?;
         answer.batches = answer.batches.inspect(move |_| _ = &wanted).boxed();
         Ok(answer)
     }
 
     /// Plans a query without running it. If `request` has no parameters, they are all taken as NULL.
     pub async fn describe(&self, source: &dyn Source, request: Request) -> Result<Description> {
-        let admitted = self.admit(request)?;
+        let admitted = self.admit(source, request)?;
         let work = async {
             let session = self.session(&admitted, source.open(&admitted.request.database).await?);
             let describe = async {
@@ -120,20 +119,16 @@ impl Engine {
                 let (query, parameters) = large(session, has_params)?;
                 Ok(Description { schema: query.schema().await?, parameters })
             };
-            self.shared.pool.run(&admitted.memory, Box::pin(describe)).await
+            self.shared.pool.run(&admitted, Box::pin(describe)).await
         };
         let _wanted = Wanted(admitted.memory.clone());
-        timeout_at(admitted.deadline, work).await.map_err(|_| self.shared.late())?
+        admitted.within_limits(work).await
     }
 
-    fn admit(&self, request: Request) -> Result<Arc<Admitted>> {
-        let Shared { env, running, memory, limits, .. } = &*self.shared;
-        let (request, now, deadline) = (Arc::new(request), env.wall_nanos(), Instant::now() + limits.time);
-        let memory = memory.quota(limits.query_memory_bytes);
-        memory.want_until(std::time::Instant::now() + limits.time);
-        let _ticket =
-            running.admit(Entry { request: request.clone(), started: now, memory: memory.clone() })?;
-        Ok(Arc::new(Admitted { request, constants: Constants { now }, memory, deadline, _ticket }))
+    fn admit(&self, source: &dyn Source, request: Request) -> Result<Arc<Admitted>> {
+        let tenant = self.shared.tenants.get(&request.database);
+        let ticket = self.shared.running.admit(request, source.origin(), tenant)?;
+        Ok(Arc::new(Admitted { constants: Constants { now: ticket.entry.started }, ticket }))
     }
 
     fn session(&self, admitted: &Arc<Admitted>, view: Box<dyn View>) -> Arc<Session> {

@@ -11,7 +11,9 @@ pub struct Limits {
     pub query_memory_bytes: usize,
     /// From a query's arrival until its last row is taken.
     pub time: Duration,
-    /// Queries running at once. Past it the answer is 503.
+    /// A query that takes this long is logged.
+    pub slow: Duration,
+    /// Queries running at once. Past it the answer is 503, but for a database that has few.
     pub concurrent: usize,
 }
 
@@ -22,6 +24,7 @@ impl Limits {
             memory_bytes,
             query_memory_bytes: memory_bytes / 4 * 3,
             time: Duration::from_secs(120),
+            slow: Duration::from_secs(1),
             concurrent: 512,
         }
     }

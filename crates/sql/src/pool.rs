@@ -4,18 +4,24 @@
 //! work, and they spawn tasks on whichever runtime polls them.
 
 use std::any::Any;
-use std::sync::OnceLock;
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::task::ready;
+use std::time::{Duration, Instant};
 
 use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use futures::future::BoxFuture;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
+use windlass_base::Turns;
 use windlass_quota::{Exceeded, Quota};
 
 use crate::answer::Batches;
+use crate::running::Entry;
 use crate::{Error, Result};
 
 /// Nicer than flushing and scanning, which writes and short queries wait for.
@@ -28,18 +34,76 @@ const MAX_THREADS: usize = 8;
 /// How many batches a query may compute ahead of its client.
 const BATCHES_AHEAD: usize = 2;
 
+/// A query yields its thread once it has had it for this long.
+const TIME_SLICE: Duration = Duration::from_millis(2);
+
+thread_local! {
+    /// While a query's task is being polled: since when, and in whose turn.
+    static POLLING: RefCell<Option<(Instant, Share)>> = const { RefCell::new(None) };
+}
+
 /// Its threads start with the first query that needs them.
-#[derive(Default)]
-pub(crate) struct Pool(OnceLock<Runtime>);
+pub(crate) struct Pool {
+    threads: usize,
+    runtime: OnceLock<Runtime>,
+    turns: Turns,
+}
+
+/// What a query's tasks run within: its memory, and its database's turns at the threads.
+#[derive(Clone)]
+struct Share {
+    memory: Quota,
+    turns: Turns,
+    tenant: u64,
+}
+
+impl Share {
+    /// Each poll of `work` waits for a turn.
+    async fn run<F: Future>(self, work: F) -> Result<F::Output, Exceeded> {
+        let (mut work, mut waiting) = (pin!(self.memory.future(work)), None);
+        poll_fn(|context| {
+            let _turn = match waiting.is_none().then(|| self.turns.try_take(self.tenant)).flatten() {
+                Some(turn) => turn,
+                None => ready!(
+                    waiting.get_or_insert_with(|| self.turns.take(self.tenant).boxed()).poll_unpin(context)
+                ),
+            };
+            waiting = None;
+            POLLING.set(Some((Instant::now(), self.clone())));
+            let polled = work.as_mut().poll(context);
+            POLLING.set(None);
+            polled
+        })
+        .await
+    }
+
+    fn current() -> Option<Self> {
+        POLLING.with_borrow(|polling| Some(polling.as_ref()?.1.clone()))
+    }
+}
+
+/// Lets other queries run, if this one has had its thread for long enough.
+pub(crate) async fn give_way() {
+    if POLLING.with_borrow(|polling| polling.as_ref().is_some_and(|(since, _)| since.elapsed() >= TIME_SLICE))
+    {
+        tokio::task::yield_now().await;
+    }
+}
+
+impl Default for Pool {
+    fn default() -> Self {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, MAX_THREADS);
+        Self { threads, runtime: OnceLock::new(), turns: Turns::leaving_one(threads + 1) }
+    }
+}
 
 impl Pool {
     fn runtime(&self) -> &Runtime {
-        self.0.get_or_init(|| {
+        self.runtime.get_or_init(|| {
             // Only the first engine of a process sets it.
             _ = set_join_set_tracer(&InheritQuota);
-            let cores = std::thread::available_parallelism().map_or(1, usize::from);
             Builder::new_multi_thread()
-                .worker_threads(cores.clamp(2, MAX_THREADS))
+                .worker_threads(self.threads)
                 .thread_name("query")
                 .thread_stack_size(STACK_BYTES)
                 .on_thread_start(|| {
@@ -53,22 +117,24 @@ impl Pool {
         })
     }
 
-    /// Runs `work` on the pool, within `memory`. Dropping the future cancels it, and a panic fails only this query.
-    pub fn run<T, F>(&self, memory: &Quota, work: F) -> impl Future<Output = Result<T>> + use<T, F>
+    /// Runs `work` on the pool, within `query`'s share. Dropping the future cancels it, and a panic fails only this query.
+    pub fn run<T, F>(&self, query: &Entry, work: F) -> impl Future<Output = Result<T>> + use<T, F>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let memory = memory.clone();
-        let task = AbortOnDropHandle::new(self.runtime().spawn(async move { memory.future(work).await? }));
+        let share =
+            Share { memory: query.memory.clone(), turns: self.turns.clone(), tenant: query.tenant.key };
+        let task = AbortOnDropHandle::new(self.runtime().spawn(async move { share.run(work).await? }));
         async { task.await.unwrap_or_else(|failure| Err(Error::Internal(failure.to_string()))) }
     }
 
-    /// Computes `batches` on the pool, until `deadline` or until the result is dropped. The deadline holds even
-    /// if the client stops reading, so that it cannot keep the query's memory and snapshots.
-    pub fn stream(&self, memory: &Quota, mut batches: Batches, deadline: Instant, late: Error) -> Batches {
+    /// Computes `batches` on the pool, until the query is ended or the result is dropped. The time limit holds
+    /// even if the client stops reading, so that it cannot keep the query's memory and snapshots.
+    pub fn stream(&self, query: &Arc<Entry>, mut batches: Batches) -> Batches {
         let (sender, mut receiver) = mpsc::channel(BATCHES_AHEAD);
-        let outcome = self.run(memory, async move {
+        let entry = query.clone();
+        let outcome = self.run(query, async move {
             let forward = async {
                 while let Some(batch) = batches.next().await {
                     if sender.send(batch?).await.is_err() {
@@ -77,7 +143,7 @@ impl Pool {
                 }
                 Ok(())
             };
-            timeout_at(deadline, forward).await.unwrap_or(Err(late))
+            entry.within_limits(forward).await
         });
         // The channel also closes on failure, so only the task's outcome says that the result is whole.
         let failure = stream::once(outcome).filter_map(async |outcome| outcome.err().map(Err));
@@ -97,8 +163,8 @@ fn or_unwind(outcome: Result<Output, Exceeded>) -> Output {
 
 impl JoinSetTracer for InheritQuota {
     fn trace_future(&self, task: BoxFuture<'static, Output>) -> BoxFuture<'static, Output> {
-        let Some(memory) = Quota::current() else { return task };
-        Box::pin(async move { or_unwind(memory.future(task).await) })
+        let Some(share) = Share::current() else { return task };
+        Box::pin(async move { or_unwind(share.run(task).await) })
     }
 
     fn trace_block(&self, task: Box<dyn FnOnce() -> Output + Send>) -> Box<dyn FnOnce() -> Output + Send> {
@@ -110,7 +176,7 @@ impl JoinSetTracer for InheritQuota {
 impl Drop for Pool {
     fn drop(&mut self) {
         // A plain drop would block, which a task may not do.
-        if let Some(runtime) = self.0.take() {
+        if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
     }

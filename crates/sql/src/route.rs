@@ -6,6 +6,7 @@ use arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::Statement;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, future, stream};
+use tokio::sync::OwnedSemaphorePermit;
 use windlass_catalog::TableSchema;
 
 use crate::answer::Batches;
@@ -57,8 +58,13 @@ impl Query {
         for _ in 0..MAX_PLANS {
             let Some(direct) = self.bind().await? else {
                 engine.general_queries.inc();
-                let memory = self.session.admitted.memory.clone();
-                return engine.pool.run(&memory, Box::pin(self.run_general())).await;
+                let entry = Arc::clone(&self.session.admitted);
+                // What tells an operator why a database is slow does not wait behind it.
+                let starting = match self.parsed.may_read_system_tables() {
+                    true => None,
+                    false => entry.tenant.starting.clone().acquire_owned().await.ok(),
+                };
+                return engine.pool.run(&entry, Box::pin(self.run_general(starting))).await;
             };
             let scans =
                 try_join_all(direct.fetches().map(|fetch| self.session.view.scan(&fetch.scan))).await?;
@@ -109,7 +115,8 @@ impl Query {
         Ok(self.answer(schema, batches, tables))
     }
 
-    async fn run_general(mut self) -> Result<Answer> {
+    /// Keeps `starting` until the first row.
+    async fn run_general(mut self, mut starting: Option<OwnedSemaphorePermit>) -> Result<Answer> {
         if let Statement::Explain { statement, analyze, .. } = &self.parsed.statement {
             let analyze = *analyze;
             self.parsed = Parsed::new(Statement::clone(statement))?;
@@ -119,7 +126,10 @@ impl Query {
         let (physical, batches) = self.start_general().await?;
         let plain = Plain::new(&physical.plan.schema());
         let schema = plain.0.clone();
-        let batches = batches.and_then(move |batch| future::ready(plain.convert(&batch)));
+        let batches = batches.and_then(move |batch| {
+            drop(starting.take());
+            future::ready(plain.convert(&batch))
+        });
         Ok(self.answer(schema, self.on_pool(batches.boxed()), physical.tables()))
     }
 
@@ -144,7 +154,7 @@ impl Query {
         let batches = batches.inspect(move |_| {
             let _running = &session;
         });
-        engine.pool.stream(&admitted.memory, batches.boxed(), admitted.deadline, engine.late())
+        engine.pool.stream(admitted, batches.boxed())
     }
 
     fn answer(&self, schema: SchemaRef, batches: Batches, tables: Vec<Arc<TableSchema>>) -> Answer {

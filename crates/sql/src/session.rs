@@ -1,23 +1,27 @@
 //! What the parts of one running query share.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
-use tokio::time::Instant;
-use windlass_quota::Quota;
 use windlass_scan::Scan;
 
 use crate::engine::Shared;
 use crate::push::Constants;
-use crate::running::Ticket;
-use crate::{Error, Frames, Request, Result, Route, View};
+use crate::running::{Entry, Ticket};
+use crate::{Error, Frames, Result, Route, View};
 
 /// A query that counts as running until this is dropped.
 pub(crate) struct Admitted {
-    pub request: Arc<Request>,
     pub constants: Constants,
-    pub memory: Quota,
-    pub deadline: Instant,
-    pub _ticket: Ticket,
+    pub ticket: Ticket,
+}
+
+impl Deref for Admitted {
+    type Target = Arc<Entry>;
+
+    fn deref(&self) -> &Arc<Entry> {
+        &self.ticket.entry
+    }
 }
 
 /// One attempt at a query, which keeps its view of the data until this is dropped.

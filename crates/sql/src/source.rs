@@ -1,11 +1,14 @@
 //! What the engine needs from the cluster.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use windlass_catalog::{Catalog, TableSchema};
+use windlass_catalog::{Catalog, TableSchema, Token};
+use windlass_gather::NodeReply;
 pub use windlass_gather::message::SegmentInfo;
 use windlass_scan::{Frame, Scan};
 
@@ -17,9 +20,27 @@ pub type Attempt<'a> = dyn Fn(Box<dyn View>) -> BoxFuture<'a, Result<Answer>> + 
 /// The partial results of one scan, from all of its shards. Dropping them cancels it.
 pub type Frames = BoxStream<'static, Result<Frame>>;
 
+/// Who sent a query.
+#[derive(Clone, Debug, Default)]
+pub struct Origin {
+    /// `None` for the operator's token of the nodes' settings.
+    pub token: Option<Arc<Token>>,
+    pub address: Option<SocketAddr>,
+}
+
+impl Origin {
+    pub(crate) fn token_name(&self) -> &str {
+        self.token.as_ref().map_or("(operator)", |token| &token.name)
+    }
+}
+
 /// Where queries read from: a node's `gather::Reader`, or a stand-in in tests.
 #[async_trait]
 pub trait Source: Send + Sync {
+    fn origin(&self) -> Origin {
+        Origin::default()
+    }
+
     /// A view that holds every write acknowledged before this call.
     async fn open(&self, database: &str) -> Result<Box<dyn View>>;
 
@@ -45,4 +66,9 @@ pub trait View: Send + Sync {
     async fn scan(&self, scan: &Scan) -> Result<Option<Frames>>;
 
     async fn segments(&self) -> Result<Vec<SegmentInfo>>;
+
+    /// Has each node answer an encoded [`crate::Ask`].
+    async fn ask_every_node(&self, _ask: Bytes) -> Vec<NodeReply> {
+        Vec::new()
+    }
 }

@@ -62,7 +62,7 @@ impl From<Service> for Lane {
         match service {
             Service::Probe | Service::Placement | Service::Log | Service::Tail => Self::Control,
             Service::Write | Service::Stream => Self::Write,
-            Service::Scan | Service::Block => Self::Scan,
+            Service::Scan | Service::Block | Service::Queries => Self::Scan,
         }
     }
 }
@@ -137,6 +137,7 @@ fn calls_metric(service: Service) -> &'static str {
         Service::Write => "peer_write_calls",
         Service::Scan => "peer_scan_calls",
         Service::Block => "peer_block_calls",
+        Service::Queries => "peer_queries_calls",
         Service::Stream => "peer_stream_calls",
     }
 }

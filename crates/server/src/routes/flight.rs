@@ -32,7 +32,7 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     let is_query = head.uri.path().ends_with("/DoGet");
     let service = windlass_flight::service(
         server.engine.clone(),
-        Arc::new(Reading { server: server.clone(), caller }),
+        Arc::new(Reading { server: server.clone(), caller, address: head.extensions.get().copied() }),
         server.bindings.clone(),
     );
     let Ok(response) = service.oneshot(Request::from_parts(head, charged(body, &server.bodies.budget))).await;

@@ -27,6 +27,7 @@ pub(super) async fn query(
     request: Request,
 ) -> ApiResult<Response> {
     let mut given = parameters::<Parameters>(request.uri())?;
+    let address = request.extensions().get().copied();
     let is_post = request.method() == Method::POST;
     let content_type = request.headers().get(header::CONTENT_TYPE);
     if content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/x-www-form-urlencoded")) {
@@ -35,7 +36,7 @@ pub(super) async fn query(
     }
     let text = given.q.as_deref().ok_or_else(|| ApiError::invalid("the parameter q is missing"))?;
     let Some(statement) = parse(text) else {
-        let reading = Reading { server, caller };
+        let reading = Reading { server, caller, address };
         let body = InfluxQl { engine: &reading.server.engine, source: &reading }.json(&given).await?;
         return Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response());
     };

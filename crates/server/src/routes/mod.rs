@@ -8,6 +8,7 @@ mod front;
 mod input;
 mod legacy;
 mod observe;
+mod queries;
 mod query;
 mod upgrade;
 mod write;
@@ -48,6 +49,8 @@ fn router(server: Arc<Server>) -> Router {
         .route("/metrics", get(observe::metrics));
     let for_the_operator = configure::changes()
         .route("/api/upgrade/{action}", post(upgrade::act))
+        .route("/api/queries", get(queries::list))
+        .route("/api/queries/{id}", axum::routing::delete(queries::kill))
         .route("/api/node/flush", post(cluster::flush))
         .route("/api/node/compact", post(cluster::compact));
     console::routes()

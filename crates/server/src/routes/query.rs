@@ -32,7 +32,7 @@ struct Query {
 pub(super) async fn sql(server: Arc<Server>, request: Request) -> Response {
     let (started, (head, body)) = (Instant::now(), request.into_parts());
     let reading = match Caller::identify(&server, &head, Confirm::WhenReading).await {
-        Ok(caller) => Reading { server, caller },
+        Ok(caller) => Reading { server, caller, address: head.extensions.get().copied() },
         Err(refusal) => return refusal.into_response(),
     };
     let request = Request::from_parts(head, body);

@@ -9,9 +9,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
-use windlass_base::HashMap;
+use windlass_base::{DatabaseId, HashMap, Turn, Turns};
 use windlass_gather::message::{QueryId, Reply};
 use windlass_segment::SCAN_BYTES;
 
@@ -19,21 +19,18 @@ const MIN_SEATS: usize = 4;
 /// How long a scan waits in line before it is refused.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// A number of seats, given out in order of arrival. All the scans of one query share a seat, or a table
+/// A number of seats, given out fairly among databases. All the scans of one query share a seat, or a table
 /// with more shards here than there are seats could never be read.
 pub(super) struct Seats {
-    free: Arc<Semaphore>,
+    turns: Turns,
     by_query: Mutex<HashMap<QueryId, Weak<Seat>>>,
 }
 
-pub(super) type Seat = OnceCell<OwnedSemaphorePermit>;
+pub(super) type Seat = OnceCell<Turn>;
 
 impl Seats {
     pub fn new(bytes: usize) -> Self {
-        Self {
-            free: Arc::new(Semaphore::new(bytes.max(MIN_SEATS) / Self::bytes_each(bytes))),
-            by_query: Mutex::default(),
-        }
+        Self { turns: Turns::new(bytes.max(MIN_SEATS) / Self::bytes_each(bytes)), by_query: Mutex::default() }
     }
 
     /// A node with too little memory for the fewest seats makes its scans smaller.
@@ -41,15 +38,15 @@ impl Seats {
         (bytes / MIN_SEATS).clamp(1, SCAN_BYTES)
     }
 
-    pub async fn take(&self, query: QueryId) -> Result<Arc<Seat>, Reply> {
+    pub async fn take(&self, database: DatabaseId, query: QueryId) -> Result<Arc<Seat>, Reply> {
         let seat = self.seat_of(query);
-        let taken = timeout(PATIENCE, seat.get_or_try_init(|| self.free.clone().acquire_owned())).await;
-        if matches!(taken, Ok(Ok(_))) { Ok(seat) } else { Err(Reply::Busy) }
+        let taken = timeout(PATIENCE, seat.get_or_init(|| self.turns.take(database.into()))).await;
+        if taken.is_ok() { Ok(seat) } else { Err(Reply::Busy) }
     }
 
-    pub fn try_take(&self, query: QueryId) -> Option<Arc<Seat>> {
+    pub fn try_take(&self, database: DatabaseId, query: QueryId) -> Option<Arc<Seat>> {
         let seat = self.seat_of(query);
-        let taken = seat.initialized() || seat.set(self.free.clone().try_acquire_owned().ok()?).is_ok();
+        let taken = seat.initialized() || seat.set(self.turns.try_take(database.into())?).is_ok();
         taken.then_some(seat)
     }
 

@@ -5,7 +5,7 @@ mod linger;
 mod run;
 mod share;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{Budget, Env, Epoch, HashMap, Incarnation, ShardId, TableId};
+use windlass_base::{Budget, DatabaseId, Env, Epoch, HashMap, Incarnation, ShardId, TableId, Turns};
 use windlass_gather::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request};
 
 use self::admission::Seats;
@@ -21,7 +21,11 @@ pub(crate) use self::linger::release;
 use crate::Config;
 use crate::owner::Owner;
 
+/// Past this many, only a database that has few gets another, and past twice as many none does.
 const MAX_CURSORS: usize = 512;
+const FEW_CURSORS: usize = 16;
+/// The jobs that one database's scans keep with each compute thread: one running, and one ready.
+const JOBS_PER_THREAD: usize = 2;
 /// A cursor that has not been asked for a page for this long is closed. A join may leave one side unread
 /// for as long as the other takes.
 const CURSOR_LIFETIME: Duration = Duration::from_secs(300);
@@ -35,6 +39,7 @@ pub(crate) struct Scans {
     /// They are apart so that stalled exports cannot keep dashboards out.
     paging: Seats,
     merging: Seats,
+    computing: OnceLock<Turns>,
     /// The bytes of flushed memtables that scans keep alive.
     lingering: Budget,
     /// Held while this node shares a scan, and while it helps with another's.
@@ -53,6 +58,8 @@ struct Cursor {
     asker: Incarnation,
     /// Whose memtables it may read.
     shard: Option<ShardId>,
+    /// Unless this node has yet to hear of the shard.
+    database: Option<DatabaseId>,
     opened: Instant,
     /// The scope of the task that makes its replies.
     env: Env,
@@ -86,6 +93,7 @@ impl Drop for Cursor {
 impl Scans {
     pub fn new(config: &Config) -> Self {
         Self {
+            computing: OnceLock::new(),
             cursors: Mutex::default(),
             pins: Mutex::default(),
             paging: Seats::new(config.working_bytes / 2),
@@ -99,6 +107,11 @@ impl Scans {
     /// What each large scan may hold.
     pub fn bytes_each(config: &Config) -> usize {
         Seats::bytes_each(config.working_bytes / 2)
+    }
+
+    /// The turns at the compute threads of `env`.
+    fn computing(&self, env: &Env) -> Turns {
+        self.computing.get_or_init(|| Turns::leaving_one(JOBS_PER_THREAD * env.parallelism())).clone()
     }
 
     pub fn open_count(&self) -> usize {
@@ -194,11 +207,7 @@ fn start<F>(
 where
     F: Future<Output = Result<(), Reply>> + Send + 'static,
 {
-    let is_open = |cursors: &HashMap<_, _>| match cursors.contains_key(&id) {
-        false if cursors.len() >= MAX_CURSORS => Err(Reply::Busy),
-        open => Ok(open),
-    };
-    if is_open(&owner.scans.cursors.lock())? {
+    if owner.scans.cursors.lock().contains_key(&id) {
         return Ok(id);
     }
     let (sender, mut replies) = mpsc::channel(1);
@@ -210,8 +219,13 @@ where
         return Err(outcome.err().or_else(|| replies.try_recv().ok()).unwrap_or(Reply::Gone));
     }
     let mut cursors = owner.scans.cursors.lock();
-    if is_open(&cursors)? {
+    if cursors.contains_key(&id) {
         return Ok(id);
+    }
+    let database = shard.and_then(|shard| Some(owner.log.current().shard(shard)?.database));
+    let own = || cursors.values().filter(|cursor| cursor.database == database).count();
+    if cursors.len() >= 2 * MAX_CURSORS || cursors.len() >= MAX_CURSORS && own() >= FEW_CURSORS {
+        return Err(Reply::Busy);
     }
     let env = owner.env.child();
     env.spawn(async move {
@@ -223,7 +237,7 @@ where
     let opened = Instant::now();
     cursors.insert(
         id,
-        Arc::new(Cursor { asker, shard, opened, env, asked_at: Mutex::new(opened), pulled, pages }),
+        Arc::new(Cursor { asker, shard, database, opened, env, asked_at: Mutex::new(opened), pulled, pages }),
     );
     Ok(id)
 }

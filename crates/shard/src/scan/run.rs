@@ -50,6 +50,7 @@ pub(super) struct Pinned {
 
 pub(super) struct Running {
     execution: Execution,
+    database: DatabaseId,
     segments: Vec<Arc<StoredSegment>>,
 }
 
@@ -281,9 +282,12 @@ impl Run {
 
     pub fn start(self, owner: &Owner) -> Running {
         let Self { scan, catalog, database, hashes, segments, memtables, now } = self;
-        let engine = owner.engine.erasing(erasures(&catalog, database, now));
+        let engine = owner
+            .engine
+            .erasing(erasures(&catalog, database, now))
+            .taking_turns(owner.scans.computing(&owner.env), database.into());
         let for_engine = segments.iter().map(StoredSegment::for_engine).collect();
-        Running { execution: engine.scan(scan, hashes, for_engine, memtables), segments }
+        Running { execution: engine.scan(scan, hashes, for_engine, memtables), database, segments }
     }
 }
 
@@ -294,12 +298,16 @@ impl Running {
             Size::Paged => return Ok(Start::InLine),
             Size::Merged => {}
         }
-        let _merging = owner.scans.merging.take(query).await?;
+        let _merging = owner.scans.merging.take(self.database, query).await?;
         let first = self.next().await?;
         if first.is_none() || self.execution.is_finished() {
             return Ok(Start::Going(first, None));
         }
-        Ok(owner.scans.paging.try_take(query).map_or(Start::Again, |seat| Start::Going(first, Some(seat))))
+        Ok(owner
+            .scans
+            .paging
+            .try_take(self.database, query)
+            .map_or(Start::Again, |seat| Start::Going(first, Some(seat))))
     }
 
     pub async fn next(&mut self) -> Result<Option<Frame>, Reply> {
@@ -327,7 +335,7 @@ impl Pager<'_> {
     async fn in_line(&self, owner: &Owner, query: QueryId, mut running: Running) -> Result<(), Reply> {
         self.page(None, false).await;
         self.outlet.pulled.notified().await;
-        let _seat = owner.scans.paging.take(query).await?;
+        let _seat = owner.scans.paging.take(running.database, query).await?;
         self.finish(running.next().await?, running).await
     }
 

@@ -92,7 +92,7 @@ impl Fetch {
             while let Some(frame) = frames.try_next().await? {
                 crate::guard::claim(frame.bytes())?;
                 merger.push(&frame).map_err(|invalid| Error::Internal(invalid.to_string()))?;
-                tokio::task::coop::consume_budget().await;
+                crate::pool::give_way().await;
             }
             let mut merged = merger.finish();
             if self.extra_tags > 0 {

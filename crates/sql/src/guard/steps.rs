@@ -1,7 +1,7 @@
 //! The guard that stands between every two operators of a plan.
 
 use std::fmt;
-use std::future::ready;
+
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -11,11 +11,11 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use futures::{TryStreamExt, stream};
-use tokio::task::coop::cooperative;
+use futures::{FutureExt, TryStreamExt, stream};
 
 use super::needs::{JOIN_ROWS, Needs, is_join};
 use super::{check, claim};
+use crate::pool::give_way;
 
 /// A batch is halved until its operator needs no more than this for it, or it is one row.
 const STEP_BYTES: usize = 4 << 20;
@@ -115,8 +115,8 @@ impl ExecutionPlan for Guard {
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let (batches, needs, side) = (self.input.execute(partition, context)?, self.needs.clone(), self.side);
         let cut = batches.map_ok(move |batch| stream::iter(pieces(batch, needs.clone(), side)));
-        // A batch in many pieces must not keep its query from seeing the deadline.
-        let cut = cut.try_flatten().and_then(|piece| cooperative(ready(Ok(piece))));
+        // A batch in many pieces must not keep its query from seeing the deadline, or others from running.
+        let cut = cut.try_flatten().and_then(|piece| give_way().map(|()| Ok(piece)));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), cut)))
     }
 }

@@ -1,16 +1,17 @@
-//! The `system` schema: the cluster's nodes, and this database's shards, segments and running queries.
+//! The `system` schema: the cluster's nodes and usage, and this database's shards, segments and running queries.
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType::{Boolean, UInt64, Utf8};
+use arrow::datatypes::DataType::{Boolean, Float64, UInt64, Utf8};
 use datafusion::common::ScalarValue;
 use windlass_catalog::{Position, Shard};
 
 use super::{Asked, Definition, Rows, all_at_once};
 use crate::session::Session;
 use crate::table::TIME_TYPE;
+use crate::{Ask, Report};
 
-pub(super) static TABLES: [Definition; 4] = [
+pub(super) static TABLES: [Definition; 5] = [
     Definition {
         schema: "system",
         name: "nodes",
@@ -59,6 +60,27 @@ pub(super) static TABLES: [Definition; 4] = [
         name: "queries",
         columns: &[("id", UInt64), ("query_text", Utf8), ("started", TIME_TYPE), ("memory_bytes", UInt64)],
         rows: queries,
+    },
+    Definition {
+        schema: "system",
+        name: "usage",
+        columns: &[
+            ("database", Utf8),
+            ("queries", UInt64),
+            ("refused_queries", UInt64),
+            ("query_seconds", Float64),
+            ("running_queries", UInt64),
+            ("query_memory_bytes", UInt64),
+            ("queries_per_second", Float64),
+            ("writes", UInt64),
+            ("refused_writes", UInt64),
+            ("written_bytes", UInt64),
+            ("write_wait_seconds", Float64),
+            ("write_cpu_seconds", Float64),
+            ("written_bytes_per_second", Float64),
+            ("silent_nodes", Utf8),
+        ],
+        rows: usage,
     },
 ];
 
@@ -134,16 +156,46 @@ fn segments(session: Arc<Session>, _: &Asked) -> Rows {
 fn queries(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
         let running = session.engine.running.list().into_iter();
-        let rows = running
-            .filter(|(_, query)| query.request.database == session.admitted.request.database)
-            .map(|(id, query)| {
+        let rows = running.filter(|query| query.request.database == session.admitted.request.database).map(
+            |query| {
                 vec![
-                    number(id),
+                    number(query.id),
                     query.request.sql.as_str().into(),
                     time(query.started),
                     number(query.memory.used() as u64),
                 ]
-            });
+            },
+        );
+        Ok(rows.collect())
+    })
+}
+
+/// Of the whole cluster, for each database that the caller may read.
+fn usage(session: Arc<Session>, _: &Asked) -> Rows {
+    all_at_once(async move {
+        let mut report = Report::of_all(session.view.ask_every_node(Ask::Usage.encode()).await);
+        let silent = report.silent_nodes.into_keys().reduce(|names, name| format!("{names}, {name}"));
+        let (catalog, token) = (session.view.catalog(), &session.admitted.origin.token);
+        let names = catalog.databases().map(|database| &*database.name);
+        let rows = names.filter(|name| token.as_ref().is_none_or(|token| token.may_read(name))).map(|name| {
+            let usage = report.usage.remove(name).unwrap_or_default();
+            vec![
+                name.into(),
+                usage.queries.into(),
+                usage.refused_queries.into(),
+                usage.query_seconds.into(),
+                usage.running_queries.into(),
+                usage.query_memory_bytes.into(),
+                usage.queries_per_second.into(),
+                usage.writes.into(),
+                usage.refused_writes.into(),
+                usage.written_bytes.into(),
+                usage.write_wait_seconds.into(),
+                usage.write_cpu_seconds.into(),
+                usage.written_bytes_per_second.into(),
+                silent.as_deref().into(),
+            ]
+        });
         Ok(rows.collect())
     })
 }

@@ -1,0 +1,27 @@
+//! `/api/queries`: the whole cluster's running queries.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use windlass_sql::{Ask, Report};
+
+use super::Shared;
+use crate::Server;
+use crate::error::{ApiError, ApiResult};
+
+async fn ask(server: &Server, ask: Ask) -> ApiResult<Report> {
+    Ok(Report::of_all(server.session().await?.reader.ask_every_node(ask.encode()).await))
+}
+
+pub(super) async fn list(State(server): Shared) -> ApiResult<Json<Report>> {
+    ask(&server, Ask::Queries).await.map(Json)
+}
+
+pub(super) async fn kill(State(server): Shared, Path(id): Path<String>) -> ApiResult<Json<Report>> {
+    let id = id.parse().map_err(|_| ApiError::invalid("the ID of a query is a number"))?;
+    let report = ask(&server, Ask::Kill { id }).await?;
+    if !report.queries.is_empty() {
+        return Ok(Json(report));
+    }
+    let silent = report.silent_nodes.iter().map(|(node, why)| format!("; {node} was not searched: {why}"));
+    Err(ApiError::not_found(format!("no running query has the ID {id}{}", silent.collect::<String>())))
+}
