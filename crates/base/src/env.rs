@@ -27,6 +27,10 @@ pub trait Host: Send + Sync + 'static {
     fn parallelism(&self) -> usize {
         1
     }
+    /// The time so far that this process's threads have spent on a core or waiting for one, for each core.
+    fn cpu_demand(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// A [`Host`] and a scope for tasks. Cancelling the scope drops its tasks and those of its children.
@@ -121,6 +125,11 @@ impl Env {
     /// How many [`Self::compute`] jobs run at once.
     pub fn parallelism(&self) -> usize {
         self.0.host.parallelism()
+    }
+
+    /// See [`Host::cpu_demand`].
+    pub fn cpu_demand(&self) -> Duration {
+        self.0.host.cpu_demand()
     }
 
     /// Nanoseconds since 1970. May jump either way; no promise may rest on it.

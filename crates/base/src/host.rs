@@ -2,11 +2,13 @@
 
 #![expect(clippy::disallowed_methods, reason = "this is where the real machine comes in")]
 
+mod demand;
+
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -24,6 +26,7 @@ pub struct SystemHost {
     tasks: Arc<Threads>,
     compute: Option<Runtime>,
     parallelism: usize,
+    demand: Mutex<demand::Demand>,
 }
 
 impl SystemHost {
@@ -36,7 +39,7 @@ impl SystemHost {
             .on_thread_start(lower_priority)
             .build()
             .expect("a runtime without drivers needs no resources");
-        Self { tasks: Threads::new(threads), compute: Some(compute), parallelism }
+        Self { tasks: Threads::new(threads), compute: Some(compute), parallelism, demand: Mutex::default() }
     }
 }
 
@@ -68,6 +71,10 @@ impl Host for SystemHost {
 
     fn parallelism(&self) -> usize {
         self.parallelism
+    }
+
+    fn cpu_demand(&self) -> Duration {
+        self.demand.lock().per_core()
     }
 }
 

@@ -7,6 +7,7 @@ mod admission;
 mod config;
 mod detector;
 mod heartbeat;
+mod loads;
 mod membership;
 mod placement;
 mod probe;

@@ -61,9 +61,10 @@ impl Membership {
 
     /// Watches peers, and acts as the steward when its turn comes, until `env` is cancelled.
     pub fn serve(self: &Arc<Self>, env: &Env, log: &Log, me: Incarnation, shards: Shards) {
-        survey::serve(env, &*self.network, shards);
+        let surges = survey::serve(env, &*self.network, shards.clone());
+        env.spawn(survey::tell_of_surges(self.network.clone(), log.clone(), shards, self.config.split_above));
         env.spawn(Detector::new(env.clone(), self.clone(), log.clone(), me).run());
-        env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), me).run());
+        env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), me).run(surges));
     }
 
     /// Records that the incarnation has ended.

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{Env, HashMap, HashSet, Incarnation, ShardId};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use windlass_base::{Env, HashSet, Incarnation, ShardId};
 use windlass_catalog::{Catalog, Change, MemberState};
 use windlass_log::Log;
 
-use crate::placement::{Loads, Planner, inherit};
+use crate::loads::{Loads, SETTLING_ROUNDS};
+use crate::placement::Planner;
 use crate::upgrade::raise_after_soak;
 use crate::waves::waves;
 use crate::{Membership, survey};
@@ -25,9 +26,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// For this many balance intervals after the members change, a node that is away is expected back, and its
 /// shards are not given new homes.
 const ABSENCE_INTERVALS: u32 = 12;
-/// A new owner's report of a lower load is believed only after this many balance intervals, since many senders
-/// write only every ten seconds.
-const SETTLING_INTERVALS: u32 = 2;
+/// Surges are looked into at most this often.
+const BETWEEN_SURGES: Duration = Duration::from_millis(250);
+/// A piece of a split applies this much from a stream in a few tens of milliseconds, which is less than a flush takes.
+const QUICK_REPLAY_BYTES: u64 = 8 << 20;
 
 /// The most members asked for their loads at once. A larger cluster takes turns.
 const MAX_SURVEYED: usize = 256;
@@ -46,7 +48,7 @@ impl Steward {
     }
 
     /// Waits for the role and then keeps it, since nobody can become older than the oldest.
-    pub async fn run(self) {
+    pub async fn run(self, surges: Arc<Notify>) {
         let mut catalogs = self.log.subscribe_topology();
         let is_oldest =
             |catalog: &Arc<Catalog>| catalog.members().next().is_some_and(|m| m.incarnation == self.me);
@@ -57,7 +59,7 @@ impl Steward {
                 self.poll(),
                 self.rescue(),
                 self.evacuate(),
-                self.tidy(succeeds_another),
+                self.tidy(succeeds_another, &surges),
                 raise_after_soak(&self.log, self.node.config.soak)
             );
         }
@@ -108,17 +110,18 @@ impl Steward {
         }
     }
 
-    /// Takes shards home, splits hot ones and evens out load.
-    async fn tidy(&self, succeeds_another: bool) {
+    /// Takes shards home, splits hot ones, merges cool ones and evens out load.
+    async fn tidy(&self, succeeds_another: bool, surges: &Notify) {
         let interval = self.node.config.balance_interval;
         // The last steward's shards have just moved, and this one has no earlier report to set against their
         // new meters. Their node would look idle, and be given the hottest shards of the others.
-        let learning = if succeeds_another { SETTLING_INTERVALS + 1 } else { 0 };
+        let learning = if succeeds_another { SETTLING_ROUNDS + 1 } else { 0 };
         let loads_known = Instant::now() + interval * learning;
         let mut catalogs = self.log.subscribe_topology();
-        let mut moved_at = HashMap::default();
         let (mut members, mut members_since) = (Vec::new(), Instant::now());
-        let (mut survey_due, mut turn) = (Instant::now(), 0);
+        // Between rounds, a look is taken when there is cause.
+        let (mut round_due, mut look_due, mut turn) = (Instant::now(), None, 0);
+        let mut looked_at = Instant::now();
         loop {
             let catalog = self.log.current();
             let homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
@@ -130,62 +133,68 @@ impl Steward {
                 let homes: HashSet<_> = catalog.shards().map(|shard| &shard.home).collect();
                 if catalog.members().any(|it| !members.contains(&it.incarnation) && !homes.contains(&it.name))
                 {
-                    survey_due = Instant::now();
+                    look_due = Some(Instant::now());
                 }
                 (members, members_since) = (now, Instant::now());
             }
-            if survey_due <= Instant::now() {
-                survey_due = Instant::now() + interval;
-                self.survey(&mut turn, &mut moved_at).await;
-                if self.split().await {
-                    // The halves may be too hot as well.
-                    survey_due = Instant::now() + interval / 3;
+            let is_round = round_due <= Instant::now();
+            if is_round || look_due.is_some_and(|due| due <= Instant::now()) {
+                (looked_at, look_due) = (Instant::now(), None);
+                if is_round {
+                    round_due = looked_at + interval;
+                }
+                self.survey(&mut turn, is_round).await;
+                if self.split(is_round).await {
+                    // The pieces may be too hot as well.
+                    look_due = Some(Instant::now() + interval / 3);
                 } else if loads_known <= Instant::now() {
                     self.even_out(members_since.elapsed() > interval * ABSENCE_INTERVALS).await;
                 }
             }
-            let _ = tokio::time::timeout_at(survey_due, topology_change(&mut catalogs, &catalog)).await;
+            tokio::select! {
+                biased;
+                () = surges.notified() => look_due = Some(looked_at + BETWEEN_SURGES.min(interval)),
+                () = sleep_until(look_due.map_or(round_due, |due| due.min(round_due))) => {}
+                () = topology_change(&mut catalogs, &catalog) => {}
+            }
         }
     }
 
-    /// Asks members for their loads, from number `turn` on. `moved_at` has each shard's owner, and since when we
-    /// have seen it so.
-    async fn survey(
-        &self,
-        turn: &mut usize,
-        moved_at: &mut HashMap<ShardId, (Option<Incarnation>, Instant)>,
-    ) {
+    /// Asks members for their loads, from number `turn` on.
+    async fn survey(&self, turn: &mut usize, is_round: bool) {
         let catalog = self.log.current();
         let mut members: Vec<_> = catalog.members().collect();
         let first = *turn % members.len().max(1);
         members.rotate_left(first);
         members.truncate(MAX_SURVEYED);
         *turn = first + members.len();
-        let reports = join_all(members.iter().map(|member| survey::loads(&*self.node.network, member))).await;
-        let settling = self.node.config.balance_interval * SETTLING_INTERVALS;
-        let mut loads = self.loads.lock();
-        inherit(&mut loads, &catalog);
-        moved_at.retain(|shard, (owner, _)| catalog.shard(*shard).is_some_and(|shard| shard.owner == *owner));
-        for (id, mut load) in reports.into_iter().flatten() {
-            let Some(shard) = catalog.shard(id) else { continue };
-            let (_, since) = moved_at.entry(id).or_insert((shard.owner, Instant::now()));
-            if since.elapsed() < settling
-                && let Some(known) = loads.get(&id)
-            {
-                load.points_per_second = load.points_per_second.max(known.points_per_second);
-            }
-            loads.insert(id, load);
-        }
+        let (network, floor) = (&*self.node.network, self.node.config.split_above);
+        let reports =
+            join_all(members.iter().map(|it| survey::report(network, &catalog, it, floor, is_round))).await;
+        let answered =
+            members.iter().zip(reports).filter_map(|(member, report)| Some((member.incarnation, report?)));
+        self.loads.lock().absorb(&catalog, answered.collect(), is_round);
     }
 
     /// Returns whether any shard was too hot. This does not wait for absent nodes: the shard may be the reason
     /// why they were evicted, and would fell its next owner too.
-    async fn split(&self) -> bool {
+    ///
+    /// The pieces of a shard on a stream follow it from the parent's last flush, each for its own range. That is
+    /// quicker than a flush by an owner that has too much to do already.
+    async fn split(&self, is_round: bool) -> bool {
         let catalog = self.log.current();
         let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.node.config.split_above);
+        let needs_flush = |change: &&Change| {
+            let Change::Reshard { parents, children, .. } = change else { return true };
+            let Some(shard) = catalog.shard(parents[0].0) else { return false };
+            let unflushed = self.loads.lock().of(shard).map_or(0, |load| load.unflushed_bytes);
+            catalog.route(shard).is_none()
+                || is_round && unflushed > QUICK_REPLAY_BYTES * children.len() as u64
+        };
         let any = !splits.is_empty();
-        self.flush(&catalog, &splits).await;
+        self.flush(&catalog, &Vec::from_iter(splits.iter().filter(needs_flush).cloned())).await;
         self.commit(splits, "splitting hot shards").await;
+        self.loads.lock().inherit(&self.log.current());
         any
     }
 
@@ -193,6 +202,12 @@ impl Steward {
         let catalog = self.log.current();
         let is_home = |name| catalog.member_named(name).is_some_and(|home| home.state == MemberState::Active);
         if absences_are_lasting || catalog.shards().all(|shard| is_home(&shard.home)) {
+            let merges = Planner::new(&catalog, &self.loads.lock()).merges(self.node.config.split_above);
+            if !merges.is_empty()
+                && self.move_in_waves(&catalog, merges, "merging shards that have cooled").await
+            {
+                return self.loads.lock().inherit(&self.log.current());
+            }
             let moves = Planner::new(&catalog, &self.loads.lock()).balance(self.node.config.split_above);
             self.move_in_waves(&catalog, moves, "moving shards to even out load").await;
         }
@@ -224,10 +239,13 @@ impl Steward {
     async fn flush(&self, catalog: &Catalog, changes: &[Change]) -> bool {
         let mut leaving: BTreeMap<Incarnation, Vec<ShardId>> = BTreeMap::new();
         for change in changes {
-            if let Change::Assign { shard, .. } | Change::Split { shard, .. } = change
-                && let Some(owner) = catalog.shard(*shard).and_then(|shard| shard.owner)
-            {
-                leaving.entry(owner).or_default().push(*shard);
+            let taken = match change {
+                Change::Assign { shard, .. } | Change::Split { shard, .. } => vec![*shard],
+                Change::Reshard { parents, .. } => parents.iter().map(|parent| parent.0).collect(),
+                _ => Vec::new(),
+            };
+            for shard in taken.into_iter().filter_map(|id| catalog.shard(id)) {
+                shard.owner.inspect(|&owner| leaving.entry(owner).or_default().push(shard.id));
             }
         }
         let owners = leaving.iter().filter_map(|(owner, shards)| Some((catalog.member(*owner)?, shards)));

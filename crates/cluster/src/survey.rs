@@ -1,89 +1,199 @@
-//! What the steward asks of shard owners: their loads, and a flush before a move.
+//! What the steward and shard owners say to each other: loads, a flush before a move, and word of a surge.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DecodeError, Env, Reader, ShardId, Writer};
-use windlass_catalog::{Member, Position};
+use windlass_catalog::records::RESHARD;
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, Member, Position};
+use windlass_log::Log;
 use windlass_peer::{Network, Service};
-use windlass_shard::Shards;
+use windlass_shard::{Samples, ShardLoad, Shards};
 
-use crate::placement::Load;
+use crate::loads::{Load, Report};
 
 const LOADS: u8 = 0;
 const FLUSH: u8 = 1;
-/// Neither request is needed for correctness, so the steward goes on without an answer after this.
+/// These two are sent only from the level of [`RESHARD`] on. Later releases may append to each, to a report, and to
+/// each shard's part of it.
+const REPORT: u8 = 2;
+const SURGE: u8 = 3;
+
+/// No request is needed for correctness, so the steward goes on without an answer after this.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The same while a surge waits for it.
+const SHORT_PATIENCE: Duration = Duration::from_millis(300);
 /// The flushes of one wave of moves begin over this long at most.
 const FLUSH_SPREAD: Duration = Duration::from_millis(400);
+/// An owner tells of surges at most this often.
+const BETWEEN_SURGES: Duration = Duration::from_millis(250);
 
-pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards) {
-    let handler = move |request: Bytes| {
-        let shards = shards.clone();
-        async move { answer(&shards, &request).await.unwrap_or_default() }
-    };
-    network.serve(env, Service::Placement, Arc::new(handler));
+/// An owner's side.
+struct Answerer {
+    env: Env,
+    shards: Shards,
+    surges: Arc<Notify>,
+    /// The demand for this machine's cores as of the last report that gave it.
+    demand: Mutex<(Instant, Duration)>,
 }
 
-async fn answer(shards: &Shards, request: &[u8]) -> Result<Bytes, DecodeError> {
-    let mut reader = Reader::new(request);
-    match reader.u8()? {
-        LOADS => {
-            let loads = shards.loads().into_iter().map(|load| {
-                (
-                    load.shard,
-                    Load { points_per_second: load.points_per_second as u64, split_at: load.split_at },
-                )
-            });
-            Ok(encode_loads(&loads.collect::<Vec<_>>()))
+/// Returns what is notified when some owner tells of a surge.
+pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards) -> Arc<Notify> {
+    let (surges, demand) = (Arc::new(Notify::new()), Mutex::new((Instant::now(), env.cpu_demand())));
+    let answerer = Arc::new(Answerer { env: env.clone(), shards, surges: surges.clone(), demand });
+    let handler = move |request: Bytes| {
+        let answerer = answerer.clone();
+        async move { answerer.answer(&request).await.unwrap_or_default().into() }
+    };
+    network.serve(env, Service::Placement, Arc::new(handler));
+    surges
+}
+
+impl Answerer {
+    async fn answer(&self, request: &[u8]) -> Result<Vec<u8>, DecodeError> {
+        let mut reader = Reader::new(request);
+        match reader.u8()? {
+            LOADS => return Ok(encode_loads(&self.loads(0))),
+            FLUSH => self.shards.flush(&reader.list(Reader::varint)?, FLUSH_SPREAD).await,
+            REPORT => {
+                let shards = self.loads(reader.varint()?);
+                let pressure = reader.bool()?.then(|| self.pressure());
+                return Ok(encode_report(&Report { pressure, shards }));
+            }
+            SURGE => self.surges.notify_one(),
+            _ => return Err(DecodeError("unknown placement request")),
         }
-        FLUSH => {
-            shards.flush(&reader.list(Reader::varint)?, FLUSH_SPREAD).await;
-            Ok(Bytes::new())
-        }
-        _ => Err(DecodeError("unknown placement request")),
+        Ok(Vec::new())
+    }
+
+    fn loads(&self, sampled_above: u64) -> Vec<(ShardId, Load)> {
+        let load = |it: ShardLoad| {
+            let load = Load {
+                points_per_second: it.points_per_second as u64,
+                scans_per_second: it.scans_per_second as u64,
+                unflushed_bytes: it.replay_bytes,
+                stored_bytes: it.stored_bytes,
+                middle: it.samples.cuts(2).first().map(|cut| cut.0),
+                samples: it.samples,
+                inherits_from: it.inherits_from,
+            };
+            (it.shard, load)
+        };
+        self.shards.loads_sampled_above(sampled_above as f64).into_iter().map(load).collect()
+    }
+
+    fn pressure(&self) -> u64 {
+        let now = (Instant::now(), self.env.cpu_demand());
+        let before = std::mem::replace(&mut *self.demand.lock(), now);
+        (now.1.saturating_sub(before.1).div_duration_f64(now.0 - before.0) * 1e3) as u64
     }
 }
 
-/// The loads of a member's shards, or none if it does not say.
-pub(crate) async fn loads(network: &dyn Network, member: &Member) -> Vec<(ShardId, Load)> {
-    let reply = call(network, member, vec![LOADS]).await;
-    reply.and_then(|reply| decode_loads(&reply).ok()).unwrap_or_default()
+/// Tells the steward whenever a shard's load has leapt to over `floor`, so that it need not wait for its next round.
+pub(crate) async fn tell_of_surges(network: Arc<dyn Network>, log: Log, shards: Shards, floor: u64) {
+    loop {
+        shards.surge_above(floor as f64).await;
+        let catalog = log.current();
+        if let Some(steward) = catalog.members().next().filter(|_| catalog.level() >= RESHARD.level()) {
+            call(&*network, steward, vec![SURGE], SHORT_PATIENCE).await;
+        }
+        sleep(BETWEEN_SURGES).await;
+    }
+}
+
+/// What a member says of its shards, with samples for those above `floor`. Only a `round` asks for its pressure.
+pub(crate) async fn report(
+    network: &dyn Network,
+    catalog: &Catalog,
+    member: &Member,
+    floor: u64,
+    is_round: bool,
+) -> Option<Report> {
+    if catalog.level() < RESHARD.level() {
+        let shards = decode_loads(&call(network, member, vec![LOADS], PATIENCE).await?).ok()?;
+        return Some(Report { pressure: None, shards });
+    }
+    let mut request = vec![REPORT];
+    (floor, is_round).put(&mut request);
+    decode_report(&call(network, member, request, if is_round { PATIENCE } else { SHORT_PATIENCE }).await?)
+        .ok()
 }
 
 /// Has a member flush, so that the next owner has little to replay. Returns whether it answered.
 pub(crate) async fn flush(network: &dyn Network, member: &Member, shards: &[ShardId]) -> bool {
     let mut request = vec![FLUSH];
     request.put_list(shards, |out, shard| out.put_varint(*shard));
-    call(network, member, request).await.is_some()
+    call(network, member, request, PATIENCE).await.is_some()
 }
 
-async fn call(network: &dyn Network, member: &Member, request: Vec<u8>) -> Option<Bytes> {
+async fn call(network: &dyn Network, member: &Member, request: Vec<u8>, patience: Duration) -> Option<Bytes> {
     let address = member.peer_address.as_str().into();
-    timeout(PATIENCE, network.call(&address, Service::Placement, request.into())).await.ok()?.ok()
+    timeout(patience, network.call(&address, Service::Placement, request.into())).await.ok()?.ok()
 }
 
-fn encode_loads(loads: &[(ShardId, Load)]) -> Bytes {
+fn put_position(out: &mut Vec<u8>, at: Position) {
+    out.put_varint(at.table);
+    out.put_u64(at.hash);
+}
+
+fn take_position(reader: &mut Reader<'_>) -> Result<Position, DecodeError> {
+    Ok(Position::new(reader.varint()?, reader.u64()?))
+}
+
+fn encode_loads(loads: &[(ShardId, Load)]) -> Vec<u8> {
     let mut out = Vec::new();
     out.put_list(loads, |out, (shard, load)| {
-        out.put_varint(*shard);
-        out.put_varint(load.points_per_second);
-        out.put_option(load.split_at, |out, at| {
-            out.put_varint(at.table);
-            out.put_u64(at.hash);
-        });
+        (*shard, load.points_per_second).put(out);
+        out.put_option(load.middle, put_position);
     });
-    out.into()
+    out
 }
 
 fn decode_loads(bytes: &[u8]) -> Result<Vec<(ShardId, Load)>, DecodeError> {
     Reader::new(bytes).list(|reader| {
         let (shard, points_per_second) = (reader.varint()?, reader.varint::<u32>()?.into());
-        let split_at = reader.option(|reader| Ok(Position::new(reader.varint()?, reader.u64()?)))?;
-        Ok((shard, Load { points_per_second, split_at }))
+        Ok((shard, Load { points_per_second, middle: reader.option(take_position)?, ..Load::default() }))
     })
+}
+
+fn encode_report(report: &Report) -> Vec<u8> {
+    let mut out = report.pressure.encode();
+    out.put_list(&report.shards, |out, (shard, load)| {
+        let mut part = shard.encode();
+        for number in [load.points_per_second, load.scans_per_second, load.unflushed_bytes, load.stored_bytes]
+        {
+            part.put_varint(number);
+        }
+        part.put_list(load.samples.positions().iter().copied(), put_position);
+        load.inherits_from.put(&mut part);
+        out.put_bytes(&part);
+    });
+    out
+}
+
+fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
+    let reader = &mut Reader::new(bytes);
+    let pressure = Wire::take(reader)?;
+    let shards = reader.list(|reader| {
+        let part = &mut Reader::new(reader.bytes()?);
+        let shard = part.varint()?;
+        let load = Load {
+            points_per_second: part.varint::<u32>()?.into(),
+            scans_per_second: part.varint::<u32>()?.into(),
+            unflushed_bytes: part.varint()?,
+            stored_bytes: part.varint()?,
+            samples: Samples::new(part.list(take_position)?),
+            middle: None,
+            inherits_from: Wire::take(part)?,
+        };
+        Ok((shard, load))
+    })?;
+    Ok(Report { pressure, shards })
 }
 
 #[cfg(test)]
@@ -92,11 +202,31 @@ mod tests {
 
     use super::*;
 
+    const AT: Position = Position { table: TableId(5), hash: 6 };
+
     #[test]
-    fn the_encoding_is_pinned() {
-        let loads =
-            vec![(ShardId(3), Load { points_per_second: 4, split_at: Some(Position::new(TableId(5), 6)) })];
-        assert_eq!(encode_loads(&loads), &[1, 3, 4, 1, 5, 6, 0, 0, 0, 0, 0, 0, 0][..]);
+    fn loads_are_pinned() {
+        let loads = vec![(ShardId(3), Load { points_per_second: 4, middle: Some(AT), ..Load::default() })];
+        assert_eq!(encode_loads(&loads), [1, 3, 4, 1, 5, 6, 0, 0, 0, 0, 0, 0, 0]);
         assert_eq!(decode_loads(&encode_loads(&loads)), Ok(loads));
+    }
+
+    #[test]
+    fn a_report_is_pinned_and_may_grow() {
+        let load = Load {
+            points_per_second: 4,
+            scans_per_second: 7,
+            unflushed_bytes: 8,
+            stored_bytes: 9,
+            samples: Samples::new(vec![AT]),
+            middle: None,
+            inherits_from: Some(vec![ShardId(2)]),
+        };
+        let report = Report { pressure: Some(99), shards: vec![(ShardId(3), load)] };
+        let mut bytes = encode_report(&report);
+        assert_eq!(bytes, [1, 99, 1, 18, 3, 4, 7, 8, 9, 1, 5, 6, 0, 0, 0, 0, 0, 0, 0, 1, 1, 2]);
+        bytes[3] += 1;
+        bytes.extend([0xff, 0xff]);
+        assert_eq!(decode_report(&bytes), Ok(report));
     }
 }

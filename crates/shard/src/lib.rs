@@ -49,5 +49,6 @@ mod write;
 pub use config::Config;
 pub use damage::{Damage, Fault};
 pub(crate) use error::Error;
+pub use meter::Samples;
 pub use shards::{CompactionFailed, ShardLoad, Shards, TimeUnknown};
 pub use windlass_stream::PutBudget;

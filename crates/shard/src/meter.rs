@@ -1,5 +1,6 @@
 //! How hot a shard is, and where to split it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -7,31 +8,84 @@ use windlass_base::Env;
 use windlass_batch::Rows;
 use windlass_catalog::Position;
 
-/// The rate forgets a burst in about this long. Agents send every 10 s, which must look steady.
+/// A rate forgets a burst in about this long. Agents send every 10 s, which must look steady.
 const RATE_MEMORY: Duration = Duration::from_secs(20);
 /// A younger meter would mistake one of those batches for a high rate.
 const SHORTEST_WINDOW: Duration = Duration::from_secs(10);
-/// One row in about this many bytes is sampled, so the samples span the last 16 MiB or so.
-const SAMPLE_STRIDE: u64 = 32 << 10;
-const MAX_SAMPLES: usize = 512;
-const MIN_SAMPLES: usize = 16;
+/// A rate that is kept up in each of this many ticks in a row is no single batch.
+const SURGE_TICKS: usize = 3;
+const TICK: Duration = Duration::from_millis(250);
+/// It is believed at once if it is this many times the rate so far.
+const SURGE_FACTOR: f64 = 1.5;
+/// Fewer points a second than this are no news.
+const MIN_SURGE: f64 = 1000.0;
+/// One row in about this many bytes is sampled, so the samples span the last 8 MiB or so.
+const SAMPLE_STRIDE: u64 = 8 << 10;
+const MAX_SAMPLES: usize = 1024;
+/// The fewest samples for each piece of a split.
+const MIN_SAMPLES: usize = 8;
 /// The rate is still high for a while after a bulk load, when a split would only slow queries.
 const PAUSE: Duration = Duration::from_secs(2);
-/// A split falls between two tables if that leaves each side at least this share of the load.
-const FAIR_SHARE: f64 = 0.35;
+/// A cut falls between two tables if that moves it by no more than this share of a piece.
+const SLACK: f64 = 0.3;
 
 pub(crate) struct Meter {
-    rate: f64,
+    points: Rate,
+    scans: Rate,
+    /// The points of the last whole ticks, and then of the one that began at `tick_began`.
+    ticks: [usize; SURGE_TICKS + 1],
+    /// How many samples were taken in each.
+    sampled: [usize; SURGE_TICKS + 1],
+    tick_began: Instant,
+    /// The rate has risen steeply, and nobody has asked since.
+    pub has_surged: bool,
+    samples: VecDeque<Position>,
+    bytes_to_sample: usize,
+}
+
+/// A moving average of events a second.
+struct Rate {
+    sum: f64,
     as_of: Instant,
     since: Instant,
-    samples: Vec<Position>,
-    bytes_to_sample: usize,
+}
+
+impl Rate {
+    fn new(now: Instant) -> Self {
+        Self { sum: 0.0, as_of: now, since: now }
+    }
+
+    fn add(&mut self, now: Instant, events: usize) {
+        self.sum = self.sum * kept_after(now - self.as_of) + events as f64 / RATE_MEMORY.as_secs_f64();
+        self.as_of = now;
+    }
+
+    /// The time before it existed does not count as idle, or a shard that has just moved would look light for a
+    /// minute and draw more load to its new owner.
+    fn at(&self, now: Instant) -> f64 {
+        self.sum * kept_after(now - self.as_of) / (1.0 - kept_after(SHORTEST_WINDOW.max(now - self.since)))
+    }
+
+    /// Makes it as if this rate had always held.
+    fn set(&mut self, now: Instant, rate: f64) {
+        let since = now.checked_sub(RATE_MEMORY * 4).unwrap_or(self.since).min(self.since);
+        *self = Self { sum: rate, as_of: now, since };
+    }
 }
 
 impl Meter {
     pub fn new() -> Self {
         let now = Instant::now();
-        Self { rate: 0.0, as_of: now, since: now, samples: Vec::new(), bytes_to_sample: 0 }
+        Self {
+            points: Rate::new(now),
+            scans: Rate::new(now),
+            ticks: Default::default(),
+            sampled: Default::default(),
+            tick_began: now,
+            has_surged: false,
+            samples: VecDeque::new(),
+            bytes_to_sample: 0,
+        }
     }
 
     /// Returns the number of points.
@@ -44,44 +98,65 @@ impl Meter {
                 None => self.sample(env, Position::new(row.table(), row.hash())),
             }
         }
-        self.rate = self.rate * kept_after(now - self.as_of) + points as f64 / RATE_MEMORY.as_secs_f64();
-        self.as_of = now;
+        self.count(now, points);
         points
+    }
+
+    fn count(&mut self, now: Instant, points: usize) {
+        let passed = ((now - self.tick_began).as_nanos() / TICK.as_nanos()) as usize;
+        if passed > 0 {
+            for _ in 0..passed.min(self.ticks.len()) {
+                for counts in [&mut self.ticks, &mut self.sampled] {
+                    counts.rotate_left(1);
+                    counts[SURGE_TICKS] = 0;
+                }
+            }
+            self.tick_began = if passed > SURGE_TICKS { now } else { self.tick_began + TICK * passed as u32 };
+            let kept_up =
+                |ticks: &[usize]| ticks.iter().min().map_or(0.0, |&least| least as f64 / TICK.as_secs_f64());
+            if kept_up(&self.ticks[..SURGE_TICKS]) > self.points.at(now) * SURGE_FACTOR {
+                // The rise began somewhere in the first tick.
+                self.points.set(now, kept_up(&self.ticks[1..SURGE_TICKS]));
+                // The new load may go to other series than the old.
+                self.samples.drain(..self.samples.len().saturating_sub(self.sampled.iter().sum()));
+                self.has_surged = self.points.sum >= MIN_SURGE;
+            }
+        }
+        self.ticks[SURGE_TICKS] += points;
+        self.points.add(now, points);
+    }
+
+    /// The new rate, once after each steep rise.
+    pub fn take_surge(&mut self) -> Option<f64> {
+        std::mem::take(&mut self.has_surged).then_some(self.points.sum)
+    }
+
+    pub fn record_scan(&mut self, now: Instant) {
+        self.scans.add(now, 1);
     }
 
     fn sample(&mut self, env: &Env, position: Position) {
         // A fixed stride would keep hitting the same devices of a batch that repeats.
         self.bytes_to_sample = (env.random() % (2 * SAMPLE_STRIDE)) as usize;
         if self.samples.len() == MAX_SAMPLES {
-            self.samples.swap_remove(env.random() as usize % MAX_SAMPLES);
+            self.samples.pop_front();
         }
-        self.samples.push(position);
+        self.samples.push_back(position);
+        self.sampled[SURGE_TICKS] += 1;
     }
 
-    /// The time before this meter existed does not count as idle, or a shard that has just moved would look
-    /// light for a minute and draw more load to its new owner.
     pub fn points_per_second(&self, now: Instant) -> f64 {
-        self.rate * kept_after(now - self.as_of) / (1.0 - kept_after(SHORTEST_WINDOW.max(now - self.since)))
+        self.points.at(now)
     }
 
-    /// A position with about half of the recent load below it, unless the writes have stopped.
-    pub fn median(&self) -> Option<Position> {
-        if self.samples.len() < MIN_SAMPLES || self.as_of.elapsed() > PAUSE {
-            return None;
-        }
-        let mut samples = self.samples.clone();
-        samples.sort_unstable();
-        let middle = samples[samples.len() / 2];
-        let smaller_share = |at: Position| {
-            let below = samples.partition_point(|&sample| sample < at) as f64 / samples.len() as f64;
-            below.min(1.0 - below)
-        };
-        // Queries on a table that is not cut go to one owner.
-        [Position::new(middle.table, 0), Position::new(middle.table.next(), 0)]
-            .into_iter()
-            .max_by(|&a, &b| smaller_share(a).total_cmp(&smaller_share(b)))
-            .filter(|&boundary| smaller_share(boundary) >= FAIR_SHARE)
-            .or((smaller_share(middle) > 0.0).then_some(middle))
+    pub fn scans_per_second(&self, now: Instant) -> f64 {
+        self.scans.at(now)
+    }
+
+    /// Empty if the writes have stopped.
+    pub fn samples(&self) -> Samples {
+        let is_written = self.points.as_of.elapsed() <= PAUSE;
+        Samples::new(self.samples.iter().copied().filter(|_| is_written).collect())
     }
 }
 
@@ -90,21 +165,74 @@ fn kept_after(age: Duration) -> f64 {
     (-age.div_duration_f64(RATE_MEMORY)).exp()
 }
 
+/// Where some of a shard's recent writes went, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Samples(Vec<Position>);
+
+impl Samples {
+    pub fn new(mut positions: Vec<Position>) -> Self {
+        positions.sort_unstable();
+        Self(positions)
+    }
+
+    pub fn positions(&self) -> &[Position] {
+        &self.0
+    }
+
+    /// Rising positions that cut the load into up to `pieces` of like size. Each comes with the share of the load
+    /// below it. There are fewer if the samples are few, or crowd on one series.
+    pub fn cuts(&self, pieces: usize) -> Vec<(Position, f64)> {
+        let (samples, mut cuts) = (&self.0, Vec::<(Position, f64)>::new());
+        let pieces = pieces.min(samples.len() / MIN_SAMPLES);
+        let with_share =
+            |at| (at, samples.partition_point(|&sample| sample < at) as f64 / samples.len() as f64);
+        for piece in 1..pieces {
+            let (ideal, sample) = (piece as f64 / pieces as f64, samples[samples.len() * piece / pieces]);
+            let miss = |cut: &(Position, f64)| (cut.1 - ideal).abs();
+            // Queries on a table that is not cut go to one owner.
+            let boundaries =
+                [sample.table, sample.table.next()].map(|table| with_share(Position::new(table, 0)));
+            let boundary = boundaries.into_iter().min_by(|a, b| miss(a).total_cmp(&miss(b)));
+            let cut = boundary.filter(|it| miss(it) <= SLACK / pieces as f64).unwrap_or(with_share(sample));
+            if cut.1 > cuts.last().map_or(0.0, |last| last.1) {
+                cuts.push(cut);
+            }
+        }
+        cuts
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use windlass_base::TableId;
 
     use super::*;
 
-    fn median_of(samples: impl Iterator<Item = (u32, u64)>) -> Option<Position> {
-        let samples = samples.map(|(table, hash)| Position::new(TableId(table), hash)).collect();
-        Meter { samples, ..Meter::new() }.median()
+    fn cuts_of(samples: impl Iterator<Item = (u32, u64)>, pieces: usize) -> Vec<(u32, u64)> {
+        let samples =
+            Samples::new(samples.map(|(table, hash)| Position::new(TableId(table), hash)).collect());
+        samples.cuts(pieces).into_iter().map(|(at, _)| (at.table.0, at.hash)).collect()
     }
 
     #[test]
     fn only_a_dominant_table_is_cut_and_a_lone_series_never() {
-        assert_eq!(median_of((0..100).map(|n| (n as u32 / 12, n))), Some(Position::new(TableId(4), 0)));
-        assert_eq!(median_of((0..100).map(|n| (1 + n as u32 / 90, n))), Some(Position::new(TableId(1), 50)));
-        assert_eq!(median_of((0..100).map(|_| (1, 7))), None);
+        assert_eq!(cuts_of((0..100).map(|n| (n as u32 / 12, n)), 2), [(4, 0)]);
+        assert_eq!(cuts_of((0..100).map(|n| (1 + n as u32 / 90, n)), 2), [(1, 50)]);
+        assert_eq!(cuts_of((0..100).map(|n| (1 + n as u32 / 72, n)), 4), [(1, 25), (1, 50), (2, 0)]);
+        assert_eq!(cuts_of((0..100).map(|_| (1, 7)), 4), []);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_step_is_believed_within_a_second_and_a_batch_every_ten_seconds_is_none() {
+        let (mut steady, mut agent, began) = (Meter::new(), Meter::new(), Instant::now());
+        for tenth in 0..610 {
+            let now = began + Duration::from_millis(100 * tenth);
+            steady.count(now, if tenth < 600 { 100 } else { 1000 });
+            if tenth % 100 < 3 {
+                agent.count(now, 10_000);
+            }
+        }
+        assert!(steady.take_surge().is_some_and(|rate| rate >= 8000.0));
+        assert_eq!(agent.take_surge(), None);
     }
 }

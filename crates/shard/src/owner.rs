@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use windlass_base::{Budget, ClusterId, DatabaseId, Env, Epoch, HashSet, Incarnation, Sequence, ShardId};
 use windlass_batch::Verdict;
 use windlass_blob::Bucket;
@@ -51,6 +51,8 @@ pub(crate) struct Owner {
     pub queue: Queue,
     pub holds: Mutex<Holds>,
     pub scans: Scans,
+    /// Some shard's load has risen steeply.
+    pub surged: Notify,
     pub claims: Semaphore,
     pub flushes: Semaphore,
     pub compactions: compact::Turns,
@@ -86,6 +88,7 @@ impl Owner {
             queue: Queue::default(),
             holds: Mutex::new(Holds::new()),
             scans: Scans::new(&config),
+            surged: Notify::new(),
             claims: Semaphore::new(CLAIMS_AT_ONCE),
             flushes: Semaphore::new(FLUSHES_AT_ONCE),
             compactions: compact::Turns::new(config.working_bytes),

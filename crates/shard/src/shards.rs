@@ -1,5 +1,7 @@
 //! The handle that the rest of a node holds.
 
+mod load;
+
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,14 +9,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
-use windlass_base::{Env, Epoch, HashSet, ShardId};
+use windlass_base::{Env, HashSet, ShardId};
 use windlass_blob::Bucket;
-use windlass_catalog::Position;
 use windlass_gather::SegmentInfo;
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
 use windlass_segment::Effort;
 
+pub use self::load::ShardLoad;
 use crate::owner::Owner;
 use crate::stream::{self, Goal};
 use crate::tenure::{Phase, Tenure};
@@ -32,18 +34,6 @@ const FLUSH_OVERHEAD_BYTES: usize = 512 << 10;
 /// The shards of one incarnation. Clones share them.
 #[derive(Clone)]
 pub struct Shards(Arc<Owner>);
-
-/// How much work a shard is.
-#[derive(Clone, Debug, PartialEq)]
-pub struct ShardLoad {
-    pub shard: ShardId,
-    pub epoch: Epoch,
-    /// Averaged over the last 20 seconds or so, and starting from zero with each tenure.
-    pub points_per_second: f64,
-    pub unflushed_bytes: u64,
-    /// Where a split would halve the recent writes. `None` if they were few, all to one series, or have stopped.
-    pub split_at: Option<Position>,
-}
 
 /// Why [`Shards::compact_all`] stopped short.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -121,10 +111,6 @@ impl Shards {
     /// late; for some hours after the whole cluster was stopped it may be early.
     pub async fn settled_time(&self) -> Result<i64, TimeUnknown> {
         self.0.clock.settled().await.map_err(|error| TimeUnknown(error.to_string()))
-    }
-
-    pub fn loads(&self) -> Vec<ShardLoad> {
-        self.tenures().iter().map(|tenure| load(tenure)).collect()
     }
 
     /// Flushes whichever of these shards this node owns, so that their next owner has next to nothing to
@@ -217,16 +203,5 @@ impl Shards {
             due += Duration::from_secs_f64(bytes as f64 * seconds_a_byte);
         }
         join_all(flushes).await;
-    }
-}
-
-fn load(tenure: &Tenure) -> ShardLoad {
-    let contents = tenure.contents.lock();
-    ShardLoad {
-        shard: tenure.shard.id,
-        epoch: tenure.shard.epoch,
-        points_per_second: contents.meter.points_per_second(Instant::now()),
-        unflushed_bytes: contents.buffers().map(|buffer| buffer.memory.bytes() as u64).sum(),
-        split_at: contents.meter.median(),
     }
 }

@@ -214,6 +214,9 @@ impl Tenure {
     ) {
         if new {
             owner.metrics.points.inc_by(contents.meter.record(&owner.env, Instant::now(), rows) as u64);
+            if contents.meter.has_surged {
+                owner.surged.notify_one();
+            }
         }
         contents.stamp = contents.stamp.max(stamp);
         let live = contents.live.get_or_insert_with(|| self.new_buffer(owner));
@@ -255,7 +258,8 @@ impl Tenure {
     }
 
     pub fn pin(&self) -> Pin {
-        let contents = self.contents.lock();
+        let mut contents = self.contents.lock();
+        contents.meter.record_scan(Instant::now());
         Pin {
             shard: self.shard.clone(),
             segments: contents.segments.clone(),
@@ -334,6 +338,11 @@ impl Tenure {
         self.read_again(owner, stored).await?;
         self.contents.lock().show(owner, &self.shard, &stored.manifest);
         Ok(())
+    }
+
+    /// The other shards whose objects it needs. `None` while its manifest is being changed.
+    pub fn inherits_from(&self) -> Option<Vec<ShardId>> {
+        Some(self.manifest.try_lock().ok()?.as_ref()?.manifest.inherits_from())
     }
 
     async fn read_again(&self, owner: &Owner, stored: &mut Stored) -> Result<(), Fenced> {

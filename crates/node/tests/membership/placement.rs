@@ -88,6 +88,40 @@ async fn uneven_traffic_is_spread_within_25_seconds() {
     assert!(most * NODES * 10 < all * 13, "a node has over 1.3 times its share: {late:?}");
 }
 
+/// Each tenth of a second, `lines` lines of 50 points.
+async fn steady(fleet: &Fleet, table: &str, lines: usize, tenths: std::ops::Range<u64>) {
+    let fields: Vec<_> = (0..50).map(|n| format!("f{n}=1.5")).collect();
+    for tenth in tenths {
+        let lines = (0..lines).map(|id| format!("{table},id={id} {} {tenth}\n", fields.join(","))).collect();
+        let (outcome, ()) = tokio::join!(fleet.write(0, 0, lines), seconds(0.1));
+        assert_eq!(outcome, Outcome::Saved);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_on_one_table_spreads_in_one_split_and_merges_again_when_it_has_cooled() {
+    let mut fleet = Fleet::default();
+    for node in 0..8 {
+        fleet.start(node, |config| config.cluster.split_above = 40_000).joined().await.unwrap();
+    }
+    steady(&fleet, "t", 70, 0..210).await;
+    assert_eq!(fleet.owners().len(), 1);
+    for cycle in 1..=3 {
+        steady(&fleet, "t", 700, cycle * 1000..cycle * 1000 + 15).await;
+        let before = fleet.points_saved();
+        steady(&fleet, "t", 700, cycle * 1000 + 15..cycle * 1000 + 25).await;
+        let shares: Vec<_> =
+            fleet.points_saved().iter().zip(before).map(|(after, before)| after - before).collect();
+        assert!(shares.iter().max().unwrap() * 4 < shares.iter().sum(), "{shares:?}");
+        seconds(180.0).await;
+        assert_eq!(fleet.owners().len(), 1);
+        fleet.processes[&(fleet.owners()[0])].node.session().unwrap().shards.compact_all().await.unwrap();
+        seconds(10.0).await;
+    }
+    let catalog = fleet.processes[&0].node.session().unwrap().log.current();
+    assert!(catalog.shards().all(|shard| shard.ancestors.len() < 24), "ancestors are forgotten");
+}
+
 /// Stops node 1 of 4, and returns how many shards it had at each step and the bytes that the others replayed.
 async fn drain(version: &str) -> (Vec<usize>, u64) {
     let mut fleet = Fleet::default();

@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use windlass_base::metrics::Gauge;
-use windlass_base::{ClusterId, Env, Level, Reader, Seal, Writer, insist};
+use windlass_base::{ClusterId, Env, Incarnation, Level, Reader, Seal, Writer, insist};
 use windlass_blob::{Bucket, Object, StoreError};
 use windlass_catalog::Catalog;
 use windlass_log::Log;
@@ -30,6 +30,10 @@ const READ_EVERY: Duration = Duration::from_secs(30);
 const RECORD_EVERY: Duration = Duration::from_secs(10);
 /// The store's clock is read again, which takes a put, only while this node's is further from it than this.
 const NEAR: Duration = Duration::from_secs(5);
+
+/// The record is moved for a joiner after each of these, since it is not known when that first reads it.
+const GREETING_PAUSES: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_millis(500), Duration::from_secs(2)];
 
 pub(crate) struct Clock {
     env: Env,
@@ -132,6 +136,11 @@ impl Clock {
     }
 
     async fn read(&self) -> Result<(), Error> {
+        self.read_and_record(RECORD_EVERY).await
+    }
+
+    /// Moves the record if it is older than `age`.
+    async fn read_and_record(&self, age: Duration) -> Result<(), Error> {
         let demands = self.state.lock().demands;
         let mut object = self.bucket.get(KEY).await?;
         let store = self.state.lock().witnesses.store();
@@ -143,8 +152,7 @@ impl Clock {
         let mut recorded = decode(self.seal, object.as_ref());
         let count = self.weigh(recorded);
         let is_due = |count: &i64| {
-            recorded
-                .is_none_or(|old| distance(*count, old) > if *count > old { RECORD_EVERY } else { TOLERANCE })
+            recorded.is_none_or(|old| distance(*count, old) > if *count > old { age } else { TOLERANCE })
         };
         if let Some(count) = count.filter(is_due).filter(|_| !self.awaits_record()) {
             recorded = decode(self.seal, Some(&self.rewrite(object.as_ref(), Some(count)).await?));
@@ -195,10 +203,32 @@ impl Clock {
 
 /// Keeps the record current even while nothing can expire, so that a wrong clock is known for one later.
 pub(crate) async fn run(owner: Arc<Owner>) {
+    owner.env.spawn(greet_joiners(owner.clone()));
     loop {
         insist(&owner.env, "compare clocks with the store", || owner.clock.catch_up()).await;
-        let is_in_doubt = owner.clock.state.lock().witnesses.doubted().is_some();
-        sleep(owner.env.jitter(if is_in_doubt { RECORD_EVERY } else { READ_EVERY })).await;
+        sleep(owner.env.jitter(READ_EVERY)).await;
+    }
+}
+
+/// While this node is the oldest member, moves the record for a new one whose clock is far ahead of it. That one
+/// answers no query by a retention until it has seen the record move.
+async fn greet_joiners(owner: Arc<Owner>) {
+    let (clock, mut catalogs, mut greeted) = (&owner.clock, owner.log.subscribe_topology(), owner.me);
+    while catalogs.changed().await.is_ok() {
+        let catalog = owner.log.current();
+        let joiners = catalog.members_between(greeted, Incarnation(u64::MAX));
+        let latest = joiners.inspect(|it| greeted = it.incarnation).map(|it| it.joined_at).max();
+        let recorded = clock.state.lock().witnesses.recorded();
+        let is_far_ahead =
+            latest.zip(recorded).is_some_and(|(at, old)| at > old && distance(at, old) > TOLERANCE);
+        if is_far_ahead && catalog.members().next().is_some_and(|oldest| oldest.incarnation == owner.me) {
+            for pause in GREETING_PAUSES {
+                sleep(pause).await;
+                let _alone = clock.reading.lock().await;
+                // After a failure, the regular readings are left to do it.
+                let _ = clock.read_and_record(Duration::ZERO).await;
+            }
+        }
     }
 }
 

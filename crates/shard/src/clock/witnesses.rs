@@ -73,6 +73,10 @@ impl Witnesses {
         self.store.map(Steady::now)
     }
 
+    pub fn recorded(&self) -> Option<i64> {
+        self.recorded
+    }
+
     /// Takes a time that the store's clock has just shown.
     pub fn hear_store(&mut self, nanos: i64) {
         self.store = Some(Steady::new(nanos));

@@ -81,8 +81,8 @@ async fn the_reported_split_point_halves_the_load() {
     let load = a.shards.loads().remove(0);
     assert!((4000.0..5500.0).contains(&load.points_per_second), "{load:?}");
     pass(2).await;
-    assert_eq!(a.shards.loads()[0].split_at, None, "an idle shard is not split");
-    cluster.split(&cluster.shard(table), load.split_at.unwrap(), [&a, &b]).await;
+    assert_eq!(a.shards.loads()[0].samples.cuts(2), [], "an idle shard is not split");
+    cluster.split(&cluster.shard(table), load.samples.cuts(2)[0].0, [&a, &b]).await;
     let below = cluster.batch(table, &cluster.shard(table), &devices).rows.len();
     assert!((2000..3000).contains(&below), "{below}");
 }

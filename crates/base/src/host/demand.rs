@@ -1,0 +1,32 @@
+//! How much of the machine this process asks for.
+
+use std::fs;
+use std::time::Duration;
+
+use crate::HashMap;
+
+/// Adds up the time that threads have spent on a core or in the queue for one. Linux counts both for each thread.
+#[derive(Default)]
+pub(super) struct Demand {
+    nanos_by_thread: HashMap<u32, u64>,
+    total: Duration,
+}
+
+impl Demand {
+    /// The sum so far, for each core. What a thread did between the last call and its end is left out.
+    pub fn per_core(&mut self) -> Duration {
+        let read = |thread: fs::DirEntry| {
+            let counts = fs::read_to_string(thread.path().join("schedstat")).ok()?;
+            let nanos =
+                counts.split_whitespace().take(2).map(|count| count.parse::<u64>().ok()).sum::<Option<u64>>();
+            Some((thread.file_name().to_str()?.parse().ok()?, nanos?))
+        };
+        let now = fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(read).collect();
+        let before = std::mem::replace(&mut self.nanos_by_thread, now);
+        let added =
+            |(thread, nanos): (&u32, &u64)| nanos.saturating_sub(before.get(thread).copied().unwrap_or(0));
+        let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
+        self.total += Duration::from_nanos(self.nanos_by_thread.iter().map(added).sum()) / cores;
+        self.total
+    }
+}
