@@ -18,7 +18,7 @@ fn check(input: &[u8]) -> Option<()> {
     assert_eq!(Root::decode(&root.encode(), SUPPORTED_LEVEL), Ok(root));
     let mut sections = Sections::default();
     sections.append_entry(&model.entries[0]).unwrap();
-    sections.fold().ok()
+    sections.fold(windlass_catalog::SUPPORTED_LEVEL).ok()
 }
 
 libfuzzer_sys::fuzz_target!(

@@ -4,7 +4,7 @@ use anyhow::Result;
 use reqwest::Method;
 use serde_json::json;
 
-use super::{InTable, change};
+use super::{InTable, change, order};
 use crate::client::Client;
 
 #[derive(clap::Subcommand)]
@@ -13,7 +13,11 @@ pub enum Command {
     Drop {
         #[command(flatten)]
         target: InTable,
-        field: String,
+        #[arg(required_unless_present = "pattern")]
+        field: Option<String>,
+        /// Delete every field whose whole name fits this, in which * stands for any text, such as 'evt_*'
+        #[arg(long = "match", conflicts_with = "field")]
+        pattern: Option<String>,
     },
     /// Give a field and its values a new name. A later write to the old name makes a new field
     Rename {
@@ -25,10 +29,19 @@ pub enum Command {
 }
 
 pub async fn run(command: Command, client: &Client) -> Result<()> {
-    let (method, InTable { db, table }, field, new_name) = match command {
-        Command::Drop { target, field } => (Method::DELETE, target, field, None),
-        Command::Rename { target, field, new_name } => (Method::PUT, target, field, Some(new_name)),
-    };
-    let keys = json!({"db": db, "table": table, "field": field, "new_name": new_name});
-    change(client, method, "/api/v3/configure/field", keys).await
+    const PATH: &str = "/api/v3/configure/field";
+    match command {
+        Command::Drop { target: InTable { db, table }, field, pattern } => {
+            let keys = json!({"db": db, "table": table, "field": field, "match": pattern});
+            let answer = order(client, Method::DELETE, PATH, keys).await?;
+            if pattern.is_some() {
+                println!("dropped {} fields", answer["dropped"]);
+            }
+            Ok(())
+        }
+        Command::Rename { target: InTable { db, table }, field, new_name } => {
+            let keys = json!({"db": db, "table": table, "field": field, "new_name": new_name});
+            change(client, Method::PUT, PATH, keys).await
+        }
+    }
 }

@@ -37,16 +37,19 @@ pub struct InTable {
     table: String,
 }
 
-/// Sends a change. Its keys go in the URL of a DELETE, and otherwise in the body. Those that are null are left
-/// out, which an older node needs.
+/// Sends a change whose answer says nothing.
 async fn change(client: &Client, method: Method, path: &str, keys: Value) -> Result<()> {
+    order(client, method, path, keys).await.map(drop)
+}
+
+/// Sends a change, and returns the answer, which is null if it is empty. The keys go in the URL of a DELETE, and
+/// otherwise in the body. Those that are null are left out, so a node is not sent an option that it may not know.
+async fn order(client: &Client, method: Method, path: &str, keys: Value) -> Result<Value> {
     let mut keys: Map<_, _> = serde_json::from_value(keys)?;
     keys.retain(|_, value| !value.is_null());
     let request = client.request(method.clone(), path);
-    client
-        .send(if method == Method::DELETE { request.query(&keys) } else { request.json(&keys) })
-        .await
-        .map(drop)
+    let request = if method == Method::DELETE { request.query(&keys) } else { request.json(&keys) };
+    Ok(serde_json::from_slice(&client.send(request).await?.bytes().await?).unwrap_or_default())
 }
 
 /// Prints the texts under `keys`, one row a line, in aligned columns.

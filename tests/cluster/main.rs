@@ -16,5 +16,6 @@ mod releases;
 mod restarts;
 mod settings;
 mod support;
+mod tenants;
 mod tls;
 mod tokens;

@@ -7,7 +7,7 @@ use windlass_base::{
     ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, StreamId, TableId,
 };
 
-use crate::{Handoff, NodeInfo, Position, Record, RowFilter, Token, TokenHash};
+use crate::{Catalog, ColumnSet, Handoff, NodeInfo, Position, Record, RowFilter, Token, TokenHash};
 
 /// Changes that are granted together, in order, in one log entry, or refused together.
 ///
@@ -44,6 +44,10 @@ pub enum Change {
         columns: Vec<(String, ColumnKind)>,
     },
     DropDatabase {
+        database: DatabaseId,
+    },
+    /// Also takes the database's name out of every token, so that none reaches the next database of that name.
+    DropDatabaseAndGrants {
         database: DatabaseId,
     },
     DropTable {
@@ -124,6 +128,12 @@ pub enum Change {
         table: TableId,
         column: ColumnId,
     },
+    /// [`Self::DropField`] for many fields, at the cost of one.
+    DropFields {
+        database: DatabaseId,
+        table: TableId,
+        columns: ColumnSet,
+    },
     /// Gives a field a name that is not in use.
     RenameField {
         database: DatabaseId,
@@ -175,6 +185,15 @@ pub enum Change {
     CloseStream {
         stream: StreamId,
     },
+}
+
+impl Change {
+    /// Drops a database, and with it the tokens' grants on it if the level allows.
+    pub fn drop_database(catalog: &Catalog, database: DatabaseId) -> Self {
+        let whole = Self::DropDatabaseAndGrants { database };
+        let allowed = whole.gated_by().is_none_or(|record| record.level() <= catalog.level());
+        if allowed { whole } else { Self::DropDatabase { database } }
+    }
 }
 
 /// Why an intent was not granted. None of it was applied.

@@ -3,7 +3,7 @@
 //! A new kind of change gets a new tag, and [`Change::gated_by`] keeps it from being sent to a
 //! coordinator that might not know it.
 
-use crate::records::{DELETE_ROWS, DROP_FIELD, RENAME_FIELD, RETIRE_DELETES, SET_RETENTION, SPLIT, TOKEN};
+use crate::records::*;
 use crate::{Blocker, Change, Gate, Intent, NodeInfo, RecordId, Refusal, wire_enum, wire_struct};
 
 wire_struct!(Intent { changes });
@@ -34,6 +34,8 @@ wire_enum!(Change {
     20 => CreateToken(token),
     21 => RevokeToken { hash },
     22 => RetireDeletes { database, through },
+    23 => DropDatabaseAndGrants { database },
+    24 => DropFields { database, table, columns },
     40 => SwitchToStream { shard, expected },
     41 => EndGeneration { stream, generation, end, sealed, writer, handoffs },
     42 => RaiseFloor { stream, generation, floor },
@@ -57,23 +59,38 @@ wire_enum!(Refusal {
 });
 
 impl Change {
-    /// The record above the base level that this change needs, if any.
+    /// The record above the base level that this change needs, if any. There is no catch-all, so that a new change
+    /// does not compile until somebody has decided.
     pub fn gated_by(&self) -> Option<RecordId> {
         match self {
+            Self::EnsureDatabase { .. }
+            | Self::EnsureTable { .. }
+            | Self::DropDatabase { .. }
+            | Self::DropTable { .. }
+            | Self::Join { .. }
+            | Self::Drain { .. }
+            | Self::Leave { .. }
+            | Self::Evict { .. }
+            | Self::Forget { .. }
+            | Self::Assign { .. }
+            | Self::Raise { .. }
+            | Self::Hold
+            | Self::Resume => None,
+            Self::Attach(record) => (!record.skip_safe).then_some(record.id),
             Self::Split { .. } => Some(SPLIT),
-            Self::Reshard { .. } => Some(crate::records::RESHARD),
             Self::SetRetention { .. } => Some(SET_RETENTION),
             Self::DropField { .. } => Some(DROP_FIELD),
             Self::RenameField { .. } => Some(RENAME_FIELD),
             Self::DeleteRows { .. } => Some(DELETE_ROWS),
-            Self::RetireDeletes { .. } => Some(RETIRE_DELETES),
             Self::CreateToken(_) | Self::RevokeToken { .. } => Some(TOKEN),
+            Self::RetireDeletes { .. } => Some(RETIRE_DELETES),
+            Self::DropDatabaseAndGrants { .. } => Some(PEER_V2),
             Self::SwitchToStream { .. }
             | Self::EndGeneration { .. }
             | Self::RaiseFloor { .. }
-            | Self::CloseStream { .. } => Some(crate::records::STREAM_V1),
-            Self::Attach(record) if !record.skip_safe => Some(record.id),
-            _ => None,
+            | Self::CloseStream { .. } => Some(STREAM_V1),
+            Self::Reshard { .. } => Some(RESHARD),
+            Self::DropFields { .. } => Some(DROP_FIELDS),
         }
     }
 }

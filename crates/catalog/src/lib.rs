@@ -22,6 +22,7 @@ mod member;
 mod names;
 mod note;
 mod part;
+mod quota;
 mod record;
 pub mod records;
 mod rules;
@@ -42,8 +43,9 @@ pub use member::{Departure, Member, MemberState, NodeInfo, RosterEntry};
 pub use names::{MAX_NAME_BYTES, check_database_name};
 pub use note::Note;
 pub use part::{Directory, Part, PartState};
+pub use quota::Quota;
 pub use record::{RawRecord, Record, RecordId, Records, Scope};
-pub use records::{BASE_LEVEL, SUPPORTED_LEVEL};
+pub use records::{BASE_LEVEL, ColumnSet, SUPPORTED_LEVEL};
 pub use rules::{
     MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE, RowDelete, RowFilter, TableRules,
 };

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use windlass_base::{ColumnId, DatabaseId, DecodeError, Reader, Sequence, TableId};
+use windlass_base::{ColumnId, DatabaseId, DecodeError, Level, Reader, Sequence, TableId};
 
-use crate::records::{self, AddColumns, CreateTable, DropField, Target};
+use crate::records::{self, AddColumns, CreateTable, DROP_FIELDS, DropField, DropFields, Target};
 use crate::wire::Wire;
 use crate::{Catalog, RawRecord, Records, Scope, TableSchema};
 
@@ -123,14 +123,14 @@ impl PartState {
         }
     }
 
-    /// Appends the fewest records that rebuild this state from an empty one.
-    pub fn write_records(&self, database: DatabaseId, out: &mut Vec<u8>) {
+    /// Appends the fewest records that rebuild this state from an empty one, of the types that `level` allows.
+    pub fn write_records(&self, database: DatabaseId, level: Level, out: &mut Vec<u8>) {
         match self {
             Self::Directory(directory) => directory.iter().for_each(|(name, table)| {
                 records::write(out, Scope::Table(database, table), &CreateTable { name });
             }),
             Self::Table(None) => {}
-            Self::Table(Some(table)) => write_table(table, out),
+            Self::Table(Some(table)) => write_table(table, level, out),
         }
     }
 
@@ -163,11 +163,19 @@ impl PartState {
     }
 }
 
-fn write_table(table: &TableSchema, out: &mut Vec<u8>) {
+fn write_table(table: &TableSchema, level: Level, out: &mut Vec<u8>) {
     let scope = Scope::Table(table.database, table.id);
     records::write(out, scope, &CreateTable { name: &table.name });
-    let (mut first, mut columns) = (ColumnId(0), Vec::new());
-    for (id, name, kind) in table.slots() {
+    let (mut first, mut columns, mut slots) = (ColumnId(0), Vec::new(), table.slots().peekable());
+    while let Some((id, name, kind)) = slots.next() {
+        if name.is_none() && level >= DROP_FIELDS.level() {
+            let more = std::iter::from_fn(|| slots.next_if(|(_, name, _)| name.is_none()).map(|(id, ..)| id));
+            let skipped = DropFields { columns: std::iter::once(id).chain(more).collect() };
+            records::write(out, scope, &AddColumns { first, columns: &AddColumns::list(columns.drain(..)) });
+            records::write(out, scope, &skipped);
+            first = ColumnId(id.0 + skipped.columns.len() as u32);
+            continue;
+        }
         columns.push((name.unwrap_or_default(), kind));
         // A dropped field takes up its ID under the empty name, which no other column can have.
         if name.is_none() {

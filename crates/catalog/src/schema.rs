@@ -8,6 +8,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Attachments;
 
+/// The most columns that a table can have over its life. A dropped field keeps its ID, and a few bytes on every node.
+pub(crate) const MAX_COLUMN_IDS: usize = 1 << 23;
+
 /// A table's name and columns.
 ///
 /// A column costs about 14 bytes beyond its name. Versions of a schema share all but their newest columns, so
@@ -101,16 +104,25 @@ impl TableSchema {
 
     /// Adds a column whose name is not in use.
     pub fn push(&mut self, name: &str, kind: ColumnKind) -> ColumnId {
+        self.push_slot(Some(name), kind)
+    }
+
+    /// Uses up the next ID, as a field that was dropped did.
+    pub(crate) fn skip_column(&mut self) {
+        self.push_slot(None, ColumnKind::Float);
+    }
+
+    fn push_slot(&mut self, name: Option<&str>, kind: ColumnKind) -> ColumnId {
         let id = self.next_column();
         // Every version copies the recent columns and every settling copies the rest: the square root of
         // the width makes the two costs equal, if a version adds one column. In a storm it adds hundreds.
         if Arc::strong_count(&self.settled) > 1 && self.recent.len() < 16 * self.settled.len().isqrt() {
-            self.recent.push(Some(name), kind);
+            self.recent.push(name, kind);
             return id;
         }
         let (settled, recent) = (Arc::make_mut(&mut self.settled), std::mem::take(&mut self.recent));
         (0..recent.len()).for_each(|index| settled.push(recent.name(index), recent.kind(index)));
-        settled.push(Some(name), kind);
+        settled.push(name, kind);
         id
     }
 
@@ -153,9 +165,11 @@ impl TableSchema {
 /// Compares contents, whichever entries the two were read at.
 impl PartialEq for TableSchema {
     fn eq(&self, other: &Self) -> bool {
-        (self.id, self.database, &self.name, &self.attachments)
-            == (other.id, other.database, &other.name, &other.attachments)
-            && self.slots().eq(other.slots())
+        // Taken apart, so that a new field cannot be left out.
+        let Self { id, database, name, version: _, attachments, settled: _, recent: _ } = self;
+        (id, database, name, attachments) == (&other.id, &other.database, &other.name, &other.attachments)
+            && self.next_column() == other.next_column()
+            && self.columns().eq(other.columns())
     }
 }
 

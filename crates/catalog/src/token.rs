@@ -44,6 +44,11 @@ impl Token {
         self.grants_on(database).any(|grant| grant.write)
     }
 
+    /// Whether it has a grant on this database by name, and not only on every database.
+    pub fn names(&self, database: &str) -> bool {
+        self.grants.iter().any(|grant| grant.database.as_deref() == Some(database))
+    }
+
     fn grants_on(&self, database: &str) -> impl Iterator<Item = &Grant> {
         self.grants.iter().filter(move |grant| grant.database.as_deref().is_none_or(|name| name == database))
     }

@@ -240,6 +240,7 @@ impl Log {
             catalog = self.fresh().await?;
         }
         let mut verdicts: Vec<_> = intents.iter().map(|intent| intent.check_level(&catalog)).collect();
+        self.0.refuse_past_limits(&intents, &mut verdicts).await?;
         let mut open = verdicts.iter_mut().zip(intents).filter(|(verdict, _)| verdict.is_ok());
         loop {
             let (verdicts, batch): (Vec<_>, Vec<_>) = open.by_ref().take(BATCH_INTENTS).unzip();

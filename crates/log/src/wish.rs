@@ -11,7 +11,7 @@
 use windlass_base::Sequence;
 use windlass_catalog::records::PEER_V2;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Change, Intent};
+use windlass_catalog::{Catalog, Change, Draft, Intent, Refusal, Verdict};
 
 use crate::LogError;
 use crate::message::{Ask, Reply};
@@ -38,6 +38,42 @@ impl Replica {
             Some(Ask { seen: catalog.sequence(), intent: Intent { changes }.encode().into() })
         };
         intents.iter().map(wish).collect()
+    }
+
+    /// Refuses those intents that are past a limit, without troubling the coordinator. An agent that makes a column
+    /// on every line goes on doing so after its table is full.
+    pub async fn refuse_past_limits(
+        &self,
+        intents: &[Intent],
+        verdicts: &mut [Result<(), Refusal>],
+    ) -> Result<(), LogError> {
+        let catalog = self.current();
+        if !intents.iter().any(|intent| self.meets_a_limit(intent, &catalog)) {
+            return Ok(());
+        }
+        let catalog = self.fresh().await?;
+        let mut loaded = |part| self.schemas.lock().get_at(part, catalog.sequence());
+        let mut draft = Draft::new(&catalog, self.config.limits, &mut loaded);
+        for (intent, verdict) in intents.iter().zip(verdicts) {
+            if self.meets_a_limit(intent, &catalog)
+                && let Verdict::Refused(refusal @ Refusal::Limit(_)) = draft.admit(self.me(), intent)
+            {
+                *verdict = Err(refusal);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether an intent is only about a table that is full, or about a new table in a database that is.
+    fn meets_a_limit(&self, intent: &Intent, catalog: &Catalog) -> bool {
+        let [Change::EnsureTable { database, table, .. }] = &intent.changes[..] else { return false };
+        let Some(database) = catalog.database_named(database) else { return false };
+        let limits = self.config.limits.for_database(database);
+        match self.schemas.lock().table(database.id, table) {
+            Some(Some(schema)) => schema.column_count() >= limits.columns_per_table,
+            Some(None) => database.table_count as usize >= limits.tables_per_database,
+            None => false,
+        }
     }
 
     /// Passes on the wishes of a neighbour whose last entry is `have`, among this node's own.

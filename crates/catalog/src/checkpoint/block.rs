@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use windlass_base::{ClusterId, DecodeError, Reader, Seal, Sequence, Writer};
+use windlass_base::{ClusterId, DecodeError, Level, Reader, Seal, Sequence, Writer};
 
 use super::BlockRef;
 use crate::records::CHECKPOINT_V1;
@@ -40,13 +40,13 @@ impl Sections {
         self.0.retain(|part, _| part.may_exist_in(catalog));
     }
 
-    /// Replaces history with live state. Each part's records must begin at its creation.
-    pub fn fold(&mut self) -> Result<(), DecodeError> {
+    /// Replaces history with live state, in the records that `level` allows. Each part's records must begin at its creation.
+    pub fn fold(&mut self, level: Level) -> Result<(), DecodeError> {
         for (&part, records) in &mut self.0 {
             let mut state = PartState::empty(part);
             state.apply([&records[..]], Sequence(0))?;
             records.clear();
-            state.write_records(part.database, records);
+            state.write_records(part.database, level, records);
         }
         self.0.retain(|_, records| !records.is_empty());
         Ok(())

@@ -24,7 +24,7 @@ use crate::{
 pub struct Limits {
     pub databases: usize,
     pub tables_per_database: usize,
-    /// Dropped fields count, since their IDs are not reused.
+    /// Dropped fields do not count.
     pub columns_per_table: usize,
     /// The key and body of one attachment.
     pub attachment_bytes: usize,
@@ -142,6 +142,11 @@ impl<'a> Draft<'a> {
                 self.ensure_table(database, table, columns)
             }
             Change::DropDatabase { database } => self.drop_database(database),
+            Change::DropDatabaseAndGrants { database } => {
+                self.take_back_grants(database)?;
+                self.drop_database(database)
+            }
+            Change::DropFields { database, table, ref columns } => self.drop_fields(database, table, columns),
             Change::DropTable { database, table } => self.drop_table(database, table),
             Change::Join { ref node, follows, level, joined_at, nonce } => {
                 self.join(node, follows, level, joined_at, nonce)

@@ -7,10 +7,10 @@ use windlass_base::{ColumnId, ColumnKind, DatabaseId, Sequence, TableId};
 
 use super::{Draft, Step, within};
 use crate::names::{check_column_name, check_length};
-use crate::records::{DeleteRows, DropField, RenameField, RetireDeletes, SetRetention};
+use crate::records::{DeleteRows, DropField, DropFields, RenameField, RetireDeletes, SetRetention};
 use crate::{
-    Column, Database, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE, MAX_TOKENS,
-    Refusal, RowFilter, Scope, TableSchema, Token, TokenHash, check_database_name,
+    Column, ColumnSet, Database, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE,
+    MAX_TOKENS, Refusal, RowFilter, Scope, TableSchema, Token, TokenHash, check_database_name,
 };
 
 impl Draft<'_> {
@@ -43,6 +43,20 @@ impl Draft<'_> {
         if !self.database(database)?.rules(table).is_field_dropped(column) {
             field(&schema, column, "dropped")?;
             self.write(Scope::Column(database, table, column), &DropField {});
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_fields(&mut self, database: DatabaseId, table: TableId, columns: &ColumnSet) -> Step {
+        let schema = self.existing_table(database, table)?;
+        let ids = columns.ids().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let is_dropped = |id| id < schema.next_column() && schema.column_by_id(id).is_none();
+        let live = ids.filter(|&id| !is_dropped(id)).map(|id| field(&schema, id, "dropped").map(|it| it.id));
+        let columns: ColumnSet = live.collect::<Result<_, _>>()?;
+        // Letting go of the schema spares a copy of it.
+        drop(schema);
+        if !columns.is_empty() {
+            self.write(Scope::Table(database, table), &DropFields { columns });
         }
         Ok(())
     }
@@ -123,6 +137,16 @@ impl Draft<'_> {
 
     pub(super) fn revoke_token(&mut self, hash: &TokenHash) -> Step {
         self.catalog.token(hash).map_or(Ok(()), |_| self.attach(&Token::record(hash, None).as_raw()))
+    }
+
+    /// Takes a database's name out of every token, unless it is already dropped.
+    pub(super) fn take_back_grants(&mut self, database: DatabaseId) -> Step {
+        let Some(name) = self.catalog.database(database).map(|it| it.name.clone()) else { return Ok(()) };
+        for mut token in self.catalog.tokens().filter(|token| token.names(&name)).collect::<Vec<_>>() {
+            token.grants.retain(|grant| grant.database.as_deref() != Some(&name));
+            self.attach(&Token::record(&token.hash, Some(&token)).as_raw())?;
+        }
+        Ok(())
     }
 
     fn database(&self, id: DatabaseId) -> Step<Arc<Database>> {

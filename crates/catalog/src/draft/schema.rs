@@ -7,11 +7,9 @@ use crate::names::{check_column_name, check_writable};
 use crate::records::{
     AddColumns, Child, Class, CreateDatabase, CreateTable, DropDatabase, DropTable, record_type,
 };
+use crate::schema::MAX_COLUMN_IDS;
 use crate::wire::Wire;
 use crate::{MemberState, Part, RawRecord, Refusal, Scope, TableSchema, check_database_name};
-
-/// A dropped field keeps its ID and a few bytes on every node that uses the table.
-const MAX_COLUMN_IDS: usize = 1 << 23;
 
 impl Draft<'_> {
     pub(super) fn ensure_database(&mut self, name: &str) -> Step<DatabaseId> {
@@ -36,22 +34,22 @@ impl Draft<'_> {
         columns: &[(String, ColumnKind)],
     ) -> Step {
         let found = self.catalog.database_named(database).map(|found| (found.id, found.table_count));
+        let limits =
+            self.catalog.database_named(database).map_or(self.limits, |it| self.limits.for_database(it));
         let mut schema = None;
         if let Some((database, _)) = found
             && let Some(table) = self.directory(database)?.get(name)
         {
             schema = self.table(database, table)?;
         }
-        let missing = self.missing_columns(name, schema.as_deref(), columns)?;
+        let missing = missing_columns(name, schema.as_deref(), columns, limits.columns_per_table)?;
         // Taking only the IDs lets go of the schema, which can then be changed without a copy.
         let (scope, first) = match schema.map(|schema| (schema.database, schema.id, schema.next_column())) {
             Some((database, table, first)) => (Scope::Table(database, table), first),
             None => {
                 check_writable("table", name)?;
                 let count = found.map_or(0, |(_, count)| count as usize) + 1;
-                within(count, self.limits.tables_per_database, || {
-                    format!("tables in database '{database}'")
-                })?;
+                within(count, limits.tables_per_database, || format!("tables in database '{database}'"))?;
                 let database = self.ensure_database(database)?;
                 (self.create_table(database, name), Default::default())
             }
@@ -114,43 +112,6 @@ impl Draft<'_> {
         Scope::Table(database, table)
     }
 
-    /// The wanted columns that do not exist yet, each once.
-    fn missing_columns<'c>(
-        &self,
-        table: &str,
-        schema: Option<&TableSchema>,
-        wanted: &'c [(String, ColumnKind)],
-    ) -> Result<Vec<(&'c str, ColumnKind)>, Refusal> {
-        let mut missing = Vec::new();
-        let mut kinds = HashMap::default();
-        for &(ref name, wanted) in wanted {
-            let existing = match schema.and_then(|schema| schema.column(name)) {
-                Some(column) => column.kind,
-                None => *kinds.entry(name).or_insert_with(|| {
-                    missing.push((name.as_str(), wanted));
-                    wanted
-                }),
-            };
-            if existing != wanted {
-                return Err(Refusal::ColumnConflict {
-                    table: table.into(),
-                    column: name.clone(),
-                    existing,
-                    wanted,
-                });
-            }
-        }
-        if !missing.is_empty() {
-            missing.iter().try_for_each(|(name, _)| check_column_name(name))?;
-            let count = schema.map_or(0, TableSchema::column_count) + missing.len();
-            within(count, self.limits.columns_per_table, || format!("columns in table '{table}'"))?;
-            let ever = schema.map_or(0, |schema| schema.next_column().0 as usize) + missing.len();
-            let what = || format!("columns in table '{table}' over its life, dropped ones included");
-            within(ever, MAX_COLUMN_IDS, what)?;
-        }
-        Ok(missing)
-    }
-
     /// The member with the fewest shards, and an active one if there is any.
     fn least_loaded(&self) -> Result<Incarnation, Refusal> {
         let mut counts = HashMap::<_, usize>::default();
@@ -160,4 +121,41 @@ impl Draft<'_> {
             .map(|member| member.incarnation)
             .ok_or_else(|| Refusal::NotFound("a member to hold the database".into()))
     }
+}
+
+/// The wanted columns that do not exist yet, each once.
+fn missing_columns<'c>(
+    table: &str,
+    schema: Option<&TableSchema>,
+    wanted: &'c [(String, ColumnKind)],
+    limit: usize,
+) -> Result<Vec<(&'c str, ColumnKind)>, Refusal> {
+    let mut missing = Vec::new();
+    let mut kinds = HashMap::default();
+    for &(ref name, wanted) in wanted {
+        let existing = match schema.and_then(|schema| schema.column(name)) {
+            Some(column) => column.kind,
+            None => *kinds.entry(name).or_insert_with(|| {
+                missing.push((name.as_str(), wanted));
+                wanted
+            }),
+        };
+        if existing != wanted {
+            return Err(Refusal::ColumnConflict {
+                table: table.into(),
+                column: name.clone(),
+                existing,
+                wanted,
+            });
+        }
+    }
+    if !missing.is_empty() {
+        missing.iter().try_for_each(|(name, _)| check_column_name(name))?;
+        let count = schema.map_or(0, TableSchema::column_count) + missing.len();
+        within(count, limit, || format!("columns in table '{table}'"))?;
+        let ever = schema.map_or(0, |schema| schema.next_column().0 as usize) + missing.len();
+        let what = || format!("columns in table '{table}' over its life, dropped ones included");
+        within(ever, MAX_COLUMN_IDS, what)?;
+    }
+    Ok(missing)
 }

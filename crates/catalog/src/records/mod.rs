@@ -5,6 +5,7 @@
 //! gets a new row. `docs/adding-a-record.md` shows how.
 
 mod databases;
+mod fields;
 mod level;
 mod membership;
 mod placement;
@@ -18,6 +19,8 @@ use std::fmt::Debug;
 use windlass_base::{DecodeError, Level};
 
 pub(crate) use self::databases::{CreateDatabase, DropDatabase};
+pub use self::fields::ColumnSet;
+pub(crate) use self::fields::{DropFields, DroppedFields};
 pub(crate) use self::level::{Raise, SetHold};
 pub(crate) use self::membership::{Depart, Drain, Forget, Join};
 pub(crate) use self::placement::{Assign, Child, Reshard, Split};
@@ -111,7 +114,10 @@ registry! {
     39 CLOSE_STREAM    Event(CloseStream)      "closing a stream";
     40 MANIFESTED      Setting                 "recording which shards have a manifest";
     41 RESHARD         Event(Reshard)          "merging shards, or splitting one many ways";
-    42 STREAM_V1       Format                  "write streams";
+    42 DATABASE_LIMIT  Setting                 "a limit on a database's tables or columns";
+    43 DROPPED_FIELDS  Snapshot(DroppedFields) "a checkpoint's dropped fields";
+    44 DROP_FIELDS     Event(DropFields)       "dropping many fields at once";
+    45 STREAM_V1       Format                  "write streams";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

@@ -167,7 +167,7 @@ impl Event for DatabaseRules {
 }
 
 /// Changes a table's rules in a way that voids the writes resolved before this entry.
-fn invalidate(
+pub(super) fn invalidate(
     catalog: &mut Catalog,
     scope: Scope,
     edit: impl FnOnce(&mut TableRules, Sequence),

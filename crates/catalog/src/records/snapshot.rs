@@ -2,13 +2,19 @@
 
 use std::sync::Arc;
 
-use windlass_base::{DecodeError, Incarnation, Sequence};
+use windlass_base::{DecodeError, Incarnation, Sequence, TableId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{DatabaseRules, Effect, Event, StreamsState, WRONG_SCOPE, ensure, write};
+use super::{
+    DROPPED_FIELDS, DatabaseRules, DroppedFields, Effect, Event, StreamsState, WRONG_SCOPE, ensure, write,
+};
 use crate::dropped::DroppedTables;
 use crate::state::NextIds;
-use crate::{Attachments, Catalog, Database, Member, Position, RosterEntry, Scope, Shard, wire_struct};
+use crate::{
+    Attachments, Catalog, Database, Member, Position, RosterEntry, Scope, Shard, TableRules, wire_struct,
+};
+
+type Tables<T> = Vec<(TableId, T)>;
 
 impl Catalog {
     /// Appends the records that rebuild this state from an empty one at the same sequence and level.
@@ -29,8 +35,9 @@ impl Catalog {
             write(out, Scope::Database(database.id), &state);
             database.attachments.write(out);
             if database.retention.is_some() || !database.expiries.is_empty() || !database.rules.is_empty() {
-                let tables =
+                let tables: Vec<_> =
                     database.tables_with_rules().map(|(table, rules)| (table, rules.clone())).collect();
+                let (tables, dropped) = self.set_dropped_fields_apart(tables);
                 write(
                     out,
                     Scope::Database(database.id),
@@ -40,9 +47,23 @@ impl Catalog {
                         tables,
                     },
                 );
+                dropped.iter().for_each(|(table, it)| write(out, Scope::Table(database.id, *table), it));
             }
         }
         StreamsState::of(&self.streams).inspect(|streams| write(out, Scope::Cluster, streams));
+    }
+
+    /// Takes the dropped fields out of the rules, if the level allows them a record of their own.
+    fn set_dropped_fields_apart(
+        &self,
+        mut tables: Tables<TableRules>,
+    ) -> (Tables<TableRules>, Tables<DroppedFields>) {
+        let with_some = tables.iter_mut().filter(|(_, rules)| !rules.dropped_fields.is_empty());
+        let apart = with_some.filter(|_| self.level >= DROPPED_FIELDS.level());
+        let dropped =
+            apart.map(|(id, rules)| (*id, DroppedFields::of(&std::mem::take(&mut rules.dropped_fields))));
+        let dropped = dropped.collect();
+        (tables, dropped)
     }
 
     /// A hash of the whole state, equal on all nodes at one sequence, whatever their release and whether

@@ -8,8 +8,8 @@ use windlass_base::{
     ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, TableId,
 };
 use windlass_catalog::{
-    Blocker, Change, Gate, Grant, NodeInfo, Note, Position, Record, RecordId, Refusal, RowFilter, Scope,
-    Token,
+    Blocker, Change, Gate, Grant, NodeInfo, Note, Position, Quota, Record, RecordId, Refusal, RowFilter,
+    SUPPORTED_LEVEL, Scope, Token,
 };
 
 use crate::model::{Model, ensure};
@@ -24,7 +24,7 @@ pub struct History {
 
 /// Oldest first.
 pub fn histories() -> Vec<History> {
-    vec![release_0_1_0(), release_0_2_0(), release_0_3_0()]
+    vec![release_0_1_0(), release_0_2_0(), release_0_3_0(), release_0_4_0()]
 }
 
 /// A skip-safe record of a type that no release will know. An empty body deletes.
@@ -180,4 +180,30 @@ fn release_0_3_0() -> History {
     changes.iter().for_each(|change| model.commit(change.clone()).unwrap());
     assert_eq!(model.catalog.database(database).unwrap().delete_count(), 1);
     History { release: "0.3.0", level, model, changes, refusals: Vec::new() }
+}
+
+fn release_0_4_0() -> History {
+    let (level, database, table) = (SUPPORTED_LEVEL, DatabaseId(1), TableId(1));
+    let mut model = Model::new(level, &[("a", level), ("b", level)]);
+    let mut changes = Vec::new();
+    let mut commit = |model: &mut Model, change: Change| {
+        model.commit(change.clone()).unwrap();
+        changes.push(change);
+    };
+    let fields = ["a", "b", "c", "d", "e", "f"].map(|name| (name, ColumnKind::Integer));
+    commit(&mut model, ensure("wind", "turbine", &fields));
+    commit(&mut model, Note::Unit.set(Scope::Column(database, table, ColumnId(2)), "dropped"));
+    commit(&mut model, Change::DropField { database, table, column: ColumnId(4) });
+    let columns = [1, 2, 4, 5].map(ColumnId).into_iter().collect();
+    commit(&mut model, Change::DropFields { database, table, columns });
+    let wind = model.catalog.database(database).unwrap().clone();
+    for (quota, limit) in [(Quota::Columns, Some(300)), (Quota::Tables, Some(7)), (Quota::Tables, None)] {
+        commit(&mut model, quota.set(&wind, limit));
+    }
+    commit(&mut model, Change::EnsureDatabase { name: "tide".into() });
+    let grants = ["tide", "wind"].map(|name| Grant { database: Some(name.into()), read: true, write: false });
+    let token = Token { name: "t".into(), hash: [1; 32], grants: grants.into(), created_at: 9 };
+    commit(&mut model, Change::CreateToken(token));
+    commit(&mut model, Change::DropDatabaseAndGrants { database: DatabaseId(2) });
+    History { release: "0.4.0", level, model, changes, refusals: Vec::new() }
 }

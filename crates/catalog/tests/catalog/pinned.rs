@@ -33,7 +33,7 @@ fn render(history: &History) -> String {
         let changed = model.parts.iter().filter(|&(part, state)| before.get(part) != Some(state));
         for (part, state) in changed.collect::<BTreeMap<_, _>>() {
             let mut records = part.encode();
-            state.write_records(part.database, &mut records);
+            state.write_records(part.database, model.catalog.level(), &mut records);
             writeln!(text, "part {}", hex::encode(records)).unwrap();
         }
     }
@@ -50,7 +50,7 @@ pub fn checkpoint(model: &Model) -> (Vec<u8>, Vec<u8>) {
     let (mut sections, mut pack) = (Sections::default(), Vec::new());
     model.entries.iter().for_each(|entry| sections.append_entry(entry).unwrap());
     sections.drop_dead(&model.catalog);
-    sections.fold().unwrap();
+    sections.fold(model.catalog.level()).unwrap();
     let run = Run {
         id: RunId { generation: 2, nonce: 3 },
         blocks: encode_blocks(CLUSTER, &sections, 0, &mut pack),

@@ -196,9 +196,9 @@ impl Replay {
             (self.last, self.hash) = (entry.sequence, entry.hash());
             self.unfolded_bytes += entry.records.len();
             if self.unfolded_bytes > FOLD_EVERY_BYTES {
-                let mut sections = std::mem::take(&mut self.sections);
+                let (mut sections, level) = (std::mem::take(&mut self.sections), entry.level);
                 sections.drop_dead(catalog);
-                self.sections = replica.env.compute(move || sections.fold().map(|()| sections)).await?;
+                self.sections = replica.env.compute(move || sections.fold(level).map(|()| sections)).await?;
                 self.unfolded_bytes = 0;
             }
         }

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use windlass_base::{ColumnId, ColumnKind, Env, Sequence};
 use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{
-    BASE_LEVEL, Change, Grant, Intent, Record, RecordId, RowFilter, SUPPORTED_LEVEL, Scope, Token,
+    BASE_LEVEL, Change, Grant, Intent, Quota, Record, RecordId, RowFilter, SUPPORTED_LEVEL, Scope, Token,
 };
 use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key, read_root, run_of_pack};
 use windlass_log::{Log, LogConfig, audit};
@@ -106,10 +106,16 @@ async fn random_change(env: &Env, log: &Log) -> Change {
             Change::DeleteRows { database, table, rows, nonce: env.random() }
         }
         33 => {
-            let grants = vec![Grant { database: None, read: true, write: false }];
+            let grants = vec![Grant { database: Some(name("db", 3)), read: true, write: false }];
             Change::CreateToken(Token { name: name("token", 3), hash, grants, created_at: 0 })
         }
         34 => Change::RevokeToken { hash },
+        39..=40 => {
+            let columns = (column.0..8).filter(|_| pick(3) > 0).map(ColumnId).collect();
+            Change::DropFields { database, table, columns }
+        }
+        41 if pick(3) == 0 => Change::DropDatabaseAndGrants { database },
+        42 => Quota::Columns.set(catalog.database(database).unwrap(), [None, Some(20)][pick(2)]),
         38 => Change::RetireDeletes { database, through: windlass_base::Sequence(pick(100) as u64) },
         _ => ensure(),
     }

@@ -55,7 +55,7 @@ pub(super) async fn query(
         Statement::Drop(name) => {
             caller.check_operator()?;
             if let Some(database) = catalog.database_named(&name) {
-                commit(&session, Change::DropDatabase { database: database.id }).await?;
+                commit(&session, Change::drop_database(&catalog, database.id)).await?;
             }
         }
         Statement::CreateWithOptions => {

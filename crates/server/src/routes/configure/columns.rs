@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
+use serde_json::{Value, json};
 use tokio::time::timeout;
-use windlass_base::{ColumnId, DatabaseId, TableId};
-use windlass_catalog::{Change, Note, Scope};
+use windlass_base::ColumnKind;
+use windlass_catalog::{Change, ColumnSet, Note, Scope, TableSchema};
 
 use super::{column_named, find_table};
 use crate::Server;
@@ -17,12 +19,14 @@ use crate::routes::{Shared, commit};
 /// Long enough for an owner to fail over.
 const ANNOUNCE_PATIENCE: Duration = Duration::from_secs(10);
 
+/// One field by name, or all that match a pattern.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct FieldName {
+pub(super) struct Removal {
     db: String,
     table: String,
-    field: String,
+    field: Option<String>,
+    r#match: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -45,32 +49,71 @@ pub(super) struct Notes {
     unit: Option<String>,
 }
 
-pub(super) async fn remove(State(server): Shared, Parameters(named): Parameters<FieldName>) -> ApiResult<()> {
-    change_field(&server, named, |database, table, column| Change::DropField { database, table, column })
-        .await
+pub(super) async fn remove(
+    State(server): Shared,
+    Parameters(order): Parameters<Removal>,
+) -> ApiResult<Json<Value>> {
+    let Removal { db, table, field, r#match: pattern } = order;
+    if field.is_some() == pattern.is_some() {
+        return Err(ApiError::invalid("give either a field or a pattern to match"));
+    }
+    let mut dropped = 1;
+    let change = |schema: &TableSchema| {
+        let (database, table) = (schema.database, schema.id);
+        let Some(pattern) = pattern else {
+            let column = column_named(schema, &field.unwrap_or_default())?.id;
+            return Ok(Change::DropField { database, table, column });
+        };
+        let fields = schema.columns().filter(|column| column.kind != ColumnKind::Tag);
+        let columns: ColumnSet = fields.filter(|it| matches(&pattern, it.name)).map(|it| it.id).collect();
+        dropped = columns.len();
+        if columns.is_empty() {
+            return Err(ApiError::not_found(format!(
+                "table {} has no field that matches {pattern}",
+                schema.name
+            )));
+        }
+        Ok(Change::DropFields { database, table, columns })
+    };
+    change_fields(&server, &db, &table, change).await?;
+    Ok(Json(json!({"dropped": dropped})))
+}
+
+/// Whether a whole name fits a pattern in which `*` stands for any text.
+fn matches(pattern: &str, name: &str) -> bool {
+    let Some((start, rest)) = pattern.split_once('*') else { return pattern == name };
+    let (middle, end) = rest.rsplit_once('*').unwrap_or(("", rest));
+    let between = name.strip_prefix(start).and_then(|name| name.strip_suffix(end));
+    between
+        .and_then(|text| middle.split('*').try_fold(text, |text, piece| Some(text.split_once(piece)?.1)))
+        .is_some()
 }
 
 pub(super) async fn rename(State(server): Shared, Document(order): Document<Renaming>) -> ApiResult<()> {
     let Renaming { db, table, field, new_name: name } = order;
-    let change = |database, table, column| Change::RenameField { database, table, column, name };
-    change_field(&server, FieldName { db, table, field }, change).await
+    let change = |schema: &TableSchema| {
+        let column = column_named(schema, &field)?.id;
+        Ok(Change::RenameField { database: schema.database, table: schema.id, column, name })
+    };
+    change_fields(&server, &db, &table, change).await
 }
 
 /// Answers only once the table's owners know of the change. One that had not heard could log a later line
 /// under the field's old ID and die, and the replay would show that line torn, or under the wrong name.
-async fn change_field(
+async fn change_fields(
     server: &Server,
-    named: FieldName,
-    change: impl FnOnce(DatabaseId, TableId, ColumnId) -> Change,
+    database: &str,
+    table: &str,
+    change: impl FnOnce(&TableSchema) -> ApiResult<Change>,
 ) -> ApiResult<()> {
-    let (session, table) = find_table(server, &named.db, &named.table).await?;
-    let column = column_named(&table, &named.field);
-    if let Ok(column) = &column {
-        commit(&session, change(table.database, table.id, column.id)).await?;
-    }
+    let (session, table) = find_table(server, database, table).await?;
+    let found = match change(&table) {
+        Ok(change) => Ok(commit(&session, change).await?),
+        Err(missing) => Err(missing),
+    };
     // Also when the field is gone, which is what the resend of a request that got 504 here finds.
     match timeout(ANNOUNCE_PATIENCE, session.reader.announce(table.database, table.id)).await {
-        Ok(Ok(())) => column.map(drop),
+        Ok(Ok(())) => found.map(drop),
         _ => Err(ApiError::unknown_outcome(
             "the owners of the table's data cannot all be reached; send this again",
         )),
@@ -90,4 +133,23 @@ pub(super) async fn describe(State(server): Shared, Document(notes): Document<No
         return Err(ApiError::invalid("give a description, a unit or both"));
     }
     commit(&session, changes).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::matches;
+
+    #[test]
+    fn a_pattern_covers_the_whole_name_and_only_a_star_is_special() {
+        for (pattern, name) in
+            [("evt_*", "evt_"), ("*", "x"), ("*_ms", "a_ms"), ("a*b*c", "a-c-b-c"), ("a**", "a")]
+        {
+            assert!(matches(pattern, name), "{pattern} {name}");
+        }
+        for (pattern, name) in
+            [("evt_*", "an_evt_1"), ("evt", "evt_1"), ("ab*ba", "aba"), ("a.*", "ab"), ("*b*a*", "ab")]
+        {
+            assert!(!matches(pattern, name), "{pattern} {name}");
+        }
+    }
 }

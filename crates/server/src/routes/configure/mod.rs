@@ -34,6 +34,7 @@ pub(super) fn changes() -> Router<Arc<Server>> {
         .route(DATABASE, post(databases::create).put(retention::set_on_database).delete(databases::remove))
         .route(TABLE, post(tables::create).put(retention::set_on_table).delete(tables::remove))
         .route("/api/v3/configure/database/retention_period", delete(retention::clear_on_database))
+        .route("/api/v3/configure/database/limits", put(databases::limit))
         .route("/api/v3/configure/table/retention_period", delete(retention::clear_on_table))
         .route("/api/v3/configure/field", put(columns::rename).delete(columns::remove))
         .route("/api/v3/configure/description", put(columns::describe))
