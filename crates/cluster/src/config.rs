@@ -36,6 +36,20 @@ impl Timing {
         self.0 / 6
     }
 
+    /// How long a neighbour holds a probe back before it answers.
+    pub fn hold(self) -> Duration {
+        self.0 / 3
+    }
+
+    /// How long a slow answer earns a peer more time, and how much more at most.
+    pub fn slowness_memory(self) -> Duration {
+        self.0 * 4
+    }
+
+    pub fn longest_allowance(self) -> Duration {
+        self.0 * 3
+    }
+
     pub fn suspect_after(self) -> Duration {
         self.0
     }

@@ -13,10 +13,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use windlass_base::{Env, HashMap, Incarnation};
+use windlass_catalog::records::PEER_V2;
 use windlass_catalog::{Catalog, Change, Member};
 use windlass_log::Log;
 use windlass_peer::Address;
@@ -27,6 +29,8 @@ use crate::probe::{Answer, MAX_ASKED};
 
 /// How many of the members that joined just before it a node probes. So the steward's heirs watch it.
 const NEIGHBOURS: usize = 2;
+/// Where the nearest holds its probes back, the others are probed in one round of this many.
+const FAR_NEIGHBOURS_EVERY: u64 = 8;
 /// How many members are asked to try a suspect.
 const WITNESSES: usize = 3;
 /// How many members are asked whether the store is failing them too.
@@ -78,16 +82,26 @@ impl Detector {
     pub async fn run(mut self) {
         let timing = self.node.timing;
         self.env.spawn(look_for_store(self.env.clone(), self.node.clone()));
-        loop {
-            sleep(self.env.jitter(timing.probe_interval() * 2 / 3)).await;
+        let mut next_round = Instant::now();
+        for round in 0.. {
+            if next_round > Instant::now() {
+                sleep_until(next_round).await;
+            }
             let catalog = self.log.current();
-            let neighbours = self.neighbours(&catalog);
+            let mut neighbours = self.neighbours(&catalog);
+            let calm = self.blind.is_empty() && self.silent.is_empty() && self.bad_links_since.is_none();
+            let holds = calm && catalog.level() >= PEER_V2.level();
+            if holds && round % FAR_NEIGHBOURS_EVERY != 0 {
+                neighbours.truncate(1);
+            }
+            let hold = if holds { timing.hold() } else { Duration::ZERO };
+            next_round = Instant::now() + self.env.jitter(timing.probe_interval() * 2 / 3);
             let tips = self.node.network.take_tips();
             let tipped = self.others(&catalog).filter(|member| {
                 tips.contains(member.peer_address.as_str()) || self.silent.contains_key(&member.incarnation)
             });
             let tipped: Members = tipped.filter(|member| !neighbours.contains(member)).cloned().collect();
-            let suspects = self.probe(&neighbours, &tipped).await;
+            let suspects = self.probe(&neighbours, &tipped, hold).await;
             if suspects.is_empty() {
                 self.bad_links_since = None;
             } else {
@@ -106,11 +120,17 @@ impl Detector {
         self.others(catalog).take(NEIGHBOURS).cloned().collect()
     }
 
-    /// One round of probes. Returns the members to suspect.
-    async fn probe(&mut self, neighbours: &Members, tipped: &Members) -> BTreeSet<Incarnation> {
+    /// One round of probes. The nearest neighbour answers after `hold`. Returns the members to suspect.
+    async fn probe(
+        &mut self,
+        neighbours: &Members,
+        tipped: &Members,
+        hold: Duration,
+    ) -> BTreeSet<Incarnation> {
         let (node, timing, began) = (self.node.clone(), self.node.timing, Instant::now());
         let probe = async |member: &Arc<Member>| {
-            (member.clone(), node.prober.probe(member, &[], timing.suspect_after()).await, Instant::now())
+            let hold = if neighbours.first() == Some(member) { hold } else { Duration::ZERO };
+            (member.clone(), node.prober.watch(member, hold).await, Instant::now())
         };
         let probes: Vec<_> = neighbours.iter().chain(tipped).map(probe).collect();
         let (mut suspects, mut blind, earlier) =
@@ -165,13 +185,22 @@ impl Detector {
 
     async fn investigate(&mut self, suspects: &BTreeSet<Incarnation>) {
         let timing = self.node.timing;
-        // The suspect may simply have left. And with no store there is nothing to be done.
-        let Ok(Ok(catalog)) = timeout(timing.suspect_after(), self.log.fresh()).await else { return };
-        if suspects.iter().all(|suspect| catalog.member(*suspect).is_none()) {
+        let have_left = |catalog: &Catalog| suspects.iter().all(|suspect| catalog.member(*suspect).is_none());
+        let known = self.log.current();
+        if have_left(&known) {
             return;
         }
         self.node.prober.take_callers();
-        let roll = self.call_roll(self.others(&catalog).cloned().collect(), timing.second_opinion()).await;
+        // Side by side, since a read of the tail may have to go round the silent members too.
+        let roll = self.call_roll(self.others(&known).cloned().collect(), timing.second_opinion());
+        let (mut roll, fresh) = futures::join!(roll, timeout(timing.suspect_after(), self.log.fresh()));
+        // With no store there is nothing to be done.
+        let Some(catalog) = fresh.ok().and_then(Result::ok).filter(|catalog| !have_left(catalog)) else {
+            return;
+        };
+        for members in [&mut roll.present, &mut roll.silent, &mut roll.gone] {
+            members.retain(|member| catalog.member(member.incarnation).is_some());
+        }
         self.evict(&roll.gone, "a later run answers at its address").await;
         if roll.is_majority() {
             self.judge_in_majority(roll, suspects).await;
@@ -180,7 +209,7 @@ impl Detector {
         }
     }
 
-    async fn call_roll(&self, members: Members, patience: std::time::Duration) -> Roll {
+    async fn call_roll(&self, members: Members, patience: Duration) -> Roll {
         let answers = self.node.prober.roll_call(&members, &[], patience).await;
         let mut roll = Roll::default();
         for (member, answer) in members.into_iter().zip(answers) {
@@ -213,6 +242,8 @@ impl Detector {
                 (false, false) => dead.push(member),
             }
         }
+        dead.retain(|member| !self.node.prober.has_answered_late(member));
+        alive.retain(|member| !self.node.prober.has_answered_late(member));
         self.evict(&dead, "neither we nor witnesses can reach it").await;
         if alive.is_empty() {
             return;
@@ -254,7 +285,8 @@ impl Detector {
         };
         let watch = self.node.heartbeat.watch(timing.minority_wait(), was_silent);
         let (pulse, mut roll) = futures::join!(watch, again);
-        roll.silent.retain(|member| was_silent(member.incarnation));
+        roll.silent
+            .retain(|member| was_silent(member.incarnation) && !self.node.prober.has_answered_late(member));
         if pulse == Pulse::Unknown || roll.is_majority() {
             return;
         }
@@ -299,7 +331,7 @@ impl Detector {
 /// after an outage, or after its last request was cancelled.
 async fn look_for_store(env: Env, node: Arc<Membership>) {
     loop {
-        sleep(node.timing.probe_interval()).await;
+        sleep(node.timing.blind_after()).await;
         if node.bucket.silence() > node.timing.probe_interval() {
             let node = node.clone();
             env.spawn(async move { node.heartbeat.store_answers().await });

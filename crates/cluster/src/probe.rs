@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::timeout;
-use windlass_base::{DecodeError, Env, HashSet, Incarnation, Reader, Writer};
+use tokio::time::{Instant, sleep, timeout};
+use windlass_base::{DecodeError, Env, HashMap, HashSet, Incarnation, Reader, Writer};
 use windlass_blob::Bucket;
 use windlass_catalog::Member;
 use windlass_peer::{Address, Network, Service};
@@ -16,6 +16,10 @@ use crate::config::Timing;
 
 /// The first byte of a ping. Another form needs another number, and a level.
 const PING: u8 = 0;
+/// A ping whose answer is to be held back. Sent from the level of `PEER_V2`.
+const WATCH: u8 = 1;
+/// A peer that was slow to answer is given this many times as long again.
+const SLOWNESS_ALLOWED: u32 = 4;
 /// The most addresses that one ping may ask a witness to try.
 pub(crate) const MAX_ASKED: usize = 64;
 
@@ -34,6 +38,9 @@ struct Ping {
     from: Standing,
     /// Addresses for the receiver to try on the sender's behalf.
     ask: Vec<Address>,
+    /// How long the receiver waits before it answers. A crash ends the call at once, so this spares messages and
+    /// costs no time.
+    hold: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,18 +72,27 @@ impl Answer {
 
 /// Both ends of the probe service. It lives as long as the process, through every incarnation.
 pub(crate) struct Prober {
+    env: Env,
     network: Arc<dyn Network>,
     bucket: Bucket,
     timing: Timing,
     standing: Mutex<Standing>,
     /// The members whose pings have arrived since [`Self::take_callers`].
     callers: Mutex<HashSet<Incarnation>>,
+    late: Arc<Mutex<HashMap<Address, Late>>>,
+}
+
+/// A peer's last answer that was slow to come, which shows that it is overloaded and not dead.
+#[derive(Clone, Copy)]
+struct Late {
+    at: Instant,
+    took: Duration,
 }
 
 impl Prober {
     pub fn start(env: &Env, network: Arc<dyn Network>, bucket: Bucket, timing: Timing) -> Arc<Self> {
-        let prober =
-            Arc::new(Self { network, bucket, timing, standing: Mutex::default(), callers: Mutex::default() });
+        let (standing, callers, late) = Default::default();
+        let prober = Arc::new(Self { env: env.clone(), network, bucket, timing, standing, callers, late });
         let shared = Arc::downgrade(&prober);
         let handler = move |request: Bytes| {
             let prober = shared.upgrade();
@@ -99,10 +115,22 @@ impl Prober {
         std::mem::take(&mut self.callers.lock())
     }
 
-    /// Pings a member, asking it to try `ask` too. The member must have been read from the catalog
-    /// before this call, or an answer from before its join could pass for proof of its death.
-    pub async fn probe(&self, member: &Member, ask: &[Address], patience: Duration) -> Answer {
-        match self.ping(&member.peer_address.as_str().into(), ask, patience).await {
+    /// Whether a ping that was given up on, or nearly, has lately been answered after all.
+    pub fn has_answered_late(&self, member: &Member) -> bool {
+        let late = self.late.lock().get(member.peer_address.as_str()).copied();
+        late.is_some_and(|late| late.at.elapsed() < self.timing.suspect_after())
+    }
+
+    /// Pings a member, which answers after `hold`. The member must have been read from the catalog before this
+    /// call, or an answer from before its join could pass for proof of its death.
+    pub async fn watch(&self, member: &Member, hold: Duration) -> Answer {
+        // The silence counts from its last answer, and may be as long as between two plain probes.
+        let patience = self.timing.suspect_after() - hold.saturating_sub(self.timing.probe_interval());
+        self.probe(member, &[], hold, patience).await
+    }
+
+    async fn probe(&self, member: &Member, ask: &[Address], hold: Duration, patience: Duration) -> Answer {
+        match self.ping(&member.peer_address.as_str().into(), ask, hold, patience).await {
             None => Answer::Silent,
             Some(pong) => match pong.standing {
                 Standing::Joining => Answer::Present(pong),
@@ -114,31 +142,62 @@ impl Prober {
 
     /// Whether any incarnation at all is running at an address.
     pub async fn finds_member_at(&self, address: &Address) -> bool {
-        let pong = self.ping(address, &[], self.timing.second_opinion()).await;
+        let pong = self.ping(address, &[], Duration::ZERO, self.timing.second_opinion()).await;
         pong.is_some_and(|pong| matches!(pong.standing, Standing::Member(_)))
     }
 
-    /// Probes all of `members` at once.
+    /// Pings all of `members` at once, asking each to try `ask` too.
     pub async fn roll_call(
         &self,
         members: &[Arc<Member>],
         ask: &[Address],
         patience: Duration,
     ) -> Vec<Answer> {
-        join_all(members.iter().map(|member| self.probe(member, ask, patience))).await
+        join_all(members.iter().map(|member| self.probe(member, ask, Duration::ZERO, patience))).await
     }
 
-    async fn ping(&self, to: &Address, ask: &[Address], patience: Duration) -> Option<Pong> {
-        let ping = Ping { from: *self.standing.lock(), ask: ask.to_vec() };
-        let reply = timeout(patience, self.network.call(to, Service::Probe, ping.encode())).await;
-        Pong::decode(&reply.ok()?.ok()?).ok().filter(|pong| pong.reached.len() == ask.len())
+    async fn ping(&self, to: &Address, ask: &[Address], hold: Duration, patience: Duration) -> Option<Pong> {
+        let (timing, asked) = (self.timing, ask.len());
+        let slowness =
+            self.late.lock().get(to).filter(|late| late.at.elapsed() < timing.slowness_memory()).copied();
+        let allowance = slowness.map_or(Duration::ZERO, |late| late.took * SLOWNESS_ALLOWED);
+        let patience = hold + patience + allowance.min(timing.longest_allowance());
+
+        let ping = Ping { from: *self.standing.lock(), ask: ask.to_vec(), hold }.encode();
+        let (network, to, late, began) =
+            (self.network.clone(), to.clone(), self.late.clone(), Instant::now());
+        // A task, so that an answer is noted even if it comes too late for this call.
+        let mut call = self.env.spawn(async move {
+            let call = network.call(&to, Service::Probe, ping);
+            let reply = timeout(patience + timing.longest_allowance(), call).await.ok()?.ok()?;
+            let pong = Pong::decode(&reply).ok().filter(|pong| pong.reached.len() == asked)?;
+            let took = began.elapsed().saturating_sub(hold);
+            // One that asks a favour is slow for the sake of others.
+            if asked == 0 && took > timing.probe_interval() {
+                let mut late = late.lock();
+                late.retain(|_, late| late.at.elapsed() < timing.slowness_memory());
+                late.insert(to, Late { at: Instant::now(), took });
+            }
+            Some(pong)
+        });
+        let mut answer = timeout(patience, &mut call).await;
+        let overslept = began.elapsed().saturating_sub(patience);
+        if answer.is_err() && overslept > timing.probe_interval() / 4 {
+            // This node is the slow one, and the answer may be waiting in its own socket.
+            answer = timeout((overslept * SLOWNESS_ALLOWED).min(timing.longest_allowance()), call).await;
+        }
+        answer.ok()?.ok()?
     }
 
     async fn answer(&self, ping: Ping) -> Pong {
         if let Standing::Member(caller) = ping.from {
             self.callers.lock().insert(caller);
         }
-        let attempts = ping.ask.iter().map(|address| self.ping(address, &[], self.timing.second_opinion()));
+        if !ping.hold.is_zero() {
+            sleep(ping.hold).await;
+        }
+        let attempt = |address| self.ping(address, &[], Duration::ZERO, self.timing.second_opinion());
+        let attempts = ping.ask.iter().map(attempt);
         let reached = join_all(attempts).await.iter().map(Option::is_some).collect();
         Pong {
             standing: *self.standing.lock(),
@@ -168,18 +227,25 @@ impl Standing {
 
 impl Ping {
     fn encode(&self) -> Bytes {
-        let mut out = vec![PING];
+        let mut out = vec![if self.hold.is_zero() { PING } else { WATCH }];
         self.from.write(&mut out);
         out.put_list(&self.ask, |out, address| out.put_str(address));
+        if !self.hold.is_zero() {
+            out.put_varint(u16::try_from(self.hold.as_millis()).unwrap_or(u16::MAX));
+        }
         out.into()
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(bytes);
-        if reader.u8()? != PING {
-            return Err(DecodeError("unknown form of ping"));
-        }
-        let ping = Self { from: Standing::read(reader)?, ask: reader.list(|r| r.str().map(Address::from))? };
+        let form = reader.u8()?;
+        let (from, ask) = (Standing::read(reader)?, reader.list(|r| r.str().map(Address::from))?);
+        let millis: u16 = match form {
+            PING => 0,
+            WATCH => reader.varint()?,
+            _ => return Err(DecodeError("unknown form of ping")),
+        };
+        let ping = Self { from, ask, hold: Duration::from_millis(millis.into()) };
         if ping.ask.len() > MAX_ASKED { Err(DecodeError("a ping asks too much")) } else { Ok(ping) }
     }
 }
@@ -209,9 +275,13 @@ mod tests {
 
     #[test]
     fn the_encodings_are_pinned() {
-        let ping = Ping { from: Standing::Member(Incarnation(1)), ask: vec!["a:1".into()] };
+        let ping =
+            Ping { from: Standing::Member(Incarnation(1)), ask: vec!["a:1".into()], hold: Duration::ZERO };
         assert_eq!(ping.encode(), &b"\x00\x02\x01\x03a:1"[..]);
         assert_eq!(Ping::decode(&ping.encode()), Ok(ping));
+        let watch = Ping { from: Standing::Joining, ask: Vec::new(), hold: Duration::from_millis(400) };
+        assert_eq!(watch.encode(), &[1, 1, 0, 0x90, 3][..]);
+        assert_eq!(Ping::decode(&watch.encode()), Ok(watch));
         let pong = Pong { standing: Standing::Joining, blind: true, reached: vec![false] };
         assert_eq!(pong.encode(), &[1, 1, 1, 0][..]);
         assert_eq!(Pong::decode(&pong.encode()), Ok(pong));

@@ -82,9 +82,10 @@ pub(crate) fn stream_relays<'a>(catalog: &'a Catalog, config: &LogConfig) -> Vec
     let mut relays: Vec<_> = catalog.streams().filter_map(|stream| catalog.member(stream.writer())).collect();
     relays.sort_by_key(|relay| relay.incarnation);
     relays.dedup_by_key(|relay| relay.incarnation);
-    // The newest, since a roll has passed them.
-    let others = catalog.successors().filter(|member| !is_writer(catalog, member));
-    relays.extend(others.take(MIN_STREAM_RELAYS.saturating_sub(relays.len())));
+    for _ in relays.len()..MIN_STREAM_RELAYS {
+        let others = catalog.members().filter(|member| is_active(member) && !relays.contains(member));
+        relays.extend(others.min_by_key(|member| rank(member)));
+    }
     relays
 }
 

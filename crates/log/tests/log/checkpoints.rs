@@ -262,8 +262,8 @@ async fn an_audit_names_what_is_wrong() {
     node.env.cancel();
     let bucket = cluster.bucket();
     let sound = audit(&bucket).await.unwrap();
-    // A join, a database with its stream and its route, a table, and nine columns.
-    assert_eq!((sound.records, &sound.whole.catalog), (14, &*node.current()));
+    // A join, a database, a table, and nine columns.
+    assert_eq!((sound.records, &sound.whole.catalog), (12, &*node.current()));
 
     let (root, _) = read_root(&bucket, SUPPORTED_LEVEL).await.unwrap().unwrap();
     let forgetful = Root { runs: Vec::new(), ..Root::clone(&root) }.encode();

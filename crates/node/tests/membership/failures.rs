@@ -161,3 +161,15 @@ async fn a_new_name_on_an_old_copy_stops_with_the_remedy_and_leaves_the_original
         assert_eq!(fleet.catalog().last_run_of("9"), None);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_answers_ever_more_slowly_is_not_evicted() {
+    let fleet = Fleet::of(5, 10).await;
+    let incarnations = || fleet.catalog().members().map(|member| member.incarnation).collect::<Vec<_>>();
+    let before = incarnations();
+    for millis in [300, 900, 2000, 2500, 0] {
+        fleet.processes.values().for_each(|process| process.calls.delay_probes_to("2", millis));
+        seconds(8.0).await;
+    }
+    assert_eq!(incarnations(), before);
+}

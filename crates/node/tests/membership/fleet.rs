@@ -45,9 +45,17 @@ impl Backend for Link {
 }
 
 /// One node's way to its peers, which counts its calls by service.
-pub struct Counted(Arc<dyn Network>, [AtomicU64; Service::ALL.len()]);
+pub struct Counted(
+    Arc<dyn Network>,
+    [AtomicU64; Service::ALL.len()],
+    std::sync::Mutex<BTreeMap<Address, u64>>,
+);
 
 impl Counted {
+    pub fn delay_probes_to(&self, node: &str, millis: u64) {
+        self.2.lock().unwrap().insert(node.into(), millis);
+    }
+
     pub fn take(&self, service: Service) -> u64 {
         self.1[service as usize].swap(0, Relaxed)
     }
@@ -65,6 +73,10 @@ impl Network for Counted {
 
     async fn call(&self, to: &Address, service: Service, request: Bytes) -> Result<Bytes, CallError> {
         self.1[service as usize].fetch_add(1, Relaxed);
+        let delay = self.2.lock().unwrap().get(to).copied().filter(|_| service == Service::Probe);
+        if let Some(millis) = delay {
+            tokio::time::sleep(Duration::from_millis(millis)).await;
+        }
         self.0.call(to, service, request).await
     }
 }
@@ -109,7 +121,7 @@ impl Fleet {
         let link = Arc::new(Link(self.store.clone(), watch::Sender::new(true)));
         let mut config = NodeConfig::new(name.clone(), String::new(), "test".into(), 256 << 20);
         adjust(&mut config);
-        let calls = Arc::new(Counted(self.hub.network(&name), Default::default()));
+        let calls = Arc::new(Counted(self.hub.network(&name), Default::default(), Default::default()));
         let node = Node::start(&env, Bucket::new(&env, link.clone()), calls.clone(), config);
         self.processes.insert(number, Process { node: node.clone(), calls, env, link });
         node
