@@ -47,7 +47,10 @@ pub(crate) fn mint() -> (String, TokenHash) {
 
 impl Caller {
     pub async fn identify(server: &Server, head: &Parts, confirm: Confirm) -> ApiResult<Self> {
-        let refuse = |message| ApiError::new(StatusCode::UNAUTHORIZED, message);
+        let refuse = |message| {
+            server.traffic.refused_tokens.inc();
+            ApiError::new(StatusCode::UNAUTHORIZED, message)
+        };
         let presented = auth::presented(&head.headers, &head.uri)
             .ok_or_else(|| refuse("no token was sent: add the header `Authorization: Bearer TOKEN`"))?;
         if auth::readings(&presented).any(|token| server.tokens.contains(token)) {

@@ -37,6 +37,7 @@ pub(crate) struct Second {
 pub(crate) struct Traffic {
     env: Env,
     requests: Family<[(&'static str, Label); 2], Counter>,
+    pub refused_tokens: Counter,
     write_seconds: Histogram,
     query_seconds: Histogram,
     /// The receiver's total, and how much of it is already counted in `recent`.
@@ -69,6 +70,8 @@ impl Traffic {
                 "Writes and queries answered, by status",
                 Family::default,
             ),
+            refused_tokens: metrics
+                .counter("refused_tokens", "Requests of any kind that came with no valid token"),
             write_seconds: metrics.seconds("http_write_seconds", "Time from a write's headers to its answer"),
             query_seconds: metrics
                 .seconds("http_query_seconds", "Time from a query's headers to its first rows"),

@@ -30,18 +30,20 @@ struct Query {
 }
 
 pub(super) async fn sql(server: Arc<Server>, request: Request) -> Response {
-    let (started, (head, body)) = (Instant::now(), request.into_parts());
-    let reading = match Caller::identify(&server, &head, Confirm::WhenReading).await {
-        Ok(caller) => Reading { server, caller, address: head.extensions.get().copied() },
-        Err(refusal) => return refusal.into_response(),
-    };
-    let request = Request::from_parts(head, body);
-    let response = match answer(&reading, request).await {
-        Ok(response) => response,
-        Err(refusal) => reading.explain(refusal).await.into_response(),
-    };
-    reading.server.traffic.answered(Kind::Query, response.status(), started.elapsed());
+    let started = Instant::now();
+    let response = identify_and_answer(server.clone(), request).await.into_response();
+    server.traffic.answered(Kind::Query, response.status(), started.elapsed());
     response
+}
+
+async fn identify_and_answer(server: Arc<Server>, request: Request) -> ApiResult {
+    let (head, body) = request.into_parts();
+    let caller = Caller::identify(&server, &head, Confirm::WhenReading).await?;
+    let reading = Reading { server, caller, address: head.extensions.get().copied() };
+    match answer(&reading, Request::from_parts(head, body)).await {
+        Err(refusal) => Err(reading.explain(refusal).await),
+        answered => answered,
+    }
 }
 
 async fn answer(reading: &Reading, request: Request) -> ApiResult {

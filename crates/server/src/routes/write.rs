@@ -58,11 +58,7 @@ pub(super) async fn respond(
     body: Sent,
     exchange: &Exchange,
 ) -> Response {
-    let caller = match Caller::identify(server, head, Confirm::Now).await {
-        Ok(caller) => caller,
-        Err(refusal) => return word(api, refusal),
-    };
-    let response = match write(server, api, head, &caller, body, exchange).await {
+    let response = match write(server, api, head, body, exchange).await {
         Ok(()) => StatusCode::NO_CONTENT.into_response(),
         Err(refusal) => word(api, refusal),
     };
@@ -76,14 +72,8 @@ fn word(api: Api, mut refusal: ApiError) -> Response {
     if api == Api::V2 { refusal.into_v2_response() } else { refusal.into_response() }
 }
 
-async fn write(
-    server: &Server,
-    api: Api,
-    head: &Parts,
-    caller: &Caller,
-    body: Sent,
-    exchange: &Exchange,
-) -> ApiResult<()> {
+async fn write(server: &Server, api: Api, head: &Parts, body: Sent, exchange: &Exchange) -> ApiResult<()> {
+    let caller = Caller::identify(server, head, Confirm::Now).await?;
     let (database, options) = target(api, &head.uri)?;
     caller.check_write(&database)?;
     let mut ticket = server.admission.enter(&database)?;
