@@ -20,7 +20,10 @@ fn a_reused_block_is_clean_and_charged_like_a_new_one() {
     windlass_quota::reuse_blocks_on_this_thread();
     let pool = Pool::new(8 * MIB);
     let quota = pool.quota(4 * MIB);
-    let address = |size| block(size).as_ptr().addr();
+    let address = |size| {
+        let freed_at_once = block(size);
+        freed_at_once.as_ptr().addr()
+    };
     for size in [1, 100, 5000] {
         let free = address(size);
         assert_eq!(address(size), free);

@@ -127,7 +127,7 @@ async fn on_existing(existing: Existing, mix: MixArgs) -> Result<Option<Report>>
     }
     let mut report = run.offer(cluster, async { Ok(()) }).await?;
     report.audits.push(run.audit().await);
-    report.judge(existing.s3_like);
+    report.judge(run.args.gates, existing.s3_like);
     Ok(Some(report))
 }
 

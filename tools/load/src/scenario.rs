@@ -81,7 +81,7 @@ pub async fn run(cluster_args: &ClusterArgs, mix: MixArgs, plan: &Plan) -> Resul
         cluster.reopen().await?;
         report.audits.push(run.audit().await);
     }
-    report.judge(cluster_args.s3_like);
+    report.judge(run.args.gates, cluster_args.s3_like);
     Ok(Some(report))
 }
 

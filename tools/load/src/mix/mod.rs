@@ -10,6 +10,7 @@
 mod audit;
 mod background;
 mod backlog;
+mod gates;
 mod growth;
 mod monitor;
 mod preload;
@@ -34,6 +35,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use windlass_harness::Cluster;
 
 use self::backlog::Backlog;
+pub use self::gates::Gates;
 pub(crate) use self::monitor::{metric_sum, segment_bytes};
 use self::recorder::Recorder;
 pub use self::recorder::{Class, Latency, Phase, PhaseKind, Tally};
@@ -112,6 +114,9 @@ pub struct MixArgs {
     /// Audit one table in this many at the end; 0 skips the audit
     #[arg(long, default_value_t = 1)]
     pub audit_every: usize,
+    /// Which gates to judge by. With --s3-like, they are those for S3's latency
+    #[arg(long, default_value = "one-machine")]
+    pub gates: Gates,
     /// Write one JSON line a second to this file
     #[arg(long)]
     pub seconds: Option<PathBuf>,

@@ -10,7 +10,7 @@ use windlass_harness::Cluster;
 use super::audit::Audit;
 use super::growth::growths;
 use super::monitor::{BACKLOG, SEGMENT_BYTES, Second, UNFLUSHED};
-use super::{Class, Phase, PhaseKind, Run, Tally};
+use super::{Class, Gates, Phase, PhaseKind, Run, Tally};
 use crate::data::Shape;
 use crate::local::bytes_per_replica;
 
@@ -128,9 +128,9 @@ impl Report {
     }
 
     /// Fills in the gates, with the limits for the bundled store or for S3-like latency.
-    pub fn judge(&mut self, s3_like: bool) {
+    pub fn judge(&mut self, gates: Gates, s3_like: bool) {
         use Class::*;
-        let limit = |bundled: f64, s3: f64| if s3_like { s3 } else { bundled };
+        let limits = gates.limits(s3_like);
         let (calm, planned) =
             (self.during(&[PhaseKind::Steady, PhaseKind::Planned]), self.during(&[PhaseKind::Planned]));
         let at = |tally: &Tally, classes: &[Class], quantile| {
@@ -138,32 +138,33 @@ impl Report {
                 .filter(|latency| latency.count() > 0)
                 .map(|latency| latency.millis(quantile))
         };
-        let beside_pause = |classes| at(self.phases.get(&Phase::PAUSE)?, classes, 1.0);
+        let paused = self.phases.get(&Phase::PAUSE).filter(|_| !s3_like && gates != Gates::Rollback);
+        let beside_pause = |classes| at(paused?, classes, 1.0);
         let growth =
             |name| self.growth.get(name).copied().filter(|_| self.seconds >= SECONDS_TO_JUDGE_GROWTH);
         let bill = |dollars: Option<f64>| dollars.filter(|dollars| s3_like && *dollars > 0.0);
         let gates = [
             ("wrong, lost or misfiled answers", Some(self.wrong() as f64), 0.0),
             ("failed requests at ready nodes", Some(calm.failures as f64), 0.0),
-            ("acknowledgement p99, ms", at(&calm, &[Write], 0.99), limit(100.0, 750.0)),
-            ("the same with new schema, ms", at(&calm, &[SchemaWrite], 0.99), limit(100.0, 750.0)),
-            ("the same in the storm, ms", at(&calm, &[StormWrite], 0.99), limit(150.0, 750.0)),
+            ("acknowledgement p99, ms", at(&calm, &[Write], 0.99), limits.write),
+            ("the same with new schema, ms", at(&calm, &[SchemaWrite], 0.99), limits.schema_write),
+            ("the same in the storm, ms", at(&calm, &[StormWrite], 0.99), limits.storm_write),
             (
                 "slowest acknowledgement in restarts, ms",
                 at(&planned, &[Write, SchemaWrite], 1.0),
-                limit(1e3, 2e3),
+                limits.slowest_in_restart,
             ),
-            ("slowest write beside a paused node, ms", beside_pause(&[Write]).filter(|_| !s3_like), 500.0),
-            ("the same with new schema, ms", beside_pause(&[SchemaWrite]).filter(|_| !s3_like), 1e3),
+            ("slowest write beside a paused node, ms", beside_pause(&[Write]), 500.0),
+            ("the same with new schema, ms", beside_pause(&[SchemaWrite]), 1e3),
+            ("slowest query beside it, ms", beside_pause(&[Latest, Buckets, Site, TableWide]), 1e3),
+            ("device query p99, ms", at(&calm, &[Latest, Buckets], 0.99), limits.device_query),
+            ("site or table-wide query p99, ms", at(&calm, &[Site, TableWide], 0.99), limits.wide_query),
+            ("S3 requests of this cluster, $ a month", bill(Some(self.dollars_per_month)), limits.dollars),
             (
-                "slowest query beside it, ms",
-                beside_pause(&[Latest, Buckets, Site, TableWide]).filter(|_| !s3_like),
-                1e3,
+                "S3 requests at 150 nodes, $ a month",
+                bill(self.dollars_per_month_at_150_nodes),
+                limits.dollars,
             ),
-            ("device query p99, ms", at(&calm, &[Latest, Buckets], 0.99), limit(50.0, 150.0)),
-            ("site or table-wide query p99, ms", at(&calm, &[Site, TableWide], 0.99), limit(500.0, 1e3)),
-            ("S3 requests of this cluster, $ a month", bill(Some(self.dollars_per_month)), 5000.0),
-            ("S3 requests at 150 nodes, $ a month", bill(self.dollars_per_month_at_150_nodes), 5000.0),
             ("growth of memory", growth("memory"), GROWTH_LIMIT),
             ("growth of unflushed WAL", growth(UNFLUSHED), GROWTH_LIMIT),
             ("growth of compaction backlog", growth(BACKLOG), GROWTH_LIMIT),

@@ -110,7 +110,7 @@ impl Agents {
         firsts.sort_by_key(table);
         firsts.dedup_by_key(|agent| table(agent));
         let all = stream::iter(firsts)
-            .for_each_concurrent(8, |agent| self.deliver(agent, Instant::now(), &timeline));
+            .for_each_concurrent(8, |agent| self.deliver(agent, Instant::now(), Duration::MAX, &timeline));
         timeout_at(timeline.start + AUDIT_PATIENCE, all).await.context("the tables could not be created")
     }
 
@@ -119,7 +119,7 @@ impl Agents {
         self.run_for(connections, duration, async |agents, _, timeline| {
             loop {
                 let agent = agents.turns.fetch_add(1, Relaxed) % agents.agents.len();
-                agents.deliver(agent, Instant::now(), &timeline).await;
+                agents.deliver(agent, Instant::now(), Duration::MAX, &timeline).await;
             }
         })
         .await
@@ -132,7 +132,7 @@ impl Agents {
             for turn in (agent as u32..).step_by(agents.agents.len()) {
                 let due = timeline.start + gap * turn;
                 sleep_until(due).await;
-                agents.deliver(agent, due, &timeline).await;
+                agents.deliver(agent, due, gap * agents.agents.len() as u32, &timeline).await;
             }
         })
         .await
@@ -152,12 +152,14 @@ impl Agents {
         timeline
     }
 
-    /// Sends an agent's next batch until it is acknowledged.
-    async fn deliver(&self, agent: usize, due: Instant, timeline: &Timeline) {
+    /// Sends an agent's next batch until it is acknowledged. Whatever it is told, it tries again when the next
+    /// falls due after a `period`, so that refusals do not lower the load.
+    async fn deliver(&self, agent: usize, due: Instant, period: Duration, timeline: &Timeline) {
         let mut pause = FIRST_PAUSE;
         while let Err(retry_after) = self.attempt(agent, due, timeline).await {
             let jitter = 0.5 + Rng::new(unix_now().as_nanos() as u64, agent as u64).unit();
-            sleep(retry_after.filter(|_| !self.is_impatient).unwrap_or(pause.mul_f64(jitter))).await;
+            let asked = retry_after.filter(|_| !self.is_impatient).unwrap_or(pause.mul_f64(jitter));
+            sleep(if asked > period { period.mul_f64(jitter) } else { asked }).await;
             pause = WRITE_TIMEOUT.min(pause * 2);
         }
     }

@@ -51,7 +51,7 @@ pub struct StressArgs {
     /// The points a second that the cluster can take [default: measured first]
     #[arg(long)]
     pub capacity: Option<f64>,
-    /// The connections that measure the capacity [default: 8 for each node]
+    /// The connections that measure the capacity [default: 24 for each node]
     #[arg(long)]
     pub connections: Option<usize>,
     /// Agents, connections of the backfill, or heavy queries at once [default: 2,000, 1,000 or 600]
@@ -108,7 +108,7 @@ impl Stress {
 
     /// The points a second that are saved for a few clients who each wait for their answer.
     async fn capacity(&mut self, agents: &Arc<Agents>) -> Result<f64> {
-        let connections = self.args.connections.unwrap_or(8 * self.nodes.urls.len());
+        let connections = self.args.connections.unwrap_or(24 * self.nodes.urls.len());
         agents.introduce().await?;
         let capacity = match self.args.capacity {
             Some(given) => given,
