@@ -21,6 +21,7 @@ use windlass_harness::Cluster;
 
 use self::agents::{Agents, Layout};
 pub use self::figures::Figures;
+use self::timeline::Timeline;
 use crate::client::Nodes;
 use crate::local::flush;
 use crate::mix::metric_sum;
@@ -69,6 +70,9 @@ pub struct StressArgs {
     /// The p99 of acknowledgements, in milliseconds, that counts as calm again
     #[arg(long, default_value_t = 15.0)]
     pub gate: f64,
+    /// Also print what the clients saw in each second
+    #[arg(long)]
+    pub seconds: bool,
 }
 
 /// What every scenario works with.
@@ -102,6 +106,12 @@ pub async fn run(args: StressArgs, nodes: Nodes, cluster: Option<Arc<Cluster>>) 
 }
 
 impl Stress {
+    fn show(&self, timelines: &[(&str, &Timeline)]) {
+        if self.args.seconds {
+            eprint!("{}", timeline::table(timelines));
+        }
+    }
+
     fn agents(&self, name: &str, layout: Layout) -> Arc<Agents> {
         Agents::new(self.nodes.clone(), name, layout, self.args.clients.unwrap_or(2000), self.args.impatient)
     }

@@ -29,6 +29,7 @@ impl Stress {
         let (probe, calm) = self.calm().await?;
         let load = async { tokio::join!(flood.saturate(connections, duration), probe.run(duration)) };
         let (goodput, (flooded, beside)) = self.goodput(&flood, load).await?;
+        self.show(&[("backfill", &flooded), ("writes", &beside.writes), ("queries", &beside.queries)]);
         self.figures.note("the backfill, million points a second", goodput / 1e6);
         self.figures.note("its failed attempts", flooded.during(..).failures());
         self.compare(&calm, &beside);
@@ -61,6 +62,7 @@ impl Stress {
         }
         let beside = probe.run(self.args.duration).await;
         askers.shutdown().await;
+        self.show(&[("heavy", &heavy), ("writes", &beside.writes), ("queries", &beside.queries)]);
         self.figures.note("heavy queries answered", heavy.during(..).latency.count() as f64);
         self.figures.note("heavy queries that failed", heavy.during(..).failures());
         self.compare(&calm, &beside);

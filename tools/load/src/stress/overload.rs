@@ -12,6 +12,7 @@ impl Stress {
         for times in self.args.times.clone() {
             let load = async { tokio::join!(agents.offer(times * capacity, duration), probe.run(duration)) };
             let (goodput, (offered, small)) = self.goodput(&agents, load).await?;
+            self.show(&[("agents", &offered), ("writes", &small.writes), ("queries", &small.queries)]);
             let (seen, writes, queries) =
                 (offered.during(..), small.writes.during(..), small.queries.during(..));
             let attempts = seen.latency.count() as f64 + seen.failures();

@@ -38,8 +38,9 @@ impl Stress {
             }
             anyhow::Ok(((agents.points() - points) as f64, resumed.elapsed().as_secs_f64()))
         };
-        let (_, small, drained) = tokio::join!(agents.offer(rate, total), probe.run(total), operate);
+        let (offered, small, drained) = tokio::join!(agents.offer(rate, total), probe.run(total), operate);
         let (points, seconds) = drained?;
+        self.show(&[("agents", &offered), ("writes", &small.writes), ("queries", &small.queries)]);
         agents.audit().await?;
         let figures = &mut self.figures;
         figures.note("seconds to drain nine tenths of the backlog", seconds);
@@ -62,6 +63,7 @@ impl Stress {
         agents.introduce().await?;
         let calm = agents.offer(high / 10.0, self.args.duration / 2).await.during(..);
         let (goodput, after) = self.goodput(&agents, agents.offer(high, self.args.duration)).await?;
+        self.show(&[("agents", &after)]);
         let (figures, all) = (&mut self.figures, after.during(..));
         figures.note("p99 before the step, ms", calm.latency.millis(0.99));
         figures.note("offered after it, million points a second", high / 1e6);

@@ -80,6 +80,21 @@ impl Timeline {
     }
 }
 
+/// A line for each second, with the timelines side by side.
+pub(super) fn table(timelines: &[(&str, &Timeline)]) -> String {
+    let length = timelines.iter().map(|(_, timeline)| timeline.seconds.lock().len()).max().unwrap_or(0);
+    let heading = timelines.iter().map(|(name, _)| format!(" |{name:>10}  p50 ms  p99 ms  failed"));
+    let line = |second| {
+        let cells = timelines.iter().map(|(_, timeline)| {
+            let seen = timeline.during(seconds(second)..=seconds(second));
+            let [p50, p99] = [0.5, 0.99].map(|quantile| seen.latency.millis(quantile));
+            format!(" |{:>10}{p50:>8.0}{p99:>8.0}{:>8}", seen.latency.count(), seen.failures())
+        });
+        format!("{second:>6}{}\n", String::from_iter(cells))
+    };
+    format!("second{}\n{}", String::from_iter(heading), String::from_iter((0..length).map(line)))
+}
+
 fn seconds(count: usize) -> Duration {
     Duration::from_secs(count as u64)
 }
