@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_TOKEN", hide_env_values = true, required = true, value_delimiter = ',')]
     pub token: Vec<String>,
 
-    /// What other nodes must prove they know
+    /// What other nodes must prove they know. To rotate it, roll with NEW,OLD and then with NEW
     #[arg(long, env = "WINDLASS_PEER_SECRET", hide_env_values = true)]
     pub peer_secret: String,
 
@@ -83,7 +83,7 @@ pub struct Addresses {
 #[derive(clap::Args)]
 #[command(next_help_heading = "TLS")]
 pub struct Tls {
-    /// PEM certificate chain. Turns on TLS for clients and between nodes
+    /// PEM certificate chain. Turns on TLS for clients and between nodes, and is reloaded when it changes
     #[arg(long, env = "WINDLASS_TLS_CERT", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
 

@@ -19,10 +19,10 @@ use windlass_base::Env;
 use windlass_blob::Bucket;
 use windlass_blob::s3::S3;
 use windlass_node::{Node, NodeConfig};
-use windlass_peer::{Network, PeerTls, Service, TcpConfig, TcpNetwork};
+use windlass_peer::{Network, Service, TcpConfig, TcpNetwork};
 use windlass_server::{Config, Listener, Server, Tokens};
 use windlass_sql::{Engine, Limits};
-use windlass_store::tls_configs;
+use windlass_tls::{Certificates, MIN_SECRET_BYTES};
 
 pub use self::args::Args;
 use self::familiar::Familiar;
@@ -33,7 +33,6 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 const PEER_PORT_OFFSET: u16 = 400;
 const KEEP_FREED_PAGES: Duration = Duration::from_secs(10);
 const MEMORY_PER_THREAD: ByteSize = ByteSize::mib(128);
-const MIN_SECRET_BYTES: usize = 16;
 
 pub fn run(args: Args) -> Result<()> {
     let memory = Memory::new(args.memory)?;
@@ -63,7 +62,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     let env = Env::with_threads(threads);
     let tokens = Tokens::new(args.token.clone())?;
     let bucket = Bucket::new(&env, Arc::new(S3::new(&args.store)?));
-    let (listener, url) = listen_for_clients(&args)?;
+    let (listener, url) = listen_for_clients(&env, &args)?;
     let network = listen_for_peers(&env, &args).await?;
 
     let name =
@@ -139,11 +138,12 @@ fn second_interrupt() -> Result<impl Future<Output = ()>> {
 }
 
 /// The client port, and its URL.
-fn listen_for_clients(args: &Args) -> Result<(Listener, String)> {
+fn listen_for_clients(env: &Env, args: &Args) -> Result<(Listener, String)> {
     let files = args.tls.tls_cert.as_deref().zip(args.tls.tls_key.as_deref());
-    let tls = files.map(|(chain, key)| tls_configs(chain, key, None)).transpose()?;
+    let tls = files.map(|(chain, key)| Certificates::load(chain, key, None, None)).transpose()?;
+    tls.iter().for_each(|it| follow(env, it, "tls_certificate_expiry_seconds"));
     let scheme = if tls.is_some() { "https" } else { "http" };
-    let listener = Listener::bind(args.addresses.listen, tls.map(|(server, _)| server))?;
+    let listener = Listener::bind(args.addresses.listen, tls.map(|it| it.server()))?;
     let url = match &args.addresses.advertise_url {
         Some(url) => url.trim_end_matches('/').into(),
         None => format!("{scheme}://{}", reachable(args, listener.address()?)?),
@@ -168,13 +168,17 @@ async fn listen_for_peers(env: &Env, args: &Args) -> Result<Arc<TcpNetwork>> {
     let chain = tls.peer_tls_cert.as_deref().or(tls.tls_cert.as_deref());
     let files = chain.zip(tls.peer_tls_key.as_deref().or(tls.tls_key.as_deref()));
     ensure!(files.is_some() || tls.peer_ca.is_none(), "--peer-ca needs --tls-cert or --peer-tls-cert");
-    let tls = files.map(|(chain, key)| tls_configs(chain, key, tls.peer_ca.as_deref())).transpose()?;
-    let tls = tls.map(|(server, client)| PeerTls { server: server.into(), client: client.into() });
-    Ok(TcpNetwork::start(
-        env,
-        listener,
-        TcpConfig { advertise: advertise.into(), secret: args.peer_secret.clone(), tls },
-    ))
+    let load = |(chain, key)| Certificates::load(chain, key, tls.peer_ca.as_deref(), Some(&advertise));
+    let certificates = files.map(load).transpose()?;
+    certificates.iter().for_each(|it| follow(env, it, "peer_tls_certificate_expiry_seconds"));
+    let config = TcpConfig { advertise: advertise.into(), secret: args.peer_secret.clone(), certificates };
+    Ok(TcpNetwork::start(env, listener, config))
+}
+
+/// Takes up renewed certificates, and reports in `metric` when the one in use expires.
+fn follow(env: &Env, certificates: &Arc<Certificates>, metric: &'static str) {
+    let expiry = env.metrics().gauge(metric, "When the certificate expires, in seconds since 1970");
+    env.spawn(certificates.clone().follow(expiry));
 }
 
 /// The `host:port` at which others reach a port of this process.

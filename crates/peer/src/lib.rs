@@ -11,4 +11,4 @@ mod tcp;
 pub use memory::MemoryHub;
 pub use network::{Address, CallError, Handler, MAX_MESSAGE_BYTES, Network, Service};
 pub use services::Services;
-pub use tcp::{MAX_KEPT_CONNECTIONS, PeerTls, TcpConfig, TcpNetwork};
+pub use tcp::{MAX_KEPT_CONNECTIONS, TcpConfig, TcpNetwork};

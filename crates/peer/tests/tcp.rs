@@ -2,15 +2,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::net::TcpListener;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use windlass_base::{ClusterId, Env, Level};
 use windlass_peer::{CallError, MAX_KEPT_CONNECTIONS, Network, Service, TcpConfig, TcpNetwork};
+use windlass_tls::Certificates;
 
 async fn node(env: &Env, secret: &str, cluster: u128) -> Arc<TcpNetwork> {
+    node_with(env, secret, cluster, None).await
+}
+
+async fn node_with(
+    env: &Env,
+    secret: &str,
+    cluster: u128,
+    certificates: Option<Arc<Certificates>>,
+) -> Arc<TcpNetwork> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let advertise = listener.local_addr().unwrap().to_string().into();
-    let network = TcpNetwork::start(env, listener, TcpConfig { advertise, secret: secret.into(), tls: None });
+    let network =
+        TcpNetwork::start(env, listener, TcpConfig { advertise, secret: secret.into(), certificates });
     network.identify(ClusterId(cluster), Level(1));
     network.serve(env, Service::Write, Arc::new(|request: Bytes| async { request }));
     network
@@ -98,4 +110,65 @@ async fn calling_ever_more_peers_closes_idle_connections_and_fails_no_call() {
     assert_eq!(oldest, Ok("late".into()));
     let calls = ["peer_write_calls", "peer_scan_calls"].map(|name| env.metrics().counter(name, "").get());
     assert_eq!(calls, [2 * (MAX_KEPT_CONNECTIONS as u64 + 20), 1]);
+}
+
+#[tokio::test]
+async fn nodes_at_each_step_of_a_rotation_meet_both_ways() {
+    let (env, new, old) = (Env::system(), "n".repeat(16), format!("a,{}", "o".repeat(16)));
+    let both = format!("{new},{old}");
+    for (first, second, meet) in [(&old, &both, true), (&both, &new, true), (&old, &new, false)] {
+        let (a, b) = (node(&env, first, 1).await, node(&env, second, 1).await);
+        for (from, to) in [(&a, &b), (&b, &a)] {
+            assert_eq!(from.call(to.address(), Service::Write, "hi".into()).await.is_ok(), meet);
+        }
+    }
+}
+
+/// Relays connections to `to`, and keeps what the callers send. It clears these bits of their greetings' flags.
+async fn tap(env: &Env, to: &str, cleared: u8) -> (Arc<str>, Arc<parking_lot::Mutex<Vec<u8>>>) {
+    let (listener, to) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), to.to_owned());
+    let (address, seen) = (listener.local_addr().unwrap().to_string().into(), Arc::default());
+    let (scope, kept): (_, Arc<parking_lot::Mutex<Vec<u8>>>) = (env.clone(), Arc::clone(&seen));
+    env.spawn(async move {
+        loop {
+            let (mut asked, mut answers) = listener.accept().await.unwrap().0.into_split();
+            let (mut answered, mut asks) = TcpStream::connect(&to).await.unwrap().into_split();
+            scope.spawn(async move { tokio::io::copy(&mut answered, &mut answers).await });
+            let kept = kept.clone();
+            scope.spawn(async move {
+                let mut piece = Vec::new();
+                while asked.read_buf(&mut piece).await.is_ok_and(|read| read > 0) {
+                    if piece.starts_with(b"WLPR") {
+                        piece[5] &= !cleared;
+                    }
+                    _ = asks.write_all(&piece).await;
+                    kept.lock().append(&mut piece);
+                }
+            });
+        }
+    });
+    (address, seen)
+}
+
+#[tokio::test]
+async fn certificates_can_be_rolled_out_and_no_link_of_a_node_that_has_one_is_readable() {
+    const ROWS: &[u8] = b"private rows";
+    let (env, folder) = (Env::system(), tempfile::tempdir().unwrap());
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let [chain, key] = ["pem", "key"].map(|name| folder.path().join(name));
+    std::fs::write(&chain, identity.cert.pem()).unwrap();
+    std::fs::write(&key, identity.signing_key.serialize_pem()).unwrap();
+    let start = async |has_one: bool| {
+        node_with(&env, "s", 1, has_one.then(|| Certificates::load(&chain, &key, None, None).unwrap())).await
+    };
+    for (caller, listener) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (from, to) = (start(caller).await, start(listener).await);
+        let (address, seen) = tap(&env, to.address(), 0).await;
+        assert_eq!(from.call(&address, Service::Write, ROWS.into()).await, Ok(ROWS.into()));
+        assert_eq!(seen.lock().windows(ROWS.len()).any(|it| it == ROWS), !caller && !listener);
+
+        let (address, _) = tap(&env, to.address(), 0xc0).await;
+        let tampered = from.call(&address, Service::Write, ROWS.into()).await;
+        assert_eq!(tampered.is_ok(), caller && listener, "flags can be reached only outside TLS");
+    }
 }

@@ -7,17 +7,18 @@
 //! A request's code is its service, and a reply's says how the call ended. The checksum is there because
 //! TCP's own lets one damaged packet in 65,536 through, and a batch's bytes go on into the WAL.
 
-use std::io;
+use std::io::{self, IoSlice};
 
-use bytes::{Buf, BufMut, Bytes};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use windlass_base::{DecodeError, Reader, Writer};
+use bytes::{BufMut, Bytes};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use windlass_base::{DecodeError, Reader};
+use windlass_tls::write_pieces;
 
 use crate::{CallError, MAX_MESSAGE_BYTES};
 
 const HEADER_BYTES: usize = 13;
-/// Bodies up to this size are copied behind their header, so that many frames share one system call.
-const COPY_LIMIT: usize = 8 << 10;
+/// Most batches and replies fit, and so take one read. Only the pages that a connection has used take memory.
+pub(super) const READ_BYTES: usize = 64 << 10;
 /// Frames waiting to be written, for each connection. Senders wait when it is full.
 pub(super) const QUEUE_FRAMES: usize = 256;
 
@@ -76,23 +77,20 @@ impl Frame {
         Ok(frame)
     }
 
-    /// Writes and empties `frames`.
+    fn header(&self) -> [u8; HEADER_BYTES] {
+        let mut header = [self.code; HEADER_BYTES];
+        let words = [self.body.len() as u32, self.call, self.checksum()].map(u32::to_le_bytes);
+        header[..HEADER_BYTES - 1].copy_from_slice(words.as_flattened());
+        header
+    }
+
+    /// Writes and empties `frames`, with no copy and, if the socket has the room, one system call.
     pub async fn write_all(stream: &mut (impl AsyncWrite + Unpin), frames: &mut Vec<Self>) -> io::Result<()> {
-        let mut buffer = Vec::new();
-        for frame in frames.drain(..) {
-            buffer.put_u32_le(frame.body.len() as u32);
-            buffer.put_u32_le(frame.call);
-            buffer.put_u32_le(frame.checksum());
-            buffer.push(frame.code);
-            if frame.body.len() <= COPY_LIMIT {
-                buffer.put_raw(&frame.body);
-            } else {
-                stream.write_all_buf(&mut Buf::chain(&buffer[..], frame.body)).await?;
-                buffer.clear();
-            }
-        }
-        stream.write_all(&buffer).await?;
-        stream.flush().await
+        let headers: Vec<_> = frames.iter().map(Self::header).collect();
+        let pieces = headers.iter().zip(&*frames).flat_map(|(header, frame)| [&header[..], &frame.body]);
+        write_pieces(stream, &mut pieces.map(IoSlice::new).collect::<Vec<_>>()).await?;
+        frames.clear();
+        Ok(())
     }
 }
 

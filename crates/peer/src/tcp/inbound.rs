@@ -8,11 +8,10 @@ use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 
-use super::frame::{Frame, QUEUE_FRAMES};
-use super::handshake::{Role, shake};
-use super::{CONNECT_TIMEOUT, Endpoint, Stream, tune};
+use super::frame::{Frame, QUEUE_FRAMES, READ_BYTES};
+use super::handshake::accept;
+use super::{CONNECT_TIMEOUT, Endpoint};
 use crate::services::stopped;
 use crate::{CallError, Service};
 
@@ -28,7 +27,7 @@ pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
                 endpoint.env.spawn(async move {
                     open.inc();
                     if let Err(error) = serve(&shared, socket).await {
-                        tracing::debug!(%from, %error, "a peer's connection ended");
+                        shared.complaints.note(&from.ip().to_string(), &error);
                     }
                     open.dec();
                 });
@@ -41,24 +40,15 @@ pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
     }
 }
 
-async fn accept(endpoint: &Endpoint, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
-    tune(&socket)?;
-    let mut stream: Box<dyn Stream> = match &endpoint.config.tls {
-        Some(tls) => Box::new(TlsAcceptor::from(tls.server.clone()).accept(socket).await?),
-        None => Box::new(socket),
-    };
-    shake(endpoint, &mut *stream, Role::Listener).await?;
-    Ok(stream)
-}
-
 async fn serve(endpoint: &Arc<Endpoint>, socket: TcpStream) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(timeout(CONNECT_TIMEOUT, accept(endpoint, socket)).await??);
     let (replies, mut queue) = mpsc::channel(QUEUE_FRAMES);
     let read = async {
-        let mut reader = BufReader::new(reader);
+        let mut reader = BufReader::with_capacity(READ_BYTES, reader);
         loop {
             let request = Frame::read(&mut reader).await?;
-            endpoint.env.spawn(answer(endpoint.clone(), request, replies.clone()));
+            // The handler's own scope ends it, so a second watch on ours would only cost.
+            endpoint.env.detach(answer(endpoint.clone(), request, replies.clone()));
         }
     };
     let write = async {

@@ -1,8 +1,9 @@
-//! The real network: requests multiplexed over TCP, with a shared secret and optional TLS.
+//! The real network: requests multiplexed over TCP, with a shared secret, and encrypted between machines.
 //!
 //! A node opens at most three connections to a peer, one for each [`Lane`], when it first needs them, and
 //! closes them when idle. It keeps at most [`MAX_KEPT_CONNECTIONS`], whatever the size of the cluster.
 
+mod complaints;
 mod frame;
 mod handshake;
 mod inbound;
@@ -18,10 +19,12 @@ use bytes::Bytes;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::rustls::{ClientConfig, ServerConfig};
 use windlass_base::metrics::Counter;
 use windlass_base::{ClusterId, Env, Level};
+use windlass_tls::Certificates;
 
+use self::complaints::Complaints;
+use self::handshake::Keys;
 pub use self::pool::MAX_KEPT_CONNECTIONS;
 use self::pool::Pool;
 use crate::{Address, CallError, Handler, MAX_MESSAGE_BYTES, Network, Service, Services};
@@ -32,21 +35,14 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// silent long after a partition has healed.
 const DEAD_LINK_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The certificates that peers show and trust.
-#[derive(Clone)]
-pub struct PeerTls {
-    pub server: Arc<ServerConfig>,
-    pub client: Arc<ClientConfig>,
-}
-
 /// How a node meets its peers.
 #[derive(Clone)]
 pub struct TcpConfig {
     /// The `host:port` at which peers reach the listener.
     pub advertise: Address,
-    /// The same on every node. It is proved, never sent.
+    /// The same on every node. It is proved, never sent. `NEW,OLD` stands for both.
     pub secret: String,
-    pub tls: Option<PeerTls>,
+    pub certificates: Option<Arc<Certificates>>,
 }
 
 /// Keeps a probe from queueing behind a batch, and a batch from queueing behind a scan's result.
@@ -73,7 +69,9 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 /// What both directions need.
 struct Endpoint {
     env: Env,
-    config: TcpConfig,
+    advertise: Address,
+    keys: Keys,
+    complaints: Complaints,
     identity: OnceLock<(ClusterId, Level)>,
     services: Services,
     connections: Pool,
@@ -89,7 +87,9 @@ impl TcpNetwork {
     pub fn start(env: &Env, listener: TcpListener, config: TcpConfig) -> Arc<Self> {
         let endpoint = Arc::new(Endpoint {
             env: env.clone(),
-            config,
+            keys: Keys::new(&config),
+            advertise: config.advertise,
+            complaints: Complaints::default(),
             identity: OnceLock::new(),
             services: Services::default(),
             connections: Pool::default(),
@@ -105,7 +105,7 @@ impl TcpNetwork {
 #[async_trait]
 impl Network for TcpNetwork {
     fn address(&self) -> &Address {
-        &self.0.config.advertise
+        &self.0.advertise
     }
 
     fn identify(&self, cluster: ClusterId, level: Level) {

@@ -7,16 +7,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::BufReader;
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::ServerName;
 use windlass_base::HashMap;
 
-use super::frame::{Frame, QUEUE_FRAMES};
-use super::handshake::{Role, shake};
-use super::{CONNECT_TIMEOUT, Endpoint, Stream, tune};
+use super::frame::{Frame, QUEUE_FRAMES, READ_BYTES};
+use super::handshake::connect;
+use super::{CONNECT_TIMEOUT, Endpoint};
 use crate::{Address, CallError, Service};
 
 /// One lane to one peer. It closes when dropped.
@@ -93,9 +90,7 @@ async fn live(
     queue: mpsc::Receiver<Frame>,
 ) {
     let Err(error) = carry(&endpoint, &address, &calls, queue).await;
-    if error.kind() == io::ErrorKind::PermissionDenied {
-        tracing::warn!(peer = %address, %error, "cannot use a peer");
-    }
+    endpoint.complaints.note(&address, &error);
     let reason = format!("{address}: {error}");
     let mut calls = calls.lock();
     for (_, waiter) in calls.waiting.drain() {
@@ -114,7 +109,7 @@ async fn carry(
     let stream = timeout(CONNECT_TIMEOUT, connect(endpoint, address)).await??;
     let (reader, mut writer) = tokio::io::split(stream);
     let read = async {
-        let mut reader = BufReader::new(reader);
+        let mut reader = BufReader::with_capacity(READ_BYTES, reader);
         loop {
             let frame = Frame::read(&mut reader).await?;
             if let Some(waiter) = calls.lock().waiting.remove(&frame.call) {
@@ -136,19 +131,4 @@ async fn carry(
         ended = read => ended,
         ended = write => ended,
     }
-}
-
-async fn connect(endpoint: &Endpoint, address: &str) -> io::Result<Box<dyn Stream>> {
-    let socket = TcpStream::connect(address).await?;
-    tune(&socket)?;
-    let mut stream: Box<dyn Stream> = match &endpoint.config.tls {
-        Some(tls) => {
-            let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-            let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-            Box::new(TlsConnector::from(tls.client.clone()).connect(name, socket).await?)
-        }
-        None => Box::new(socket),
-    };
-    shake(endpoint, &mut *stream, Role::Caller).await?;
-    Ok(stream)
 }
