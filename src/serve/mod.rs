@@ -86,6 +86,9 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     limits.time = args.tuning.query_timeout.unwrap_or(limits.time);
     limits.slow = args.tuning.slow_query.unwrap_or(limits.slow);
     let engine = Engine::new(&env, limits);
+    if let Some(Err(error)) = args.dir.as_ref().map(|dir| engine.spill_to(&dir.join("spill"))) {
+        tracing::warn!(%error, "queries cannot spill to this node's folder, so large ones will be refused");
+    }
     let asked = engine.clone();
     network.serve(&env, Service::Queries, Arc::new(move |ask: Bytes| std::future::ready(asked.report(&ask))));
     let memory_limit = memory.total.as_u64() as usize;

@@ -1,7 +1,7 @@
 //! Who is asking, and what they may do.
 //!
-//! An operator's token may do anything. A scoped token is known to the catalog by its hash, and its grants
-//! never change, so the one thing that a node can be behind on is whether it exists. Both answers need a
+//! An operator's token may do anything. A scoped token is known to the catalog by its hash, and a node
+//! can be behind on whether it exists, and on a grant that was dropped with its database. Both answers need a
 //! read of the log's tail that began after the request arrived: a new token must not be refused, because
 //! Telegraf would drop the batch, and a revoked one must not be accepted.
 
@@ -125,7 +125,7 @@ impl Reading {
         let session = self.server.session().await.map_err(|refusal| Error::Unavailable(refusal.message))?;
         let result = work(session.clone()).await;
         match &self.caller {
-            Caller::Scoped(token) if session.log.current().token(&token.hash).is_none() => {
+            Caller::Scoped(token) if !may_still_read(&session, token, database) => {
                 Err(Error::Denied(NOT_VALID.into()))
             }
             _ => result,
@@ -153,14 +153,18 @@ impl Source for Reading {
     }
 }
 
-/// Ends the queries of tokens that have been revoked since they began.
+fn may_still_read(session: &Session, token: &Token, database: &str) -> bool {
+    session.log.current().token(&token.hash).is_some_and(|now| now.may_read(database))
+}
+
+/// Ends the queries of tokens that have been revoked or narrowed since they began.
 pub(crate) async fn end_revoked_queries(server: &Server) -> std::convert::Infallible {
     const INTERVAL: Duration = Duration::from_millis(250);
     loop {
         tokio::time::sleep(INTERVAL).await;
         if let Some(session) = server.node.session() {
             // Asked for each query in turn, so that the catalog is no older than that query's token.
-            server.engine.end_unless(|token| session.log.current().token(&token.hash).is_some());
+            server.engine.end_unless(|token, database| may_still_read(&session, token, database));
         }
     }
 }

@@ -1,15 +1,18 @@
 //! The way in: admission, parsing and the deadline.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::SessionState;
 use futures::StreamExt;
 
+use parking_lot::Mutex;
 use windlass_base::Env;
 use windlass_base::metrics::Counter;
 use windlass_quota::Quota;
 
+use crate::general::Spills;
 use crate::parse::{Parsed, Tokens};
 use crate::pool::Pool;
 use crate::push::Constants;
@@ -50,6 +53,7 @@ pub(crate) struct Shared {
     pub running: Arc<Running>,
     pub env: Env,
     pub pool: Pool,
+    pub spills: Mutex<Spills>,
     pub direct_queries: Counter,
     pub general_queries: Counter,
     pub limits: Limits,
@@ -63,6 +67,7 @@ impl Engine {
             running: Arc::new(Running::new(env, limits)),
             env: env.clone(),
             pool: Pool::default(),
+            spills: Mutex::default(),
             direct_queries: env.metrics().counter("sql_direct_queries", "SQL queries that were one scan"),
             general_queries: env.metrics().counter("sql_general_queries", "SQL queries that needed a plan"),
             limits,
@@ -73,6 +78,12 @@ impl Engine {
 
     pub fn env(&self) -> &Env {
         &self.shared.env
+    }
+
+    /// Lets large sorts and groups go on in `folder`, which is emptied first.
+    pub fn spill_to(&self, folder: &Path) -> Result<()> {
+        *self.shared.spills.lock() = Spills::in_folder(folder)?;
+        Ok(())
     }
 
     /// What each database has used of this node.
@@ -132,7 +143,14 @@ impl Engine {
     }
 
     fn session(&self, admitted: &Arc<Admitted>, view: Box<dyn View>) -> Arc<Session> {
-        Arc::new(Session { engine: self.shared.clone(), route: self.route, admitted: admitted.clone(), view })
+        Arc::new(Session {
+            engine: self.shared.clone(),
+            route: self.route,
+            admitted: admitted.clone(),
+            view,
+            runtime: Default::default(),
+            was_overtaken: false.into(),
+        })
     }
 }
 

@@ -11,6 +11,8 @@ pub struct Limits {
     pub query_memory_bytes: usize,
     /// From a query's arrival until its last row is taken.
     pub time: Duration,
+    /// A piece of a plan that reads this many values is run in parts. Fewer take about as long as dividing them.
+    pub values_for_parts: u64,
     /// A query that takes this long is logged.
     pub slow: Duration,
     /// Queries running at once. Past it the answer is 503, but for a database that has few.
@@ -24,6 +26,7 @@ impl Limits {
             memory_bytes,
             query_memory_bytes: memory_bytes / 4 * 3,
             time: Duration::from_secs(120),
+            values_for_parts: 200_000,
             slow: Duration::from_secs(1),
             concurrent: 512,
         }

@@ -1,5 +1,5 @@
-//! The one physical operator that Windlass adds to DataFusion: a named step that yields a single stream.
-//! Scans, gap filling, the start of a join and system tables are all instances of it.
+//! The one physical operator that Windlass adds to DataFusion: a named step that yields streams of rows.
+//! Scans, parts, gap filling, the start of a join and system tables are all instances of it.
 
 use std::fmt;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use datafusion::physical_plan::{
 use futures::stream::BoxStream;
 
 pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
-type Run = dyn Fn(Vec<SendableRecordBatchStream>) -> Batches + Send + Sync;
+type Run = dyn Fn(usize, Vec<SendableRecordBatchStream>) -> Batches + Send + Sync;
 
 #[derive(Clone)]
 pub(crate) struct Operator {
@@ -39,16 +39,23 @@ impl Operator {
         inputs: Vec<Arc<dyn ExecutionPlan>>,
         run: impl Fn(Vec<SendableRecordBatchStream>) -> Batches + Send + Sync + 'static,
     ) -> Arc<dyn ExecutionPlan> {
-        let properties = PlanProperties::new(
-            EquivalenceProperties::new(schema),
-            Partitioning::UnknownPartitioning(1),
-            EmissionType::Incremental,
-            Boundedness::Bounded,
-        );
-        Self::with_properties(name, detail, Arc::new(properties), inputs, run)
+        Self::with_properties(name, detail, properties(schema, 1), inputs, run)
     }
 
-    /// The same, in the place of an operator with these `properties`, which must include having one partition.
+    /// One without inputs, whose `run` is given the number of a partition.
+    pub fn partitioned(
+        name: &'static str,
+        detail: Arc<dyn fmt::Display + Send + Sync>,
+        schema: SchemaRef,
+        partitions: usize,
+        run: impl Fn(usize) -> Batches + Send + Sync + 'static,
+    ) -> Arc<dyn ExecutionPlan> {
+        let (properties, run) =
+            (properties(schema, partitions), Arc::new(move |partition, _| run(partition)));
+        Arc::new(Self { name, detail, inputs: Vec::new(), properties, run })
+    }
+
+    /// As [`Self::plan`], in the place of an operator with these `properties`, which must include having one partition.
     pub fn with_properties(
         name: &'static str,
         detail: Arc<dyn fmt::Display + Send + Sync>,
@@ -56,8 +63,14 @@ impl Operator {
         inputs: Vec<Arc<dyn ExecutionPlan>>,
         run: impl Fn(Vec<SendableRecordBatchStream>) -> Batches + Send + Sync + 'static,
     ) -> Arc<dyn ExecutionPlan> {
-        Arc::new(Self { name, detail, inputs, properties, run: Arc::new(run) })
+        Arc::new(Self { name, detail, inputs, properties, run: Arc::new(move |_, inputs| run(inputs)) })
     }
+}
+
+fn properties(schema: SchemaRef, partitions: usize) -> Arc<PlanProperties> {
+    let partitioning = Partitioning::UnknownPartitioning(partitions);
+    let (emission, boundedness) = (EmissionType::Incremental, Boundedness::Bounded);
+    Arc::new(PlanProperties::new(EquivalenceProperties::new(schema), partitioning, emission, boundedness))
 }
 
 impl fmt::Debug for Operator {
@@ -103,9 +116,9 @@ impl ExecutionPlan for Operator {
         Ok(TreeNodeRecursion::Continue)
     }
 
-    fn execute(&self, _partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let inputs = self.inputs.iter().map(|input| execute_stream(input.clone(), context.clone()));
         let inputs = inputs.collect::<Result<_>>()?;
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(inputs))))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(partition, inputs))))
     }
 }

@@ -103,10 +103,10 @@ impl Engine {
         serde_json::to_vec(&report).expect("it is plain data").into()
     }
 
-    /// Ends the running queries of each scoped token that `is_valid` no longer accepts.
-    pub fn end_unless(&self, is_valid: impl Fn(&Token) -> bool) {
+    /// Ends the running queries of each scoped token that `is_valid` no longer accepts for their database.
+    pub fn end_unless(&self, is_valid: impl Fn(&Token, &str) -> bool) {
         for entry in self.shared.running.list() {
-            if entry.origin.token.as_deref().is_some_and(|token| !is_valid(token)) {
+            if entry.origin.token.as_deref().is_some_and(|token| !is_valid(token, &entry.request.database)) {
                 entry.end(Error::Denied("the query's token is no longer valid".into()));
             }
         }

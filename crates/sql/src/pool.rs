@@ -30,7 +30,7 @@ const NICENESS: i32 = 10;
 /// Room to plan the deepest query that the parser admits. Pages that are not touched cost nothing.
 const STACK_BYTES: usize = 64 << 20;
 /// More threads than this would only compete for the same owners' scans.
-const MAX_THREADS: usize = 8;
+const MAX_THREADS: usize = 16;
 /// How many batches a query may compute ahead of its client.
 const BATCHES_AHEAD: usize = 2;
 
@@ -44,7 +44,7 @@ thread_local! {
 
 /// Its threads start with the first query that needs them.
 pub(crate) struct Pool {
-    threads: usize,
+    pub threads: usize,
     runtime: OnceLock<Runtime>,
     turns: Turns,
 }

@@ -13,15 +13,13 @@ use crate::answer::Batches;
 use crate::direct::{self, Direct, Simple};
 use crate::general::{self, Names, Physical, Plain};
 use crate::parse::Parsed;
-use crate::session::{Session, unsettled};
+use crate::session::{MAX_PLANS, Session, unsettled};
 use crate::{Answer, Frames, Result, explain};
 
 /// A direct query whose scan returns no more than this is finished on the caller's thread.
 const INLINE_FRAME_BYTES: usize = 256 << 10;
 /// A union's query is bound again for each further table, on the caller's thread, up to this much text.
 const MAX_REBOUND_BYTES: usize = 32 << 10;
-/// A scan can call for a new plan only the first time that it reads a table, so few are ever needed.
-const MAX_PLANS: usize = 16;
 
 /// How much work to spare DataFusion. Every route gives the same answer; the slower ones are there to check
 /// and measure the faster.
@@ -130,17 +128,20 @@ impl Query {
             drop(starting.take());
             future::ready(plain.convert(&batch))
         });
-        Ok(self.answer(schema, self.on_pool(batches.boxed()), physical.tables()))
+        Ok(self.answer(schema, self.on_pool(batches.boxed()), physical.tables))
     }
 
     pub async fn plan_general(&self) -> Result<Physical> {
         let plan = general::plan(&self.parsed, &self.session).await?;
-        Ok(Physical::new(&plan, &self.session).await?)
+        general::physical(plan, &self.session).await
     }
 
     pub async fn start_general(&self) -> Result<(Physical, Batches)> {
         for _ in 0..MAX_PLANS {
-            let physical = self.plan_general().await?;
+            let physical = match self.plan_general().await {
+                Err(error) if error == unsettled() => continue,
+                planned => planned?,
+            };
             if let Some(batches) = physical.start(&self.session).await? {
                 return Ok((physical, batches));
             }

@@ -1,6 +1,7 @@
 //! The queries that this node is running.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -70,6 +71,8 @@ impl Entry {
 pub(crate) struct Running {
     env: Env,
     limits: Limits,
+    /// It starts at random, short enough to type and for JavaScript to hold.
+    next_id: AtomicU64,
     entries: Mutex<BTreeMap<u64, Arc<Entry>>>,
     count: Gauge,
     seconds: Histogram,
@@ -86,6 +89,7 @@ impl Running {
         Self {
             env: env.clone(),
             limits,
+            next_id: (env.random() >> 24).into(),
             entries: Mutex::default(),
             count: env.metrics().gauge("sql_queries_running", "SQL queries that this node is running"),
             seconds: env.metrics().seconds("sql_query_seconds", "Time that SQL queries ran for"),
@@ -101,9 +105,7 @@ impl Running {
                 "this node is already running its limit of {concurrent} queries"
             )));
         }
-        // Short enough to type, and for JavaScript to hold.
-        let mut ids = std::iter::repeat_with(|| self.env.random() >> 24);
-        let id = ids.find(|id| !entries.contains_key(id)).expect("there are more IDs than queries");
+        let id = self.next_id.fetch_add(1, Relaxed);
         let memory = tenant.memory.quota(self.limits.query_memory_bytes);
         memory.want_until(std::time::Instant::now() + time);
         tenant.began_query();
@@ -117,9 +119,7 @@ impl Running {
 
     /// Oldest first.
     pub fn list(&self) -> Vec<Arc<Entry>> {
-        let mut entries: Vec<_> = self.entries.lock().values().cloned().collect();
-        entries.sort_by_key(|entry| entry.since);
-        entries
+        self.entries.lock().values().cloned().collect()
     }
 }
 

@@ -84,6 +84,10 @@ impl Tenant {
         access(usage)
     }
 
+    pub fn starting_now(&self) -> usize {
+        STARTING_AT_ONCE - self.starting.available_permits()
+    }
+
     pub fn began_query(&self) {
         self.usage(|usage| {
             (usage.queries, usage.running_queries) = (usage.queries + 1, usage.running_queries + 1);

@@ -88,6 +88,7 @@ pub struct Execution {
     merger: Option<Merger>,
     /// Whether slices' frames are returned as they are.
     passes_through: bool,
+    sharers: usize,
     /// Kept, so that a caller who goes on after an error cannot get a partial answer.
     failure: Option<SegmentError>,
 }
@@ -121,6 +122,7 @@ impl Execution {
             running: FuturesOrdered::new(),
             merger: None,
             passes_through,
+            sharers: 1,
             failure: None,
         }
     }
@@ -142,6 +144,11 @@ impl Execution {
             return Err(failure.clone());
         }
         self.advance().await.inspect_err(|failure| self.failure = Some(failure.clone()))
+    }
+
+    /// Has it hold only its share of what one scan may, as one of `scans` that run side by side.
+    pub fn share_with(&mut self, scans: usize) {
+        self.sharers = scans.max(1);
     }
 
     /// Whether [`Self::next`] is known to have nothing more, which saves a round trip.
@@ -191,7 +198,9 @@ impl Execution {
         // A small slice can still have to decode a large page, so a scan that must be small also runs fewer.
         let is_oversized = self.slices.front().is_some_and(|slice| slice.cost > query.frame_values);
         let most = if is_oversized && self.passes_through { 2 } else { MAX_SLICES_IN_FLIGHT };
-        let in_flight = (MAX_SLICES_IN_FLIGHT * engine.sizes.slice_cost / SLICE_COST).clamp(2, most);
+        let in_flight = (MAX_SLICES_IN_FLIGHT * engine.sizes.slice_cost / SLICE_COST)
+            .clamp(2, most)
+            .div_ceil(self.sharers);
         while self.running.len() < in_flight
             && let Some(slice) = self.slices.pop_front()
         {

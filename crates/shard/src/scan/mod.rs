@@ -5,6 +5,7 @@ mod linger;
 mod run;
 mod share;
 
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -29,11 +30,15 @@ const JOBS_PER_THREAD: usize = 2;
 /// A cursor that has not been asked for a page for this long is closed. A join may leave one side unread
 /// for as long as the other takes.
 const CURSOR_LIFETIME: Duration = Duration::from_secs(300);
+/// How long a scan waits for its snapshot before it gets a cursor and a task, to wait in.
+const PIN_PATIENCE: Duration = Duration::from_millis(200);
 /// How long a snapshot waits for its query to plan again.
 const PIN_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct Scans {
     cursors: Mutex<HashMap<CursorId, Arc<Cursor>>>,
+    /// The last cursors that were closed before they had been opened.
+    closed_early: Mutex<VecDeque<CursorId>>,
     pins: Mutex<HashMap<PinKey, (run::Pinned, Instant)>>,
     /// For large scans that go at their reader's pace, and for those that merge first and go at their own.
     /// They are apart so that stalled exports cannot keep dashboards out.
@@ -95,6 +100,7 @@ impl Scans {
         Self {
             computing: OnceLock::new(),
             cursors: Mutex::default(),
+            closed_early: Mutex::default(),
             pins: Mutex::default(),
             paging: Seats::new(config.working_bytes / 2),
             merging: Seats::new(config.working_bytes / 2),
@@ -118,6 +124,15 @@ impl Scans {
         self.cursors.lock().len()
     }
 
+    fn close_for_asker(&self, id: CursorId) {
+        if !self.cursors.lock().contains_key(&id) {
+            let mut closed = self.closed_early.lock();
+            closed.truncate(MAX_CURSORS - 1);
+            closed.push_front(id);
+        }
+        self.close(id);
+    }
+
     fn close(&self, id: CursorId) {
         let cursor = self.cursors.lock().remove(&id);
         cursor.inspect(|cursor| cursor.env.cancel());
@@ -137,32 +152,43 @@ pub(crate) async fn expire(owner: Arc<Owner>) {
 }
 
 pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
-    let started = match Request::decode(&message) {
+    let reply = match Request::decode(&message) {
         Ok(Request::Open(open)) => {
-            start(owner, open.cursor, open.asker, Some(open.shard), |owner, outlet| async move {
-                run::open(&owner, open, &outlet).await
-            })
+            // Nearly every scan waits here for one round trip to its stream's writer, and then for nothing.
+            let pinned = match timeout(PIN_PATIENCE, run::pin(owner, &open)).await.ok().transpose() {
+                Ok(pinned) => pinned,
+                Err(reply) => return reply.encode(),
+            };
+            let (id, asker, shard) = (open.cursor, open.asker, Some(open.shard));
+            let produce = |owner, outlet| async move { run::open(&owner, open, pinned, &outlet).await };
+            return first_reply(owner, id, start(owner, id, asker, shard, produce)).await;
         }
-        Ok(Request::Help(help)) => start(owner, help.cursor, help.asker, None, |owner, outlet| async move {
-            run::help(&owner, help, &outlet).await
-        }),
+        Ok(Request::Help(help)) => {
+            let (id, asker) = (help.cursor, help.asker);
+            let produce = |owner: Arc<Owner>, outlet| async move { run::help(&owner, help, &outlet).await };
+            return first_reply(owner, id, start(owner, id, asker, None, produce)).await;
+        }
         Ok(Request::Next { cursor, page }) => return turn_to(owner, cursor, page).await,
         Ok(Request::Close { cursor }) => {
-            owner.scans.close(cursor);
-            Err(Reply::Gone)
+            owner.scans.close_for_asker(cursor);
+            Reply::Gone
         }
         Ok(Request::Segments { shard, epoch }) => {
             let listed = run::serving(owner, (shard, epoch)).await.map(|tenure| tenure.segment_infos());
-            Err(listed.map_or_else(|reply| reply, Reply::Segments))
+            listed.map_or_else(|reply| reply, Reply::Segments)
         }
-        Ok(Request::Purge { shard, epoch, sequence }) => Err(run::purge(owner, (shard, epoch), sequence)
-            .await
-            .map_or_else(|reply| reply, |()| Reply::Purged)),
-        Err(error) => Err(Reply::Failed(error.to_string())),
+        Ok(Request::Purge { shard, epoch, sequence }) => {
+            Box::pin(run::purge(owner, (shard, epoch), sequence)).await.err().unwrap_or(Reply::Purged)
+        }
+        Err(error) => Reply::Failed(error.to_string()),
     };
-    match started {
-        Ok(cursor) => turn_to(owner, cursor, 0).await,
-        Err(reply) => reply.encode(),
+    reply.encode()
+}
+
+async fn first_reply(owner: &Owner, id: CursorId, only: Option<Reply>) -> Bytes {
+    match only {
+        Some(reply) => reply.encode(),
+        None => turn_to(owner, id, 0).await,
     }
 }
 
@@ -196,19 +222,19 @@ async fn turn_to(owner: &Owner, id: CursorId, number: u64) -> Bytes {
 /// Opens a cursor, unless a copy of the request has. An error from `produce` is its last reply.
 ///
 /// Most scans are over without having waited for anything. They get no cursor and no task, and their one reply
-/// is returned in place of an error.
+/// is returned.
 fn start<F>(
     owner: &Arc<Owner>,
     id: CursorId,
     asker: Incarnation,
     shard: Option<ShardId>,
     produce: impl FnOnce(Arc<Owner>, Outlet) -> F,
-) -> Result<CursorId, Reply>
+) -> Option<Reply>
 where
     F: Future<Output = Result<(), Reply>> + Send + 'static,
 {
     if owner.scans.cursors.lock().contains_key(&id) {
-        return Ok(id);
+        return None;
     }
     let (sender, mut replies) = mpsc::channel(1);
     let pulled = Arc::new(Notify::new());
@@ -216,16 +242,19 @@ where
     let mut producing = Box::pin(produce(owner.clone(), outlet));
     if let Some(outcome) = producing.as_mut().now_or_never() {
         // The channel holds one page, so a scan that has ended sent no more. An error voids it.
-        return Err(outcome.err().or_else(|| replies.try_recv().ok()).unwrap_or(Reply::Gone));
+        return Some(outcome.err().or_else(|| replies.try_recv().ok()).unwrap_or(Reply::Gone));
     }
     let mut cursors = owner.scans.cursors.lock();
     if cursors.contains_key(&id) {
-        return Ok(id);
+        return None;
     }
     let database = shard.and_then(|shard| Some(owner.log.current().shard(shard)?.database));
     let own = || cursors.values().filter(|cursor| cursor.database == database).count();
     if cursors.len() >= 2 * MAX_CURSORS || cursors.len() >= MAX_CURSORS && own() >= FEW_CURSORS {
-        return Err(Reply::Busy);
+        return Some(Reply::Busy);
+    }
+    if owner.scans.closed_early.lock().contains(&id) {
+        return Some(Reply::Gone);
     }
     let env = owner.env.child();
     env.spawn(async move {
@@ -239,5 +268,5 @@ where
         id,
         Arc::new(Cursor { asker, shard, database, opened, env, asked_at: Mutex::new(opened), pulled, pages }),
     );
-    Ok(id)
+    None
 }

@@ -52,12 +52,14 @@ pub(super) struct Running {
     execution: Execution,
     database: DatabaseId,
     segments: Vec<Arc<StoredSegment>>,
+    /// For paging, which all the scans of its query share.
+    seat: Option<Arc<Seat>>,
 }
 
 /// How a scan goes on from its plan.
 enum Start {
-    /// With this first frame, and a seat if it is large and has more.
-    Going(Option<Frame>, Option<Arc<Seat>>),
+    /// With this first frame.
+    Going(Option<Frame>),
     /// It needs a paging seat first.
     InLine,
     /// It turned out to need one, and must let go of its memory while it waits.
@@ -71,19 +73,32 @@ struct Pager<'a> {
     stamp: Sequence,
 }
 
-/// Scans a shard. An error is the reply that ends the scan.
-pub(super) async fn open(owner: &Arc<Owner>, open: Open, outlet: &Outlet) -> Result<(), Reply> {
+/// A snapshot that holds all that the query must see. This may be dropped and begun again.
+pub(super) async fn pin(owner: &Arc<Owner>, open: &Open) -> Result<Pinned, Reply> {
     if windlass_base::obeys("A scan names its epoch") {
         catch_up(owner, open.sequence).await?;
     }
-    let kept = owner.scans.pins.lock().get(&super::pin_key(&open)).map(|(pin, _)| pin.clone());
-    let pin = match kept.filter(|kept| kept.suits(&owner.log.current(), open.scan.table)) {
+    let kept = owner.scans.pins.lock().get(&super::pin_key(open)).map(|(pin, _)| pin.clone());
+    Ok(match kept.filter(|kept| kept.suits(&owner.log.current(), open.scan.table)) {
         Some(pin) => pin,
         None => {
             let tenure = serving(owner, (open.shard, open.epoch)).await?;
             up_to_date(owner, &tenure).await?;
-            keep(owner, &open, Pinned::of(owner, &open, &tenure))
+            keep(owner, open, Pinned::of(owner, open, &tenure))
         }
+    })
+}
+
+/// Scans a shard. An error is the reply that ends the scan.
+pub(super) async fn open(
+    owner: &Arc<Owner>,
+    open: Open,
+    pinned: Option<Pinned>,
+    outlet: &Outlet,
+) -> Result<(), Reply> {
+    let pin = match pinned {
+        Some(pinned) => pinned,
+        None => Box::pin(pin(owner, &open)).await?,
     };
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
     run.learn_time(owner).await?;
@@ -98,7 +113,7 @@ pub(super) async fn open(owner: &Arc<Owner>, open: Open, outlet: &Outlet) -> Res
     let _turn = tokio::select! {
         biased;
         start = running.begin(owner, open.query) => return match start? {
-            Start::Going(first, _seat) => pager.finish(first, running).await,
+            Start::Going(first) => pager.finish(first, running).await,
             Start::InLine => pager.in_line(owner, open.query, running).await,
             Start::Again => {
                 drop(running);
@@ -287,30 +302,33 @@ impl Run {
             .erasing(erasures(&catalog, database, now))
             .taking_turns(owner.scans.computing(&owner.env), database.into());
         let for_engine = segments.iter().map(StoredSegment::for_engine).collect();
-        Running { execution: engine.scan(scan, hashes, for_engine, memtables), database, segments }
+        Running {
+            execution: engine.scan(scan, hashes, for_engine, memtables),
+            database,
+            segments,
+            seat: None,
+        }
     }
 }
 
 impl Running {
     async fn begin(&mut self, owner: &Owner, query: QueryId) -> Result<Start, Reply> {
         match Self::explain(&self.segments, self.execution.size().await).await? {
-            Size::Small => return Ok(Start::Going(self.next().await?, None)),
+            Size::Small => return Ok(Start::Going(self.next().await?)),
             Size::Paged => return Ok(Start::InLine),
             Size::Merged => {}
         }
         let _merging = owner.scans.merging.take(self.database, query).await?;
         let first = self.next().await?;
         if first.is_none() || self.execution.is_finished() {
-            return Ok(Start::Going(first, None));
+            return Ok(Start::Going(first));
         }
-        Ok(owner
-            .scans
-            .paging
-            .try_take(self.database, query)
-            .map_or(Start::Again, |seat| Start::Going(first, Some(seat))))
+        self.seat = owner.scans.paging.try_take(self.database, query);
+        Ok(if self.seat.is_some() { Start::Going(first) } else { Start::Again })
     }
 
     pub async fn next(&mut self) -> Result<Option<Frame>, Reply> {
+        self.execution.share_with(self.seat.as_ref().map_or(1, Arc::strong_count));
         Self::explain(&self.segments, self.execution.next().await).await
     }
 
@@ -335,7 +353,7 @@ impl Pager<'_> {
     async fn in_line(&self, owner: &Owner, query: QueryId, mut running: Running) -> Result<(), Reply> {
         self.page(None, false).await;
         self.outlet.pulled.notified().await;
-        let _seat = owner.scans.paging.take(running.database, query).await?;
+        running.seat = Some(owner.scans.paging.take(running.database, query).await?);
         self.finish(running.next().await?, running).await
     }
 

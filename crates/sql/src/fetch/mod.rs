@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
-use windlass_base::ColumnKind;
+use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::TableSchema;
 use windlass_scan::{Datum, Frame, Merger, Output, Scan, SortKey, Top};
 
@@ -52,6 +52,17 @@ impl Fetch {
     /// The kinds of the vectors that the picks refer to.
     pub fn kinds(&self) -> Vec<ColumnKind> {
         self.scan.output.kinds().split_off(self.extra_tags)
+    }
+
+    /// The tag that the vector at `index` holds, if leaving out some of its values leaves out only their rows.
+    pub fn tag_of(&self, index: usize) -> Option<ColumnId> {
+        match &self.scan.output {
+            Output::Rows(columns) => {
+                Some(columns[index]).filter(|it| it.kind == ColumnKind::Tag).map(|it| it.id)
+            }
+            Output::Aggregate { group_by, .. } => group_by.get(self.extra_tags + index).copied(),
+            Output::Top(_) => None,
+        }
     }
 
     /// Leaves out rows that cannot be among the first `limit` by `order`, of which there are `keys` in all.
@@ -105,9 +116,9 @@ impl Fetch {
                     top.limit = top.limit.saturating_mul(WIDENING);
                     if top.limit as usize > MAX_TOP_ROWS {
                         self.scan.output = Output::Rows(std::mem::take(&mut top.columns));
-                        return session.scan_again(&self.scan).await;
+                        return session.scan_alike(&self.table, &self.scan).await;
                     }
-                    frames = session.scan_again(&self.scan).await?;
+                    frames = session.scan_alike(&self.table, &self.scan).await?;
                     continue;
                 }
                 // Without GROUP BY, SQL gives one row even when there is nothing to aggregate.

@@ -1,6 +1,7 @@
 //! The functions that Windlass adds to DataFusion's, or puts in their place.
 
 mod buckets;
+mod courses;
 mod floats;
 mod named_cast;
 mod selector;
@@ -9,6 +10,7 @@ mod time;
 use std::sync::Arc;
 
 pub(crate) use buckets::Buckets;
+pub(crate) use courses::Course;
 use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
 pub(crate) use floats::{Moments, between};
 pub(crate) use named_cast::NAMED_CAST;
@@ -24,5 +26,11 @@ pub(crate) fn scalar() -> Vec<Arc<ScalarUDF>> {
 }
 
 pub(crate) fn aggregate() -> Vec<Arc<AggregateUDF>> {
-    Selector::ALL.map(Selector::function).into()
+    Selector::ALL.map(Selector::function).into_iter().chain(Course::ALL.map(Course::function)).collect()
+}
+
+/// Whether the aggregate of this name keeps every value that it is given.
+pub(crate) fn collects(name: &str) -> bool {
+    matches!(name, "percentile" | "percentile_cont" | "median" | "array_agg" | "string_agg")
+        || Course::ALL.iter().any(|course| course.name() == name)
 }

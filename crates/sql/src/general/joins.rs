@@ -16,9 +16,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::physical::execute;
-use crate::engine::Shared;
 use crate::guard::{bytes, guard_operators};
 use crate::operator::Operator;
+use crate::session::Session;
 
 /// The right side is read ahead by no more than a query's memory over this. If it is longer, the left is held.
 const READ_AHEAD_SHARE: usize = 16;
@@ -26,7 +26,7 @@ const READ_AHEAD_SHARE: usize = 16;
 type Plan = Arc<dyn ExecutionPlan>;
 
 /// Replaces each join that could be turned round with an operator that decides once it has seen some rows.
-pub(super) fn defer(plan: Plan, engine: &Arc<Shared>) -> Result<Plan> {
+pub(super) fn defer(plan: Plan, session: &Arc<Session>) -> Result<Plan> {
     let replace = |join: Plan| {
         let inputs: Vec<Plan> = join.children().into_iter().cloned().collect();
         let is_one_stream = |plan: &Plan| plan.output_partitioning().partition_count() == 1;
@@ -35,9 +35,9 @@ pub(super) fn defer(plan: Plan, engine: &Arc<Shared>) -> Result<Plan> {
             return Ok(Transformed::no(join));
         }
         let detail = Arc::new(displayable(&*join).one_line().to_string().trim_end().to_owned());
-        let (properties, engine) = (join.properties().clone(), engine.clone());
+        let (properties, session) = (join.properties().clone(), session.clone());
         Ok(Transformed::yes(Operator::with_properties("Join", detail, properties, inputs, move |inputs| {
-            stream::once(start(join.clone(), inputs, engine.clone())).try_flatten().boxed()
+            stream::once(start(join.clone(), inputs, session.clone())).try_flatten().boxed()
         })))
     };
     Ok(plan.transform_up(replace)?.data)
@@ -58,13 +58,13 @@ fn turned(join: &Plan) -> Option<Plan> {
 async fn start(
     join: Plan,
     inputs: Vec<SendableRecordBatchStream>,
-    engine: Arc<Shared>,
+    session: Arc<Session>,
 ) -> Result<SendableRecordBatchStream> {
     let mut sides: Vec<_> =
         inputs.into_iter().map(|rest| Side { head: Vec::new(), bytes: 0, rest: rest.fuse() }).collect();
     let right_is_smaller = loop {
         let right_is_behind = sides[1].bytes < sides[0].bytes;
-        if sides[1].bytes > engine.limits.query_memory_bytes / READ_AHEAD_SHARE {
+        if sides[1].bytes > session.engine.limits.query_memory_bytes / READ_AHEAD_SHARE {
             break false;
         } else if !sides[usize::from(right_is_behind)].read().await? {
             break right_is_behind;
@@ -74,7 +74,7 @@ async fn start(
     let join =
         replace_children_if_necessary(join.reset_state()?, sides.into_iter().map(Side::replay).collect())?;
     let join = right_is_smaller.then(|| turned(&join)).flatten().unwrap_or(join);
-    execute(guard_operators(join)?, &engine.state)
+    execute(guard_operators(join)?, &session)
 }
 
 /// One input of a join, part of which has been read.

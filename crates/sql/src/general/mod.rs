@@ -6,16 +6,17 @@ mod latest;
 mod names;
 mod optimize;
 mod partial;
+mod parts;
 mod physical;
 mod plain;
 mod scans;
+mod spill;
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::context::SQLOptions;
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::prelude::SessionConfig;
@@ -25,6 +26,7 @@ pub(crate) use names::Names;
 pub(crate) use physical::Physical;
 pub(crate) use plain::Plain;
 pub(crate) use scans::lower;
+pub(crate) use spill::Spills;
 
 use crate::functions::{self, Buckets};
 use crate::parse::{Parsed, read_only};
@@ -35,24 +37,19 @@ use crate::{Result, Route, gapfill, guard, mend};
 
 /// The functions, rules and settings that all queries share.
 pub(crate) fn shared_state() -> SessionState {
-    // Owners already scan and aggregate in parallel. Partitions here would add tasks and channels to every
-    // short query, and let one long query take every core.
+    // Partitions would add tasks and channels to every short query. A long one gets them from `parts`.
     let mut config =
         SessionConfig::new().with_target_partitions(1).with_default_catalog_and_schema(CATALOG, SCHEMA);
     config.options_mut().sql_parser.map_string_types_to_utf8view = false;
     // A pushed-down aggregate may call a column nullable that the plan above knew not to be. Its types are
     // checked where it is made.
     config.options_mut().execution.skip_physical_aggregate_schema_check = true;
-    // It is set aside for spilling, which is off: SQL never touches the node's files.
+    // Most sorts never spill, and one that does has the rest of its query's memory to merge in.
     config.options_mut().execution.sort_spill_reservation_bytes = 0;
     // Scans cannot use such a filter, and a join that has one cannot be turned round.
     config.options_mut().optimizer.enable_join_dynamic_filter_pushdown = false;
-    let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
-    let runtime =
-        RuntimeEnvBuilder::new().with_disk_manager_builder(no_disk).build_arc().expect("it opens nothing");
     let mut state = SessionStateBuilder::new()
         .with_config(config)
-        .with_runtime_env(runtime)
         .with_expr_planners(vec![Arc::new(mend::Operators)])
         .with_relation_planners(vec![Arc::new(mend::UsingJoins)])
         .with_default_features()
@@ -98,6 +95,12 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
     let plan = gapfill::rewrite(mend::analyse(plan, &session.engine.state)?, constants)?;
     let plan = scans::rewrite(optimize::optimize(plan, &session.engine.state, constants.now)?)?;
     Ok(guard::guard_joins(guard::guard_windows(mend::finish(plan)?)?)?)
+}
+
+/// Readies a plan for running.
+pub(crate) async fn physical(plan: LogicalPlan, session: &Arc<Session>) -> Result<Physical> {
+    let plan = if session.route == Route::Unassisted { plan } else { parts::divide(plan, session).await? };
+    Ok(Physical::new(&plan, session).await?)
 }
 
 /// Grafana sends a width of zero when zoomed far in. DataFusion objects only once there is a row to bin.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::common::Result;
-use datafusion::execution::{SendableRecordBatchStream, SessionState, TaskContext};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use windlass_catalog::TableSchema;
 
 use super::joins;
+use super::parts::PartsNode;
 use super::scans::ScanNode;
 use crate::answer::Batches;
 use crate::fetch::Fetch;
@@ -29,6 +30,7 @@ use crate::{Frames, Route};
 pub(crate) struct Physical {
     pub plan: Arc<dyn ExecutionPlan>,
     scans: Vec<Arc<PlannedScan>>,
+    pub tables: Vec<Arc<TableSchema>>,
 }
 
 struct PlannedScan {
@@ -38,19 +40,21 @@ struct PlannedScan {
 
 impl Physical {
     pub async fn new(plan: &LogicalPlan, session: &Arc<Session>) -> Result<Self> {
-        let ours = Arc::new(OurNodes { session: session.clone(), scans: Mutex::default() });
+        let ours = Arc::new(OurNodes {
+            session: session.clone(),
+            scans: Mutex::default(),
+            tables: Mutex::default(),
+        });
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![ours.clone()]);
         let plan = planner.create_physical_plan(plan, &session.engine.state).await?;
         let plan = match session.route {
             Route::Unassisted => plan,
-            _ => joins::defer(plan, &session.engine)?,
+            _ => joins::defer(plan, session)?,
         };
         let plan = guard_operators(plan)?;
-        Ok(Self { plan, scans: std::mem::take(&mut ours.scans.lock()) })
-    }
-
-    pub fn tables(&self) -> Vec<Arc<TableSchema>> {
-        self.scans.iter().map(|scan| scan.fetch.table.clone()).collect()
+        let (scans, tables) =
+            (std::mem::take(&mut *ours.scans.lock()), std::mem::take(&mut *ours.tables.lock()));
+        Ok(Self { plan, scans, tables })
     }
 
     /// Starts the query, or gives `None` if it must be planned again. Every scan is opened first, because
@@ -61,15 +65,13 @@ impl Physical {
             let Some(frames) = frames else { return Ok(None) };
             *scan.opened.lock() = Some(frames);
         }
-        Ok(Some(execute(self.plan.clone(), &session.engine.state)?.err_into().boxed()))
+        Ok(Some(execute(self.plan.clone(), session)?.err_into().boxed()))
     }
 }
 
 /// Starts a plan that has its guards.
-pub(super) fn execute(
-    plan: Arc<dyn ExecutionPlan>,
-    state: &SessionState,
-) -> Result<SendableRecordBatchStream> {
+pub(super) fn execute(plan: Arc<dyn ExecutionPlan>, session: &Session) -> Result<SendableRecordBatchStream> {
+    let state = &session.engine.state;
     let config = batch_rows(&plan)?.into_iter().fold(state.config().clone(), SessionConfig::with_batch_size);
     let context = TaskContext::new(
         None,
@@ -79,7 +81,7 @@ pub(super) fn execute(
         Default::default(),
         Default::default(),
         Default::default(),
-        state.runtime_env().clone(),
+        session.runtime(),
     );
     execute_stream(plan, Arc::new(context))
 }
@@ -87,12 +89,14 @@ pub(super) fn execute(
 struct OurNodes {
     session: Arc<Session>,
     scans: Mutex<Vec<Arc<PlannedScan>>>,
+    tables: Mutex<Vec<Arc<TableSchema>>>,
 }
 
 impl OurNodes {
     fn scan(&self, node: &ScanNode) -> Arc<dyn ExecutionPlan> {
         let planned = Arc::new(PlannedScan { fetch: node.fetch.clone(), opened: Mutex::default() });
         self.scans.lock().push(planned.clone());
+        self.tables.lock().push(node.fetch.table.clone());
         let (session, schema) = (self.session.clone(), node.schema.inner().clone());
         Operator::plan("Scan", node.fetch.clone(), schema.clone(), Vec::new(), move |_| {
             let (opened, fetch) = (planned.opened.lock().take(), Fetch::clone(&planned.fetch));
@@ -100,7 +104,7 @@ impl OurNodes {
             let batches = async move {
                 let frames = match opened {
                     Some(frames) => frames,
-                    None => session.scan_again(&fetch.scan).await?,
+                    None => session.scan_alike(&fetch.table, &fetch.scan).await?,
                 };
                 crate::Result::<_>::Ok(fetch.batches(frames, schema, session))
             };
@@ -120,6 +124,10 @@ impl ExtensionPlanner for OurNodes {
         _: &dyn datafusion::catalog::Session,
         _: &PhysicalPlanningContext,
     ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+        if let Some(PartsNode(parts)) = node.as_any().downcast_ref() {
+            self.tables.lock().extend(parts.tables());
+            return Ok(Some(parts.physical(&self.session)));
+        }
         let scan = node.as_any().downcast_ref::<ScanNode>().map(|node| self.scan(node));
         Ok(scan.or_else(|| node.as_any().downcast_ref::<GapFill>().map(|node| node.physical(inputs))))
     }

@@ -7,11 +7,13 @@ use std::ops::ControlFlow;
 
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Ident, LimitClause, Query, Select, Statement, TableFactor, Value, VisitMut,
-    VisitorMut, visit_expressions,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, LimitClause,
+    Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut, visit_expressions,
 };
 
 use super::{clauses, names, precedence};
+use crate::functions::Course;
+use crate::table::TIME;
 use crate::{Error, Result};
 
 /// How many nodes the rewriting of a statement may copy. Copies of copies would grow exponentially.
@@ -56,6 +58,7 @@ impl VisitorMut for Rewriter<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        imply_time(expr);
         flow(self.compare_rows(expr))
     }
 }
@@ -69,6 +72,18 @@ fn fetch_as_limit(query: &mut Query) -> Result<()> {
     };
     *limit = Some(fetch.quantity.unwrap_or_else(|| number(1)));
     Ok(())
+}
+
+/// `increase(kwh)` means `increase(kwh, time)`, and `integral(kw, interval '1 hour')` likewise.
+fn imply_time(expr: &mut Expr) {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else { return };
+    let lacks_it =
+        matches!(&list.args[..], [_] | [_, FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Interval(_)))]);
+    let is_named =
+        |course: &Course| name.0[0].as_ident().is_some_and(|it| it.value.eq_ignore_ascii_case(course.name()));
+    if lacks_it && Course::ALL.iter().any(is_named) {
+        list.args.insert(1, FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Identifier(Ident::new(TIME)))));
+    }
 }
 
 pub(super) fn number(value: usize) -> Expr {

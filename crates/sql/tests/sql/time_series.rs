@@ -115,3 +115,13 @@ async fn skipped_and_repeated_hours() {
         "2025-01-01T00:00:00+01:00,0", "2025-02-01T00:00:00+01:00,0", "2025-03-01T00:00:00+01:00,742", "2025-04-01T00:00:00+02:00,2",
     ]);
 }
+
+#[tokio::test]
+async fn counters_and_curves_are_followed_in_order_of_time() {
+    let database =
+        Database::new("m,id=a v=2 3600\nm,id=a v=10 0\nm,id=a v=14 1800\nm,id=a x=1 7200\nm,id=b v=5 0");
+    let sql = "SELECT id, increase(v), integral(v, interval '1 hour'), integral(v, time), time_weighted_avg(v), \
+               approx_percentile_cont(0.5) WITHIN GROUP (ORDER BY v) FROM m GROUP BY id ORDER BY id";
+    assert_eq!(database.rows(sql).await, ["a,6.0,10.0,36000.0,10.0,10.0", "b,0.0,0.0,0.0,5.0,5.0"]);
+    assert!(database.refusal("SELECT increase(v) FROM m").await.contains("group by more tags"));
+}

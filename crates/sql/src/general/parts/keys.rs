@@ -1,0 +1,193 @@
+//! What a plan can be divided by, such that its result is those of its parts together.
+
+use std::sync::Arc;
+
+use datafusion::common::JoinType;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use windlass_base::{ColumnId, ColumnKind};
+use windlass_scan::Output;
+
+use crate::fetch::Fetch;
+use crate::general::scans::ScanNode;
+use crate::mend::unaliased;
+use crate::push::Pick;
+
+/// What an aggregate with a small state is taken to hold for each value that it reads, when groups are many.
+pub(super) const AGGREGATED_BYTES: u64 = 1;
+/// The same for one that keeps its values, and for a sort or a join, which copies them several times.
+const COLLECTED_BYTES: u64 = 8;
+const SORTED_BYTES: u64 = 32;
+/// A union of more tables than this has enough scans side by side already.
+const MAX_SCANS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Key {
+    Tag(ColumnId),
+    Time,
+}
+
+/// Every scan of a plan, each with what divides it: a tag in all of them, or time in all.
+#[derive(Clone, Debug)]
+pub(super) struct Way {
+    pub scans: Vec<(Arc<Fetch>, Key)>,
+    /// Whether the plan holds no rows.
+    pub streams: bool,
+}
+
+type Scans = Vec<(Arc<Fetch>, Key)>;
+
+pub(super) fn scan_of(plan: &LogicalPlan) -> Option<&ScanNode> {
+    let LogicalPlan::Extension(extension) = plan else { return None };
+    extension.node.as_any().downcast_ref()
+}
+
+fn any_node(plan: &LogicalPlan, test: &dyn Fn(&LogicalPlan) -> bool) -> bool {
+    test(plan) || plan.inputs().into_iter().any(|input| any_node(input, test))
+}
+
+pub(super) fn reads_rows(plan: &LogicalPlan) -> bool {
+    any_node(plan, &|node| {
+        scan_of(node).is_some_and(|scan| matches!(scan.fetch.scan.output, Output::Rows(_)))
+    })
+}
+
+/// Whether it does more than hand rows on, which one thread does as fast as a client takes them.
+pub(super) fn holds_or_filters(plan: &LogicalPlan) -> bool {
+    any_node(plan, &|node| {
+        !matches!(node, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_))
+            && scan_of(node).is_none()
+    })
+}
+
+pub(super) fn bytes_per_value(plan: &LogicalPlan) -> u64 {
+    let collects = |call: &Expr| match unaliased(call) {
+        Expr::AggregateFunction(call) => call.params.distinct || crate::functions::collects(call.func.name()),
+        _ => false,
+    };
+    let own = match plan {
+        LogicalPlan::Window(_) | LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => SORTED_BYTES,
+        LogicalPlan::Aggregate(aggregate) if aggregate.aggr_expr.iter().any(collects) => COLLECTED_BYTES,
+        // Without aggregates it finds distinct values.
+        LogicalPlan::Aggregate(aggregate) if aggregate.aggr_expr.is_empty() => COLLECTED_BYTES,
+        _ => AGGREGATED_BYTES,
+    };
+    plan.inputs().into_iter().map(bytes_per_value).fold(own, u64::max)
+}
+
+/// The most promising first.
+pub(super) fn ways_to_divide(plan: &LogicalPlan) -> Vec<Way> {
+    // Each part would run a subquery again.
+    let has_subquery = |node: &LogicalPlan| {
+        node.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop)).is_ok_and(|end| end == TreeNodeRecursion::Stop)
+    };
+    if any_node(plan, &has_subquery) {
+        return Vec::new();
+    }
+    let streamed = streamed_scans(plan);
+    let ways: Vec<Scans> = match (plan, &streamed) {
+        (_, Some(scans)) => {
+            let by_time = scans.iter().map(|fetch| (fetch.clone(), Key::Time)).collect();
+            // Series are stored in order of their first tag, so each part then reads its own pages.
+            let first_tag = |fetch: &Arc<Fetch>| {
+                let tags = fetch.table.columns().filter(|column| column.kind == ColumnKind::Tag);
+                Some((fetch.clone(), Key::Tag(tags.map(|tag| tag.id).min()?)))
+            };
+            scans.iter().map(first_tag).collect::<Option<_>>().into_iter().chain([by_time]).collect()
+        }
+        (LogicalPlan::Aggregate(aggregate), _) => {
+            aggregate.group_expr.iter().filter_map(|key| keeping_together(&aggregate.input, key)).collect()
+        }
+        (LogicalPlan::Window(window), _) => {
+            let keys = window.input.schema().columns().into_iter().map(Expr::Column);
+            keys.filter(|key| partitions_all(&window.window_expr, key))
+                .filter_map(|key| keeping_together(&window.input, &key))
+                .collect()
+        }
+        _ => join_keys(plan).iter().filter_map(|pair| both_sides(plan, pair)).collect(),
+    };
+    let is_of_one_kind =
+        |scans: &Scans| scans.iter().all(|it| (it.1 == Key::Time) == (scans[0].1 == Key::Time));
+    let ways = ways.into_iter().filter(|scans| scans.len() <= MAX_SCANS && is_of_one_kind(scans));
+    let mut ways: Vec<_> = ways.map(|scans| Way { scans, streams: streamed.is_some() }).collect();
+    ways.sort_by_key(|way| way.scans[0].1 == Key::Time);
+    ways
+}
+
+/// The scans of a plan that treats each row by itself.
+fn streamed_scans(plan: &LogicalPlan) -> Option<Vec<Arc<Fetch>>> {
+    match plan {
+        LogicalPlan::Projection(_)
+        | LogicalPlan::Filter(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Union(_) => {
+            Some(plan.inputs().into_iter().map(streamed_scans).collect::<Option<Vec<_>>>()?.concat())
+        }
+        _ => {
+            let fetch = &scan_of(plan)?.fetch;
+            matches!(fetch.scan.output, Output::Rows(_)).then(|| vec![fetch.clone()])
+        }
+    }
+}
+
+/// A division of `plan` that puts all the rows with one value of the column `key` in one part.
+fn keeping_together(plan: &LogicalPlan, key: &Expr) -> Option<Scans> {
+    let Expr::Column(column) = unaliased(key) else { return None };
+    let index = plan.schema().maybe_index_of_column(column)?;
+    match plan {
+        LogicalPlan::Projection(select) => keeping_together(&select.input, &select.expr[index]),
+        LogicalPlan::Filter(filter) => keeping_together(&filter.input, key),
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+            let of_input = |input: &LogicalPlan| {
+                keeping_together(input, &Expr::Column(input.schema().qualified_field(index).into()))
+            };
+            Some(plan.inputs().into_iter().map(of_input).collect::<Option<Vec<_>>>()?.concat())
+        }
+        LogicalPlan::Aggregate(aggregate) => {
+            keeping_together(&aggregate.input, aggregate.group_expr.get(index)?)
+        }
+        LogicalPlan::Window(window) if partitions_all(&window.window_expr, key) => {
+            keeping_together(&window.input, key)
+        }
+        LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => {
+            // A side's key is NULL, in any part, in the rows that it has no match for.
+            let kind = if let LogicalPlan::Join(join) = plan { join.join_type } else { JoinType::Left };
+            let is_key = |(left, right): &&(Expr, Expr)| {
+                left == unaliased(key) && !matches!(kind, JoinType::Right | JoinType::Full)
+                    || right == unaliased(key) && !matches!(kind, JoinType::Left | JoinType::Full)
+            };
+            both_sides(plan, join_keys(plan).iter().find(is_key)?)
+        }
+        _ => {
+            let fetch = &scan_of(plan)?.fetch;
+            let key = match (&fetch.scan.output, fetch.picks[index]) {
+                (Output::Rows(_), Pick::Time) => Key::Time,
+                (_, Pick::Vector(index)) => Key::Tag(fetch.tag_of(index)?),
+                _ => return None,
+            };
+            Some(vec![(fetch.clone(), key)])
+        }
+    }
+}
+
+fn partitions_all(calls: &[Expr], key: &Expr) -> bool {
+    let has_key = |call: &Expr| match unaliased(call) {
+        Expr::WindowFunction(call) => call.params.partition_by.contains(unaliased(key)),
+        _ => false,
+    };
+    calls.iter().all(has_key)
+}
+
+fn join_keys(plan: &LogicalPlan) -> &[(Expr, Expr)] {
+    match plan {
+        // For `NOT IN`, a NULL on one side bears on every row of the other.
+        LogicalPlan::Join(join) if !join.null_aware => &join.on,
+        LogicalPlan::AsOfJoin(join) => &join.on,
+        _ => &[],
+    }
+}
+
+fn both_sides(join: &LogicalPlan, (left, right): &(Expr, Expr)) -> Option<Scans> {
+    let [left_input, right_input] = join.inputs()[..] else { return None };
+    Some([keeping_together(left_input, left)?, keeping_together(right_input, right)?].concat())
+}

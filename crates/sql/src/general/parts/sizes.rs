@@ -1,0 +1,150 @@
+//! How a plan's rows are spread over the values of a key, and cutting those into shares.
+//!
+//! Owners count rows from their indexes, so this costs little beside reading them.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use windlass_base::ColumnKind;
+use windlass_scan::{
+    Aggregate, Column, Comparison, Datum, Literal, Output, Predicate, Scan, Test, TimeRange,
+};
+
+use super::keys::{Key, Way};
+use crate::Result;
+use crate::fetch::Fetch;
+use crate::session::Session;
+
+/// A tag with more values than this is not counted to its end.
+const MAX_KEYS: usize = 200_000;
+/// Each part costs a plan and a round of scans.
+const MAX_PARTS: u64 = 4096;
+/// A longer list of a tag's values is sent as a range, which owners must test every series against.
+const MAX_LISTED: usize = 256;
+
+/// How many values the scans read.
+pub(super) enum Spread {
+    /// For each value of a tag, NULL first.
+    Tags(BTreeMap<Option<String>, u64>),
+    /// In all, taken to be even over this range.
+    Time(TimeRange, u64),
+}
+
+/// The rows of one part.
+#[derive(Debug)]
+pub(super) enum Share {
+    Null,
+    Listed(Vec<String>),
+    /// From the first to the second, both included.
+    Between(String, String),
+    Time(TimeRange),
+}
+
+impl Spread {
+    /// `None` if the key has too many values.
+    pub async fn of(way: &Way, session: &Session) -> Result<Option<Self>> {
+        let (mut tags, mut time, mut total) = (BTreeMap::new(), TimeRange::EMPTY, 0);
+        let counts = way
+            .scans
+            .iter()
+            .map(|(fetch, key)| async { session.scan_alike(&fetch.table, &counting(fetch, *key)).await });
+        for (mut frames, (fetch, _)) in
+            try_join_all(counts.collect::<Vec<_>>()).await?.into_iter().zip(&way.scans)
+        {
+            // What owners aggregate does not come here as rows.
+            let width =
+                if let Output::Rows(columns) = &fetch.scan.output { columns.len() as u64 + 1 } else { 0 };
+            while let Some(frame) = frames.try_next().await? {
+                let [tag @ .., rows, first, last] = &frame.vectors[..] else { continue };
+                for row in 0..frame.len() {
+                    let values = rows.words[row] * width;
+                    time =
+                        time.union(TimeRange { min: first.words[row] as i64, max: last.words[row] as i64 });
+                    total += values;
+                    if let [tag] = tag {
+                        let value =
+                            if let Datum::Text(text) = tag.get(row) { Some(text.to_owned()) } else { None };
+                        *tags.entry(value).or_insert(0) += values;
+                    }
+                }
+                if tags.len() > MAX_KEYS {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(if way.scans[0].1 == Key::Time { Self::Time(time, total) } else { Self::Tags(tags) }))
+    }
+
+    pub fn values(&self) -> u64 {
+        match self {
+            Self::Tags(tags) => tags.values().sum(),
+            Self::Time(_, values) => *values,
+        }
+    }
+
+    /// Shares of about `wanted` values that hold every row that was counted, and the size of the largest.
+    pub fn shares(&self, wanted: u64) -> (Vec<Share>, u64) {
+        let wanted = wanted.max(self.values().div_ceil(MAX_PARTS)).max(1);
+        let tags = match self {
+            Self::Tags(tags) => tags,
+            Self::Time(TimeRange { min, max }, values) => {
+                let span = u128::from(max.abs_diff(*min)) + 1;
+                let count = u128::from(values.div_ceil(wanted)).clamp(1, span);
+                let start = |part: u128| i128::from(*min) + (span * part / count) as i128;
+                let share = |part| TimeRange { min: start(part) as i64, max: (start(part + 1) - 1) as i64 };
+                return ((0..count).map(share).map(Share::Time).collect(), values / count as u64);
+            }
+        };
+        let (mut shares, mut largest, mut listed, mut size) = (Vec::new(), 0, Vec::new(), 0);
+        let mut left = tags.iter().peekable();
+        while let Some((tag, values)) = left.next() {
+            listed.extend(tag.clone());
+            size += values;
+            if tag.is_some() && left.peek().is_some_and(|(_, next)| size + **next / 2 <= wanted) {
+                continue;
+            }
+            largest = largest.max(std::mem::take(&mut size));
+            shares.push(match std::mem::take(&mut listed) {
+                none if none.is_empty() => Share::Null,
+                few if few.len() <= MAX_LISTED => Share::Listed(few),
+                many => Share::Between(many[0].clone(), many[many.len() - 1].clone()),
+            });
+        }
+        (shares, largest)
+    }
+}
+
+/// Conditions on fields are left out, since owners would have to read the rows for them.
+fn counting(fetch: &Fetch, key: Key) -> Scan {
+    let is_of_tags = |filter: &&Predicate| {
+        let mut so_far = true;
+        filter.for_each_column(&mut |column| so_far &= column.kind == ColumnKind::Tag);
+        so_far
+    };
+    let output = Output::Aggregate {
+        group_by: if let Key::Tag(tag) = key { vec![tag] } else { Vec::new() },
+        bucket: None,
+        aggregates: vec![Aggregate::CountRows, Aggregate::MinTime, Aggregate::MaxTime],
+    };
+    let filters = fetch.scan.filters.iter().filter(is_of_tags).cloned().collect();
+    Scan { table: fetch.scan.table, time: fetch.scan.time, filters, output }
+}
+
+impl Share {
+    /// Leaves `scan` only the rows of this share.
+    pub fn restrict(&self, scan: &mut Scan, key: Key) {
+        let text = |value: &String| Literal::Text(value.clone());
+        let tests = match self {
+            Self::Time(range) => return scan.time = scan.time.intersect(*range),
+            Self::Null => vec![Test::IsNull],
+            Self::Listed(values) => vec![Test::In(values.iter().map(text).collect())],
+            Self::Between(first, last) => vec![
+                Test::Compare(Comparison::GreaterOrEqual, text(first)),
+                Test::Compare(Comparison::LessOrEqual, text(last)),
+            ],
+        };
+        let Key::Tag(tag) = key else { unreachable!("the values of a tag divide scans by that tag") };
+        scan.filters.extend(tests.into_iter().map(|test| Predicate::Test(Column::tag(tag), test)));
+    }
+}

@@ -1,0 +1,103 @@
+//! Queries that run in parts, or in files, give the answers of those that do not.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use windlass_sql::{Limits, Route};
+
+use crate::fake::Database;
+
+/// Some series have no `id`, some devices have two series, and some are in one table only.
+fn lines(devices: u32) -> String {
+    let mut random = StdRng::seed_from_u64(3);
+    let mut lines = String::new();
+    for (table, device, step) in (0..devices * 24).map(|n| (n % 2, n / 2 % devices, n / 2 / devices)) {
+        let id = if device % 7 == 0 {
+            format!(",phase=p{device}")
+        } else {
+            format!(",id=d{}", device / 2 + table)
+        };
+        let (site, v) = (device % 4, random.random_range(0..9));
+        if random.random_bool(0.8) {
+            lines += &format!("t{table}{id},site=s{site} v={v},n={device}i {}\n", step * 10 + device % 2);
+        }
+    }
+    lines
+}
+
+async fn sorted(database: &Database, route: Route, sql: &str) -> Vec<String> {
+    let mut rows = Database { engine: database.engine.with_route(route), ..database.clone() }.rows(sql).await;
+    rows.sort();
+    rows
+}
+
+#[tokio::test]
+async fn parts_together_give_the_whole_answer() {
+    let mut queries = [
+        "SELECT id, time, n, v - lag(v) OVER (PARTITION BY id ORDER BY time, n) FROM t0",
+        "SELECT n, time, sum(v) OVER (PARTITION BY id), sum(v) OVER (PARTITION BY site) FROM t0",
+        "SELECT n, rank() OVER (PARTITION BY time ORDER BY v) FROM t0",
+        "SELECT n, time, sum(v) OVER (ORDER BY time, n) FROM t0 WHERE v * n > 9",
+        "SELECT id, median(v), count(DISTINCT v), sum(v * n) FROM t0 GROUP BY id",
+        "SELECT site, count(DISTINCT v * n), max(v + n) FROM t0 GROUP BY site",
+        "SELECT id, site, sum(v * n) FROM t0 GROUP BY ROLLUP (id, site)",
+        "SELECT v, count(*), percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM t0 GROUP BY v",
+        "SELECT n, increase(v), integral(v), time_weighted_avg(v) FROM t0 GROUP BY n",
+        "SELECT id, sum(v * n) FROM (SELECT id, v, n FROM t0 UNION ALL SELECT site, v, n FROM t1) GROUP BY id",
+        "SELECT n, time FROM t0 WHERE v * n > (SELECT avg(v * n) FROM t1)",
+        "SELECT n, time FROM t0 WHERE id NOT IN (SELECT id FROM t1 WHERE v + n > 30) OR v + n = 9",
+        "SELECT n, time FROM t0 WHERE EXISTS (SELECT 1 FROM t1 WHERE t1.id = t0.id AND t1.v > t0.v + 7)",
+        "SELECT id, v FROM t0 EXCEPT ALL SELECT id, v FROM t1",
+        "SELECT n, time, v * n FROM t0 ORDER BY 3, 1, 2 LIMIT 20",
+        "SELECT a.n, a.time, b.time FROM t0 a ASOF JOIN t1 b MATCH_CONDITION (a.time > b.time) ON a.id = b.id",
+        "SELECT t0.n, v - top FROM t0 JOIN (SELECT id, max(v) AS top FROM t1 GROUP BY id) USING (id)",
+    ]
+    .map(String::from)
+    .to_vec();
+    for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
+        for on in ["a.id = b.id AND a.v = b.v", "a.time = b.time AND a.n = b.n", "a.n = b.n AND a.v > b.v"] {
+            let join = format!("t0 a {kind} JOIN t1 b ON {on}");
+            queries.extend(
+                ["a.id", "b.id", "b.time"]
+                    .map(|key| format!("SELECT {key}, count(*) FROM {join} GROUP BY 1")),
+            );
+        }
+    }
+    let limits = Limits { values_for_parts: 1, ..Limits::default() };
+    for (devices, queries) in [(30, &queries[..]), (9000, &queries[..1])] {
+        let database = Database::with_limits(&lines(devices), limits);
+        for sql in queries {
+            let is_divided = database.rows(&format!("EXPLAIN {sql}")).await.concat().contains("Parts");
+            assert!(is_divided || sql.contains("> (SELECT"), "{sql}");
+            let whole = sorted(&database, Route::Unassisted, sql).await;
+            assert_eq!(sorted(&database, Route::Best, sql).await, whole, "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_field_that_arrives_meanwhile_does_not_fail_a_query_in_parts() {
+    let database = Database::with_limits(&lines(30), Limits { values_for_parts: 1, ..Limits::default() });
+    let sql = "SELECT id, median(v) FROM t0 GROUP BY id";
+    let before = sorted(&database, Route::Best, sql).await;
+    for line in ["t0,id=d1,site=s2 other=1 0", "t0,id=d1,site=s2,tag=x other=1 0"] {
+        *database.state.overtaking.lock() = Some(line.into());
+        assert_eq!(sorted(&database, Route::Best, sql).await, before);
+    }
+}
+
+#[tokio::test]
+async fn sorts_and_groups_larger_than_memory_go_on_in_files() {
+    let database = Database::with_limits("", Limits::with_memory(32 << 20));
+    let values = "(SELECT value * 7919 % 2000003 AS v, value AS w FROM range(2000000))";
+    let sort = format!(
+        "SELECT sum(n), max(v - before) FROM (SELECT v, row_number() OVER (ORDER BY v, w) AS n, lag(v) OVER (ORDER BY v, w) AS before FROM {values}) WHERE n <= 2"
+    );
+    let groups = format!("SELECT count(*), max(n) FROM (SELECT v, count(*) AS n FROM {values} GROUP BY v)");
+    let folder = tempfile::tempdir().unwrap();
+    for sql in [&sort, &groups] {
+        assert!(database.refusal(sql).await.contains("memory"));
+    }
+    database.engine.spill_to(&folder.path().join("spill")).unwrap();
+    assert_eq!(database.rows(&sort).await, ["3,1"]);
+    assert_eq!(database.rows(&groups).await, ["2000000,1"]);
+}
