@@ -1,36 +1,25 @@
-//! InfluxQL's parser, and its translation of `SELECT` to SQL.
+//! InfluxQL's parser, and the arithmetic of its conditions and buckets.
 #![no_main]
+#![allow(dead_code, unused_imports)]
 
-// The few names that these files take from Arrow, the SQL engine and from their own crate's root are given below, which
+// The few names that these files take from the SQL engine and from their own crate's root are given below, which
 // spares building DataFusion.
-extern crate self as arrow;
 extern crate self as windlass_sql;
 
-pub mod compute {
-    pub mod kernels {
-        pub use arrow_cast::parse as cast_utils;
-    }
-}
+#[path = "../../crates/influxql/src/formula.rs"]
+mod formula;
+#[path = "../../crates/influxql/src/syntax/mod.rs"]
+mod syntax;
+#[path = "../../crates/influxql/src/time.rs"]
+mod time;
+#[path = "../../crates/influxql/src/value.rs"]
+mod value;
 
-#[path = "../../crates/influxql/src/ast.rs"]
-mod ast;
-#[path = "../../crates/influxql/src/condition.rs"]
-mod condition;
-#[path = "../../crates/influxql/src/fields.rs"]
-mod fields;
-#[path = "../../crates/influxql/src/lexer.rs"]
-mod lexer;
-#[path = "../../crates/influxql/src/parser.rs"]
-mod parser;
-#[path = "../../crates/influxql/src/select.rs"]
-mod select;
-#[path = "../../crates/influxql/src/text.rs"]
-mod text;
+use windlass_base::ColumnKind;
 
-use windlass_base::{ColumnKind, DatabaseId, TableId};
-use windlass_catalog::TableSchema;
+use crate::syntax::{Read, Statement};
+use crate::value::Value;
 
-const MEASUREMENT: &str = "iox::measurement";
 const SEEDS: [&str; 6] = [
     r#"SELECT mean("v") * 2 AS "x", last(s) FROM "db"."rp"."m" WHERE (id =~ /^a|b$/ OR id != 'c') AND time > now() - 1h GROUP BY time(10s, 1s), "id" fill(previous) ORDER BY time DESC LIMIT 5 OFFSET 1 SLIMIT 2 tz('Europe/Oslo')"#,
     "SELECT *, id::tag, v::float FROM /m/ WHERE time >= '2025-03-01T00:00:00Z' AND time < 1740787200000ms AND v > $p GROUP BY *",
@@ -40,28 +29,27 @@ const SEEDS: [&str; 6] = [
     "SHOW MEASUREMENTS WITH MEASUREMENT =~ /(?i)m/; SHOW RETENTION POLICIES; SHOW DATABASES",
 ];
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Error;
 pub type Result<T, E = Error> = std::result::Result<T, E>;
-
-struct Part {
-    sql: String,
-    tags: usize,
-}
 
 fn invalid(_: impl Into<String>) -> Error {
     Error
 }
 
 libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed(SEEDS), |text: &str| {
-    let mut table = TableSchema::new(DatabaseId(1), TableId(1), "m");
-    use ColumnKind::{Boolean, Float, Integer, String, Tag};
-    for (name, kind) in [("id", Tag), ("v", Float), ("n", Integer), ("s", String), ("b", Boolean)] {
-        table.push(name, kind);
-    }
-    for statement in parser::parse(text, &serde_json::json!({ "p": 1, "q": "a" })).unwrap_or_default() {
-        if let ast::Body::Select(select) = &statement.body {
-            _ = select::translate(&statement, select, &table, 1 << 60);
+    let row = [Value::Text(value::text("a")), Value::Float(-1.5), Value::Integer(i64::MIN), Value::Unsigned(u64::MAX)];
+    for statement in syntax::parse(text, &serde_json::json!({ "p": 1, "q": "a" })).unwrap_or_default() {
+        let Statement::Read(Read::Select(select)) = statement else { continue };
+        let clock = time::Clock { now: 1 << 60, zone: select.zone };
+        let Ok(condition) = clock.condition(select.condition.as_ref()) else { continue };
+        if let Some((width, _)) = select.buckets {
+            let buckets = time::Buckets { width, offset: width / 3, zone: select.zone };
+            _ = [condition.range.min, condition.range.max].map(|time| buckets.next(buckets.start(time)));
+        }
+        let mut slot = |column: &syntax::Reference| Some((column.name.len() % row.len(), ColumnKind::Float));
+        if let Some(Ok(formula)) = condition.rest.map(|rest| formula::Formula::condition(&rest, "m", &mut slot)) {
+            _ = formula.holds(0, &row);
         }
     }
 });

@@ -29,7 +29,11 @@ async fn check(input: &[u8]) -> Option<()> {
     let mut generator = Generator::new(choice.into());
     let summary = Summary::decode(&mut input).ok()?;
     let mut shard = Shard::new(u64::MAX);
-    shard.segments.push(Segment { summary, reader: Arc::new(Bytes::copy_from_slice(input.rest())), visible: None });
+    shard.segments.push(Segment {
+        summary,
+        reader: Arc::new(Bytes::copy_from_slice(input.rest())),
+        visible: None,
+    });
     if choice % 4 == 0 {
         scan_all(&shard).await;
         return Some(());

@@ -69,7 +69,7 @@ CASES: list[tuple[str, list[list[Any]]]] = [
     ("SELECT * FROM cpu WHERE region != 'n'", [[90, None, "b", 7, "it's", None]]),
     ("SELECT bytes, absent FROM cpu WHERE load > 3 OR nothing = 'x' ORDER BY time DESC LIMIT 1", [[180, 70, None]]),
     ("SELECT load FROM cpu WHERE note = 'it\\'s' AND region =~ /.*/ AND time > '2025-03-01T00:00:00Z' + 1m", [[90, 7]]),
-    ("SELECT load FROM cpu GROUP BY * ORDER BY time DESC LIMIT 1", [["a", "n", 180, 10], ["b", "", 90, 7]]),
+    ("SELECT load FROM cpu GROUP BY * ORDER BY time DESC LIMIT 1", [["b", "", 90, 7], ["a", "n", 180, 10]]),
     ("SELECT load FROM cpu GROUP BY host LIMIT 1 OFFSET 1 SLIMIT 1", [["a", 30, 3]]),
     ("SELECT load FROM absent", []),
     ("SELECT mean(load) FROM cpu WHERE host = 'nobody'", []),

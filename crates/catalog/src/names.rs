@@ -1,25 +1,36 @@
 //! Which names may be created. Replay never checks these, so the rules can change between releases.
 
-use crate::Refusal;
+use crate::records::WIDE_NAMES;
+use crate::{Catalog, Refusal};
 
 /// The longest name of a database, table, column or node.
 pub const MAX_NAME_BYTES: usize = 1024;
 
-/// Accepts ASCII letters, digits, `_`, `-` and at most one inner `/`, starting with a letter or digit.
+/// Accepts what InfluxDB 1 does, alone or as `database/policy`: printable text without `/` or `\`, other than `.`
+/// and `..`.
 pub fn check_database_name(name: &str) -> Result<(), Refusal> {
     check_length("database", name)?;
-    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_-/".contains(&byte);
-    if name.as_bytes()[0].is_ascii_alphanumeric()
-        && name.bytes().all(allowed)
-        && name.matches('/').count() <= 1
-        && !name.ends_with('/')
-    {
+    let is_printable = |each: char| !each.is_control() && (each == ' ' || !each.is_whitespace());
+    let is_part = |part: &str| !["", ".", ".."].contains(&part) && !part.contains(['/', '\\']);
+    if name.splitn(2, '/').all(is_part) && name.chars().all(is_printable) {
         return Ok(());
     }
     Err(Refusal::Invalid(format!(
-        "invalid database name '{name}': use ASCII letters, digits, '_', '-' and at most one inner '/', \
-         and start with a letter or digit"
+        "invalid database name {name:?}: use printable characters other than '\\', with at most one inner '/'"
     )))
+}
+
+impl Catalog {
+    /// Whether a database of this name exists or may be created. Release 0.3.0 refuses every write to one that is not
+    /// ASCII letters, digits, `_`, `-` and `/`, starting with a letter or digit, so other names wait for the level.
+    pub fn check_new_database(&self, name: &str) -> Result<(), Refusal> {
+        check_database_name(name)?;
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-/".contains(&byte);
+        if name.as_bytes()[0].is_ascii_alphanumeric() && name.bytes().all(is_plain) {
+            return Ok(());
+        }
+        self.require(&format!("the database name {name:?}"), WIDE_NAMES.level()).map_err(Refusal::Gated)
+    }
 }
 
 pub(crate) fn check_column_name(name: &str) -> Result<(), Refusal> {

@@ -45,7 +45,9 @@ impl QueryTicket {
             "sql" => engine.query(&**source, self.into_request(headers)?).await,
             "influxql" => {
                 let database = self.database.map_or_else(|| database(headers), Ok)?;
-                InfluxQl { engine, source: &**source }.table(&database, &self.sql_query, &self.params).await
+                InfluxQl { engine: engine.clone(), source: source.clone() }
+                    .table(&database, &self.sql_query, &self.params)
+                    .await
             }
             other => return Err(malformed(format!("query_type is {other:?}, not sql or influxql"))),
         };

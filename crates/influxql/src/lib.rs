@@ -1,161 +1,160 @@
-//! InfluxQL, as far as Grafana's query editor and InfluxDB 1's clients use it.
+//! InfluxQL, with the answers of InfluxDB 1.6.
 //!
-//! Nothing is computed here. Each statement is translated to SQL, one query for each measurement that it
-//! reads, so it gets the same push-down, limits and promises. Each query's columns are the measurement's name,
-//! the tags that name a series, and then the values; [`InfluxQl::json`] folds such rows into InfluxDB 1's series.
+//! 1. `syntax` parses a request into statements.
+//! 2. `plan` resolves a `SELECT` against the schemas of its tables.
+//! 3. `read` turns conditions into scans, and `run` has the owners of shards reduce what they can. It computes the
+//!    rest one series at a time, as InfluxQL defines it: each call makes its own points, and then they make rows.
+//! 4. `output` encodes the series as they come.
+//!
+//! No SQL is involved. A statement runs as a [`Job`] of the SQL engine, so it shares that engine's limits and threads.
 
-mod ast;
-mod condition;
-mod fields;
-mod json;
-mod lexer;
-mod parser;
-mod select;
+mod erase;
+mod formula;
+mod manage;
+mod output;
+mod plan;
+mod read;
+mod request;
+mod run;
 mod show;
-#[cfg(test)]
-mod tests;
-mod text;
+mod syntax;
+mod time;
+mod value;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use serde::Deserialize;
-use serde_json::Value;
-use windlass_catalog::TableSchema;
-use windlass_sql::{Answer, Engine, Error, Request, Result, Source, View};
+use async_trait::async_trait;
+use bytes::Bytes;
+pub use request::Parameters;
+use windlass_catalog::{Catalog, Change, Refusal};
+use windlass_sql::{Answer, Engine, Error, Job, Request, Result, Source};
 
-use crate::ast::{Pattern, Statement};
+use crate::output::{Batches, Layout, Series, Sink, encode};
+use crate::plan::Plan;
+use crate::read::Databases;
+use crate::show::Listed;
+use crate::syntax::{Read, Statement};
 
-/// Most measurements that one statement may read.
-const MAX_MEASUREMENTS: usize = 200;
-/// The first column of every translated query, by the name that InfluxDB 3's clients expect.
-const MEASUREMENT: &str = "iox::measurement";
-
-/// What InfluxQL runs on.
-#[derive(Clone, Copy)]
-pub struct InfluxQl<'a> {
-    pub engine: &'a Engine,
-    pub source: &'a dyn Source,
+/// What InfluxQL reads with.
+#[derive(Clone)]
+pub struct InfluxQl {
+    pub engine: Engine,
+    pub source: Arc<dyn Source>,
 }
 
-/// The parameters of `/query`.
-#[derive(Debug, Default, Deserialize)]
-pub struct Parameters {
-    pub q: Option<String>,
-    db: Option<String>,
-    rp: Option<String>,
-    epoch: Option<String>,
-    /// A JSON object.
-    params: Option<String>,
+/// Why a request failed, with the HTTP status that says what to do about it.
+#[derive(Debug)]
+pub struct Failure {
+    pub status: u16,
+    pub message: String,
 }
 
-impl Parameters {
-    /// These, with any that they lack taken from `other`. Clients divide them between the URL and a form.
-    #[must_use]
-    pub fn or(self, other: Self) -> Self {
+pub type Outcome<T> = std::result::Result<T, Failure>;
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { status: error.status(), message: error.to_string() }
+    }
+}
+
+impl From<&Refusal> for Failure {
+    fn from(refusal: &Refusal) -> Self {
         Self {
-            q: self.q.or(other.q),
-            db: self.db.or(other.db),
-            rp: self.rp.or(other.rp),
-            epoch: self.epoch.or(other.epoch),
-            params: self.params.or(other.params),
+            status: if matches!(refusal, Refusal::Gated(_)) { 503 } else { 400 },
+            message: refusal.to_string(),
         }
     }
 }
 
-/// One SQL query.
-struct Part {
-    sql: String,
-    /// How many columns after the first are the tags that name a series.
-    tags: usize,
+/// What the statements that do more than read need of a node, on behalf of one caller.
+#[async_trait]
+pub trait Host: Send + Sync {
+    fn may_read(&self, database: &str) -> bool;
+
+    fn check_write(&self, database: &str) -> Outcome<()>;
+
+    fn check_operator(&self) -> Outcome<()>;
+
+    /// As of now.
+    async fn catalog(&self) -> Outcome<Arc<Catalog>>;
+
+    async fn commit(&self, change: Change) -> Outcome<()>;
+
+    async fn set_retention(&self, database: &str, period: Duration) -> Outcome<()>;
+
+    /// The database that a write to this one and this policy goes to, if the caller may make it.
+    async fn write_target(&self, database: &str, policy: Option<&str>) -> Outcome<String>;
+
+    /// Saves line protocol with times in nanoseconds.
+    async fn write(&self, target: &str, lines: Bytes) -> Outcome<()>;
 }
 
-impl InfluxQl<'_> {
-    /// The body of the answer to `/query`. As in InfluxDB 1, only bad syntax fails the request: a statement
-    /// that can never run gets an `error` in its place, and ends the list.
-    pub async fn json(&self, given: &Parameters) -> Result<Vec<u8>> {
-        let [text, database, epoch] =
-            [&given.q, &given.db, &given.epoch].map(|part| part.as_deref().unwrap_or(""));
-        let params = given.params.as_deref().map_or(Ok(Value::Null), serde_json::from_str);
-        let params = params.map_err(|error| invalid(format!("params is not JSON: {error}")))?;
-        let mut results = json::Results::new(epoch.parse()?);
-        for mut statement in parser::parse(text, &params)? {
-            statement.retention_policy = statement.retention_policy.or(given.rp.clone());
-            results.begin_statement();
-            let run = async {
-                let (database, parts) = self.translate(database, &statement).await?;
-                for Part { sql, tags } in parts {
-                    let answer = self.sql(&database, sql).await?;
-                    results.add(self.engine.env(), answer, tags).await?;
-                }
-                Ok(())
-            };
-            match run.await {
-                Ok(()) => results.end_statement(None),
-                Err(error @ (Error::Denied(_) | Error::Unavailable(_) | Error::Internal(_))) => {
-                    return Err(error);
-                }
-                Err(error) => {
-                    results.end_statement(Some(&error.to_string()));
-                    break;
-                }
+impl InfluxQl {
+    /// One statement's result as a single table, which is how InfluxDB 3's clients get it.
+    pub async fn table(&self, database: &str, query: &str, params: &serde_json::Value) -> Result<Answer> {
+        let read = match <[_; 1]>::try_from(syntax::parse(query, params)?) {
+            Ok([Statement::Read(Read::Select(select))]) if select.into.is_some() => {
+                Err("send SELECT INTO to /query")
             }
+            Ok([Statement::Read(read)]) => Ok(read),
+            Ok(_) => Err("send this statement to /query"),
+            Err(_) => Err("send one InfluxQL statement at a time"),
+        };
+        let (job, databases) = self.begin(database, None, query)?;
+        let prepared = job.run(Prepared::new(read.map_err(invalid)?, databases, job.now())).await?;
+        let (mut batches, tables) = (Batches::new(prepared.layout().clone()), prepared.tables());
+        Ok(job.answer(batches.schema()?, encode(prepared, batches), tables))
+    }
+
+    fn begin(&self, database: &str, policy: Option<&str>, query: &str) -> Result<(Job, Databases)> {
+        let job = self.engine.job(
+            &*self.source,
+            Request { database: database.into(), sql: query.into(), ..Request::default() },
+        )?;
+        Ok((job, Databases::new(self.source.clone(), database, policy)))
+    }
+}
+
+/// A statement whose columns are known, and whose rows are yet to be read.
+enum Prepared {
+    Select { plan: Box<Plan>, now: i64 },
+    Show(Box<Listed>),
+    Fixed(Layout, Option<Series>),
+}
+
+impl Prepared {
+    async fn new(read: Read, databases: Databases, now: i64) -> Result<Self> {
+        Ok(match read {
+            Read::Select(select) => {
+                Self::Select { plan: Plan::new(&select, &databases, now).await?.into(), now }
+            }
+            Read::Show(show) => Self::Show(Listed::new(show, &databases, now).await?.into()),
+            Read::Policies { database } => manage::policies(database, &databases).await?,
+        })
+    }
+
+    fn layout(&self) -> &Layout {
+        match self {
+            Self::Select { plan, .. } => &plan.layout,
+            Self::Show(listed) => &listed.layout,
+            Self::Fixed(layout, _) => layout,
         }
-        Ok(results.finish())
     }
 
-    /// One statement's result as a single table, which is how Flight returns it.
-    pub async fn table(&self, database: &str, text: &str, params: &Value) -> Result<Answer> {
-        let [statement] = &parser::parse(text, params)?[..] else {
-            return Err(invalid("send one InfluxQL statement at a time"));
-        };
-        let (database, parts) = self.translate(database, statement).await?;
-        let parts: Vec<_> = parts.into_iter().map(|part| format!("({})", part.sql)).collect();
-        let nothing = || format!("SELECT '' AS {} LIMIT 0", text::name(MEASUREMENT));
-        self.sql(&database, if parts.is_empty() { nothing() } else { parts.join(" UNION ALL BY NAME ") })
-            .await
+    fn tables(&self) -> Vec<Arc<windlass_catalog::TableSchema>> {
+        let Self::Select { plan, .. } = self else { return Vec::new() };
+        plan.tables.iter().map(|table| table.schema.clone()).collect()
     }
 
-    async fn sql(&self, database: &str, sql: String) -> Result<Answer> {
-        self.engine.query(self.source, Request { database: database.into(), sql, ..Request::default() }).await
+    async fn run(self, sink: &mut dyn Sink) -> Result<()> {
+        match self {
+            Self::Select { plan, now } => run::select(&plan, now, sink).await,
+            Self::Show(listed) => listed.run(sink).await,
+            Self::Fixed(_, Some(series)) => sink.take(&series).await,
+            Self::Fixed(_, None) => Ok(()),
+        }
     }
-
-    /// The database that `statement` reads, and its queries.
-    async fn translate(&self, database: &str, statement: &Statement) -> Result<(String, Vec<Part>)> {
-        let database = statement.database.as_deref().unwrap_or(database);
-        let database = match statement.retention_policy.as_deref() {
-            _ if database.is_empty() => return Err(invalid("database name required")),
-            None | Some("" | "autogen" | "default") => database.to_owned(),
-            Some(policy) => format!("{}/{policy}", database.split('/').next().unwrap_or(database)),
-        };
-        let (view, now) = (self.source.open(&database).await?, self.engine.env().wall_nanos());
-        let parts = match &statement.body {
-            ast::Body::Select(select) => {
-                let tables = tables(&*view, &statement.from).await?;
-                tables
-                    .iter()
-                    .filter_map(|table| select::translate(statement, select, table, now).transpose())
-                    .collect()
-            }
-            ast::Body::Show(what) => show::translate(statement, what, &database, &*view, now).await,
-        };
-        Ok((database, parts?))
-    }
-}
-
-/// The tables that any of `patterns` match, in order of name.
-async fn tables(view: &dyn View, patterns: &[Pattern]) -> Result<Vec<Arc<TableSchema>>> {
-    let mut names: Vec<Arc<str>> = match patterns {
-        [Pattern::Name(name)] => vec![name.as_str().into()],
-        _ => view.table_names().await?,
-    };
-    names.retain(|name| Pattern::any_matches(patterns, name));
-    if names.len() > MAX_MEASUREMENTS {
-        return Err(invalid(format!(
-            "a statement can read at most {MAX_MEASUREMENTS} measurements: narrow its FROM"
-        )));
-    }
-    let tables = futures::future::try_join_all(names.iter().map(|name| view.table(name))).await?;
-    Ok(tables.into_iter().flatten().collect())
 }
 
 fn invalid(message: impl Into<String>) -> Error {

@@ -1,116 +1,225 @@
-//! The `SHOW` statements, as SQL.
+//! The `SHOW` statements that list what is in a database.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::ColumnKind;
-use windlass_catalog::TableSchema;
-use windlass_sql::{Result, SCHEMA, View};
+use windlass_line::spell;
+use windlass_scan::Output;
+use windlass_sql::Result;
 
-use crate::ast::{Pattern, Show, Statement, Window};
-use crate::condition::Condition;
-use crate::{MEASUREMENT, Part, tables, text};
+use crate::formula::Formula;
+use crate::invalid;
+use crate::output::{Key, Layout, Series, Sink};
+use crate::read::{Collector, Databases, Found, Policies, TABLES_AT_ONCE, Table, Wanted};
+use crate::syntax::{Count, Expr, Listing, Pattern, Show};
+use crate::time::{Clock, Condition};
+use crate::value::{Operator, Text, Value, kind_name, text};
 
-const FIELD_TYPE: &str = "CASE data_type WHEN 'Float64' THEN 'float' WHEN 'Int64' THEN 'integer' \
-                          WHEN 'UInt64' THEN 'unsigned' WHEN 'Boolean' THEN 'boolean' ELSE 'string' END";
+/// How many rows are handed on at a time.
+const CHUNK_ROWS: usize = 8_192;
 
-pub(crate) async fn translate(
-    statement: &Statement,
-    show: &Show,
-    database: &str,
-    view: &dyn View,
-    now: i64,
-) -> Result<Vec<Part>> {
-    let (name, limit) = (text::name(MEASUREMENT), text::window(statement.rows));
-    let condition =
-        |table: &TableSchema| Condition::new(statement.condition.as_ref(), table, now).map(|c| c.sql());
-    let queries = match (show, &statement.condition) {
-        (Show::RetentionPolicies, _) => vec![retention_policies(database, view)],
-        (Show::FieldKeys, _) => vec![keys(
-            statement,
-            "field",
-            &format!("column_name AS \"fieldKey\", {FIELD_TYPE} AS \"fieldType\""),
-        )],
-        (Show::TagKeys, None) => vec![keys(statement, "tag", "column_name AS \"tagKey\"")],
-        (Show::Measurements, None) => vec![format!(
-            "SELECT 'measurements' AS {name}, table_name AS name FROM information_schema.tables WHERE {} ORDER BY 2{limit}",
-            tables_named(&statement.from)
-        )],
-        (Show::Measurements, Some(_)) => {
-            let having_rows = tables(view, &statement.from).await?.into_iter().map(|table| {
-                let (value, from) = (text::string(&table.name), text::name(&table.name));
-                Ok(format!(
-                    "(SELECT 'measurements' AS {name}, {value} AS name FROM {from} WHERE {} LIMIT 1)",
-                    condition(&table)?
-                ))
-            });
-            Vec::from_iter(sorted_union(having_rows.collect::<Result<_>>()?, "2", &limit))
-        }
-        (Show::TagKeys | Show::TagValues { .. }, _) => {
-            let of_table = |table: &TableSchema| Ok(tags(show, table, &condition(table)?, &limit));
-            tables(view, &statement.from)
-                .await?
-                .iter()
-                .filter_map(|table| of_table(table).transpose())
-                .collect::<Result<_>>()?
-        }
-    };
-    Ok(queries.into_iter().map(|sql| Part { sql, tags: 0 }).collect())
+type Rows = BTreeSet<Vec<Text>>;
+
+pub(crate) struct Listed {
+    show: Show,
+    condition: Condition,
+    /// The tables of each measurement, one for each retention policy that has it.
+    measurements: BTreeMap<Text, Vec<Found>>,
+    pub layout: Layout,
 }
 
-/// A database `db/policy` is how another retention policy of `db` is stored.
-fn retention_policies(database: &str, view: &dyn View) -> String {
-    let (catalog, base) = (view.catalog(), database.split('/').next().unwrap_or(database));
-    let others = catalog.databases().filter_map(|other| other.name.strip_prefix(base)?.strip_prefix('/'));
-    let names: Vec<_> =
-        ["autogen"].into_iter().chain(others).map(|policy| format!("({})", text::string(policy))).collect();
-    format!(
-        "SELECT '' AS {}, column1 AS name, '0s' AS duration, '168h0m0s' AS \"shardGroupDuration\", 1 AS \"replicaN\", \
-         column1 = 'autogen' AS \"default\" FROM (VALUES {})",
-        text::name(MEASUREMENT),
-        names.join(", ")
-    )
+impl Listed {
+    pub async fn new(show: Show, databases: &Databases, now: i64) -> Result<Self> {
+        let mut measurements = BTreeMap::<_, Vec<_>>::new();
+        for measurement in &show.from {
+            for found in databases.find(measurement, Policies::All).await? {
+                measurements.entry(found.name.clone()).or_default().push(found);
+            }
+        }
+        let mut condition = Clock { now, zone: None }.condition(show.condition.as_ref())?;
+        condition.rest = condition.rest.map(with_flags_as_text);
+        if let Some(rest) = &condition.rest {
+            Formula::condition(rest, "", &mut |_| None)?;
+        }
+        let names: &[&str] = match show.listing {
+            Listing::Measurements => &["name"],
+            Listing::Series => &["key"],
+            Listing::FieldKeys => &["fieldKey", "fieldType"],
+            Listing::TagKeys => &["tagKey"],
+            Listing::TagValues { .. } => &["key", "value"],
+        };
+        let layout = Layout::untimed(&match show.count {
+            Some(_) if is_estimate(&show) => vec![("cardinality estimation", ColumnKind::Integer)],
+            Some(_) => vec![("count", ColumnKind::Integer)],
+            None => names.iter().map(|&name| (name, ColumnKind::String)).collect(),
+        });
+        Ok(Self { show, condition, measurements, layout })
+    }
+
+    pub async fn run(self, sink: &mut dyn Sink) -> Result<()> {
+        let Self { show, condition, measurements, .. } = self;
+        // These make one list, or one count, of all measurements together.
+        let common_name = match (&show.listing, show.count) {
+            (Listing::Measurements, None) => Some(text("measurements")),
+            (Listing::Measurements, _) | (Listing::Series, None) => Some(text("")),
+            _ => is_estimate(&show).then(|| text("")),
+        };
+        let lists: Vec<_> =
+            measurements.into_iter().map(|(name, tables)| list(&show, &condition, name, tables)).collect();
+        let (mut lists, mut total) = (stream::iter(lists).buffered(TABLES_AT_ONCE), 0);
+        while let Some((name, rows)) = lists.try_next().await? {
+            let before = if common_name.is_some() { total } else { 0 };
+            total += rows.len();
+            if show.count.is_none() {
+                let shown =
+                    rows.into_iter().enumerate().filter(|(index, _)| show.rows.contains(before + index));
+                let shown: Vec<_> =
+                    shown.map(|(_, row)| row.into_iter().map(Value::Text).collect()).collect();
+                for chunk in shown.chunks(CHUNK_ROWS) {
+                    sink.take(&Series::untimed(common_name.clone().unwrap_or(name.clone()), chunk.to_vec()))
+                        .await?;
+                }
+                if common_name.is_some() && total >= show.rows.end() {
+                    break;
+                }
+            } else if common_name.is_none() && !rows.is_empty() {
+                sink.take(&counted(name, rows.len())).await?;
+            }
+        }
+        match common_name.filter(|_| show.count.is_some()) {
+            Some(name) => sink.take(&counted(name, total)).await,
+            None => Ok(()),
+        }
+    }
 }
 
-fn tables_named(patterns: &[Pattern]) -> String {
-    let test = |pattern: &Pattern| match pattern {
-        Pattern::Name(name) => format!("table_name = {}", text::string(name)),
-        Pattern::Regex(regex) => format!("table_name ~ {}", text::string(regex.as_str())),
-        Pattern::All => "true".into(),
-    };
-    let any = if patterns.is_empty() {
-        "true".into()
+/// InfluxDB 1 estimates only these, and only over a whole database.
+fn is_estimate(show: &Show) -> bool {
+    matches!(show.listing, Listing::Measurements | Listing::Series)
+        && show.count == Some(Count::Estimated)
+        && show.condition.is_none()
+        && show.from.iter().all(|measurement| matches!(measurement.name, Pattern::All))
+}
+
+fn counted(name: Text, count: usize) -> Series {
+    Series::untimed(name, vec![vec![Value::Integer(count as i64)]])
+}
+
+/// These statements are about tags, and dashboards write `wired = true` for a tag that says "true". So such a test
+/// also passes the text, and a field is compared as it always is.
+fn with_flags_as_text(expr: Expr) -> Expr {
+    match expr {
+        Expr::Binary(left, joint @ (Operator::And | Operator::Or), right) => {
+            Expr::Binary(with_flags_as_text(*left).into(), joint, with_flags_as_text(*right).into())
+        }
+        Expr::Binary(ref left, operator @ (Operator::Equal | Operator::NotEqual), ref right)
+            if let Expr::Literal(bare @ (Value::Boolean(_) | Value::Integer(_))) = &**right =>
+        {
+            let spelt =
+                bare.whole().map_or((*bare == Value::Boolean(true)).to_string(), |whole| whole.to_string());
+            let as_text =
+                Expr::Binary(left.clone(), operator, Expr::Literal(Value::Text(spelt.into())).into());
+            Expr::Binary(expr.into(), Operator::Or, as_text.into())
+        }
+        other => other,
+    }
+}
+
+async fn list(show: &Show, condition: &Condition, name: Text, tables: Vec<Found>) -> Result<(Text, Rows)> {
+    if matches!(show.listing, Listing::Measurements) && show.condition.is_none() {
+        return Ok((name.clone(), [vec![name]].into()));
+    }
+    let mut rows = Rows::new();
+    for found in tables {
+        let Some(mut table) = found.load().await? else { continue };
+        while let Err(error) = list_table(show, condition, &table, &mut rows).await {
+            table = table.after(error).await?;
+        }
+    }
+    if let (Listing::TagValues { .. }, Some(_)) = (&show.listing, show.count) {
+        rows = rows.into_iter().map(|mut row| row.split_off(1)).collect();
+    }
+    Ok((name, rows))
+}
+
+async fn list_table(show: &Show, condition: &Condition, table: &Table, rows: &mut Rows) -> Result<()> {
+    let tags = table.sorted_tags();
+    match &show.listing {
+        Listing::FieldKeys if show.condition.is_some() && show.count.is_none() => {
+            return Err(invalid("SHOW FIELD KEYS takes no WHERE"));
+        }
+        Listing::FieldKeys => {
+            let fields = table.schema.columns().filter(|column| column.kind != ColumnKind::Tag);
+            rows.extend(fields.map(|field| vec![text(field.name), text(kind_name(field.kind))]));
+        }
+        Listing::TagKeys if show.condition.is_none() => rows.extend(tags.into_iter().map(|tag| vec![tag])),
+        Listing::TagKeys => {
+            for values in series(table, condition, &tags).await? {
+                rows.extend(
+                    tags.iter()
+                        .zip(values)
+                        .filter(|(_, value)| !value.is_empty())
+                        .map(|(tag, _)| vec![tag.clone()]),
+                );
+            }
+        }
+        Listing::Measurements => {
+            rows.extend(series(table, condition, &[]).await?.first().map(|_| vec![table.name.clone()]))
+        }
+        Listing::Series => {
+            for values in series(table, condition, &tags).await? {
+                rows.insert(vec![
+                    series_key(table, &tags, &values).map_err(|error| invalid(error.to_string()))?,
+                ]);
+            }
+        }
+        Listing::TagValues { keys, negated } => {
+            for tag in tags.iter().filter(|tag| keys.iter().any(|key| key.matches(tag)) != *negated) {
+                let values = series(table, condition, std::slice::from_ref(tag)).await?.into_iter().flatten();
+                rows.extend(values.filter(|value| !value.is_empty()).map(|value| vec![tag.clone(), value]));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn series_key(table: &Table, tags: &[Text], values: &[Text]) -> Result<Text, spell::Unspellable> {
+    let mut key = Vec::new();
+    spell::table(&table.name, &mut key)?;
+    for (tag, value) in tags.iter().zip(values).filter(|(_, value)| !value.is_empty()) {
+        spell::tag(tag, value, &mut key)?;
+    }
+    Ok(text(&String::from_utf8_lossy(&key)))
+}
+
+/// The values that `tags` have together among the rows that pass.
+pub(crate) async fn series(table: &Table, condition: &Condition, tags: &[Text]) -> Result<Rows> {
+    let (filter, mut found) = (table.filter(condition, condition.range).await?, Distinct(Rows::new()));
+    if filter.rest.is_empty() {
+        let (group_by, keys) = table.grouping(tags);
+        let distinct = Output::Aggregate { group_by, bucket: None, aggregates: Vec::new() };
+        let scan = table.scan(&filter, distinct, |frame| {
+            found.0.extend((0..frame.len()).map(|row| keys.key(frame, row).tags));
+            Ok(())
+        });
+        scan.await?;
     } else {
-        patterns.iter().map(test).collect::<Vec<_>>().join(" OR ")
-    };
-    format!("table_schema = '{SCHEMA}' AND ({any})")
+        table
+            .rows(&filter, &Wanted { tags, columns: &[], required: 0, is_ordered: false }, None, &mut found)
+            .await?;
+    }
+    Ok(found.0)
 }
 
-fn keys(statement: &Statement, kind: &str, columns: &str) -> String {
-    let Window { limit, offset } = statement.rows;
-    format!(
-        "SELECT table_name AS {}, {columns} FROM information_schema.columns WHERE {} AND column_kind = '{kind}' \
-         QUALIFY row_number() OVER (PARTITION BY table_name ORDER BY column_name) - {offset} BETWEEN 1 AND {} ORDER BY 1, 2",
-        text::name(MEASUREMENT),
-        tables_named(&statement.from),
-        limit.unwrap_or(u32::MAX)
-    )
-}
+struct Distinct(Rows);
 
-/// The tag keys or values of the rows of `table` that pass `condition`.
-fn tags(show: &Show, table: &TableSchema, condition: &str, limit: &str) -> Option<String> {
-    let (measurement, from) =
-        (format!("{} AS {}", text::string(&table.name), text::name(MEASUREMENT)), text::name(&table.name));
-    let parts = table.columns().filter(|column| column.kind == ColumnKind::Tag).filter_map(|tag| {
-        let (key, column) = (text::string(tag.name), text::name(tag.name));
-        let rows = format!("FROM {from} WHERE {condition} AND {column} IS NOT NULL");
-        match show {
-            Show::TagValues { keys, negated } => (Pattern::any_matches(keys, tag.name) != *negated)
-                .then(|| format!("SELECT {measurement}, {key} AS key, value FROM (SELECT DISTINCT {column} AS value {rows})")),
-            _ => Some(format!("(SELECT {measurement}, {key} AS \"tagKey\" {rows} LIMIT 1)")),
-        }
-    });
-    sorted_union(parts.collect(), if matches!(show, Show::TagKeys) { "2" } else { "2, 3" }, limit)
-}
+impl Collector for Distinct {
+    fn enter(&mut self, key: Key, _: Text) {
+        self.0.insert(key.tags);
+    }
 
-fn sorted_union(parts: Vec<String>, order: &str, limit: &str) -> Option<String> {
-    (!parts.is_empty())
-        .then(|| format!("SELECT * FROM ({}) ORDER BY {order}{limit}", parts.join(" UNION ALL ")))
+    fn add(&mut self, _: i64, _: &[Value]) -> Result<()> {
+        Ok(())
+    }
 }

@@ -15,6 +15,14 @@ pub fn table(name: &str, out: &mut Vec<u8>) -> Result<(), Unspellable> {
     if name.starts_with('#') { Err(Unspellable(name.into())) } else { token(Token::Table, name, out) }
 }
 
+/// Appends `,key=value`.
+pub fn tag(key: &str, value: &str, out: &mut Vec<u8>) -> Result<(), Unspellable> {
+    out.push(b',');
+    name(key, out)?;
+    out.push(b'=');
+    name(value, out)
+}
+
 /// Appends the name of a tag or field, or the value of a tag.
 pub fn name(name: &str, out: &mut Vec<u8>) -> Result<(), Unspellable> {
     token(Token::ColumnName, name, out)

@@ -94,6 +94,7 @@ impl Caller {
 }
 
 /// What one caller may read. SQL, InfluxQL and Flight open every database through this.
+#[derive(Clone)]
 pub(crate) struct Reading {
     pub server: Arc<Server>,
     pub caller: Caller,
@@ -112,18 +113,22 @@ impl Reading {
         refusal
     }
 
-    /// Runs `work`, which reads the log's tail, and keeps its result back if the token is gone by then.
-    async fn guarded<T, Work>(
+    /// Runs `work`, which reads the log's tail, on the database that `database` means. Keeps its result back if the
+    /// token is gone by then. A grant on a database covers its default policy.
+    async fn guarded<'a, T, Work>(
         &self,
-        database: &str,
-        work: impl FnOnce(Arc<Session>) -> Work,
+        database: &'a str,
+        work: impl FnOnce(Arc<Session>, &'a str) -> Work,
     ) -> Result<T, Error>
     where
         Work: Future<Output = Result<T, Error>>,
     {
-        self.caller.check_read(database).map_err(|refusal| Error::Denied(refusal.message))?;
         let session = self.server.session().await.map_err(|refusal| Error::Unavailable(refusal.message))?;
-        let result = work(session.clone()).await;
+        let (catalog, may_read) = (session.log.current(), |database: &&str| self.caller.may_read(database));
+        let database = catalog.alias_of(database).filter(may_read).unwrap_or(database);
+        let granted = catalog.defaulting_to(database).filter(may_read).unwrap_or(database);
+        self.caller.check_read(granted).map_err(|refusal| Error::Denied(refusal.message))?;
+        let result = work(session.clone(), database).await;
         match &self.caller {
             Caller::Scoped(token) if !may_still_read(&session, token, database) => {
                 Err(Error::Denied(NOT_VALID.into()))
@@ -141,14 +146,17 @@ impl Source for Reading {
     }
 
     async fn open(&self, database: &str) -> Result<Box<dyn View>, Error> {
-        self.guarded(database, |session| async move { Source::open(&session.reader, database).await }).await
+        self.guarded(
+            database,
+            |session, database| async move { Source::open(&session.reader, database).await },
+        )
+        .await
     }
 
     async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Answer, Error> {
-        self.guarded(
-            database,
-            |session| async move { Source::read(&session.reader, database, attempt).await },
-        )
+        self.guarded(database, |session, database| async move {
+            Source::read(&session.reader, database, attempt).await
+        })
         .await
     }
 }

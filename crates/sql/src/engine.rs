@@ -19,7 +19,7 @@ use crate::push::Constants;
 use crate::route::Query;
 use crate::running::Running;
 use crate::session::{Admitted, Session};
-use crate::{Answer, Limits, Params, Result, Route, Source, Tenants, View, general};
+use crate::{Answer, Job, Limits, Params, Result, Route, Source, Tenants, View, general};
 
 /// A query up to this long and this deep is parsed on the caller's thread, which has little time or stack.
 const INLINE_SQL_BYTES: usize = 16 << 10;
@@ -134,6 +134,11 @@ impl Engine {
         };
         let _wanted = Wanted(admitted.memory.clone());
         admitted.within_limits(work).await
+    }
+
+    /// Admits a query that the caller will plan and run. Its text is only listed.
+    pub fn job(&self, source: &dyn Source, request: Request) -> Result<Job> {
+        Ok(Job { admitted: self.admit(source, request)?, engine: self.shared.clone() })
     }
 
     fn admit(&self, source: &dyn Source, request: Request) -> Result<Arc<Admitted>> {

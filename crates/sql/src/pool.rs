@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
@@ -20,7 +21,6 @@ use tokio_util::task::AbortOnDropHandle;
 use windlass_base::Turns;
 use windlass_quota::{Exceeded, Quota};
 
-use crate::answer::Batches;
 use crate::running::Entry;
 use crate::{Error, Result};
 
@@ -131,7 +131,11 @@ impl Pool {
 
     /// Computes `batches` on the pool, until the query is ended or the result is dropped. The time limit holds
     /// even if the client stops reading, so that it cannot keep the query's memory and snapshots.
-    pub fn stream(&self, query: &Arc<Entry>, mut batches: Batches) -> Batches {
+    pub fn stream<T: Send + 'static>(
+        &self,
+        query: &Arc<Entry>,
+        mut batches: BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
         let (sender, mut receiver) = mpsc::channel(BATCHES_AHEAD);
         let entry = query.clone();
         let outcome = self.run(query, async move {

@@ -10,7 +10,7 @@ use crate::names::{check_column_name, check_length};
 use crate::records::{DeleteRows, DropField, DropFields, RenameField, RetireDeletes, SetRetention};
 use crate::{
     Column, ColumnSet, Database, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE,
-    MAX_TOKENS, Refusal, RowFilter, Scope, TableSchema, Token, TokenHash, check_database_name,
+    MAX_TOKENS, Refusal, RowFilter, Scope, TableSchema, Token, TokenHash,
 };
 
 impl Draft<'_> {
@@ -122,7 +122,7 @@ impl Draft<'_> {
             .grants
             .iter()
             .filter_map(|grant| grant.database.as_deref())
-            .try_for_each(check_database_name)?;
+            .try_for_each(|name| self.catalog.check_new_database(name))?;
         if !token.grants.iter().any(|grant| grant.read || grant.write) {
             return Err(Refusal::Invalid("a token must allow reading or writing some database".into()).into());
         }

@@ -9,14 +9,14 @@ use crate::records::{
 };
 use crate::schema::MAX_COLUMN_IDS;
 use crate::wire::Wire;
-use crate::{MemberState, Part, RawRecord, Refusal, Scope, TableSchema, check_database_name};
+use crate::{MemberState, Part, RawRecord, Refusal, Scope, TableSchema};
 
 impl Draft<'_> {
     pub(super) fn ensure_database(&mut self, name: &str) -> Step<DatabaseId> {
         if let Some(database) = self.catalog.database_named(name) {
             return Ok(database.id);
         }
-        check_database_name(name)?;
+        self.catalog.check_new_database(name)?;
         within(self.catalog.databases.len() + 1, self.limits.databases, || "databases in a cluster".into())?;
         let id = self.catalog.next.database;
         let shard = Child { id: self.catalog.next.shard, owner: self.least_loaded()? };

@@ -117,7 +117,9 @@ registry! {
     42 DATABASE_LIMIT  Setting                 "a limit on a database's tables or columns";
     43 DROPPED_FIELDS  Snapshot(DroppedFields) "a checkpoint's dropped fields";
     44 DROP_FIELDS     Event(DropFields)       "dropping many fields at once";
-    45 STREAM_V1       Format                  "write streams";
+    45 WIDE_NAMES      Format                  "database names with spaces, dots or other letters";
+    46 DEFAULT_POLICY  Setting                 "default retention policies";
+    47 STREAM_V1       Format                  "write streams";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

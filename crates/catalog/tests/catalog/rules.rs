@@ -3,6 +3,7 @@
 use windlass_base::ColumnKind::{Float, Tag};
 use windlass_base::{DatabaseId, Incarnation, Level, SealError, ShardId, TableId};
 use windlass_catalog::records::{DROP_DATABASE, SPLIT};
+use windlass_catalog::records::{RETIRE_DELETES, WIDE_NAMES};
 use windlass_catalog::{
     BASE_LEVEL, Change, Departure, Limits, NodeInfo, Position, Record, RecordId, Refusal, ReplayError,
     SUPPORTED_LEVEL, Scope, check_database_name,
@@ -80,10 +81,21 @@ fn limits_bind_only_what_is_new() {
 
 #[test]
 fn database_names_follow_the_clients_rules() {
-    assert!(["a", "9_x-y", "db/rp"].iter().all(|name| check_database_name(name).is_ok()));
+    let wide = ["_internal", "Wind Park.North", "vindpark_smøla/ett år"];
+    assert!(["a", "9_x-y", "db/rp"].iter().chain(&wide).all(|name| check_database_name(name).is_ok()));
     assert!(
-        ["", "_a", "a/b/c", "a/", "a b", "ä", "a.b"].iter().all(|name| check_database_name(name).is_err())
+        ["", "a/b/c", "a/", "/a", "..", "a\\b", "a\nb"].iter().all(|name| check_database_name(name).is_err())
     );
+    for (level, is_allowed) in [(RETIRE_DELETES.level(), false), (WIDE_NAMES.level(), true)] {
+        let mut model = Model::new(level, &[("a", level)]);
+        for name in wide {
+            let outcome = model.commit(Change::EnsureDatabase { name: name.into() });
+            assert!(
+                if is_allowed { outcome.is_ok() } else { matches!(outcome, Err(Refusal::Gated(_))) },
+                "{name}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -44,6 +44,7 @@ enum Need {
 fn router(server: Arc<Server>) -> Router {
     let guard = |need| from_fn_with_state((server.clone(), need), admit);
     let for_any_token = configure::listings()
+        .route("/api/v3/query_influxql", get(query::influxql).post(query::influxql))
         .route("/query", get(legacy::query).post(legacy::query))
         .route("/api/cluster", get(cluster::view))
         .route("/metrics", get(observe::metrics));
@@ -107,13 +108,5 @@ async fn commit(session: &Session, intent: impl Into<Intent>) -> ApiResult<Arc<C
         }),
         Ok(Err(CommitError::Log(error))) => Err(unknown(&error)),
         Err(_) => Err(unknown(&"the store is not answering")),
-    }
-}
-
-/// The database that InfluxDB 1's `db` and `rp` name together.
-fn with_retention_policy(database: String, policy: Option<&str>) -> String {
-    match policy {
-        None | Some("" | "autogen") => database,
-        Some(policy) => format!("{database}/{policy}"),
     }
 }

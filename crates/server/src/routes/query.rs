@@ -1,15 +1,16 @@
-//! `/api/v3/query_sql`.
+//! `/api/v3/query_sql` and `/api/v3/query_influxql`.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use axum::body::Body;
-use axum::extract::{FromRequest, Request};
+use axum::extract::{FromRequest, Request, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use serde::Deserialize;
 use serde_json::Value;
+use windlass_influxql::InfluxQl;
 use windlass_sql::{Format, Params};
 
 use super::input::{Document, parameters};
@@ -29,24 +30,38 @@ struct Query {
     params: Value,
 }
 
-pub(super) async fn sql(server: Arc<Server>, request: Request) -> Response {
+#[derive(Clone, Copy)]
+enum Language {
+    Sql,
+    InfluxQl,
+}
+
+pub(super) fn sql(server: Arc<Server>, request: Request) -> impl Future<Output = Response> {
+    run(server, request, Language::Sql)
+}
+
+pub(super) async fn influxql(State(server): super::Shared, request: Request) -> Response {
+    run(server, request, Language::InfluxQl).await
+}
+
+async fn run(server: Arc<Server>, request: Request, language: Language) -> Response {
     let started = Instant::now();
-    let response = identify_and_answer(server.clone(), request).await.into_response();
+    let response = identify_and_answer(server.clone(), request, language).await.into_response();
     server.traffic.answered(Kind::Query, response.status(), started.elapsed());
     response
 }
 
-async fn identify_and_answer(server: Arc<Server>, request: Request) -> ApiResult {
+async fn identify_and_answer(server: Arc<Server>, request: Request, language: Language) -> ApiResult {
     let (head, body) = request.into_parts();
     let caller = Caller::identify(&server, &head, Confirm::WhenReading).await?;
     let reading = Reading { server, caller, address: head.extensions.get().copied() };
-    match answer(&reading, Request::from_parts(head, body)).await {
+    match answer(&reading, Request::from_parts(head, body), language).await {
         Err(refusal) => Err(reading.explain(refusal).await),
         answered => answered,
     }
 }
 
-async fn answer(reading: &Reading, request: Request) -> ApiResult {
+async fn answer(reading: &Reading, request: Request, language: Language) -> ApiResult {
     let accepted = accepted_format(request.headers());
     let mut query: Query = match *request.method() {
         Method::POST => Document::from_request(request, &reading.server).await?.0,
@@ -57,17 +72,29 @@ async fn answer(reading: &Reading, request: Request) -> ApiResult {
             .map_err(|error| ApiError::invalid(format!("params is not JSON: {error}")))?;
     }
     let format = query.format.map_or(Ok(accepted), |name| name.parse())?;
-    let request =
-        windlass_sql::Request { database: query.db, sql: query.q, params: Params::from_json(&query.params)? };
-    let answer = reading.server.engine.query(reading, request).await?;
-    let body = match answer.encode(format).await? {
+    let engine = &reading.server.engine;
+    let answer = match language {
+        Language::Sql => {
+            let params = Params::from_json(&query.params)?;
+            engine.query(reading, windlass_sql::Request { database: query.db, sql: query.q, params }).await?
+        }
+        Language::InfluxQl => {
+            let influxql = InfluxQl { engine: engine.clone(), source: Arc::new(reading.clone()) };
+            Box::pin(influxql.table(&query.db, &query.q, &query.params)).await?
+        }
+    };
+    Ok(respond(format.content_type(), answer.encode(format).await?))
+}
+
+pub(super) fn respond(content_type: &'static str, body: windlass_sql::Body) -> Response {
+    let body = match body {
         windlass_sql::Body::Whole(bytes) => Body::from(bytes),
         // The status has gone out by now. Breaking the connection is what tells the client that rows are missing.
         windlass_sql::Body::Stream(chunks) => {
             Body::from_stream(chunks.inspect_err(|error| tracing::warn!(%error, "a query failed part-way")))
         }
     };
-    Ok(([(header::CONTENT_TYPE, format.content_type())], body).into_response())
+    ([(header::CONTENT_TYPE, content_type)], body).into_response()
 }
 
 /// The format for a query that names none.

@@ -11,7 +11,7 @@ use windlass_base::step_aside;
 use windlass_ingest::{Outcome, Precision, RefusedLine, WriteOptions};
 
 use super::input::parameters;
-use super::with_retention_policy;
+use super::legacy::{Policy, write_target};
 use crate::Server;
 use crate::access::{Caller, Confirm};
 use crate::body::{LARGE_BYTES, Sent, Unread};
@@ -74,8 +74,9 @@ fn word(api: Api, mut refusal: ApiError) -> Response {
 
 async fn write(server: &Server, api: Api, head: &Parts, body: Sent, exchange: &Exchange) -> ApiResult<()> {
     let caller = Caller::identify(server, head, Confirm::Now).await?;
-    let (database, options) = target(api, &head.uri)?;
-    caller.check_write(&database)?;
+    let (database, rp, options) = target(api, &head.uri)?;
+    let policy = if api == Api::V1 { Policy::of(rp.as_deref()) } else { Policy::InName };
+    let database = write_target(server, &caller, &database, policy).await?;
     let mut ticket = server.admission.enter(&database)?;
     // A write has one time limit. All but the time that its body takes to arrive counts against it.
     let waited = exchange.arrived.elapsed();
@@ -111,7 +112,7 @@ async fn write(server: &Server, api: Api, head: &Parts, body: Sent, exchange: &E
     }
 }
 
-fn target(api: Api, uri: &Uri) -> ApiResult<(String, WriteOptions)> {
+fn target(api: Api, uri: &Uri) -> ApiResult<(String, Option<String>, WriteOptions)> {
     let given: Parameters = parameters(uri)?;
     let (name, database) = if api == Api::V2 { ("bucket", given.bucket) } else { ("db", given.db) };
     let database = database.ok_or_else(|| ApiError::invalid(format!("name the database with ?{name}=")))?;
@@ -129,8 +130,7 @@ fn target(api: Api, uri: &Uri) -> ApiResult<(String, WriteOptions)> {
             .parse()
             .map_err(|_| ApiError::invalid("accept_partial is true or false"))?,
     };
-    let policy = given.rp.as_deref().filter(|_| api == Api::V1);
-    Ok((with_retention_policy(database, policy), WriteOptions { precision, accept_partial }))
+    Ok((database, given.rp, WriteOptions { precision, accept_partial }))
 }
 
 fn refusal(api: Api, options: WriteOptions, lines: &[RefusedLine], count: usize) -> ApiError {

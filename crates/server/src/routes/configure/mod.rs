@@ -5,7 +5,7 @@
 
 mod columns;
 mod databases;
-mod retention;
+pub(super) mod retention;
 mod rows;
 mod tables;
 mod tokens;

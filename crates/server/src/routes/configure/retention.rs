@@ -20,7 +20,7 @@ const DAY_SECONDS: u64 = 24 * 3600;
 /// A length of time such as `30d`, or `forever`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "String")]
-pub(super) struct Period(pub Duration);
+pub(in crate::routes) struct Period(pub Duration);
 
 impl TryFrom<String> for Period {
     type Error = String;
@@ -113,7 +113,12 @@ pub(super) async fn set_on_new(
     })
 }
 
-async fn set(server: &Server, database: &str, table: Option<&str>, period: Option<Period>) -> ApiResult<()> {
+pub(in crate::routes) async fn set(
+    server: &Server,
+    database: &str,
+    table: Option<&str>,
+    period: Option<Period>,
+) -> ApiResult<()> {
     let (session, database, table) = match table {
         Some(table) => {
             let (session, table) = find_table(server, database, table).await?;

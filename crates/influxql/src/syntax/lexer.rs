@@ -1,11 +1,11 @@
 //! The words of InfluxQL. Whether `/` divides or begins a regular expression depends on the grammar, so the
 //! parser pulls each piece from the text as it expects it.
 
-use regex::{Regex, RegexBuilder};
 use windlass_sql::{Error, Result};
 
-use crate::ast::Expr;
+use super::{Expr, Regex};
 use crate::invalid;
+use crate::value::Value;
 
 const SECOND: i64 = 1_000_000_000;
 /// Longer units come before their prefixes.
@@ -20,8 +20,6 @@ const UNITS: [(&str, i64); 9] = [
     ("d", 86_400 * SECOND),
     ("w", 604_800 * SECOND),
 ];
-/// The most that one compiled regular expression may take.
-const REGEX_BYTES: usize = 256 << 10;
 
 pub(crate) fn unit_nanos(name: &str) -> Option<i64> {
     UNITS.iter().find(|(unit, _)| *unit == name).map(|(_, nanos)| *nanos)
@@ -57,7 +55,7 @@ impl<'a> Lexer<'a> {
         invalid(format!("error parsing query: expected {what}, found {found}"))
     }
 
-    fn word(&self) -> &'a str {
+    pub fn word(&self) -> &'a str {
         let end = self.rest.find(|c: char| !c.is_alphanumeric() && c != '_');
         &self.rest[..end.unwrap_or(self.rest.len())]
     }
@@ -73,8 +71,18 @@ impl<'a> Lexer<'a> {
         found
     }
 
+    /// Takes several tokens, if all of them come next.
+    pub fn take_all(&mut self, tokens: &str) -> bool {
+        let before = self.rest;
+        let found = tokens.split(' ').all(|token| self.take(token));
+        if !found {
+            self.rest = before;
+        }
+        found
+    }
+
     pub fn expect(&mut self, token: &str) -> Result<()> {
-        if self.take(token) { Ok(()) } else { Err(self.expected(token)) }
+        if self.take_all(token) { Ok(()) } else { Err(self.expected(token)) }
     }
 
     /// A bare or double-quoted name.
@@ -102,9 +110,8 @@ impl<'a> Lexer<'a> {
     }
 
     pub fn regex(&mut self) -> Result<Option<Regex>> {
-        let compile = |pattern: String| RegexBuilder::new(&pattern).size_limit(REGEX_BYTES).build();
         self.delimited('/')?
-            .map(compile)
+            .map(|pattern| Regex::new(&pattern))
             .transpose()
             .map_err(|error| invalid(format!("error parsing query: {error}")))
     }
@@ -135,13 +142,9 @@ impl<'a> Lexer<'a> {
         }
         let end = self.rest.find(|c: char| !c.is_alphanumeric() && c != '.').unwrap_or(self.rest.len());
         let text = &self.rest[..end];
-        let float = || text.parse().ok().filter(|float: &f64| float.is_finite()).map(Expr::Float);
-        let value = text
-            .parse()
-            .ok()
-            .map(Expr::Integer)
-            .or_else(|| duration(text).map(Expr::Duration))
-            .or_else(float);
+        let float = || text.parse().ok().filter(|float: &f64| float.is_finite()).map(Value::Float);
+        let whole = text.parse().ok().and_then(|whole| Value::from_whole(whole).ok());
+        let value = whole.or_else(float).map(Expr::Literal).or_else(|| duration(text).map(Expr::Duration));
         let value = value.ok_or_else(|| self.expected("a number or a duration"))?;
         self.advance(end);
         Ok(Some(value))

@@ -1,0 +1,134 @@
+//! Which databases and tables a statement's names mean.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tokio::sync::Mutex;
+use windlass_catalog::AUTOGEN;
+use windlass_quota::outside;
+use windlass_sql::{Error, Result, Source, View};
+
+use super::Table;
+use crate::invalid;
+use crate::syntax::{Measurement, Pattern};
+use crate::value::{Text, text};
+
+/// What Grafana calls the default policy. It is also a lawful name for one, which then comes first.
+const DEFAULT: &str = "default";
+
+/// Which retention policies are meant where none is named.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Policies {
+    Default,
+    All,
+}
+
+/// One statement's views of the databases that it names.
+pub(crate) struct Databases {
+    source: Arc<dyn Source>,
+    /// The request's `db` and `rp`.
+    database: String,
+    policy: Option<String>,
+    views: Mutex<BTreeMap<String, Arc<dyn View>>>,
+}
+
+/// A table that exists.
+pub(crate) struct Found {
+    view: Arc<dyn View>,
+    pub name: Text,
+}
+
+impl Found {
+    pub async fn load(self) -> Result<Option<Table>> {
+        Ok(self.view.table(&self.name).await?.map(|schema| Table {
+            view: self.view,
+            schema,
+            name: self.name,
+        }))
+    }
+}
+
+impl Databases {
+    pub fn new(source: Arc<dyn Source>, database: &str, policy: Option<&str>) -> Self {
+        let policy = policy.filter(|policy| !policy.is_empty()).map(String::from);
+        Self { source, database: database.into(), policy, views: Mutex::default() }
+    }
+
+    /// The database and policy of `measurement`, as far as the request fills them in.
+    pub fn qualify<'a>(&'a self, measurement: &'a Measurement) -> Result<(&'a str, Option<&'a str>)> {
+        let database = measurement.database.as_deref().unwrap_or(&self.database);
+        let policy = measurement.policy.as_deref().or(self.policy.as_deref());
+        if database.is_empty() { Err(invalid("database name required")) } else { Ok((database, policy)) }
+    }
+
+    pub async fn find(&self, measurement: &Measurement, unnamed: Policies) -> Result<Vec<Found>> {
+        let ((database, policy), mut found) = (self.qualify(measurement)?, Vec::new());
+        for view in self.views(database, policy, unnamed).await? {
+            let names: Vec<_> = match &measurement.name {
+                Pattern::Name(name) => view.table(name).await?.map(|_| name.clone()).into_iter().collect(),
+                many => view
+                    .table_names()
+                    .await?
+                    .iter()
+                    .filter(|name| many.matches(name))
+                    .map(|name| text(name))
+                    .collect(),
+            };
+            found.extend(names.into_iter().map(|name| Found { view: view.clone(), name }));
+        }
+        Ok(found)
+    }
+
+    async fn views(
+        &self,
+        database: &str,
+        policy: Option<&str>,
+        unnamed: Policies,
+    ) -> Result<Vec<Arc<dyn View>>> {
+        let of_policy = |policy: &str| windlass_catalog::policy_database(database, policy);
+        if let Some(policy) = policy.filter(|policy| ![AUTOGEN, DEFAULT].contains(policy)) {
+            return Ok(vec![self.open(&of_policy(policy)).await?]);
+        }
+        // Earlier releases stored what was written to the bucket `db/autogen` under that very name.
+        let literal = format!("{database}/{}", policy.unwrap_or(AUTOGEN));
+        let catalog = match self.open(database).await {
+            Ok(view) => view.catalog(),
+            Err(error @ (Error::DatabaseNotFound(_) | Error::Denied(_))) => {
+                return self.open(&literal).await.map(|view| vec![view]).map_err(|_| error);
+            }
+            Err(error) => return Err(error),
+        };
+        let exists = |name: &str| catalog.database_named(name).is_some();
+        let meant = match policy {
+            Some(AUTOGEN) => AUTOGEN,
+            Some(_) if exists(&literal) => DEFAULT,
+            None if unnamed == Policies::All => AUTOGEN,
+            _ => catalog.default_policy(database).unwrap_or(AUTOGEN),
+        };
+        let mut views = vec![self.open(&of_policy(meant)).await?];
+        let is_all = policy.is_none() && unnamed == Policies::All;
+        let others =
+            catalog.policies(database).map(|(policy, other)| (policy.to_owned(), other.name.clone()));
+        for (_, other) in
+            others.filter(|(policy, _)| is_all || *policy == AUTOGEN && meant == AUTOGEN).collect::<Vec<_>>()
+        {
+            views.extend(self.open_if_allowed(&other).await?);
+        }
+        Ok(views)
+    }
+
+    pub async fn open(&self, database: &str) -> Result<Arc<dyn View>> {
+        let mut views = self.views.lock().await;
+        if !views.contains_key(database) {
+            views.insert(database.into(), outside(self.source.open(database)).await?.into());
+        }
+        Ok(views[database].clone())
+    }
+
+    pub async fn open_if_allowed(&self, database: &str) -> Result<Option<Arc<dyn View>>> {
+        match self.open(database).await {
+            Err(Error::Denied(_) | Error::DatabaseNotFound(_)) => Ok(None),
+            opened => opened.map(Some),
+        }
+    }
+}

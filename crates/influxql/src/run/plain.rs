@@ -1,0 +1,277 @@
+//! A `SELECT` without functions of several rows.
+//!
+//! Rows come from owners in no order, so they are held and sorted. A table that gives more than fits is counted, and
+//! then read again in slices of series and of time. So a result of any size takes the same memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use windlass_scan::{Aggregate, Output, TimeBucket, TimeRange};
+use windlass_sql::Result;
+
+use super::emit::Emitter;
+use super::{BySeries, Run, in_order};
+use crate::invalid;
+use crate::output::Key;
+use crate::read::{Collector, Filter, Table, Wanted, one_of};
+use crate::value::{Text, Value, text};
+
+/// How much is held at once.
+const SLICE_BYTES: usize = 24 << 20;
+/// Most series in a slice, since it is asked for by their tags.
+const MAX_SLICE_SERIES: usize = 5_000;
+/// Into how many buckets a slice's share of a long series is counted.
+const BUCKETS_PER_SLICE: i128 = 64;
+/// Under a `LIMIT`, how many rows too many a series holds before they are dropped.
+const SLACK_ROWS: usize = 64;
+
+#[derive(Default)]
+struct Held {
+    /// Each row's time and order.
+    places: Vec<(i64, Text)>,
+    values: Vec<Value>,
+}
+
+struct Rows {
+    series: BySeries<Held>,
+    order: Text,
+    width: usize,
+    keep: usize,
+    descending: bool,
+    /// The series to take, and whether the current one is among them.
+    only: Option<RangeInclusive<Key>>,
+    is_taken: bool,
+    bytes: usize,
+    max_bytes: usize,
+}
+
+impl Collector for Rows {
+    fn enter(&mut self, key: Key, order: Text) {
+        self.is_taken = self.only.as_ref().is_none_or(|only| only.contains(&key));
+        if self.is_taken {
+            self.series.enter(key);
+            self.order = order;
+        }
+    }
+
+    fn add(&mut self, time: i64, row: &[Value]) -> Result<()> {
+        if !self.is_taken {
+            return Ok(());
+        }
+        let held = self.series.current();
+        held.places.push((time, self.order.clone()));
+        held.values.extend_from_slice(row);
+        self.bytes += size(row);
+        if held.places.len() > self.keep.saturating_mul(2).saturating_add(SLACK_ROWS) {
+            let (mut kept, rows) = (Held::default(), held.ranking(self.descending));
+            for (rank, row) in rows.into_iter().enumerate() {
+                let values = &held.values[row * self.width..][..self.width];
+                if rank < self.keep {
+                    kept.places.push(held.places[row].clone());
+                    kept.values.extend_from_slice(values);
+                } else {
+                    self.bytes -= size(values);
+                }
+            }
+            *held = kept;
+        }
+        if self.bytes > self.max_bytes { Err(invalid("the rows must be read in slices")) } else { Ok(()) }
+    }
+}
+
+fn size(row: &[Value]) -> usize {
+    (row.len() + 1) * size_of::<Value>() + row.iter().filter_map(Value::as_text).map(str::len).sum::<usize>()
+}
+
+impl Held {
+    fn ranking(&self, descending: bool) -> Vec<usize> {
+        let mut rows: Vec<_> = (0..self.places.len()).collect();
+        rows.sort_by(|&a, &b| {
+            if descending { self.places[b].cmp(&self.places[a]) } else { self.places[a].cmp(&self.places[b]) }
+        });
+        rows
+    }
+}
+
+/// Some series, which follow each other, over some time.
+struct Slice {
+    keys: Vec<Key>,
+    range: TimeRange,
+}
+
+impl Run<'_> {
+    pub(super) async fn plain(self, emitter: &mut Emitter<'_>) -> Result<()> {
+        let columns = &self.plan.plain;
+        let wanted = Wanted { tags: self.tags, columns, required: columns.len(), is_ordered: true };
+        let can_slice = self.tables.len() == 1 && self.plan.subqueries.is_empty();
+        let mut rows = self.no_rows(None, if can_slice { SLICE_BYTES } else { usize::MAX });
+        for table in self.tables {
+            let mut table = table.clone();
+            while let Err(error) = self.read_rows(&table, &wanted, &mut rows).await {
+                if rows.bytes > rows.max_bytes {
+                    let fitting = rows.series.items.iter().map(|held| held.places.len()).sum();
+                    drop(rows);
+                    return self.in_slices(&table, &wanted, fitting, emitter).await;
+                }
+                table = table.after(error).await?;
+            }
+        }
+        self.subqueries(self.range, &wanted, &mut rows).await?;
+        self.emit(rows, emitter).await
+    }
+
+    fn no_rows(self, only: Option<RangeInclusive<Key>>, max_bytes: usize) -> Rows {
+        let (width, keep, descending) = (self.plan.plain.len(), self.plan.rows.end(), self.plan.descending);
+        Rows {
+            series: BySeries::new(),
+            order: text(""),
+            width,
+            keep,
+            descending,
+            only,
+            is_taken: false,
+            bytes: 0,
+            max_bytes,
+        }
+    }
+
+    async fn read_rows(self, table: &Table, wanted: &Wanted<'_>, rows: &mut Rows) -> Result<()> {
+        let filter = table.filter(&self.plan.condition, self.range).await?;
+        let is_one_series = self.tags.iter().all(|tag| table.tag(tag).is_none());
+        table.rows(&filter, wanted, is_one_series.then_some((rows.keep, rows.descending)), rows).await
+    }
+
+    async fn emit(self, rows: Rows, emitter: &mut Emitter<'_>) -> Result<()> {
+        for (key, mut held) in rows.series.into_ordered(rows.descending) {
+            if held.places.is_empty() || !emitter.enter(key).await? {
+                continue;
+            }
+            for row in held.ranking(rows.descending) {
+                emitter.rows += 1;
+                if !self.plan.rows.contains(emitter.rows - 1) {
+                    continue;
+                }
+                for (slot, value) in held.values[row * rows.width..][..rows.width].iter_mut().enumerate() {
+                    emitter.set(slot, std::mem::take(value));
+                }
+                if emitter.push(held.places[row].0)? {
+                    emitter.flush().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `fitting` rows make a slice.
+    async fn in_slices(
+        self,
+        table: &Table,
+        wanted: &Wanted<'_>,
+        fitting: usize,
+        emitter: &mut Emitter<'_>,
+    ) -> Result<()> {
+        let filter = table.filter(&self.plan.condition, self.range).await?;
+        let slices = self.slices(table, &table.requiring(&filter, wanted), fitting as u64).await?;
+        let mut complete = None;
+        for slice in in_order(slices.into_iter(), self.plan.descending) {
+            let keys = slice.keys[0].clone()..=slice.keys[slice.keys.len() - 1].clone();
+            if complete.as_ref() == Some(&keys) {
+                continue;
+            }
+            let mut rows = self.no_rows(Some(keys.clone()), usize::MAX);
+            table.rows(&self.narrowed(table, &filter, &slice), wanted, None, &mut rows).await?;
+            let has_rows = rows.bytes > 0;
+            self.emit(rows, emitter).await?;
+            complete = (has_rows && emitter.rows >= self.plan.rows.end()).then_some(keys);
+        }
+        Ok(())
+    }
+
+    /// With several tags, this lets through some series that are not in the slice.
+    fn narrowed<'f>(self, table: &Table, filter: &Filter<'f>, slice: &Slice) -> Filter<'f> {
+        let mut filter = Filter { range: slice.range, ..filter.clone() };
+        filter.predicates.extend(self.tags.iter().enumerate().filter_map(|(index, tag)| {
+            let values: BTreeSet<_> = slice.keys.iter().map(|key| key.tags[index].as_str()).collect();
+            Some(one_of(table.tag(tag)?, values))
+        }));
+        filter
+    }
+
+    async fn slices(self, table: &Table, filter: &Filter<'_>, fitting: u64) -> Result<Vec<Slice>> {
+        let (group_by, keys) = table.grouping(self.tags);
+        let (at, aggregates) =
+            (group_by.len(), vec![Aggregate::CountRows, Aggregate::MinTime, Aggregate::MaxTime]);
+        let mut sizes = BTreeMap::<Key, (u64, TimeRange)>::new();
+        let count = table.scan(filter, Output::Aggregate { group_by, bucket: None, aggregates }, |frame| {
+            for row in 0..frame.len() {
+                let [rows, min, max] = [0, 1, 2].map(|index| frame.vectors[at + index].words[row]);
+                let size = sizes.entry(keys.key(frame, row)).or_default();
+                *size = (size.0 + rows, size.1.union(TimeRange { min: min as i64, max: max as i64 }));
+            }
+            Ok(())
+        });
+        count.await?;
+        let (mut slices, mut room) = (Vec::<Slice>::new(), 0);
+        for (key, (rows, span)) in sizes {
+            match slices.last_mut() {
+                Some(last) if rows <= room && last.keys.len() < MAX_SLICE_SERIES => {
+                    last.keys.push(key);
+                    room -= rows;
+                }
+                _ if rows > fitting => {
+                    let series = Slice { keys: vec![key], range: span };
+                    slices.extend(self.by_time(table, filter, series, rows, fitting).await?);
+                    room = 0;
+                }
+                _ => {
+                    slices.push(Slice { keys: vec![key], range: filter.range });
+                    room = fitting - rows;
+                }
+            }
+        }
+        Ok(slices)
+    }
+
+    /// Cuts one series of `rows` rows by time, and more finely where they are dense.
+    async fn by_time(
+        self,
+        table: &Table,
+        filter: &Filter<'_>,
+        series: Slice,
+        rows: u64,
+        fitting: u64,
+    ) -> Result<Vec<Slice>> {
+        let (mut uncut, mut parts) = (vec![(series.range, rows)], Vec::<(TimeRange, u64)>::new());
+        while let Some((range, rows)) = uncut.pop() {
+            if rows <= fitting || range.min == range.max {
+                match parts.last_mut() {
+                    Some(last) if last.1 + rows <= fitting => *last = (last.0.union(range), last.1 + rows),
+                    _ => parts.push((range, rows)),
+                }
+                continue;
+            }
+            let buckets = i128::from(rows.div_ceil(fitting)) * BUCKETS_PER_SLICE;
+            let width = ((i128::from(range.max) - i128::from(range.min)) / buckets + 1) as i64;
+            let (bucket, mut counts) = (TimeBucket { width, origin: range.min }, BTreeMap::<i64, u64>::new());
+            let output = Output::Aggregate {
+                group_by: Vec::new(),
+                bucket: Some(bucket),
+                aggregates: vec![Aggregate::CountRows],
+            };
+            let within = self.narrowed(table, filter, &Slice { keys: series.keys.clone(), range });
+            let count = table.scan(&within, output, |frame| {
+                frame
+                    .time
+                    .iter()
+                    .zip(&frame.vectors[0].words)
+                    .for_each(|(time, rows)| *counts.entry(*time).or_default() += rows);
+                Ok(())
+            });
+            count.await?;
+            uncut.extend(
+                counts.into_iter().rev().map(|(time, rows)| (bucket.containing(time).intersect(range), rows)),
+            );
+        }
+        Ok(parts.into_iter().map(|(range, _)| Slice { keys: series.keys.clone(), range }).collect())
+    }
+}

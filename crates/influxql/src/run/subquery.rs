@@ -1,0 +1,75 @@
+//! A subquery's result as the rows of the statement around it.
+
+use std::collections::BTreeSet;
+
+use async_trait::async_trait;
+use windlass_scan::TimeRange;
+use windlass_sql::Result;
+
+use super::{Run, run};
+use crate::formula::Formula;
+use crate::output::{Key, Series, Sink};
+use crate::read::{Collector, Wanted};
+use crate::syntax::Cast;
+use crate::value::Value;
+
+/// An inner row has a slot for each column, and then one for each tag.
+struct Feed<'a> {
+    collector: &'a mut dyn Collector,
+    /// Where each of the outer tags is among the inner ones.
+    tags: Vec<usize>,
+    columns: Vec<Option<(usize, Cast)>>,
+    condition: Option<Formula>,
+}
+
+impl Run<'_> {
+    pub(super) async fn subqueries(
+        self,
+        range: TimeRange,
+        wanted: &Wanted<'_>,
+        collector: &mut dyn Collector,
+    ) -> Result<()> {
+        for inner in &self.plan.subqueries {
+            let layout = &inner.layout;
+            let tags = Vec::from_iter(BTreeSet::from_iter(self.tags.iter().chain(&layout.tags).cloned()));
+            let slot = |column| Some((layout.slot_of(column, &tags)?.0, column.cast));
+            let columns =
+                wanted.columns.iter().map(|column| layout.kind_of(column).and(slot(column))).collect();
+            let condition = self.plan.condition.rest.as_ref();
+            let condition = condition
+                .map(|rest| Formula::condition(rest, "", &mut |column| layout.slot_of(column, &tags)));
+            let outer_tags = self.tags.iter().filter_map(|tag| tags.binary_search(tag).ok()).collect();
+            let mut feed = Feed { collector, tags: outer_tags, columns, condition: condition.transpose()? };
+            run(inner, &tags, range, self.now, &mut feed).await?;
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Sink for Feed<'_> {
+    async fn take(&mut self, series: &Series) -> Result<()> {
+        let Key { name, tags } = &series.key;
+        let key =
+            Key { name: name.clone(), tags: self.tags.iter().map(|&index| tags[index].clone()).collect() };
+        self.collector.enter(key, tags.iter().flat_map(|tag| [tag, "\0"]).collect::<String>().into());
+        let (mut inner, mut outer) = (Vec::new(), Vec::new());
+        windlass_quota::claim(series.times.len() * (self.columns.len() + 2) * size_of::<Value>())?;
+        for (time, values) in series.rows() {
+            inner.clear();
+            inner.extend(values.iter().cloned().chain(tags.iter().cloned().map(Value::Text)));
+            if self.condition.as_ref().map_or(Ok(true), |condition| condition.holds(time, &inner))? {
+                outer.clear();
+                for column in &self.columns {
+                    outer.push(match *column {
+                        Some((slot, Cast::To(kind))) => inner[slot].clone().cast(kind)?,
+                        Some((slot, _)) => inner[slot].clone(),
+                        None => Value::Null,
+                    });
+                }
+                self.collector.add(time, &outer)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,195 @@
+//! Times in conditions, and the buckets of `GROUP BY time`.
+
+use chrono::{DateTime, MappedLocalTime, NaiveDate, NaiveDateTime, TimeZone};
+use chrono_tz::{GapInfo, Tz};
+use windlass_scan::{TimeBucket, TimeRange};
+use windlass_sql::Result;
+
+use crate::invalid;
+use crate::syntax::Expr;
+use crate::value::{Operator, Value};
+
+pub(crate) const SECOND: i64 = 1_000_000_000;
+/// Since 2012, every zone's offsets and clock changes have fallen on quarters of an hour.
+const YEAR_2012: i64 = 1_325_376_000 * SECOND;
+const QUARTER_HOUR: i64 = 900 * SECOND;
+
+/// What the times in a statement are relative to.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    pub now: i64,
+    pub zone: Option<Tz>,
+}
+
+/// A `WHERE` clause, with its limits on time set apart.
+#[derive(Debug, Clone)]
+pub(crate) struct Condition {
+    pub range: TimeRange,
+    pub rest: Option<Expr>,
+}
+
+impl Clock {
+    pub fn condition(self, expr: Option<&Expr>) -> Result<Condition> {
+        let plain = |rest| Ok(Condition { range: TimeRange::ALL, rest });
+        let Some(expr) = expr else { return plain(None) };
+        match expr {
+            Expr::Binary(left, joint @ (Operator::And | Operator::Or), right) => {
+                Ok(join(self.condition(Some(left))?, *joint, self.condition(Some(right))?))
+            }
+            Expr::Binary(left, operator, right) if left.is_time() => self.limit(*operator, right),
+            Expr::Binary(left, operator, right) if right.is_time() => self.limit(operator.mirrored(), left),
+            Expr::Binary(
+                _,
+                Operator::Add | Operator::Subtract | Operator::Multiply | Operator::Divide,
+                _,
+            ) => Err(not_a_test()),
+            Expr::Binary(..) | Expr::Literal(Value::Boolean(_)) => plain(Some(expr.clone())),
+            _ => Err(not_a_test()),
+        }
+    }
+
+    fn limit(self, operator: Operator, bound: &Expr) -> Result<Condition> {
+        let (at, all) = (self.instant(bound)?, TimeRange::ALL);
+        let range = match operator {
+            Operator::Equal => TimeRange::at(at),
+            Operator::GreaterOrEqual => TimeRange { min: at, ..all },
+            Operator::LessOrEqual => TimeRange { max: at, ..all },
+            Operator::Greater => at.checked_add(1).map_or(TimeRange::EMPTY, |min| TimeRange { min, ..all }),
+            Operator::Less => at.checked_sub(1).map_or(TimeRange::EMPTY, |max| TimeRange { max, ..all }),
+            _ => return Err(invalid("time can only be compared with =, <, <=, > and >=")),
+        };
+        Ok(Condition { range, rest: None })
+    }
+
+    pub fn instant(self, expr: &Expr) -> Result<i64> {
+        let nanos = match expr {
+            Expr::Literal(Value::Integer(nanos)) | Expr::Duration(nanos) => Some(*nanos),
+            Expr::Literal(Value::Float(nanos)) => i64::try_from(*nanos as i128).ok(),
+            Expr::Literal(Value::Text(date)) => self.date(date),
+            Expr::Call(function, args) if function == "now" && args.is_empty() => Some(self.now),
+            Expr::Binary(left, Operator::Add, right) => self.instant(left)?.checked_add(self.instant(right)?),
+            Expr::Binary(left, Operator::Subtract, right) => {
+                self.instant(left)?.checked_sub(self.instant(right)?)
+            }
+            _ => None,
+        };
+        nanos.ok_or_else(|| {
+            invalid("a time is now(), a date in single quotes or a time since 1970, from 1678 to 2261")
+        })
+    }
+
+    /// A date without an offset is in the statement's zone.
+    fn date(self, text: &str) -> Option<i64> {
+        if let Ok(time) = DateTime::parse_from_rfc3339(text) {
+            return time.timestamp_nanos_opt();
+        }
+        let midnight = || NaiveDate::parse_from_str(text, "%Y-%m-%d").ok()?.and_hms_opt(0, 0, 0);
+        let local = NaiveDateTime::parse_from_str(&text.replace('T', " "), "%Y-%m-%d %H:%M:%S%.f");
+        Some(instants(self.zone.unwrap_or(Tz::UTC), local.ok().or_else(midnight)?)?.0)
+    }
+}
+
+pub(crate) fn not_a_test() -> windlass_sql::Error {
+    invalid("WHERE takes comparisons, joined by AND and OR")
+}
+
+/// As in InfluxDB 1, a range in one arm of an `OR` limits the whole statement: dashboards rely on that when they
+/// append one without brackets. Different ranges in both arms, which it would intersect, each keep to their arm.
+fn join(left: Condition, joint: Operator, right: Condition) -> Condition {
+    let both = |left: Option<Expr>, joint, right: Option<Expr>| match (left, right) {
+        (Some(left), Some(right)) => Some(Expr::Binary(left.into(), joint, right.into())),
+        (left, right) => left.or(right),
+    };
+    let ranges = [left.range, right.range];
+    if joint == Operator::And || ranges.contains(&TimeRange::ALL) {
+        return Condition {
+            range: left.range.intersect(right.range),
+            rest: both(left.rest, joint, right.rest),
+        };
+    }
+    let arm = |side: Condition| match ranges[0] == ranges[1] {
+        true => side.rest.or(Some(Expr::Literal(Value::Boolean(true)))),
+        false => both(Some(Expr::During(side.range.min, side.range.max)), Operator::And, side.rest),
+    };
+    Condition { range: left.range.union(right.range), rest: both(arm(left), joint, arm(right)) }
+}
+
+/// The first and last instant at which clocks show `local`, or the one at which they jump past it.
+fn instants(zone: Tz, local: NaiveDateTime) -> Option<(i64, i64)> {
+    let (first, last) = match zone.from_local_datetime(&local) {
+        MappedLocalTime::Single(only) => (only, only),
+        MappedLocalTime::Ambiguous(first, last) => (first, last),
+        MappedLocalTime::None => GapInfo::new(&local, &zone)?.end.map(|end| (end, end))?,
+    };
+    first.timestamp_nanos_opt().zip(last.timestamp_nanos_opt())
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Buckets {
+    pub width: i64,
+    /// Less than the width.
+    pub offset: i64,
+    pub zone: Option<Tz>,
+}
+
+impl Buckets {
+    /// Where the bucket that holds `time` starts. In a zone, one that spans a change of clocks is longer or shorter.
+    #[inline]
+    pub fn start(self, time: i64) -> i64 {
+        let local = self.zone.and_then(|zone| self.local_start(zone, time.checked_sub(self.offset)?));
+        let fixed = || TimeBucket { width: self.width, origin: self.offset }.containing(time).min;
+        local.map_or_else(fixed, |start| start.saturating_add(self.offset))
+    }
+
+    fn local_start(self, zone: Tz, time: i64) -> Option<i64> {
+        let shown = zone.timestamp_nanos(time).naive_local().and_utc().timestamp_nanos_opt()?;
+        let edge = shown.checked_sub(shown.rem_euclid(self.width))?;
+        let (first, last) = instants(zone, DateTime::from_timestamp_nanos(edge).naive_utc())?;
+        Some(if last - first >= self.width && last <= time { last } else { first })
+    }
+
+    /// The start of the bucket after the one that begins at `start`.
+    pub fn next(self, start: i64) -> Option<i64> {
+        let step = if self.zone.is_some() { self.width / 2 + self.width % 2 } else { self.width };
+        let later = std::iter::successors(start.checked_add(step), |time| time.checked_add(step));
+        later.map(|time| self.start(time)).find(|&next| next > start)
+    }
+
+    pub fn previous(self, start: i64) -> Option<i64> {
+        start.checked_sub(1).map(|before| self.start(before))
+    }
+
+    /// Parts of `range`, each with buckets of a fixed width that owners can compute and that never span two of these.
+    pub fn grains(self, range: TimeRange) -> Vec<(TimeRange, TimeBucket)> {
+        if self.zone.is_none() {
+            return vec![(range, TimeBucket { width: self.width, origin: self.offset })];
+        }
+        let eras = [(i64::MIN, YEAR_2012 - 1, SECOND), (YEAR_2012, i64::MAX, QUARTER_HOUR)];
+        let parts = eras.into_iter().map(|(min, max, grain)| {
+            let width = common_divisor(self.width, grain);
+            (range.intersect(TimeRange { min, max }), TimeBucket { width, origin: self.offset })
+        });
+        parts.filter(|(part, _)| !part.is_empty()).collect()
+    }
+}
+
+fn common_divisor(a: i64, b: i64) -> i64 {
+    if b == 0 { a } else { common_divisor(b, a % b) }
+}
+
+#[test]
+fn local_buckets_follow_each_other_across_every_kind_of_clock_change() {
+    let minute = 60 * SECOND;
+    for zone in [Tz::Europe__Oslo, Tz::Atlantic__Azores, Tz::Australia__Lord_Howe, Tz::America__Santiago] {
+        for width in [20, 60, 120, 360, 1440, 10_080].map(|minutes| minutes * minute) {
+            let buckets = Buckets { width, offset: 0, zone: Some(zone) };
+            let mut current = buckets.start(1_735_689_600 * SECOND);
+            for time in (0..365 * 144).map(|step| (1_735_689_600 + step * 600) * SECOND) {
+                let start = buckets.start(time);
+                assert!(start <= time, "{zone} {width} {time}");
+                assert!(start == current || Some(start) == buckets.next(current), "{zone} {width} {time}");
+                current = start;
+            }
+        }
+    }
+}

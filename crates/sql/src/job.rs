@@ -1,0 +1,48 @@
+//! A query in another language, which makes its own scans.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use windlass_catalog::TableSchema;
+
+use crate::answer::Batches;
+use crate::engine::Shared;
+use crate::session::Admitted;
+use crate::{Answer, Result};
+
+/// A place among the running queries, with their limits on time and memory, and their threads.
+pub struct Job {
+    pub(crate) admitted: Arc<Admitted>,
+    pub(crate) engine: Arc<Shared>,
+}
+
+impl Job {
+    /// When it began, in nanoseconds since 1970.
+    pub fn now(&self) -> i64 {
+        self.admitted.constants.now
+    }
+
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.admitted.within_limits(self.engine.pool.run(&self.admitted, Box::pin(work))).await
+    }
+
+    /// Computes `items` as they are read. The job ends with them.
+    pub fn stream<T: Send + 'static>(
+        self,
+        items: BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
+        let admitted = self.admitted.clone();
+        self.engine.pool.stream(&self.admitted, items.inspect(move |_| _ = &admitted).boxed())
+    }
+
+    /// `tables` are those that it reads.
+    pub fn answer(self, schema: SchemaRef, batches: Batches, tables: Vec<Arc<TableSchema>>) -> Answer {
+        let (memory, env) = (self.admitted.memory.clone(), self.engine.env.clone());
+        Answer { schema, batches: self.stream(batches), tables, memory, env }
+    }
+}
