@@ -5,11 +5,11 @@
 use std::time::Duration;
 
 use windlass_base::{
-    ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, TableId,
+    ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, StreamId, TableId,
 };
 use windlass_catalog::{
-    Blocker, Change, Gate, Grant, NodeInfo, Note, Position, Quota, Record, RecordId, Refusal, RowFilter,
-    SUPPORTED_LEVEL, Scope, Token,
+    Blocker, Change, Destination, Gate, Grant, Handoff, NodeInfo, Note, Position, Quota, Record, RecordId,
+    Refusal, RowFilter, SUPPORTED_LEVEL, Scope, Token,
 };
 
 use crate::model::{Model, ensure};
@@ -205,5 +205,40 @@ fn release_0_4_0() -> History {
     let token = Token { name: "t".into(), hash: [1; 32], grants: grants.into(), created_at: 9 };
     commit(&mut model, Change::CreateToken(token));
     commit(&mut model, Change::DropDatabaseAndGrants { database: DatabaseId(2) });
+    let (stream, [a, b]) = (StreamId(1), [1, 2].map(Incarnation));
+    let shard = model.catalog.database(database).unwrap().shards()[0].clone();
+    commit(&mut model, Change::SwitchToStream { shard: shard.id, expected: shard.epoch });
+    commit(&mut model, Change::RenameField { database, table, column: ColumnId(0), name: "z".into() });
+    let end = |generation, end, sealed, handoffs| Change::EndGeneration {
+        stream,
+        generation,
+        end,
+        sealed,
+        writer: a,
+        handoffs,
+    };
+    commit(&mut model, end(1, 300, true, vec![]));
+    commit(&mut model, Change::EnsureDatabase { name: "sun".into() });
+    let sun = model.catalog.database_named("sun").unwrap().shards()[0].id;
+    let handoff = |shard, to| Handoff { shards: vec![shard], to };
+    let handoffs =
+        vec![handoff(shard.id, Destination::New(b)), handoff(sun, Destination::Existing(StreamId(2)))];
+    commit(&mut model, end(2, 400, false, handoffs));
+    commit(&mut model, Change::RaiseFloor { stream, generation: 3, floor: 350 });
+    assert_eq!(model.catalog.route(&shard).unwrap().earlier, [(stream, 400)]);
+    commit(&mut model, Change::RaiseFloor { stream, generation: 3, floor: 400 });
+    commit(&mut model, Change::CloseStream { stream });
+    let handoffs = vec![handoff(sun, Destination::New(a))];
+    commit(
+        &mut model,
+        Change::EndGeneration {
+            stream: StreamId(2),
+            generation: 1,
+            end: 7,
+            sealed: false,
+            writer: b,
+            handoffs,
+        },
+    );
     History { release: "0.4.0", level, model, changes, refusals: Vec::new() }
 }
