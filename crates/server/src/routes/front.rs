@@ -39,7 +39,7 @@ impl Routes {
             let (server, router) = &*routes;
             let meter = Meter::default();
             let mut response = if let Some(api) = Api::of(&head) {
-                meter.run(pin!(write::respond(server, api, &head, body, &exchange))).await
+                meter.run(pin!(write::respond(server, api, &head, body, &exchange, &meter))).await
             } else {
                 head.extensions.insert(exchange.connection.client);
                 let is_sql =

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_base::step_aside;
 use windlass_ingest::{Outcome, Precision, RefusedLine, WriteOptions};
+use windlass_sql::WriteUsage;
 
 use super::input::parameters;
 use super::legacy::{Policy, write_target};
@@ -17,6 +18,7 @@ use crate::access::{Caller, Confirm};
 use crate::body::{LARGE_BYTES, Sent, Unread};
 use crate::error::{ApiError, ApiResult};
 use crate::listener::Exchange;
+use crate::meter::Meter;
 use crate::traffic::Kind;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,8 +59,23 @@ pub(super) async fn respond(
     head: &Parts,
     body: Sent,
     exchange: &Exchange,
+    meter: &Meter,
 ) -> Response {
-    let response = match write(server, api, head, body, exchange).await {
+    let written = async {
+        let caller = Caller::identify(server, head, Confirm::Now).await?;
+        let (database, rp, options) = target(api, &head.uri)?;
+        let policy = if api == Api::V1 { Policy::of(rp.as_deref()) } else { Policy::InName };
+        let database = write_target(server, &caller, &database, policy).await?;
+        let mut usage = WriteUsage::default();
+        let write = Write { api, head, exchange, database: &database, options };
+        let saved = write.save(server, body, &mut usage).await;
+        server
+            .engine
+            .usage()
+            .wrote(&database, WriteUsage { refused: saved.is_err(), cpu: meter.total(), ..usage });
+        saved
+    };
+    let response = match written.await {
         Ok(()) => StatusCode::NO_CONTENT.into_response(),
         Err(refusal) => word(api, refusal),
     };
@@ -72,43 +89,54 @@ fn word(api: Api, mut refusal: ApiError) -> Response {
     if api == Api::V2 { refusal.into_v2_response() } else { refusal.into_response() }
 }
 
-async fn write(server: &Server, api: Api, head: &Parts, body: Sent, exchange: &Exchange) -> ApiResult<()> {
-    let caller = Caller::identify(server, head, Confirm::Now).await?;
-    let (database, rp, options) = target(api, &head.uri)?;
-    let policy = if api == Api::V1 { Policy::of(rp.as_deref()) } else { Policy::InName };
-    let database = write_target(server, &caller, &database, policy).await?;
-    let mut ticket = server.admission.enter(&database)?;
-    // A write has one time limit. All but the time that its body takes to arrive counts against it.
-    let waited = exchange.arrived.elapsed();
-    let received = match server.bodies.receive(&head.headers, body, Some(&ticket.share)).await {
-        Err(Unread::NoMemory) => return Err(ticket.shed()),
-        received => received?,
-    };
-    let (read, bytes) = (Instant::now(), server.bodies.text_bytes(&received));
-    ticket.wait(bytes).await?;
-    let _aside = if bytes >= LARGE_BYTES { Some(step_aside().await) } else { None };
-    let session = server.session().await?;
-    // Its client may since have written a newer value through another node, which this one would replace.
-    if exchange.connection.is_abandoned().await {
-        return Err(ApiError::unavailable("the client has closed the connection, so nothing was saved"));
-    }
-    let text = server.bodies.open(received)?;
-    // Clients of InfluxDB 1 test their settings with an empty write.
-    if api == Api::V1 && windlass_line::first_line(&text).is_none() {
-        return Ok(());
-    }
-    match session.receiver.write_after(waited + read.elapsed(), &database, text, options).await {
-        Outcome::Saved => {
-            ticket.saved();
-            Ok(())
+/// A write that its caller may make.
+struct Write<'a> {
+    api: Api,
+    head: &'a Parts,
+    exchange: &'a Exchange,
+    database: &'a str,
+    options: WriteOptions,
+}
+
+impl Write<'_> {
+    async fn save(self, server: &Server, body: Sent, usage: &mut WriteUsage) -> ApiResult<()> {
+        let Self { api, head, exchange, database, options } = self;
+        let mut ticket = server.admission.enter(database)?;
+        // A write has one time limit. All but the time that its body takes to arrive counts against it.
+        let waited = exchange.arrived.elapsed();
+        let received = match server.bodies.receive(&head.headers, body, Some(&ticket.share)).await {
+            Err(Unread::NoMemory) => return Err(ticket.shed()),
+            received => received?,
+        };
+        let (read, bytes) = (Instant::now(), server.bodies.text_bytes(&received));
+        let turn = ticket.wait(bytes).await;
+        usage.waited = read.elapsed();
+        turn?;
+        let _aside = if bytes >= LARGE_BYTES { Some(step_aside().await) } else { None };
+        let session = server.session().await?;
+        // Its client may since have written a newer value through another node, which this one would replace.
+        if exchange.connection.is_abandoned().await {
+            return Err(ApiError::unavailable("the client has closed the connection, so nothing was saved"));
         }
-        Outcome::Refused { lines, count } => {
-            ticket.partly_saved();
-            Err(refusal(api, options, &lines, count))
+        let text = server.bodies.open(received)?;
+        usage.bytes = text.len() as u64;
+        // Clients of InfluxDB 1 test their settings with an empty write.
+        if api == Api::V1 && windlass_line::first_line(&text).is_none() {
+            return Ok(());
         }
-        Outcome::Invalid(message) => Err(ApiError::invalid(message)),
-        Outcome::Unavailable(message) => Err(ApiError::unavailable(message)),
-        Outcome::Unknown(message) => Err(ApiError::unknown_outcome(message)),
+        match session.receiver.write_after(waited + read.elapsed(), database, text, options).await {
+            Outcome::Saved => {
+                ticket.saved();
+                Ok(())
+            }
+            Outcome::Refused { lines, count } => {
+                ticket.partly_saved();
+                Err(refusal(api, options, &lines, count))
+            }
+            Outcome::Invalid(message) => Err(ApiError::invalid(message)),
+            Outcome::Unavailable(message) => Err(ApiError::unavailable(message)),
+            Outcome::Unknown(message) => Err(ApiError::unknown_outcome(message)),
+        }
     }
 }
 
