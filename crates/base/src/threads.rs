@@ -12,26 +12,21 @@
 
 #![expect(clippy::disallowed_methods, reason = "only the real machine has threads")]
 
+mod load;
+
 use std::cell::Cell;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use self::load::Load;
+
 /// How much less the kernel favours long work than the threads that acknowledge writes.
 const LOW_PRIORITY: i32 = 5;
-/// Tasks spread when they keep the loop busy for this share of [`SPREAD_AFTER`]. The rest of its time goes to
-/// polling sockets and to the tasks of libraries.
-const SPREAD_ABOVE: f64 = 0.7;
-const SPREAD_AFTER: Duration = Duration::from_millis(50);
-/// They gather when all of them together take less than this share of one thread for [`GATHER_AFTER`].
-const GATHER_BELOW: f64 = 0.5;
-const GATHER_AFTER: Duration = Duration::from_millis(200);
 
 thread_local! {
     /// Set while a task is polled. It is alive while that task holds an [`Aside`].
@@ -129,7 +124,7 @@ impl Threads {
     fn place(&self, aside: &Weak<()>) -> Place {
         if aside.strong_count() > 0 {
             Place::Aside
-        } else if self.count > 1 && self.load.is_high.load(Relaxed) {
+        } else if self.count > 1 && self.load.is_high() {
             Place::Workers
         } else {
             Place::Loop
@@ -160,10 +155,9 @@ impl Future for Task {
         if threads.place(aside) == *place {
             let _on_the_loop = (*place != Place::Loop).then(|| threads.event_loop.enter());
             ASIDE.set(Some(std::mem::take(aside)));
-            let began = Instant::now();
             let polled = work.as_mut().expect("a task is not polled after its end").as_mut().poll(context);
             if *place != Place::Aside {
-                threads.load.add(began, Instant::now());
+                threads.load.report();
             }
             *aside = ASIDE.take().unwrap_or_default();
             if polled.is_ready() || threads.place(aside) == *place {
@@ -176,39 +170,10 @@ impl Future for Task {
     }
 }
 
-/// How long the tasks that are not aside have been running.
-struct Load {
-    origin: Instant,
-    /// When the present period began, and how much of it tasks have run for. Both are in nanoseconds.
-    period: AtomicU64,
-    busy: AtomicU64,
-    is_high: AtomicBool,
-}
-
-impl Load {
-    fn new() -> Self {
-        Self { origin: Instant::now(), period: 0.into(), busy: 0.into(), is_high: false.into() }
-    }
-
-    fn add(&self, began: Instant, ended: Instant) {
-        self.busy.fetch_add((ended - began).as_nanos() as u64, Relaxed);
-        let (length, bar) = if self.is_high.load(Relaxed) {
-            (GATHER_AFTER, GATHER_BELOW)
-        } else {
-            (SPREAD_AFTER, SPREAD_ABOVE)
-        };
-        let (period, now) = (self.period.load(Relaxed), (ended - self.origin).as_nanos() as u64);
-        let elapsed = now.saturating_sub(period);
-        if elapsed >= length.as_nanos() as u64
-            && self.period.compare_exchange(period, now, Relaxed, Relaxed).is_ok()
-        {
-            self.is_high.store(self.busy.swap(0, Relaxed) as f64 >= bar * elapsed as f64, Relaxed);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tokio::sync::{mpsc, oneshot};
 
     use super::*;
@@ -236,8 +201,6 @@ mod tests {
     #[tokio::test]
     async fn a_waiting_task_follows_the_load_to_the_workers_and_back() {
         let threads = Threads::new(2);
-        // A period that never ends, so that only this test decides.
-        threads.load.period.store(u64::MAX, Relaxed);
         let (ask, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<String>>();
         threads.spawn(Box::pin(async move {
             while let Some(answer) = asked.recv().await {
@@ -245,22 +208,10 @@ mod tests {
             }
         }));
         for (is_high, expected) in [(false, thread_name()), (true, "worker".into()), (false, thread_name())] {
-            threads.load.is_high.store(is_high, Relaxed);
+            threads.load.hold(is_high);
             let (answer, name) = oneshot::channel();
             ask.send(answer).unwrap();
             assert_eq!(name.await.unwrap(), expected);
-        }
-    }
-
-    #[test]
-    fn the_load_is_high_from_a_busy_period_until_a_quiet_one() {
-        let load = Load::new();
-        let at = |millis| load.origin + Duration::from_millis(millis);
-        for (began, ended, is_high) in
-            [(20, 50, false), (55, 100, true), (180, 300, true), (340, 350, true), (490, 500, false)]
-        {
-            load.add(at(began), at(ended));
-            assert_eq!(load.is_high.load(Relaxed), is_high, "at {ended} ms");
         }
     }
 }

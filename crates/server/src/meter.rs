@@ -8,12 +8,15 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use windlass_base::Aside;
 
-/// Moving a task costs about a hundredth of this.
-const ASIDE_AFTER: Duration = Duration::from_millis(3);
+/// Longer than any poll of a small request, unless its thread is preempted.
+const LONG_POLL: Duration = Duration::from_micros(300);
+/// A request steps aside after this many long polls.
+const ASIDE_AFTER: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Meter {
     nanos: AtomicU64,
+    long_polls: AtomicU64,
     aside: OnceLock<Aside>,
 }
 
@@ -25,8 +28,9 @@ impl Meter {
     pub fn count<T>(&self, poll: impl FnOnce() -> T) -> T {
         let began = Instant::now();
         let polled = poll();
-        self.nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
-        if self.total() >= ASIDE_AFTER {
+        let took = began.elapsed();
+        self.nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+        if took >= LONG_POLL && self.long_polls.fetch_add(1, Relaxed) + 1 >= ASIDE_AFTER {
             self.aside.get_or_init(Aside::from_next_poll);
         }
         polled

@@ -76,7 +76,8 @@ async fn under_fivefold_load_capacity_is_saved_in_time_and_the_rest_refused_at_o
     let late: Vec<_> = flood.iter().filter(|(due, ..)| *due > 8 * SECOND).collect();
     assert!(late.iter().all(|(_, took, refusal)| refusal.is_none() || took.is_zero()));
     assert!(late.iter().flat_map(|(.., refusal)| refusal).all(|it| it.status == 503 && it.retry_within > 4));
-    assert!(saved(&small) == small.len() && slowest(&small) < SECOND / 5, "{:?}", slowest(&small));
+    assert!(saved(&small) == small.len() && slowest(&small) < SECOND / 8, "{:?}", slowest(&small));
+    assert!(slowest(&small[100..]) < SECOND / 12, "{:?}", slowest(&small[100..]));
     cluster.assert_idle();
 }
 

@@ -8,11 +8,17 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Enough to keep a core busy, and to find out that more would fit.
-const NARROWEST: f64 = (4 << 20) as f64;
+/// The narrowest window keeps a core busy, and lets this many bytes a second through a slow store.
+const NARROWEST: f64 = (2 << 20) as f64;
+const LEAST_RATE: f64 = 200e6;
 /// The target is this many times the quickest write, which stands for the store's own latency.
 const TARGET_OVER_QUICKEST: f64 = 4.0;
-const TARGET_SECONDS: std::ops::RangeInclusive<f64> = 0.1..=0.6;
+const LONGEST_TARGET_SECONDS: f64 = 0.6;
+/// Queues further on keep every resource busy, but a small tenant's writes wait in them too. So the target is
+/// shorter for a while after one has been seen beside a flood.
+const SHORTEST_TARGET_SECONDS: f64 = 0.1;
+const SHORTEST_SHARED_TARGET_SECONDS: f64 = 0.02;
+const SHARED_FOR: Duration = Duration::from_secs(2);
 /// The quickest write is forgotten so slowly that a lasting queue is not taken for a slow store.
 const QUICKEST_FADES_IN: Duration = Duration::from_secs(600);
 const RATE_SPAN: Duration = Duration::from_millis(250);
@@ -51,29 +57,45 @@ impl Fading {
 }
 
 pub(super) struct Window {
-    widest: f64,
+    widest: usize,
+    bytes: usize,
     saved: Fading,
+    /// The highest recent rate of that.
+    peak_rate: Fading,
     /// One over the seconds that the quickest write took.
     speed: Fading,
-    bytes: Fading,
+    shared_until: Instant,
 }
 
 impl Window {
     pub fn new(widest: usize, now: Instant) -> Self {
-        let [saved, speed, bytes] =
-            [RATE_SPAN, QUICKEST_FADES_IN, NARROWS_IN].map(|span| Fading::new(span, now));
-        Self { widest: widest as f64, saved, speed, bytes }
+        let [saved, peak_rate, speed] =
+            [RATE_SPAN, NARROWS_IN, QUICKEST_FADES_IN].map(|span| Fading::new(span, now));
+        Self { widest, bytes: widest.min(NARROWEST as usize), saved, peak_rate, speed, shared_until: now }
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes.value.max(NARROWEST).min(self.widest) as usize
+        self.bytes
+    }
+
+    /// Bytes saved a second, lately.
+    pub fn rate(&self, now: Instant) -> f64 {
+        self.saved.rate(now)
+    }
+
+    pub fn note_small_tenant(&mut self, now: Instant) {
+        self.shared_until = now + SHARED_FOR;
     }
 
     pub fn note_saved(&mut self, bytes: usize, took: Duration, now: Instant) {
         self.saved.add(bytes, now);
+        self.peak_rate.raise(self.saved.rate(now), now);
         self.speed.raise(1.0 / took.as_secs_f64().max(1e-3), now);
-        let target =
-            (TARGET_OVER_QUICKEST / self.speed.value).clamp(*TARGET_SECONDS.start(), *TARGET_SECONDS.end());
-        self.bytes.raise((self.saved.rate(now) * target).min(self.widest), now);
+        let quickest = (1.0 / self.speed.value).min(LONGEST_TARGET_SECONDS / TARGET_OVER_QUICKEST);
+        let shortest =
+            if now < self.shared_until { SHORTEST_SHARED_TARGET_SECONDS } else { SHORTEST_TARGET_SECONDS };
+        let target = (TARGET_OVER_QUICKEST * quickest).max(shortest);
+        let bytes = (self.peak_rate.value * target).max(LEAST_RATE * quickest).max(NARROWEST);
+        self.bytes = self.widest.min(bytes as usize);
     }
 }

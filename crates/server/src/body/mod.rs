@@ -16,7 +16,7 @@ use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use tokio::time::timeout;
-use windlass_base::{Budget, Reservation};
+use windlass_base::{Aside, Budget, Reservation, step_aside};
 
 pub(crate) use self::sent::Sent;
 use crate::error::{ApiError, ApiResult};
@@ -112,6 +112,8 @@ impl AsRef<[u8]> for Charged {
 pub(crate) struct Received {
     sent: Charged,
     is_gzipped: bool,
+    /// So that the task does not go back to the event loop only to leave it again.
+    _aside: Option<Aside>,
 }
 
 impl Limits {
@@ -137,30 +139,35 @@ impl Limits {
         let late = |_| ApiError::unavailable(format!("the body did not arrive within {READ_TIMEOUT:?}"));
         let mut collect = std::pin::pin!(self.collect(body, share));
         // A small body comes with its head, and needs no timer.
-        let sent = match collect.as_mut().now_or_never() {
+        let (sent, _aside) = match collect.as_mut().now_or_never() {
             Some(sent) => sent?,
             None => timeout(READ_TIMEOUT, collect).await.map_err(late)??,
         };
-        Ok(Received { sent, is_gzipped })
+        Ok(Received { sent, is_gzipped, _aside })
     }
 
     /// About what [`Self::open`] will give.
-    pub fn text_bytes(&self, Received { sent, is_gzipped }: &Received) -> usize {
+    pub fn text_bytes(&self, Received { sent, is_gzipped, .. }: &Received) -> usize {
         // The trailer tells only of the last member, and of nothing if the sender lies.
         let inflated = || gzip::size_hint(&sent.bytes).max(sent.bytes.len() * 2).min(self.max_bytes);
         if *is_gzipped { inflated() } else { sent.bytes.len() }
     }
 
-    pub fn open(&self, Received { sent, is_gzipped }: Received) -> Result<Bytes, Unread> {
+    pub fn open(&self, Received { sent, is_gzipped, .. }: Received) -> Result<Bytes, Unread> {
         Ok(Bytes::from_owner(if is_gzipped { self.inflate(&sent.bytes)? } else { sent }))
     }
 
-    async fn collect(&self, mut body: impl Source, share: Option<&Share>) -> Result<Charged, Unread> {
+    async fn collect(
+        &self,
+        mut body: impl Source,
+        share: Option<&Share>,
+    ) -> Result<(Charged, Option<Aside>), Unread> {
         if body.size_hint().lower() > self.max_bytes as u64 {
             return Err(self.too_large());
         }
         let mut received = Charged::new(&self.budget)?;
         let declared = body.size_hint().exact().map(|length| length as usize);
+        let mut aside = None;
         while let Some(frame) = body.frame().await {
             // Not a 400: the sender of a body that was cut short should send it again.
             let frame =
@@ -170,13 +177,17 @@ impl Limits {
             if length > self.max_bytes {
                 return Err(self.too_large());
             }
+            // Pages that are touched for the first time can take milliseconds.
+            if aside.is_none() && declared.unwrap_or(length) >= LARGE_BYTES {
+                aside = Some(step_aside().await);
+            }
             if length > received.bytes.capacity() {
                 let capacity = (length * 4).min(declared.unwrap_or(self.max_bytes)).max(length);
                 received.grow_to(capacity, share)?;
             }
             received.bytes.extend_from_slice(&chunk);
         }
-        Ok(received)
+        Ok((received, aside))
     }
 
     fn inflate(&self, mut input: &[u8]) -> Result<Charged, Unread> {

@@ -10,9 +10,9 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::{HeaderMap, header};
 use tokio::time::timeout;
-use windlass_base::Env;
+use windlass_base::{Env, step_aside};
 
-use super::READ_TIMEOUT;
+use super::{LARGE_BYTES, READ_TIMEOUT};
 use crate::listener::Connection;
 
 /// Most clients send all of a body before they read the answer. If the node stopped reading, they would see a
@@ -82,6 +82,8 @@ impl Drop for Sent {
 
 async fn discard(mut body: Incoming) {
     const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+    let is_large = body.size_hint().upper().is_none_or(|rest| rest >= LARGE_BYTES as u64 / 8);
+    let _aside = if is_large { Some(step_aside().await) } else { None };
     let read = async { while let Ok(Some(Ok(_))) = timeout(LONGEST_SILENCE, body.frame()).await {} };
     let _ = timeout(READ_TIMEOUT, read).await;
 }
