@@ -45,8 +45,9 @@ pub fn run(args: Args) -> Result<()> {
     let event_loop = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // As a task, it is polled only when it has been woken.
     let outcome = event_loop.block_on(event_loop.spawn(serve(args, memory)));
-    // Whatever still runs is background work that is safe to lose, as in a crash.
-    event_loop.shutdown_background();
+    // Whatever still runs is background work that is safe to lose, as in a crash. It would panic on other threads
+    // if the loop's timers were shut down under it.
+    std::mem::forget(event_loop);
     outcome?
 }
 

@@ -10,6 +10,7 @@ mod editing;
 mod http;
 mod limits;
 mod loading;
+mod overload;
 mod promises;
 mod queries;
 mod releases;
