@@ -1,7 +1,7 @@
 //! Finding out whether a batch is replayed, when its owner was putting it as the shard moved.
 //!
 //! A WAL holds no batch IDs, but its owner has said that the put landed, and an index has each batch's checksum. The
-//! next owner's claim fixes which slots it replays. So a planned move need neither fail the write nor save it twice.
+//! next owner's claim fixes which slots it replays. So a planned move seldom fails a write, and never saves it twice.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -44,9 +44,10 @@ pub(crate) async fn left_out(owner: &Owner, writer: Incarnation, batch: &Batch) 
         let index =
             read_index(owner, Identity { cluster: owner.cluster, incarnation: writer, slot }).await.ok()?;
         if index.iter().any(|entry| entry.is_of(batch)) {
-            return Some(
-                heirs.into_iter().filter(|(_, slots)| !slots.contains(&slot)).map(|it| it.0).collect(),
-            );
+            // The claim saw the last slot that it covers. An earlier one may have landed after the replay passed it.
+            let is_sure = |slots: &Range<Slot>| !slots.contains(&slot) || slots.end == slot.next();
+            let left_out = heirs.iter().filter(|(_, slots)| !slots.contains(&slot)).map(|&(range, _)| range);
+            return heirs.iter().all(|(_, slots)| is_sure(slots)).then(|| left_out.collect());
         }
     }
     None

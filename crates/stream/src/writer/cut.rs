@@ -88,7 +88,7 @@ fn objection(writer: &Writer, catalog: &Catalog, batch: &Waiting) -> Option<Caus
         Some(Cause::Stale)
     } else if !writer.is_open_in(catalog)
         || obeys("A writer refuses a departed receiver's batch") && catalog.has_departed(batch.receiver)
-        || obeys("A writer refuses a range that is not its own") && !batch.parts.iter().all(is_mine)
+        || !batch.parts.iter().all(is_mine)
     {
         Some(Cause::Moved)
     } else {
