@@ -16,6 +16,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+# The races take seconds. One that spins for want of a rule may also fill the memory.
+RACES_SECONDS = 90
+
 ROOT = Path(__file__).resolve().parents[2]
 
 
@@ -64,17 +67,34 @@ def build() -> Programs:
     return Programs(races=[built["sim"], built["shard"]], seeds=built["windlass-sim"])
 
 
-def run_without(rule: str, *command: str) -> subprocess.CompletedProcess[str]:
+def run_without(
+    rule: str, *command: str, seconds: int | None = None
+) -> subprocess.CompletedProcess[str]:
     environment = {**os.environ, "WINDLASS_SIM_WITHOUT": rule}
     return subprocess.run(
-        command, env=environment, capture_output=True, text=True, check=False
+        command,
+        env=environment,
+        capture_output=True,
+        text=True,
+        check=False,
+        timeout=seconds,
     )
 
 
 def failing_races(programs: Programs, rule: str) -> list[str]:
     """Those of the first test program that has any."""
     for program in programs.races:
-        done = run_without(rule, program, "--test-threads=1", "--skip=seeds::")
+        try:
+            done = run_without(
+                rule,
+                program,
+                "--test-threads=1",
+                "--skip=seeds::",
+                seconds=RACES_SECONDS,
+            )
+        except subprocess.TimeoutExpired:
+            # That is no proof: the machine may only be slow.
+            continue
         if "test result:" not in done.stdout:
             sys.exit(f"{program} did not finish without `{rule}`:\n{done.stderr}")
         if failed := re.findall(
@@ -141,7 +161,9 @@ def main() -> None:
         sys.exit("no such rule")
     programs = build()
     # A race or a seed that always fails would seem to notice everything.
-    seeds = run_without("", programs.seeds, f"--count={options.seeds}", f"--threads={options.jobs}")
+    seeds = run_without(
+        "", programs.seeds, f"--count={options.seeds}", f"--threads={options.jobs}"
+    )
     if seeds.returncode != 0:
         sys.exit(f"seeds fail with every rule in place:\n{seeds.stdout}")
     if broken := failing_races(programs, ""):

@@ -175,7 +175,7 @@ impl Shards {
         const MAX_ROUNDS: usize = 3;
         const QUICK_REPLAY_BYTES: usize = 4 << 20;
         let fetch = async |tenure: &Arc<Tenure>| {
-            if tenure.settled().await.is_ok() {
+            if windlass_base::obeys("Flush nothing until replay is done") && tenure.settled().await.is_ok() {
                 let _ = stream::catch_up(&self.0, tenure, Goal::Query).await;
             }
         };

@@ -188,6 +188,8 @@ pub enum Event {
         what: String,
         silenced: Vec<usize>,
     },
+    /// The bucket has lost or garbled these objects. A query may fail with 500 if it names one.
+    Spoiled(Vec<String>),
     /// All faults are healed and every node serves again.
     Calm,
     /// A process, the checker or the whole machine has just got going again. It excuses nothing.

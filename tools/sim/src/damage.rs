@@ -38,10 +38,14 @@ impl Sim {
         Some(Spoiled { key: key.into(), intact, garbled })
     }
 
-    /// Puts an object back, unless the cluster has replaced it.
+    /// Puts an object back, unless the cluster has replaced it or trimmed its stream past it.
     pub async fn mend(&self, Spoiled { key, intact, garbled }: Spoiled) {
         let objects = &self.world.store.objects;
-        if objects.get(&key, None).await.ok().map(|it| it.body) == garbled {
+        let catalog = self.catalog();
+        let is_trimmed = |id: SlotId| catalog.stream(id.stream).is_none_or(|it| id.slot < it.floor);
+        if !SlotId::parse(&key).is_some_and(is_trimmed)
+            && objects.get(&key, None).await.ok().map(|it| it.body) == garbled
+        {
             tracing::info!(target: "sim", "mending {key}");
             objects.put(&key, intact, Condition::Always).await.expect("memory does not fail");
         }

@@ -103,8 +103,12 @@ impl Workload {
             .collect();
         let lines: Vec<_> =
             (0..world.range(1..=4)).map(|_| random_line(sim, world.pick(&neighbours))).collect();
+        let floors = || sim.catalog().streams().map(|it| (it.id, it.floor)).collect::<Vec<_>>();
+        let floors_before = floors();
         match sim.write(node, lines.clone(), world.chance(0.85)).await {
             Some(Outcome::Saved | Outcome::Refused { .. }) => None,
+            // A failed writer's batch is looked for in its slots, and nobody can tell if some have been trimmed.
+            Some(Outcome::Unknown(_)) if self.avoid.is_some() && floors() != floors_before => None,
             _ if races_a_removal(sim, &lines) => None,
             failure => Some(format!("{failure:?}")),
         }

@@ -11,6 +11,7 @@ use windlass_blob::{Backend, BackendError, Condition, Listed};
 use windlass_harness::Process;
 
 use super::{Driver, Fault, SERVES_WITHIN};
+use crate::event::Event;
 use crate::rig::{Harm, Rig, STORE_FLAGS, STORE_KEYS};
 
 /// Long enough for takeovers, a flush and a sweep.
@@ -68,6 +69,7 @@ impl Driver {
         self.rng.shuffle(&mut keys);
         keys.truncate(*self.rng.pick(&VICTIMS));
         self.workload.history.note(format!("  the victims are {keys:?}"));
+        self.workload.history.record(Event::Spoiled(keys.iter().map(|&key| key.into()).collect()));
         let mut victims = Vec::new();
         for key in keys {
             // A dead node's last request may have deleted it.

@@ -24,6 +24,8 @@ pub(super) struct Answers {
     calm_since: Option<Time>,
     /// Until when each node was unable to answer; the end of time while it still is.
     silenced_until: HashMap<usize, Time>,
+    /// The objects that are missing or garbled at present.
+    pub spoiled: Vec<String>,
 }
 
 pub(super) fn label(answer: &Answer) -> String {
@@ -36,7 +38,7 @@ pub(super) fn label(answer: &Answer) -> String {
 
 impl Answers {
     pub fn new(timely: bool) -> Self {
-        Self { timely, calm_since: None, silenced_until: HashMap::new() }
+        Self { timely, calm_since: None, silenced_until: HashMap::new(), spoiled: Vec::new() }
     }
 
     pub fn fault(&mut self, silenced: &[usize]) {
@@ -46,6 +48,7 @@ impl Answers {
 
     pub fn calm(&mut self, now: Time) {
         self.calm_since = Some(now);
+        self.spoiled.clear();
         self.silenced_until.values_mut().for_each(|until| *until = now.min(*until));
     }
 
@@ -106,6 +109,11 @@ impl Answers {
         let Outcome::Failed(answer) = outcome else { return };
         let what =
             |why| format!("a query to node{} at {} {why}: {answer:?}", call.node + 1, clock(call.start));
+        if let Answer::Status { code: 500, text, .. } = answer
+            && self.spoiled.iter().any(|key| text.contains(key))
+        {
+            return;
+        }
         if matches!(answer, Answer::Status { code: ..=501, .. }) {
             breaches.push((Promise::P5, what("did not get a status that says to try again")));
         } else if self.must_succeed(call) {

@@ -183,6 +183,7 @@ impl Judge {
                 self.answers.fault(silenced);
                 self.latest_step = what.clone();
             }
+            Event::Spoiled(keys) => self.answers.spoiled.clone_from(keys),
             Event::Calm => self.answers.calm(now),
             Event::Stalled { who, millis, .. } => {
                 self.longest(

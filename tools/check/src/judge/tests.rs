@@ -179,6 +179,15 @@ fn a_failure_must_be_clean_and_in_time() {
 }
 
 #[test]
+fn a_query_may_fail_for_good_only_by_naming_a_spoiled_object() {
+    doctored(P5, |s, d| {
+        let text = format!("the object {} is missing", pick(d, "wal/1", "wal/2"));
+        let answer = Answer::Status { code: 500, retry_after: false, bad_lines: vec![], text };
+        s.event(Event::Spoiled(vec!["wal/1".into()])).read(Outcome::Failed(answer))
+    });
+}
+
+#[test]
 fn the_later_write_must_win() {
     doctored(P6, |s, d| s.write(1, 204).write(2, 204).read(shows(pick(d, 2, 1))));
     doctored(P6, |s, d| s.write(1, pick(d, 504, 204)).write(2, 204).read(shows(2)).read(shows(1)));

@@ -1,11 +1,12 @@
-//! What the features of release 0.2.0 must do before and after the level rises.
+//! What the new features must do before and after the level rises.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::{join_all, try_join_all};
 use reqwest::Method;
 use serde_json::{Value as Json, json};
-use windlass_load::client::send;
+use windlass_load::client::{Body, Failure, QUERY_TIMEOUT, send};
 
 use super::numbers;
 use crate::event::Promise;
@@ -13,42 +14,56 @@ use crate::faults::Driver;
 use crate::rig::Rig;
 use crate::workload::Erasure;
 
-/// The level of release 0.1.0, which has none of these features.
-pub(super) const LEVEL_WITHOUT_FEATURES: u64 = 22;
 const PATIENCE: Duration = Duration::from_secs(30);
 const DESCRIPTION: &str = "written while versions were mixed";
 
-/// A new node must refuse each gated feature, and name it, both levels and a node that holds the level back.
-pub(super) async fn expect_refusals(driver: &Driver, node: usize, laggard: &str) {
-    let (history, level) = (&driver.workload.history, LEVEL_WITHOUT_FEATURES);
-    for erasure in Erasure::GATED {
-        let outcome = driver.workload.erase_through(node, erasure).await;
-        let clear = outcome.as_ref().is_err_and(|refusal| {
-            let levels = numbers(refusal).any(|n| n == level)
-                && numbers(refusal).any(|n| (level + 1..503).contains(&n));
-            refusal.starts_with("503")
-                && levels
-                && refusal.contains(laggard)
-                && refusal.to_lowercase().contains(erasure.word())
-        });
-        if !clear {
-            history.broken(
-                Promise::P3,
-                format!("{erasure:?} was not refused clearly while {laggard} is old: {outcome:?}"),
-            );
-        }
-    }
+/// Asks for each feature that needs a level above that of release 0.3.0, and gives its name and the answer.
+async fn ask_for_gated(driver: &Driver, node: usize) -> Result<Vec<(&'static str, Result<(), Failure>)>> {
+    let (nodes, database) = (&driver.workload.nodes, format!("gated_{node}"));
+    nodes.write(node, &database, &Body::plain("t kept=1,junk_1=1,junk_2=1"), QUERY_TIMEOUT).await?;
+    let pattern = format!("/api/v3/configure/field?db={database}&table=t&match=junk_*");
+    let limit = json!({ "db": database, "columns": 100 });
+    let requests = [
+        ("dropping fields by a pattern", nodes.request(node, Method::DELETE, &pattern)),
+        (
+            "limiting a database",
+            nodes.request(node, Method::PUT, "/api/v3/configure/database/limits").json(&limit),
+        ),
+    ];
+    let ask = async |(name, request)| (name, send(request, 200).await.map(drop));
+    Ok(join_all(requests.map(ask)).await)
 }
 
-/// Each gated feature must work through each of `nodes`. The workload goes on checking what it did.
+/// A new node must refuse each gated feature, and name both levels and a node that holds the level back.
+pub(super) async fn expect_refusals(driver: &Driver, node: usize, laggard: &str) -> Result<()> {
+    let level = driver.view().await?.committed_level;
+    for (feature, outcome) in ask_for_gated(driver, node).await? {
+        let clear = outcome.as_ref().is_err_and(|Failure { status, detail, .. }| {
+            let levels = numbers(detail).any(|n| n == level) && numbers(detail).any(|n| n > level);
+            *status == Some(503) && levels && detail.contains(laggard)
+        });
+        if !clear {
+            let what = format!("{feature} was not refused clearly while {laggard} is old: {outcome:?}");
+            driver.workload.history.broken(Promise::P3, what);
+        }
+    }
+    Ok(())
+}
+
+/// Each gated feature, and each erasure, must work through each of `nodes`. The workload goes on checking the erasures.
 pub(super) async fn use_all(driver: &Driver, nodes: &[String]) -> Result<()> {
-    let attempts = nodes.iter().flat_map(|node| Erasure::GATED.map(|erasure| (node, erasure)));
-    let attempt = async |(name, erasure): (&String, Erasure)| {
+    let use_on = async |name: &String| {
         let node = driver.rig.node_number(name).context("no such node")?;
-        let outcome = driver.workload.erase_through(node, erasure).await;
-        outcome.map_err(|refusal| anyhow::anyhow!("{erasure:?} fails on {name} after the raise: {refusal}"))
+        for (feature, outcome) in ask_for_gated(driver, node).await? {
+            outcome.with_context(|| format!("{feature} fails on {name} after the raise"))?;
+        }
+        let erase = async |erasure: Erasure| {
+            let outcome = driver.workload.erase_through(node, erasure).await;
+            outcome.map_err(|refusal| anyhow!("{erasure:?} fails on {name} after the raise: {refusal}"))
+        };
+        try_join_all(Erasure::ALL.map(erase)).await
     };
-    futures::future::try_join_all(attempts.map(attempt)).await.map(drop)
+    try_join_all(nodes.iter().map(use_on)).await.map(drop)
 }
 
 /// Writes a skip-safe record through a new node, which an old coordinator has to pass on.

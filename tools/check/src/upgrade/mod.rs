@@ -13,7 +13,6 @@ use tokio::time::{sleep, timeout};
 use windlass_harness::{Cluster, Options};
 use windlass_load::client::{Nodes, send};
 
-use self::features::LEVEL_WITHOUT_FEATURES;
 use crate::event::{Promise, View};
 use crate::faults::{Driver, Fault};
 use crate::network::Network;
@@ -159,9 +158,7 @@ impl Upgrade<'_> {
             )),
         }
         let canary = self.driver.rig.node_number(canary).context("no such node")?;
-        if self.old_level == LEVEL_WITHOUT_FEATURES {
-            features::expect_refusals(self.driver, canary, &laggard.name).await;
-        }
+        features::expect_refusals(self.driver, canary, &laggard.name).await?;
         features::describe(self.driver, canary).await
     }
 

@@ -36,20 +36,15 @@ pub enum Erasure {
 }
 
 impl Erasure {
-    /// Those that came with release 0.2.0.
-    pub const GATED: [Self; 5] =
-        [Self::DropField, Self::RenameField, Self::DeleteRows, Self::Retention, Self::RevokeToken];
-
-    /// What a refusal must say, in any case, to name the feature.
-    pub fn word(self) -> &'static str {
-        match self {
-            Self::DropTable | Self::DropDatabase | Self::DropField => "drop",
-            Self::RenameField => "renam",
-            Self::DeleteRows => "delet",
-            Self::Retention => "retention",
-            Self::RevokeToken => "token",
-        }
-    }
+    pub const ALL: [Self; 7] = [
+        Self::DropTable,
+        Self::DropDatabase,
+        Self::DropField,
+        Self::RenameField,
+        Self::DeleteRows,
+        Self::Retention,
+        Self::RevokeToken,
+    ];
 }
 
 #[derive(Clone)]
@@ -67,9 +62,8 @@ pub(super) type Rounds = VecDeque<Round>;
 
 impl Workload {
     pub(super) async fn erase_in_rounds(&self) {
-        let all = [&[Erasure::DropTable, Erasure::DropDatabase][..], &Erasure::GATED].concat();
         loop {
-            let erasure = *self.rng.lock().pick(&all);
+            let erasure = *self.rng.lock().pick(&Erasure::ALL);
             // Faults and the level make many rounds fail, and that is no violation.
             _ = self.erase_through(self.nodes.pick(), erasure).await;
             self.pause().await;

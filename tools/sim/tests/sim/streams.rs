@@ -258,8 +258,12 @@ fn an_owner_catches_up_with_a_slots_stamp() {
         let deaf = it.deafen(A);
         let line = it.line(TABLE, Place { series: 0, time: 1 }, &["kw", "new"]);
         assert_eq!(it.write(ADMIN, vec![line], true).await, SAVED);
+        let stamp = it.catalog().sequence();
         drop(scan);
         settle().await;
+        assert!(
+            !query.is_finished() || it.instance(A).node.session().unwrap().log.current().sequence() >= stamp
+        );
         drop(deaf);
         assert_eq!(query.await.unwrap(), Some(2));
     });
