@@ -80,6 +80,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot start a group; its /ready says why"
 
+      - alert: WindlassStoreZonesShared
+        expr: windlass_store_crowded_groups > 0
+        for: 6h
+        annotations:
+          summary: Some groups have two replicas in one zone, and would stop with it
+
       - alert: WindlassStoreUnderReplicated
         expr: windlass_store_wanted_chunks > 0
         for: 30m

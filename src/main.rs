@@ -11,6 +11,7 @@ mod flags;
 mod log_queue;
 mod logging;
 mod serve;
+mod stores;
 mod up;
 mod upgrade;
 
@@ -33,6 +34,8 @@ enum Command {
     Serve(Box<daemon::Args<serve::Args>>),
     /// Run one process of the blob store
     Store(Box<daemon::Args<windlass_store::Args>>),
+    /// Show the blob store's processes, retire one, or raise the store's level
+    Stores(stores::Args),
     /// Load line protocol from files or standard input
     Write(client::write::Args),
     /// Run SQL, given or at a prompt
@@ -70,6 +73,7 @@ fn main() -> ExitCode {
         Command::Up(args) => on_this_thread(up::run(args)),
         Command::Serve(args) => return args.run(serve::run),
         Command::Store(args) => return args.run(windlass_store::run),
+        Command::Stores(args) => on_this_thread(stores::run(args)),
         Command::Write(args) => on_this_thread(client::write::run(args)),
         Command::Query(args) => on_this_thread(client::query::run(args)),
         Command::Database(args) => on_this_thread(args.run(admin::database::run)),

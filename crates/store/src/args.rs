@@ -28,6 +28,10 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_STORE_INDEX", default_value_t = 0)]
     pub index: u16,
 
+    /// The zone or rack that this process is in. No group keeps two replicas in one, given three zones or more.
+    #[arg(long, env = "WINDLASS_STORE_ZONE", value_parser = parse_zone)]
+    pub zone: Option<String>,
+
     /// Go on with what is left when most disks of a group are empty or damaged, which may lose acknowledged
     /// data. Without it, such a group waits for its disks.
     #[arg(long, env = "WINDLASS_STORE_ACCEPT_LOSS")]
@@ -57,6 +61,10 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_STORE_MIN_FREE", default_value = "256MiB")]
     pub min_free: ByteSize,
 
+    /// Small puts to keys with these prefixes are taken even when the disk is below --min-free.
+    #[arg(long, env = "WINDLASS_STORE_VITAL", value_delimiter = ',', default_value = "catalog/,cluster/")]
+    pub vital: Vec<String>,
+
     /// Threads that serve requests. Disk writes have threads of their own.
     #[arg(long, env = "WINDLASS_STORE_THREADS", default_value = "1")]
     pub threads: std::num::NonZeroUsize,
@@ -72,6 +80,13 @@ pub struct Args {
     /// PEM certificates that the other store processes' certificates must chain to [default: --tls-cert].
     #[arg(long, env = "WINDLASS_STORE_TLS_CA", requires = "tls_cert")]
     pub tls_ca: Option<PathBuf>,
+}
+
+fn parse_zone(text: &str) -> Result<String, String> {
+    let is_plain = (1..=63).contains(&text.len()) && text.bytes().all(|it| it.is_ascii_graphic());
+    is_plain
+        .then(|| text.to_owned())
+        .ok_or_else(|| "a zone is 1 to 63 ASCII characters, with no space".into())
 }
 
 /// Mean delays added to requests.

@@ -6,7 +6,10 @@ use std::fmt;
 use crate::body::Body;
 use crate::codec::codec;
 use crate::layout::{GroupId, Slot};
+use crate::seating::Seating;
 use crate::state::State;
+use crate::state::gate::{GateStep, Ticket};
+use crate::state::routes::{MapStep, Move, Part, Route};
 
 /// Names a body by the index of the log entry that carried it, which is the same on every replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,7 +29,7 @@ pub struct Meta {
     /// XXH3-128 of the contents.
     pub etag: u128,
     pub size: u64,
-    /// Milliseconds since 1970, by the clock of the process that took the put. The store never acts on it.
+    /// Milliseconds since 1970, by the clock of the process that took the put. No promise rests on it.
     pub modified: u64,
 }
 codec!(struct Meta { etag, size, modified });
@@ -70,6 +73,12 @@ pub enum Command {
         directory: String,
         candidates: Vec<GroupId>,
     },
+    /// A put or delete, with the version of the map that sent it here. This and what follows need level 2.
+    Routed(u64, Box<Command>),
+    Map(MapStep),
+    Gate(Ticket, GateStep),
+    /// Replaces the seating, unless it has this version already.
+    Seat(Seating),
 }
 codec!(enum Command {
     1 => Stage,
@@ -77,7 +86,44 @@ codec!(enum Command {
     3 => Delete { keys },
     4 => Abandon { before },
     5 => Place { directory, candidates },
+    6 => Routed(version, command),
+    7 => Map(step),
+    8 => Gate(ticket, step),
+    9 => Seat(seating),
 });
+
+/// No directory's name has this form.
+const RAISE_TO: &str = "level ";
+
+impl Command {
+    /// Raises the store's level. It must be in the log before the level has risen, so it is written as a command
+    /// that level 1 knows, and that does nothing there.
+    pub fn raise(level: u16) -> Self {
+        Self::Place { directory: format!("{RAISE_TO}{level}"), candidates: Vec::new() }
+    }
+
+    pub fn raises_to(&self) -> Option<u16> {
+        let Self::Place { directory, .. } = self else { return None };
+        directory.strip_prefix(RAISE_TO)?.parse().ok()
+    }
+
+    /// The lowest store level at which this may be logged.
+    pub fn level(&self) -> u16 {
+        match self {
+            Self::Stage
+            | Self::Put { .. }
+            | Self::Delete { .. }
+            | Self::Abandon { .. }
+            | Self::Place { .. } => 1,
+            Self::Routed(..) | Self::Map(_) | Self::Gate(..) | Self::Seat(_) => 2,
+        }
+    }
+
+    /// The version of the route, which is 0 at level 1, and the command that it carries.
+    pub fn unrouted(&self) -> (u64, &Self) {
+        if let Self::Routed(version, command) = self { (*version, command) } else { (0, self) }
+    }
+}
 
 /// The payload of a log entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,6 +163,18 @@ pub enum Query {
     Groups,
     /// The index of the last applied entry.
     Position,
+    /// A query of keys, with the version of the map that sent it here. This and what follows need level 2.
+    Routed(u64, Box<Query>),
+    Route {
+        directory: String,
+    },
+    /// The same as `Groups`, as a route.
+    Everywhere,
+    Page {
+        part: Part,
+        after: String,
+    },
+    Seating,
 }
 codec!(enum Query {
     1 => Object { key },
@@ -124,6 +182,11 @@ codec!(enum Query {
     3 => Directory { directory },
     4 => Groups,
     5 => Position,
+    6 => Routed(version, query),
+    7 => Route { directory },
+    8 => Everywhere,
+    9 => Page { part, after },
+    10 => Seating,
 });
 
 /// A request for a group's leader.
@@ -143,7 +206,19 @@ codec!(enum Operation { 1 => Write(proposal), 2 => Read(query), 3 => Pause, 4 =>
 impl Operation {
     /// Whether doing this twice is as good as doing it once. A part staged twice leaves one to be abandoned.
     pub fn is_repeatable(&self) -> bool {
-        !matches!(self, Self::Write(Proposal { command: Command::Put { .. } | Command::Delete { .. }, .. }))
+        let Self::Write(proposal) = self else { return true };
+        !matches!(proposal.command.unrouted().1, Command::Put { .. } | Command::Delete { .. })
+    }
+
+    /// The same operation, saying which version of the map sent it.
+    pub fn routed(self, version: u64) -> Self {
+        match self {
+            Self::Write(Proposal { command, body }) if version > 0 => {
+                Self::Write(Proposal { command: Command::Routed(version, command.into()), body })
+            }
+            Self::Read(query) if version > 0 => Self::Read(Query::Routed(version, query.into())),
+            other => other,
+        }
     }
 }
 
@@ -161,6 +236,12 @@ pub enum Outcome {
     Groups(Vec<GroupId>),
     Position(u64),
     State(Box<State>),
+    /// Nothing was done, because the keys are moving or the route may be out of date.
+    Moved,
+    Route(Route),
+    Move(Move),
+    Page(Vec<(String, Object)>, Option<String>),
+    Seating(Seating),
 }
 codec!(enum Outcome {
     1 => Done,
@@ -174,6 +255,11 @@ codec!(enum Outcome {
     9 => Groups(groups),
     10 => Position(index),
     11 => State(state),
+    12 => Moved,
+    13 => Route(route),
+    14 => Move(moving),
+    15 => Page(objects, next),
+    16 => Seating(seating),
 });
 
 /// Why an operation has no outcome. Only after `Unknown` may it still take effect.
@@ -187,5 +273,7 @@ pub enum Refusal {
     Full,
     #[error("the leader was lost while it worked on the request, which may yet take effect")]
     Unknown,
+    #[error("this key is moving to other disks")]
+    Moving,
 }
-codec!(enum Refusal { 1 => NotLeader(hint), 2 => NoMajority, 3 => Full, 4 => Unknown });
+codec!(enum Refusal { 1 => NotLeader(hint), 2 => NoMajority, 3 => Full, 4 => Unknown, 5 => Moving });

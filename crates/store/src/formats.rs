@@ -10,6 +10,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 
+use crate::balance::sizes::Size;
 use crate::body::Body;
 use crate::codec::{Codec, decode, encode};
 use crate::command::{
@@ -23,10 +24,13 @@ use crate::disk::{FileId, Position, sealed};
 use crate::group::recovery::Account;
 use crate::layout::{GroupId, Layout, Slot};
 use crate::peer::link;
-use crate::peer::message::{Ask, Health, Reply, Request, ToGroup};
+use crate::peer::message::{Ask, Health, Profile, Reply, Request, ToGroup};
 use crate::raft::{self, Ballot, LogId, Vote};
-use crate::roster::{Generation, Roster};
+use crate::roster::{Generation, Roster, Stored};
+use crate::seating::{Change, Seating};
 use crate::state::State;
+use crate::state::gate::{GateStep, Ticket};
+use crate::state::routes::{MapStep, Move, Part, Route, Verdict};
 
 const VOTE: Vote = Vote { leader_id: Ballot { term: 3, node_id: Slot(2) }, committed: true };
 const META: Meta = Meta { etag: 0x0102_0304, size: 2, modified: 1_800_000_000_000 };
@@ -103,7 +107,7 @@ fn requests() -> Vec<Request> {
             leader_commit: None,
         }),
         ToGroup::Vote { request: VoteRequest::new(VOTE, Some(id(1))), trial: true },
-        ToGroup::Snapshot { vote: VOTE, state: state() },
+        ToGroup::Snapshot { vote: VOTE, state: state().into() },
         ToGroup::HandOver { from: VOTE, to: Slot(1), last: Some(id(1)) },
         ToGroup::Fetch { chunk: ChunkId(8), start: 1, end: 2 },
     ];
@@ -159,8 +163,8 @@ fn samples() -> Vec<(&'static str, Vec<u8>)> {
     let extents =
         [(ChunkId(1), Extent { at: Position::start_of(FileId::Pack(6)), len: 2 })].into_iter().collect();
     let mut samples = vec![
-        ("roster", sealed::seal(&(Slot(1), roster()))),
-        ("checkpoint", sealed::seal(&Checkpoint { vote: VOTE, replay_from: AT, state: state(), extents })),
+        ("roster", sealed::seal(1, &Stored(Slot(1), roster()))),
+        ("checkpoint", sealed::seal(1, &Checkpoint { vote: VOTE, replay_from: AT, state: state(), extents })),
         ("vote", record::write(AT, &Head::Vote(VOTE), &Body::default()).0.concat()),
         ("entry", entry_record()),
         ("preamble", link::PREAMBLE.into()),
@@ -184,6 +188,83 @@ fn level_2_samples() -> Vec<(&'static str, Vec<u8>)> {
     let mut samples = vec![("mark", mark.sealed())];
     samples.extend(asks.map(|ask| ("request", round_trip(&Request::Group(GroupId(1), ask)))));
     samples.extend(replies.iter().map(|reply| ("reply", round_trip(reply))));
+    samples.extend(moving_samples());
+    samples
+}
+
+/// What moves keys and seats.
+fn moving_samples() -> Vec<(&'static str, Vec<u8>)> {
+    let seating = Seating {
+        version: 3,
+        moved: [(GroupId(1), vec![Slot(0), Slot(4), Slot(2)])].into_iter().collect(),
+        change: Some(Change { group: GroupId(1), from: Slot(1), to: Slot(4) }),
+        leaving: vec![Slot(1)],
+    };
+    let (part, groups) = (Part { directory: "a/b/".into(), slices: 6 }, vec![GroupId(1), GroupId(2)]);
+    let delete = Box::new(Command::Delete { keys: vec!["x".into()] });
+    let mut commands =
+        vec![Command::raise(2), Command::Routed(4, delete.clone()), Command::Seat(seating.clone())];
+    commands.extend(
+        [
+            MapStep::Spread { directory: part.directory.clone(), candidates: groups.clone() },
+            MapStep::Begin { part: part.clone(), to: Some(GroupId(3)) },
+            MapStep::Forget { id: 5 },
+            MapStep::Decide { id: 5, is_done: true },
+        ]
+        .map(Command::Map),
+    );
+    let steps = [
+        GateStep::Hide(part.clone()),
+        GateStep::Copy(delete),
+        GateStep::Open,
+        GateStep::Drop { part: part.clone(), fence: 7 },
+        GateStep::Freeze(part.clone()),
+    ];
+    commands.extend(
+        steps.into_iter().zip(1..).map(|(action, step)| Command::Gate(Ticket { id: 5, step }, action)),
+    );
+    let mut state = State::default();
+    for (command, index) in commands.iter().zip(1..) {
+        state.apply(id(index), Some(&command.clone().into()), &mut Vec::new());
+    }
+    let queries = [
+        Query::Routed(4, Query::Position.into()),
+        Query::Route { directory: "d/".into() },
+        Query::Everywhere,
+        Query::Page { part: part.clone(), after: "a".into() },
+        Query::Seating,
+    ];
+    let operations =
+        commands.into_iter().map(|it| Operation::Write(it.into())).chain(queries.map(Operation::Read));
+    let messages = operations.map(ToGroup::Execute).chain([ToGroup::Ask(Ask::Sizes)]);
+    let greeting = Request::GreetSeated(roster(), seating.clone(), HEALTH);
+    let requests = messages.map(|message| Request::Group(GroupId(1), message)).chain([greeting]);
+
+    let moving =
+        |verdict| Outcome::Move(Move { id: 5, part: part.clone(), from: groups.clone(), to: None, verdict });
+    let outcomes = [
+        Outcome::Moved,
+        Outcome::Route(Route { version: 4, groups: groups.clone() }),
+        moving(Verdict::Open),
+        moving(Verdict::Dropped),
+        Outcome::Page(vec![("k".into(), Object { meta: META, chunks: Vec::new() })], Some("k".into())),
+        Outcome::Seating(seating.clone()),
+    ];
+    let (held, caught_up) = (groups.clone(), vec![GroupId(2)]);
+    let profile =
+        Profile { zone: Some("z".into()), used: 1, free: 2, min_free: 3, seating: 4, held, caught_up };
+    let size = Size { slices: [(1u8, 2u64)].into_iter().collect(), recent: 3 };
+    let replies = outcomes.map(Reply::Outcome).into_iter().chain([
+        Reply::Refused(Refusal::Moving),
+        Reply::GreetedSeated((roster(), seating.clone()).into(), HEALTH, profile.into()),
+        Reply::Sizes([("a/b/".to_owned(), size)].into_iter().collect()),
+    ]);
+    let slices = ["a/b/c", "a/b/c/d", "a/b/c/e"].map(|key| crate::state::routes::slice_of(key) as u8);
+    let stored = Stored(Slot(1), Roster { level: 2, seating, ..roster() });
+    let mut samples =
+        vec![("roster", round_trip(&stored)), ("state", round_trip(&state)), ("slices", slices.into())];
+    samples.extend(requests.map(|request| ("request", round_trip(&request))));
+    samples.extend(replies.map(|reply| ("reply", round_trip(&reply))));
     samples
 }
 

@@ -1,8 +1,9 @@
 //! Which processes hold which Raft groups.
 //!
 //! Processes are numbered by *slot* and arranged in *rings* of three or more. Each process leads one
-//! group, whose other replicas are the next two in its ring. The catalog has one more group, on the
-//! first three slots. A store grows by a new ring, so no existing group ever changes its members.
+//! group, whose other replicas are the next two in its ring. The root group is one more, on the
+//! first three slots. A store grows by a new ring, which changes no existing group.
+//! `seating` has the exceptions.
 
 use std::fmt;
 use std::ops::Range;
@@ -11,6 +12,9 @@ use anyhow::ensure;
 use bytes::Bytes;
 
 use crate::codec::{Codec, Encoder, Malformed, codec};
+
+/// The keys with this prefix are in the root group, never move, and can be read by lookups.
+pub const ROOT_PREFIX: &str = "catalog/";
 
 const REPLICAS: u16 = 3;
 const MAX_PROCESSES: usize = 1024;
@@ -37,7 +41,7 @@ pub struct GroupId(pub u16);
 codec!(struct GroupId { 0 });
 
 impl GroupId {
-    /// Holds `catalog/` and the map from directories to groups.
+    /// Holds the keys under [`ROOT_PREFIX`], and what the store knows of itself.
     pub const CATALOG: Self = Self(0);
 
     pub fn led_by(slot: Slot) -> Self {
@@ -102,10 +106,6 @@ impl Layout {
         (0..REPLICAS.min(size)).map(|step| Slot(ring.start + (first - ring.start + step) % size)).collect()
     }
 
-    pub fn groups_on(&self, slot: Slot) -> impl Iterator<Item = GroupId> {
-        self.groups().filter(move |group| self.replicas(*group).contains(&slot))
-    }
-
     /// Whether one of the two layouts is the other, possibly grown.
     pub fn agrees_with(&self, other: &Self) -> bool {
         self.0.starts_with(&other.0) || other.0.starts_with(&self.0)
@@ -133,7 +133,7 @@ mod tests {
             assert_eq!(old.replicas(group), new.replicas(group));
         }
         for slot in new.slots() {
-            assert_eq!(new.groups_on(slot).filter(|group| *group != GroupId::CATALOG).count(), 3);
+            assert_eq!(new.groups().skip(1).filter(|group| new.replicas(*group).contains(&slot)).count(), 3);
         }
         assert_eq!(new.replicas(GroupId(7)), [Slot(6), Slot(4), Slot(5)]);
     }

@@ -2,7 +2,7 @@
 //!
 //! A request enters at `front`, which speaks S3. The `router` maps its key to a group and finds that
 //! group's leader, here or through `peer`. A `group` orders writes with openraft and applies them to its
-//! `state`; `disk` keeps the log, which is also where bodies are served from.
+//! `state`; `balance` moves keys and replicas between disks; `disk` keeps the log, which is also where bodies are served from.
 //!
 //! Three things differ from textbook Raft, and each is explained where it is done: a replica does not trust
 //! its own disk (`group::recovery`), a dead replica is replaced in its slot (`roster`), and a snapshot
@@ -10,6 +10,7 @@
 
 mod args;
 mod backup;
+mod balance;
 mod body;
 mod codec;
 mod command;
@@ -21,11 +22,15 @@ mod group;
 mod layout;
 mod metrics;
 mod monitor;
+pub mod orders;
 mod peer;
 mod process;
 mod raft;
+mod replicas;
 mod roster;
 mod router;
+mod routing;
+mod seating;
 mod snapshot;
 mod socket;
 mod state;

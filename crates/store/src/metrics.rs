@@ -35,6 +35,8 @@ pub struct Metrics {
     pub lookups: Counter,
     pub channel_writes: Counter,
     pub moved_bytes: Counter,
+    pub moves: Counter,
+    pub balanced_bytes: Counter,
     pub damaged_chunks: Counter,
     pub damaged_files: Counter,
     pub mended_logs: Counter,
@@ -77,6 +79,8 @@ impl Metrics {
                 "Times a replica here was too far behind for the log",
                 &self.snapshots_received,
             ),
+            ("moves", "Changes of the map of directories that this process has made", &self.moves),
+            ("balanced_bytes", "Bytes that this process has copied between groups", &self.balanced_bytes),
             ("damaged_chunks", "Chunks that could not be read from this disk", &self.damaged_chunks),
             ("damaged_files", "Checkpoints, logs and rosters that were found damaged", &self.damaged_files),
             ("mended_logs", "Logs that were put together from several replicas", &self.mended_logs),
@@ -107,8 +111,10 @@ impl Metrics {
         let me = |value: u64| vec![(peers.me.0, value)];
         gauges("ready", "1 while /ready answers 200", "index", me(router.is_ready().into()));
         gauges("committed_level", "The store's level", "index", me(roster.level.into()));
+        let crowded = peers.crowded_groups() as u64;
+        gauges("crowded_groups", "Groups with two replicas in one zone", "index", me(crowded));
         let levels =
-            roster.layout.slots().map(|slot| (slot.0, peers.health(slot).map_or(0, |it| it.level.into())));
+            roster.serving().map(|slot| (slot.0, peers.health(slot).map_or(0, |it| it.level.into())));
         gauges(
             "process_level",
             "The level of each process's binary, or 0 if it is down",
@@ -116,7 +122,7 @@ impl Metrics {
             levels.collect(),
         );
         let each = |value: &dyn Fn(&Group) -> u64| {
-            router.groups.values().map(|group| (group.id.0, value(group))).collect()
+            router.groups.all().iter().map(|group| (group.id.0, value(group))).collect()
         };
         gauges(
             "leader",
@@ -142,6 +148,12 @@ impl Metrics {
             "Objects held",
             "group",
             each(&|it| it.storage.applied.lock().state.object_count() as u64),
+        );
+        gauges(
+            "directories",
+            "Directories in the map, which group 0 holds",
+            "group",
+            each(&|it| it.storage.applied.lock().state.map.directories().len() as u64),
         );
         gauges(
             "live_bytes",

@@ -11,9 +11,11 @@ use tokio::time::sleep;
 
 use crate::Args;
 use crate::disk::{Position, room};
+use crate::group::Group;
 use crate::layout::GroupId;
 use crate::peer::Disk;
 use crate::router::Router;
+use crate::state::State;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LOOK_WHILE_STARTING: Duration = Duration::from_millis(20);
@@ -62,34 +64,46 @@ impl DiskJudge {
 }
 
 pub async fn run(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
-    let (peers, groups) = (&router.peers, &router.groups);
+    let (peers, mut caught_up) = (&router.peers, false);
     let mut judge = DiskJudge { held_up: 0, slow_until: None, probation: FIRST_PROBATION };
     let mut stuck_at: BTreeMap<GroupId, (Position, u32)> = BTreeMap::new();
     let mut adjusting: Option<(JoinHandle<_>, Instant)> = None;
     loop {
-        let now = Instant::now();
+        let (now, groups) = (Instant::now(), router.groups.all());
         let free = peers.look_at_room().with_context(|| format!("cannot examine {}", args.dir.display()))?;
         if adjusting.as_ref().is_none_or(|(task, at)| task.is_finished() && now - *at > ADJUST_RESERVE_EVERY)
         {
-            let keys: usize = groups.values().map(|it| it.storage.applied.lock().state.object_count()).sum();
+            let keys: usize = groups.iter().map(|it| it.storage.applied.lock().state.object_count()).sum();
             let min_free = args.min_free.as_u64();
             // A failure leaves a smaller reserve, until the next time.
             adjusting =
                 Some((spawn_blocking(move || room::adjust_reserve(free, min_free, keys as u64)), now));
         }
 
-        let caught_up = groups.values().all(|group| group.is_caught_up());
-        let behind = groups.values().filter_map(|group| {
+        // A process that is given a further seat stays ready while it copies that group.
+        caught_up |= peers.has_joined(peers.me) && groups.iter().all(|group| group.is_caught_up());
+        let behind = groups.iter().filter_map(|group| {
             let synced = group.storage.syncing_from()?;
             let same = stuck_at.get(&group.id).filter(|(before, _)| *before == synced);
             Some((group.id, (synced, same.map_or(0, |(_, looks)| looks + u32::from(caught_up)))))
         });
         stuck_at = behind.collect();
         let hung = stuck_at.values().any(|(_, looks)| *looks >= HUNG_LOOKS);
-        let held_up = (groups.values().filter(|group| group.leader() == Some(peers.me))).any(|group| {
+        let held_up = (groups.iter().filter(|group| group.leader() == Some(peers.me))).any(|group| {
             group.storage.apply_waits_since.lock().is_some_and(|since| now - since >= SLOW_WAIT)
         });
         peers.report_disk(judge.judge(now, held_up, hung));
+
+        let live =
+            |group: &Arc<Group>| group.storage.applied.lock().chunks.live_bytes().values().sum::<u64>();
+        let (used, whole) = (groups.iter().map(live).sum(), groups.iter().filter(|it| it.is_caught_up()));
+        peers.report_profile(|it| {
+            (it.used, it.free, it.caught_up) = (used, free, whole.map(|it| it.id).collect())
+        });
+        if let Some(root) = router.groups.get(GroupId::CATALOG) {
+            let State { level, seating, .. } = root.storage.applied.lock().state.clone();
+            peers.follow_root(level, &seating);
+        }
 
         let snapshot_open = router.snapshots.any_in_use();
         peers.report(|health| (health.caught_up, health.snapshot_open) = (caught_up, snapshot_open));

@@ -1,6 +1,5 @@
 //! The life of a store process: start, serve, drain.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,12 +16,12 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::front::{Front, RESERVED_NAMES};
-use crate::group::Group;
 use crate::group::storage::blocking;
 use crate::peer::Peers;
+use crate::replicas::Replicas;
 use crate::router::Router;
 use crate::tls::Tls;
-use crate::{Args, disk, monitor};
+use crate::{Args, balance, disk, monitor};
 
 /// How long a draining process goes on forwarding, while clients and peers learn of the new leaders.
 const DRAIN_GRACE: Duration = Duration::from_millis(300);
@@ -43,9 +42,7 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     let _lock = prepare(&args)?;
     let tls = Tls::load(&args)?;
     let peers = Peers::open(&args, tls.clone())?;
-    let layout = peers.roster().layout;
-    let groups = layout.groups_on(peers.me).map(|id| Ok((id, Group::open(id, &args.dir, &peers)?)));
-    let router = Arc::new(Router::new(peers.clone(), groups.collect::<anyhow::Result<BTreeMap<_, _>>>()?));
+    let router = Arc::new(Router::new(peers.clone(), Replicas::open(&args.dir, &peers).await?));
     let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
     tracing::info!("store process {} listens on {}", peers.me, args.listen);
 
@@ -55,6 +52,7 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     let mut work = JoinSet::new();
     work.spawn(monitor::run(args, router.clone()));
     work.spawn(run_groups(router.clone()));
+    work.spawn(balance::run(router.clone()));
     work.spawn(scrub_roster(peers.clone()));
     tokio::select! {
         Some(ended) = work.join_next() => return ended?,
@@ -64,11 +62,12 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
 
     tracing::info!("draining");
     peers.report_stopping();
-    _ = timeout(STEP_TIMEOUT, join_all(router.groups.values().map(|group| group.step_down()))).await;
+    let groups = router.groups.all();
+    _ = timeout(STEP_TIMEOUT, join_all(groups.iter().map(|group| group.step_down()))).await;
     sleep(DRAIN_GRACE).await;
     listening.abort();
     _ = timeout(STEP_TIMEOUT, front.close()).await;
-    let checkpoints = try_join_all(router.groups.values().map(|group| group.close()));
+    let checkpoints = try_join_all(groups.iter().map(|group| group.close()));
     timeout(STEP_TIMEOUT, checkpoints).await.unwrap_or(Ok(Vec::new()))?;
     Ok(())
 }
@@ -119,10 +118,7 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
 }
 
 async fn run_groups(router: Arc<Router>) -> anyhow::Result<()> {
-    let allowed = || join_all(router.groups.values().map(|group| group.allows_joining()));
-    router.peers.join(|| async { !allowed().await.contains(&false) }).await;
-    let mut groups: JoinSet<_> = router.groups.values().map(|group| group.clone().run()).collect();
-    groups.join_next().await.expect("every process holds a group")?
+    router.groups.run().await
 }
 
 async fn scrub_roster(peers: Arc<Peers>) -> anyhow::Result<()> {

@@ -5,10 +5,12 @@
 //! machine that was given up for dead and then wakes cannot vote beside its replacement.
 
 use anyhow::ensure;
+use bytes::Bytes;
 
 use crate::LEVEL;
-use crate::codec::codec;
-use crate::layout::{Layout, Slot};
+use crate::codec::{Codec, Encoder, Malformed, codec};
+use crate::layout::{GroupId, Layout, Slot};
+use crate::seating::Seating;
 
 /// Counts the disks that have filled a slot. Zero is a process that has not been given a number yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,13 +32,60 @@ pub struct Roster {
     pub level: u16,
     pub layout: Layout,
     pub members: Vec<Member>,
+    pub seating: Seating,
 }
-codec!(struct Roster { store, level, layout, members });
+
+/// Leaves out the seating, so that a binary of level 1 can read the level, and say why it must stop.
+impl Codec for Roster {
+    fn put(&self, out: &mut Encoder) {
+        (self.store, self.level).put(out);
+        self.layout.put(out);
+        self.members.put(out);
+    }
+
+    fn get(input: &mut Bytes) -> Result<Self, Malformed> {
+        let ((store, level), (layout, members)) = Codec::get(input)?;
+        Ok(Self { store, level, layout, members, seating: Seating::default() })
+    }
+}
+
+/// The file `roster`. From level 2 on it ends with the seating.
+#[derive(Debug)]
+pub struct Stored(pub Slot, pub Roster);
+
+impl Codec for Stored {
+    fn put(&self, out: &mut Encoder) {
+        self.0.put(out);
+        self.1.put(out);
+        if self.1.level > 1 {
+            self.1.seating.put(out);
+        }
+    }
+
+    fn get(input: &mut Bytes) -> Result<Self, Malformed> {
+        let (slot, roster) = Codec::get(input)?;
+        let seating = if input.is_empty() { Seating::default() } else { Codec::get(input)? };
+        Ok(Self(slot, Roster { seating, ..roster }))
+    }
+}
 
 impl Roster {
     pub fn new(layout: Layout, addresses: Vec<String>) -> Self {
         let members = addresses.into_iter().map(|address| Member { generation: Generation(0), address });
-        Self { store: None, level: 1, layout, members: members.collect() }
+        Self { store: None, level: 1, layout, members: members.collect(), seating: Seating::default() }
+    }
+
+    pub fn replicas(&self, group: GroupId) -> Vec<Slot> {
+        self.seating.replicas(&self.layout, group)
+    }
+
+    pub fn groups_on(&self, slot: Slot) -> Vec<GroupId> {
+        self.seating.groups_on(&self.layout, slot)
+    }
+
+    /// The processes that have not been retired.
+    pub fn serving(&self) -> impl Iterator<Item = Slot> {
+        self.layout.slots().filter(|slot| !self.seating.is_retired(&self.layout, *slot))
     }
 
     pub fn generation(&self, slot: Slot) -> Generation {
@@ -52,6 +101,9 @@ impl Roster {
         );
         self.store = self.store.or(other.store);
         self.level = self.level.max(other.level);
+        if other.seating.version > self.seating.version {
+            self.seating = other.seating.clone();
+        }
         for (ours, theirs) in self.members.iter_mut().zip(&other.members) {
             if theirs.generation > ours.generation {
                 *ours = theirs.clone();

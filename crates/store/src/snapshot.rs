@@ -56,6 +56,10 @@ impl Snapshot {
             }
         });
         let states: BTreeMap<GroupId, State> = try_join_all(states).await?.into_iter().collect();
+        // While a part is frozen, two groups may both show it.
+        if states.values().any(|state| state.gate.is_frozen()) {
+            return Err(Refusal::Moving);
+        }
         // A ring may have been added that this process has yet to hear of.
         match states[&GroupId::CATALOG].query(&Query::Groups) {
             Outcome::Groups(used) if used.iter().all(|group| states.contains_key(group)) => Ok(Self(states)),

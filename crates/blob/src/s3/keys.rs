@@ -2,9 +2,6 @@
 
 /// `windlass store` keeps the keys with this prefix in a group of their own.
 pub const CATALOG: &str = "catalog/";
-/// Small puts with these prefixes are taken by a store that is nearly full. Without them no node could start,
-/// and no table be dropped.
-pub const VITAL: [&str; 2] = [CATALOG, "cluster/"];
 pub(super) const CHECKPOINTS: &str = "catalog/checkpoint/";
 
 /// S3's limit.

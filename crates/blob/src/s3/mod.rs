@@ -32,7 +32,7 @@ use self::endpoints::Endpoints;
 pub use self::fault::Fault;
 pub use self::identity::{CHALLENGE_HEADER, Identity};
 use self::keys::CHECKPOINTS;
-pub use self::keys::{CATALOG, MAX_KEY_BYTES, VITAL, directory};
+pub use self::keys::{CATALOG, MAX_KEY_BYTES, directory};
 use self::lookup::{Dialer, Lookups};
 use self::request::{Request, Sender};
 pub use self::response::Response;

@@ -14,9 +14,6 @@ use crate::codec::{Codec, decode, encode};
 
 const MAGIC: [u8; 4] = *b"WLST";
 
-/// The level at which these files were last changed.
-const FORMAT: u16 = 1;
-
 pub enum Loaded<T> {
     Intact(T),
     Absent,
@@ -27,16 +24,17 @@ fn copies(path: &Path) -> [PathBuf; 2] {
     [path.to_owned(), path.with_extension("copy")]
 }
 
-pub fn seal(value: &impl Codec) -> Vec<u8> {
-    let mut bytes = encode(&(MAGIC, FORMAT));
+/// `level` is the lowest at which the value can be read.
+pub fn seal(level: u16, value: &impl Codec) -> Vec<u8> {
+    let mut bytes = encode(&(MAGIC, level));
     bytes.extend(encode(value));
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }
 
 /// Replaces the file at `path` atomically and durably, waiting for room if need be.
-pub fn store(path: &Path, value: &impl Codec) -> io::Result<()> {
-    let (draft, bytes) = (path.with_extension("new"), seal(value));
+pub fn store(path: &Path, level: u16, value: &impl Codec) -> io::Result<()> {
+    let (draft, bytes) = (path.with_extension("new"), seal(level, value));
     for path in copies(path) {
         let write = || {
             let mut file = super::patiently(|| File::create(&draft))?;

@@ -10,7 +10,7 @@ use s3s::dto::{ETagCondition, GetObjectInput, GetObjectOutput, StreamingBlob};
 use s3s::{Body, S3Error, S3ErrorCode, S3Result, s3_error};
 
 use super::s3::{etag, modified, open_snapshot, parse_etag};
-use crate::command::{ChunkId, Object, Operation, Outcome, Query};
+use crate::command::{ChunkId, Object};
 use crate::layout::GroupId;
 use crate::metrics::METRICS;
 use crate::peer::Unfetched;
@@ -24,11 +24,7 @@ async fn look_up(router: &Router, key: &str) -> S3Result<Option<(GroupId, Object
     if key.starts_with(snapshot::FOLDER) {
         return open_snapshot(router, key).map(|(snapshot, key)| snapshot.find(key));
     }
-    let Some(group) = router.find_group(key).await? else { return Ok(None) };
-    match router.execute(group, Operation::Read(Query::Object { key: key.to_owned() })).await? {
-        Outcome::Object(object) => Ok(Some((group, object))),
-        _ => Ok(None),
-    }
+    Ok(router.look_up(key).await?)
 }
 
 pub async fn find(

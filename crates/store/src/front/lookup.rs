@@ -11,29 +11,28 @@ use hyper::body::Incoming;
 use s3s::Body;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
+use windlass_blob::s3::Identity;
 use windlass_blob::s3::lookup::wire::{self, Answer, Get, Reply};
-use windlass_blob::s3::{CATALOG, Identity};
 
 use super::opening::Opening;
 use super::s3::version;
 use super::{OPENING_TIMEOUT, download, status};
 use crate::command::Object;
 use crate::group::Group;
-use crate::layout::GroupId;
+use crate::layout::{GroupId, ROOT_PREFIX};
 use crate::metrics::METRICS;
 use crate::router::Router;
 use crate::{Args, MAX_DISK_THREADS};
 
 pub struct Lookups {
     identity: Identity,
-    /// `None` on a process that holds no replica of the catalog.
-    catalog: Option<Arc<Group>>,
+    router: Arc<Router>,
     /// Has a thread of its own, so that a lookup never waits while megabytes of a put are copied and summed.
     runtime: Handle,
 }
 
 impl Lookups {
-    pub fn start(args: &Args, router: &Router) -> io::Result<Self> {
+    pub fn start(args: &Args, router: &Arc<Router>) -> io::Result<Self> {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.enable_all().max_blocking_threads(MAX_DISK_THREADS).build()?;
         let handle = runtime.handle().clone();
@@ -41,12 +40,12 @@ impl Lookups {
             .name("store-lookup".into())
             .spawn(move || runtime.block_on(pending::<()>()))?;
         let identity = Identity::new(wire::PROTOCOL, &args.access_key, &args.secret_key, &args.bucket);
-        Ok(Self { identity, catalog: router.groups.get(&GroupId::CATALOG).cloned(), runtime: handle })
+        Ok(Self { identity, router: router.clone(), runtime: handle })
     }
 
     /// Answers a request to open a channel.
     pub fn open(&self, request: Request<Incoming>) -> (Response<Body>, Option<Opening>) {
-        if self.catalog.is_none() {
+        if self.router.groups.get(GroupId::CATALOG).is_none() {
             return (
                 status::text(StatusCode::MISDIRECTED_REQUEST, "the catalog is elsewhere\n".into()),
                 None,
@@ -57,7 +56,7 @@ impl Lookups {
 
     /// Answers the frames on a channel until it closes.
     pub async fn serve(&self, opening: Opening) -> io::Result<()> {
-        let catalog = self.catalog.clone().expect("only a replica opens channels");
+        let catalog = self.router.groups.get(GroupId::CATALOG).ok_or(io::ErrorKind::NotFound)?;
         let (stream, challenge) = opening.complete().await?;
         let mut frames = wire::frames(stream);
         let proof = timeout(OPENING_TIMEOUT, frames.next()).await?.transpose()?.unwrap_or_default();
@@ -66,11 +65,13 @@ impl Lookups {
         }
         let answer = async move {
             let mut gets = Vec::new();
-            loop {
+            // The group's seat may pass to another process.
+            while catalog.is_seated() {
                 frames.send(reply(&catalog, &gets).await.encode()).await?;
                 let Some(frame) = frames.next().await.transpose()? else { return Ok(()) };
                 gets = wire::decode_gets(&frame).map_err(io::Error::other)?;
             }
+            Ok(())
         };
         self.runtime.spawn(answer).await?
     }
@@ -83,7 +84,7 @@ async fn reply(catalog: &Group, gets: &[Get]) -> Reply {
         let object = catalog.storage.applied.lock().state.object(&get.key).cloned();
         answers.push(match object {
             // Its absence from this group would say nothing.
-            _ if !get.key.starts_with(CATALOG) => Answer::Declined,
+            _ if !get.key.starts_with(ROOT_PREFIX) => Answer::Declined,
             None => Answer::Missing,
             Some(object) => read(catalog, &object, get, &mut room).await.unwrap_or(Answer::Declined),
         });

@@ -138,7 +138,7 @@ impl Front {
         let Router { peers, groups, .. } = &*self.router;
         let link = timeout(OPENING_TIMEOUT, peers.accept(stream)).await??;
         let answer = |group, message| async move {
-            match groups.get(&group) {
+            match groups.get_even_former(group) {
                 Some(group) => group.answer(message).await,
                 None => Reply::Declined,
             }

@@ -1,10 +1,8 @@
 //! The S3 operations. s3s parses requests and checks their signatures.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::future::try_join_all;
 use http::header::CONNECTION;
 use http::{HeaderMap, HeaderValue, StatusCode};
 use s3s::dto::{
@@ -14,11 +12,12 @@ use s3s::dto::{
 };
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use windlass_blob::Version;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::upload::Uploads;
 use super::{download, listing};
-use crate::command::{Command, Meta, Operation, Refusal};
-use crate::layout::GroupId;
+use crate::command::{Meta, Refusal};
+use crate::orders;
 use crate::router::Router;
 use crate::snapshot::{self, Snapshot};
 
@@ -36,7 +35,7 @@ pub struct Api {
 impl From<Refusal> for S3Error {
     fn from(refusal: Refusal) -> Self {
         let (code, status) = match refusal {
-            Refusal::NotLeader(_) | Refusal::NoMajority => {
+            Refusal::NotLeader(_) | Refusal::NoMajority | Refusal::Moving => {
                 (S3ErrorCode::ServiceUnavailable, StatusCode::SERVICE_UNAVAILABLE)
             }
             Refusal::Full => (S3ErrorCode::Custom("StorageFull".into()), StatusCode::INSUFFICIENT_STORAGE),
@@ -103,22 +102,24 @@ impl Api {
     }
 
     pub async fn delete(&self, keys: impl Iterator<Item = &String>) -> S3Result<()> {
-        let mut by_group: BTreeMap<GroupId, Vec<String>> = BTreeMap::new();
-        for key in keys {
+        let keys: Vec<String> = keys.cloned().collect();
+        for key in &keys {
             check_holder(&self.router, key)?;
             self.router.snapshots.release(key);
-            if let Some(group) = self.router.find_group(key).await? {
-                by_group.entry(group).or_default().push(key.clone());
-            }
         }
-        let several = by_group.len() > 1;
-        let deletes = by_group.into_iter().map(|(group, keys)| {
-            self.router.execute(group, Operation::Write(Command::Delete { keys }.into()))
-        });
-        // A refusal promises that nothing happened, which is not so if another group went ahead.
-        try_join_all(deletes).await.map_err(|refusal| if several { Refusal::Unknown } else { refusal })?;
-        Ok(())
+        Ok(self.router.delete(keys).await?)
     }
+}
+
+/// The answer to a get of something that is not stored.
+fn made_up(text: String) -> S3Response<GetObjectOutput> {
+    S3Response::new(GetObjectOutput {
+        content_length: Some(text.len() as i64),
+        e_tag: Some(ETag::Strong(format!("{:032x}", xxh3_128(text.as_bytes())))),
+        last_modified: Some(SystemTime::now().into()),
+        body: Some(s3s::Body::from(text).into()),
+        ..Default::default()
+    })
 }
 
 #[async_trait::async_trait]
@@ -127,6 +128,14 @@ impl S3 for Api {
         self.check_bucket(&request.input.bucket)?;
         if request.input.key.starts_with(snapshot::FOLDER) {
             return Err(s3_error!(InvalidArgument, "{} is reserved for snapshots", snapshot::FOLDER));
+        }
+        if request.input.key.starts_with(orders::FOLDER) {
+            let obeyed = orders::obey(&self.router, &request.input.key).await;
+            obeyed.map_err(|error| {
+                error.downcast::<Refusal>().map_or_else(|it| s3_error!(InvalidRequest, "{it}"), Into::into)
+            })?;
+            let e_tag = Some(ETag::Strong("done".into()));
+            return Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }));
         }
         let meta = self.uploads.put(&self.router, request.input).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: Some(etag(&meta)), ..Default::default() }))
@@ -138,14 +147,10 @@ impl S3 for Api {
             if !self.takes_snapshots {
                 return Err(s3_error!(NoSuchKey));
             }
-            let name = self.router.snapshots.take(&self.router).await?;
-            return Ok(S3Response::new(GetObjectOutput {
-                content_length: Some(name.len() as i64),
-                e_tag: Some(ETag::Strong(name.clone())),
-                last_modified: Some(SystemTime::now().into()),
-                body: Some(s3s::Body::from(name).into()),
-                ..Default::default()
-            }));
+            return Ok(made_up(self.router.snapshots.take(&self.router).await?));
+        }
+        if request.input.key == orders::STATUS {
+            return Ok(made_up(orders::status(&self.router)));
         }
         download::get(&self.router, request.input).await.map(S3Response::new)
     }

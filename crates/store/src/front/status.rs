@@ -33,14 +33,17 @@ fn why_not_ready(router: &Router) -> String {
     if peers.is_stopping() {
         return "draining\n".into();
     }
+    if peers.is_retired(peers.me) {
+        return "retired; this process can be switched off\n".into();
+    }
     if peers.disk() == Disk::Hung {
         return if peers.is_out_of_space() { "the disk is full\n" } else { "the disk is hung\n" }.into();
     }
-    if let Some(trouble) = router.groups.values().find_map(|group| group.trouble()) {
+    if let Some(trouble) = router.groups.all().iter().find_map(|group| group.trouble()) {
         return format!("in {trouble}\n");
     }
-    let replicas = router.groups.values().flat_map(|group| &group.storage.replicas);
-    let down: std::collections::BTreeSet<_> = replicas.filter(|slot| !peers.is_up(**slot)).collect();
-    let down: Vec<String> = down.into_iter().filter_map(|slot| peers.address(*slot)).collect();
+    let replicas = router.groups.all().into_iter().flat_map(|group| group.replicas().to_vec());
+    let down: std::collections::BTreeSet<_> = replicas.filter(|slot| !peers.is_up(*slot)).collect();
+    let down: Vec<String> = down.into_iter().filter_map(|slot| peers.address(slot)).collect();
     if down.is_empty() { "catching up\n".into() } else { format!("waiting for {}\n", down.join(", ")) }
 }

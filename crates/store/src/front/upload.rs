@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use super::s3::parse_etag;
 use crate::body::{Body, MAX_BODY};
-use crate::command::{ChunkId, Command, Condition, Meta, Operation, Outcome, Proposal, Refusal};
+use crate::command::{ChunkId, Command, Condition, Meta, Outcome, Proposal, Refusal};
 use crate::layout::GroupId;
 use crate::metrics::METRICS;
 use crate::router::Router;
@@ -83,7 +83,7 @@ impl Parts {
         let group = router.place(key).await?;
         let mut parts = Vec::new();
         while self.remaining > 0 {
-            let stage = router.execute(group, Operation::Write(Proposal { command: Command::Stage, body }));
+            let stage = router.stage(key, group, body);
             let (staged, next) = tokio::join!(stage, self.next());
             let Outcome::Staged(part) = staged? else { return Err(Refusal::Unknown.into()) };
             parts.push(part);
@@ -165,7 +165,7 @@ fn describe(sum: u128, claimed: Option<u128>, size: u64) -> S3Result<Meta> {
 }
 
 async fn commit(router: &Router, group: GroupId, put: Proposal, meta: Meta) -> S3Result<Meta> {
-    match router.execute(group, Operation::Write(put)).await? {
+    match router.put(group, put).await? {
         Outcome::Done => {
             METRICS.put_bytes.inc_by(meta.size);
             Ok(meta)

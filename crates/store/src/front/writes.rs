@@ -17,13 +17,14 @@ use super::{Front, OPENING_TIMEOUT};
 use crate::command::Condition;
 use crate::metrics::METRICS;
 use crate::peer::link::Stream;
-use crate::snapshot;
+use crate::{orders, snapshot};
 
 /// Clients let go of an idle channel much sooner, but only when they next write.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 fn is_plain(key: &str) -> bool {
-    (1..=MAX_KEY_BYTES).contains(&key.len()) && !key.starts_with(snapshot::FOLDER)
+    (1..=MAX_KEY_BYTES).contains(&key.len())
+        && ![snapshot::FOLDER, orders::FOLDER].iter().any(|it| key.starts_with(it))
 }
 
 impl Front {

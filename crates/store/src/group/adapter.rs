@@ -11,9 +11,11 @@ use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMach
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{LogState, Membership, RaftLogReader, RaftSnapshotBuilder, StoredMembership};
 
+use super::Group;
 use super::storage::Storage;
 use crate::command::ChunkId;
 use crate::disk::chunks::Chunks;
+use crate::layout::Slot;
 use crate::metrics::METRICS;
 use crate::raft::{self, Entry, LogId, ORIGIN, Types, Vote};
 use crate::state::State;
@@ -30,16 +32,20 @@ pub const ENTRY_OVERHEAD: usize = 2 << 10;
 #[derive(Clone)]
 pub struct Adapter {
     storage: Arc<Storage>,
+    replicas: Arc<[Slot]>,
     applied_since_trim: usize,
+    /// Shared by all clones, so that its count tells when openraft has let go of the last.
+    pub users: Arc<()>,
 }
 
 impl Adapter {
-    pub fn new(storage: &Arc<Storage>) -> Self {
-        Self { storage: storage.clone(), applied_since_trim: 0 }
+    pub fn new(group: &Group) -> Self {
+        let (storage, replicas) = (group.storage.clone(), group.replicas());
+        Self { storage, replicas, applied_since_trim: 0, users: Arc::default() }
     }
 
     fn membership(&self) -> StoredMembershipOf<Types> {
-        let voters = self.storage.replicas.iter().copied().collect();
+        let voters = self.replicas.iter().copied().collect();
         StoredMembership::new(Some(ORIGIN), Membership::new_with_defaults(vec![voters], []))
     }
 

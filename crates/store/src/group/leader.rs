@@ -75,23 +75,24 @@ impl Group {
 
     /// The ballot that this replica leads under, once it has applied an entry of that ballot. From then on
     /// its state holds every write that was ever acknowledged, since only leaders acknowledge, after applying.
-    pub(super) fn leading(&self) -> Result<(&Raft, Ballot), Refusal> {
+    pub(super) fn leading(&self) -> Result<(Raft, Ballot), Refusal> {
         let current =
             |(_, ballot): &(_, Ballot)| self.storage.applied.lock().state.applied.leader_id == *ballot;
         self.as_leader().filter(current).ok_or_else(|| Refusal::NotLeader(self.leader()))
     }
 
     /// The ballot that this replica has won, even if its state is not yet fit to answer from.
-    pub(super) fn as_leader(&self) -> Option<(&Raft, Ballot)> {
+    pub(super) fn as_leader(&self) -> Option<(Raft, Ballot)> {
         // In this order, since the vote means nothing until recovery is over.
-        let (raft, Vote { leader_id: ballot, committed }) = (self.raft.get()?, self.storage.vote());
+        let (raft, Vote { leader_id: ballot, committed }) = (self.raft()?, self.storage.vote());
         (committed && ballot.node_id == self.peers.me).then_some((raft, ballot))
     }
 
     async fn write(&self, proposal: Proposal) -> Result<Outcome, Refusal> {
         let _writing = self.writing.read().await;
         let (raft, _) = self.leading()?;
-        if !self.peers.reach_majority(&self.storage.replicas) {
+        let replicas = self.replicas();
+        if !self.peers.reach_majority(&replicas) {
             return Err(Refusal::NoMajority);
         }
         if !self.has_room_for(&proposal) {
@@ -108,7 +109,7 @@ impl Group {
         tokio::select! {
             biased;
             written = raft.client_write(proposal) => written.map(|it| it.data).map_err(|_| Refusal::Unknown),
-            () = self.peers.lose_majority(&self.storage.replicas) => Err(Refusal::Unknown),
+            () = self.peers.lose_majority(&replicas) => Err(Refusal::Unknown),
             () = self.abandon_writes.notified() => Err(Refusal::Unknown),
             () = overdue => Err(Refusal::Unknown),
         }
@@ -136,9 +137,9 @@ impl Group {
 
     /// What a client needs to make that same argument itself, from this replica's word and another's.
     pub fn public_standing(&self) -> Standing {
-        let replicas = &self.storage.replicas;
+        let replicas = &self.replicas();
         // Looked at before the vote, which recovery may still be about to raise.
-        let recovered = self.raft.get().is_some();
+        let recovered = self.raft().is_some();
         let (role, ballot) = match self.leading() {
             Ok((_, ballot)) => (if replicas.len() == 1 { Role::Sole } else { Role::Leader }, ballot),
             Err(_) => (if recovered { Role::Voter } else { Role::Recovering }, self.storage.vote().leader_id),
@@ -169,7 +170,7 @@ impl Group {
 
     /// How far a follower's log is known to match, if this replica leads.
     pub(super) fn matched(&self, follower: Slot) -> Option<u64> {
-        let metrics = self.raft.get()?.metrics();
+        let metrics = self.raft()?.metrics();
         let matched = metrics.borrow_watched().replication.as_ref()?.get(&follower).copied()?;
         matched.map(|id| id.index)
     }

@@ -13,6 +13,8 @@ use futures::future::join_all;
 
 use super::Group;
 use super::recovery::Account;
+use super::storage::blocking;
+use crate::balance::sizes;
 use crate::body::Body;
 use crate::command::Proposal;
 use crate::disk::replay::EntryHead;
@@ -150,13 +152,16 @@ impl Group {
         None
     }
 
-    /// Answers a replica that is recovering.
-    pub(super) async fn tell(&self, ask: Ask) -> Reply {
+    pub async fn tell(&self, ask: Ask) -> Reply {
         match ask {
             Ask::Account => Reply::Account(self.storage.account()),
             Ask::Remains => {
                 let (state, heads) = self.storage.remains();
                 Reply::Remains(state.into(), heads)
+            }
+            Ask::Sizes => {
+                let state = self.storage.applied.lock().state.clone();
+                Reply::Sizes(blocking(move || sizes::count(&state)).await)
             }
             Ask::Body(id) => Reply::Chunk(self.storage.body_of(id).await),
         }

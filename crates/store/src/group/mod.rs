@@ -15,29 +15,36 @@ mod succession;
 mod upkeep;
 
 use std::ops::Range;
-use std::path::Path;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
 
 use self::adapter::Adapter;
+use self::space::Space;
 use self::storage::Storage;
 use crate::command::ChunkId;
 use crate::layout::{GroupId, Slot};
 use crate::peer::{Disk, Peers, Unfetched, piece_together};
-use crate::raft::{LogId, ORIGIN, Types};
+use crate::raft::{LogId, ORIGIN, Types, Vote};
 
 type Raft = openraft::Raft<Types, Adapter>;
+
+const LONGEST_WAIT_FOR_WRITES: Duration = Duration::from_millis(100);
 
 pub struct Group {
     pub id: GroupId,
     pub storage: Arc<Storage>,
     peers: Arc<Peers>,
-    /// Set once recovery is over. Until then the replica answers surveys and nothing else.
-    raft: OnceLock<Raft>,
+    /// Absent during recovery, when the replica answers surveys and nothing else, and while a seat passes.
+    raft: Mutex<Option<Raft>>,
+    /// The holders of the seats as this replica has acted on them, which can lag the roster.
+    replicas: Mutex<Arc<[Slot]>>,
+    has_recovered: AtomicBool,
     floor: Mutex<LogId>,
     /// Why recovery cannot end without an operator.
     trouble: Mutex<Option<String>>,
@@ -73,16 +80,14 @@ fn config() -> Config {
 }
 
 impl Group {
-    pub fn open(id: GroupId, dir: &Path, peers: &Arc<Peers>) -> anyhow::Result<Arc<Self>> {
+    pub fn open(id: GroupId, dir: PathBuf, peers: &Arc<Peers>) -> anyhow::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             id,
-            storage: Storage::open(
-                dir.join(format!("group-{id}")),
-                peers.replicas(id),
-                peers.has_joined(peers.me),
-            )?,
+            storage: Storage::open(dir, peers.has_joined(peers.me))?,
             peers: peers.clone(),
-            raft: OnceLock::new(),
+            raft: Mutex::default(),
+            replicas: Mutex::new(peers.replicas(id).into()),
+            has_recovered: AtomicBool::new(false),
             floor: Mutex::new(ORIGIN),
             trouble: Mutex::default(),
             writing: Arc::default(),
@@ -95,23 +100,90 @@ impl Group {
         }))
     }
 
-    /// Recovers, starts Raft and keeps the replica in order. Returns only if the replica must stop.
+    /// Recovers, and keeps the replica in order until its seat has passed to another process.
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
-        self.recover().await?;
-        let adapter = Adapter::new(&self.storage);
-        let network = network::Network(self.clone());
-        let raft = Raft::new(self.peers.me, Arc::new(config()), network, adapter.clone(), adapter).await?;
-        let raft = self.raft.get_or_init(|| raft);
-        self.keep_up(raft).await
+        while self.take_seats() {
+            tokio::select! {
+                recovered = self.recover() => recovered?,
+                () = self.seats_change() => continue,
+            }
+            self.has_recovered.store(true, Ordering::Relaxed);
+            return tokio::select! {
+                result = self.run_raft() => result,
+                result = Space::new(&self).run() => result,
+                result = self.storage.scrub() => Ok(result?),
+                result = self.storage.keep_marking() => Ok(result?),
+            };
+        }
+        Ok(())
+    }
+
+    /// openraft is told of no change of members. It is stopped, and started again with the new ones.
+    async fn run_raft(self: &Arc<Self>) -> anyhow::Result<()> {
+        loop {
+            let (log, machine) = (Adapter::new(self), Adapter::new(self));
+            let (users, network) = (machine.users.clone(), network::Network(self.clone()));
+            let raft = Raft::new(self.peers.me, Arc::new(config()), network, log, machine).await?;
+            *self.raft.lock() = Some(raft.clone());
+            tokio::select! {
+                result = self.keep_up(&raft) => return result,
+                () = self.seats_change() => {}
+            }
+            // Writes that are under way get a moment to end, and later ones wait for the next leader.
+            let _no_writes = tokio::time::timeout(LONGEST_WAIT_FOR_WRITES, self.writing.write()).await;
+            *self.raft.lock() = None;
+            raft.shutdown().await?;
+            while Arc::strong_count(&users) > 1 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            // As after recovery. This also waits until all that was logged is durable, which openraft will assume.
+            self.storage.save_vote(Vote { committed: false, ..self.storage.vote() }).await;
+            if !self.take_seats() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Acts on the roster's seats from now on, and returns whether this process has one.
+    fn take_seats(&self) -> bool {
+        *self.replicas.lock() = self.peers.replicas(self.id).into();
+        self.is_seated()
+    }
+
+    async fn seats_change(&self) {
+        self.peers.until(|| !self.has_current_seats()).await;
+    }
+
+    fn has_current_seats(&self) -> bool {
+        *self.replicas() == self.peers.replicas(self.id)
+    }
+
+    pub fn is_seated(&self) -> bool {
+        self.replicas.lock().contains(&self.peers.me)
+    }
+
+    /// The holders of the seats, the usual leader first.
+    pub fn replicas(&self) -> Arc<[Slot]> {
+        self.replicas.lock().clone()
+    }
+
+    fn raft(&self) -> Option<Raft> {
+        self.raft.lock().clone()
     }
 
     fn others(&self) -> impl Iterator<Item = Slot> {
-        self.storage.replicas.iter().copied().filter(|slot| *slot != self.peers.me)
+        let replicas = self.replicas();
+        (0..replicas.len()).map(move |at| replicas[at]).filter(|slot| *slot != self.peers.me)
+    }
+
+    /// Whether this replica leads, as far as it knows.
+    pub fn leads(&self) -> bool {
+        self.leading().is_ok()
     }
 
     /// The leader that this replica last heard from.
     pub fn leader(&self) -> Option<Slot> {
-        let vote = self.raft.get().map(|_| self.storage.vote())?;
+        let vote = self.raft.lock().is_some().then(|| self.storage.vote())?;
         vote.committed.then_some(vote.leader_id.node_id)
     }
 
@@ -139,7 +211,7 @@ impl Group {
     /// Leaves a checkpoint, so that the next start has little to replay. A replica that could not start leaves
     /// its files as they are.
     pub async fn close(&self) -> std::io::Result<()> {
-        if self.raft.get().is_some() {
+        if self.has_recovered.load(Ordering::Relaxed) {
             self.storage.checkpoint(Vec::new()).await?;
             self.storage.advance_mark(true).await?;
         }

@@ -134,7 +134,7 @@ impl RaftNetworkV2<Types> for Follower {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            reply = self.call(ToGroup::Snapshot { vote, state: snapshot.snapshot }) => match reply? {
+            reply = self.call(ToGroup::Snapshot { vote, state: snapshot.snapshot.into() }) => match reply? {
                 Reply::Standing { vote, .. } => Ok(SnapshotResponse::new(vote)),
                 _ => Err(declined().into()),
             },
@@ -159,6 +159,8 @@ impl Group {
     /// Answers a message from another store process.
     pub async fn answer(&self, message: ToGroup) -> Reply {
         match message {
+            // The answer promises that the former holder of the asker's seat is no longer listened to.
+            ToGroup::Survey if !self.has_current_seats() || !self.is_seated() => Reply::Declined,
             ToGroup::Survey => self.standing(self.storage.vote()),
             ToGroup::Ask(ask) => self.tell(ask).await,
             ToGroup::Execute(operation) => {
@@ -167,8 +169,8 @@ impl Group {
             ToGroup::Fetch { chunk, start, end } => {
                 Reply::Chunk(self.storage.read(chunk, start as usize..end as usize).await.map(Body::new))
             }
-            message => match self.raft.get() {
-                Some(raft) => self.answer_as_voter(raft, message).await.unwrap_or(Reply::Declined),
+            message => match self.raft() {
+                Some(raft) => self.answer_as_voter(&raft, message).await.unwrap_or(Reply::Declined),
                 None => Reply::Declined,
             },
         }
@@ -191,8 +193,7 @@ impl Group {
             // A leader that cannot reach its followers, or its disk, must not talk them out of an election.
             ToGroup::Confirm
                 if self.leader() == Some(self.peers.me)
-                    && (!self.peers.reach_majority(&self.storage.replicas)
-                        || self.peers.disk() == Disk::Hung) =>
+                    && (!self.peers.reach_majority(&self.replicas()) || self.peers.disk() == Disk::Hung) =>
             {
                 Reply::Declined
             }
@@ -210,7 +211,7 @@ impl Group {
             ToGroup::Vote { request, trial: false } => Reply::Voted(raft.vote(request).await.ok()?),
             ToGroup::Snapshot { vote, state } => {
                 self.storage.salvage(&state).await;
-                let snapshot = Adapter::new(&self.storage).snapshot_of(state);
+                let snapshot = Adapter::new(self).snapshot_of(*state);
                 self.standing(raft.install_full_snapshot(vote, snapshot).await.ok()?.vote)
             }
             ToGroup::HandOver { from, to, last } => {

@@ -86,7 +86,7 @@ impl Group {
     /// Whether this replica is one of a majority that has forgotten what it held, and was not told to go on.
     fn must_wait(&self, others: &[Account]) -> bool {
         let forgetful = 1 + others.iter().filter(|account| account.forgetful).count();
-        let waits = self.own_account().forgetful && 2 * forgetful > self.storage.replicas.len();
+        let waits = self.own_account().forgetful && 2 * forgetful > self.replicas().len();
         if waits && !self.peers.accepts_loss {
             self.hold_up("most replicas are empty or have lost the end of their log; put their disks back");
         }
@@ -96,6 +96,7 @@ impl Group {
     /// Whether a process on an empty folder may take over its slot. While it has not, the disk that it was meant
     /// to start on can still come back.
     pub async fn allows_joining(&self) -> bool {
+        self.take_seats();
         let mut others = Vec::new();
         for slot in self.others().filter(|_| self.own_account().forgetful) {
             match self.account_of(slot).await {

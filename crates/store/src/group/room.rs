@@ -2,12 +2,12 @@
 //! body that no majority will take would hold them up for good.
 
 use openraft::raft::AppendEntriesRequest;
-use windlass_blob::s3::VITAL;
 
 use super::Group;
 use crate::command::{Command, Proposal};
 use crate::peer::Disk;
 use crate::raft::{self, Entry, Types};
+use crate::seating::Seating;
 
 /// What counts as a small put, and as a small message to a follower.
 const SMALL_BYTES: usize = 256 << 10;
@@ -19,24 +19,24 @@ impl Group {
     /// As the leader, whether to propose this.
     pub(super) fn has_room_for(&self, Proposal { command, body }: &Proposal) -> bool {
         let len = body.data().len();
+        self.reach_level_of(command);
         self.look_before_taking(len);
         // A client rewrites its lists of objects, which takes no room in the end, before it deletes any.
-        let makes_way = || match command {
+        let makes_way = || match command.unrouted().1 {
             Command::Put { key, parts, .. } if parts.is_empty() && len <= SMALL_BYTES => {
                 len <= TINY_BYTES
-                    || VITAL.iter().any(|prefix| key.starts_with(prefix))
+                    || self.peers.vital.iter().any(|prefix| key.starts_with(prefix))
                     || self.storage.applied.lock().state.object(key).is_some()
             }
             _ => false,
         };
-        len == 0
-            || self.peers.have_room(&self.storage.replicas)
-            || (!self.peers.is_out_of_space() && makes_way())
+        len == 0 || self.peers.have_room(&self.replicas()) || (!self.peers.is_out_of_space() && makes_way())
     }
 
     /// As a follower, whether to append these entries. One that declines falls behind, and is then sent
     /// snapshots. Those take no room, and tell it what it may delete.
     pub(super) fn should_take(&self, request: &AppendEntriesRequest<Types>) -> bool {
+        request.entries.iter().filter_map(raft::proposal).for_each(|it| self.reach_level_of(&it.command));
         if self.peers.disk() == Disk::Hung {
             return request.entries.is_empty();
         }
@@ -49,6 +49,14 @@ impl Group {
         let other_has_room = |slot| slot != request.vote.leader_id.node_id && self.peers.can_lead(slot);
         let committed = request.entries.partition_point(|entry| Some(entry.log_id) <= request.leader_commit);
         !self.others().any(other_has_room) && bytes(&request.entries[..committed]) <= SMALL_BYTES
+    }
+
+    /// A command shows that the store has its level. That goes into the roster before the command goes into the
+    /// log, so that an older binary refuses the folder, and does not take the record for a torn one.
+    fn reach_level_of(&self, command: &Command) {
+        if command.level() > 1 {
+            self.peers.follow_root(command.level(), &Seating::default());
+        }
     }
 
     /// A bulk load can use up all of `--min-free` between two of the monitor's looks.

@@ -26,7 +26,6 @@ use crate::disk::record::Head;
 use crate::disk::replay::{Checkpoint, replay};
 use crate::disk::writer::LogWriter;
 use crate::disk::{self, FileId, Position, holes, sealed};
-use crate::layout::Slot;
 use crate::metrics::METRICS;
 use crate::raft::{self, Entry, LogId, ORIGIN, Vote};
 use crate::state::State;
@@ -72,7 +71,6 @@ pub struct Applied {
 
 pub struct Storage {
     pub dir: PathBuf,
-    pub replicas: Vec<Slot>,
     pub log: Mutex<Log>,
     pub applied: Mutex<Applied>,
     /// The state that openraft takes for the latest snapshot.
@@ -91,12 +89,12 @@ pub struct Storage {
     pub(super) marking: tokio::sync::Mutex<()>,
     recent_reads: Mutex<VecDeque<(ChunkId, Range<usize>, Bytes)>>,
     synced: watch::Receiver<Position>,
-    checkpointing: tokio::sync::Mutex<()>,
+    checkpointing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Storage {
     /// `has_run` says that this folder's process has been part of the store before.
-    pub fn open(dir: PathBuf, replicas: Vec<Slot>, has_run: bool) -> anyhow::Result<Arc<Self>> {
+    pub fn open(dir: PathBuf, has_run: bool) -> anyhow::Result<Arc<Self>> {
         let path = Self::mark_path(&dir);
         let stored = Mark::load(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut mark = stored.unwrap_or_default();
@@ -113,7 +111,6 @@ impl Storage {
         let (writer, synced) = LogWriter::start(&dir, replayed.next_log)?;
         Ok(Arc::new(Self {
             dir,
-            replicas,
             log: Mutex::new(Log { writer, vote, purged: state.applied, entries: replayed.entries }),
             snapshot: Mutex::new(state.clone()),
             applied: Mutex::new(Applied {
@@ -130,7 +127,7 @@ impl Storage {
             marking: tokio::sync::Mutex::new(()),
             recent_reads: Mutex::default(),
             synced,
-            checkpointing: tokio::sync::Mutex::new(()),
+            checkpointing: Arc::default(),
         }))
     }
 
@@ -239,7 +236,8 @@ impl Storage {
 
     /// Writes a checkpoint, then frees what it does not need of `candidates`: whole files, or holes in them.
     pub async fn checkpoint(&self, mut candidates: Vec<FileId>) -> io::Result<()> {
-        let _one_at_a_time = self.checkpointing.lock().await;
+        // Held by the disk work itself, which goes on if this future is dropped.
+        let one_at_a_time = self.checkpointing.clone().lock_owned().await;
         let repairs;
         let checkpoint = {
             let applied = self.applied.lock();
@@ -255,7 +253,8 @@ impl Storage {
         };
         let dir = self.dir.clone();
         blocking(move || {
-            sealed::store(&Checkpoint::path(&dir), &checkpoint)?;
+            let _held = one_at_a_time;
+            sealed::store(&Checkpoint::path(&dir), checkpoint.state.format(), &checkpoint)?;
             free(&dir, &checkpoint, &candidates)
         })
         .await?;

@@ -71,7 +71,7 @@ impl Group {
     /// Moves the lead off this process while it is unfit, or back to the group's usual leader, which keeps the
     /// work spread evenly.
     pub(super) async fn place_lead(&self) -> ! {
-        let usual = self.storage.replicas[0];
+        let usual = self.replicas()[0];
         let (mut good_looks, mut rest, mut rest_until) = (0, FIRST_REST, Instant::now());
         loop {
             _ = timeout(LOOK_EVERY, self.peers.news()).await;
@@ -125,7 +125,7 @@ impl Group {
         let Some(other) = self.others().find(|slot| self.peers.is_up(*slot)) else { return false };
         let reply = self.peers.call(other, Request::Group(self.id, ToGroup::Confirm)).await;
         let Ok(Reply::Standing { last, .. }) = reply else { return false };
-        let comes_first = self.storage.replicas.iter().find(|slot| [other, self.peers.me].contains(slot));
-        (self.storage.log.lock().last(), comes_first == Some(&self.peers.me)) > (last, false)
+        let comes_first = self.replicas().iter().copied().find(|slot| [other, self.peers.me].contains(slot));
+        (self.storage.log.lock().last(), comes_first == Some(self.peers.me)) > (last, false)
     }
 }

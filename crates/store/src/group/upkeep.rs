@@ -8,7 +8,6 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{sleep, timeout};
 
 use super::adapter::ENTRY_OVERHEAD;
-use super::space::Space;
 use super::{Group, Raft};
 use crate::command::{ChunkId, Command, Operation, Outcome, Query};
 use crate::layout::Slot;
@@ -41,9 +40,6 @@ impl Group {
             result = self.tend(raft) => result,
             result = self.succeed_the_dead(raft) => result,
             never = self.place_lead() => never,
-            result = Space::new(self).run() => result,
-            result = self.storage.scrub() => Ok(result?),
-            result = self.storage.keep_marking() => Ok(result?),
         }
     }
 
@@ -51,8 +47,8 @@ impl Group {
         // Spares a store that starts as a whole the election timeout. A trial vote comes first, which
         // fails harmlessly if the group has a leader.
         for _ in 0..5 {
-            if self.storage.replicas[0] == self.peers.me && self.leader().is_none() {
-                raft.trigger().elect(self.storage.replicas.len() > 1).await?;
+            if self.replicas()[0] == self.peers.me && self.leader().is_none() {
+                raft.trigger().elect(self.replicas().len() > 1).await?;
                 sleep(2 * CATCH_UP_POLL).await;
             }
         }

@@ -13,12 +13,14 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::message::{Health, Reply, Request};
+use super::joining::SHORTEST_SECRET;
+use super::message::{Health, Profile, Reply, Request};
 use super::{Disk, Own, Peers};
 use crate::disk::report_damage;
 use crate::disk::sealed::{self, Loaded};
 use crate::layout::{Layout, Slot};
-use crate::roster::{Generation, Roster};
+use crate::roster::{Generation, Roster, Stored};
+use crate::seating::Seating;
 use crate::tls::Tls;
 use crate::{Args, LEVEL, halt};
 
@@ -42,13 +44,22 @@ impl Peers {
             "--peers needs --replica-secret (WINDLASS_STORE_REPLICA_SECRET)"
         );
 
+        let secrets = [("--secret-key", Some(&args.secret_key)), ("--replica-secret", secret.as_ref())];
+        let is_short = |secret: &String| secret.chars().count() < SHORTEST_SECRET;
+        let short_secret = secrets.into_iter().find(|(_, it)| it.is_some_and(is_short)).map(|(flag, _)| flag);
+        if let Some(flag) = short_secret {
+            tracing::warn!(
+                "{flag} has fewer than {SHORTEST_SECRET} characters, and can be guessed; change it"
+            );
+        }
+
         let mut roster = Roster::new(layout, addresses.clone());
         let path = args.dir.join("roster");
-        match sealed::load::<(Slot, Roster)>(&path)? {
-            Loaded::Intact((slot, _)) if slot != me => {
+        match sealed::load(&path)? {
+            Loaded::Intact(Stored(slot, _)) if slot != me => {
                 bail!("{} holds the data of --index {slot}", args.dir.display())
             }
-            Loaded::Intact((_, stored)) => {
+            Loaded::Intact(Stored(_, stored)) => {
                 roster.merge(&stored).with_context(|| format!("cannot use {}", args.dir.display()))?
             }
             Loaded::Damaged => report_damage(&path, "no copy of it is intact, so this process joins anew"),
@@ -58,9 +69,12 @@ impl Peers {
         // The flag wins over the disk, so that a whole store can move. If the flag is out of date for a
         // slot, that process tells us its address when it greets us.
         roster.members.iter_mut().zip(addresses).for_each(|(member, address)| member.address = address);
+        let profile =
+            Profile { zone: args.zone.clone(), min_free: args.min_free.as_u64(), ..Profile::default() };
         Ok(Arc::new(Self {
             me,
             accepts_loss: args.accept_loss,
+            vital: args.vital.clone(),
             secret,
             tls,
             roster_path: path,
@@ -73,6 +87,9 @@ impl Peers {
                 disk: Disk::Well,
                 stopping: false,
             }),
+            profiles: Mutex::new([(me, profile)].into()),
+            short_secret,
+            started: Instant::now(),
             up: watch::Sender::default(),
             news: watch::Sender::default(),
             pools: Mutex::default(),
@@ -96,7 +113,8 @@ impl Peers {
     async fn keep_greeting(self: Arc<Self>, slot: Slot) {
         let mut news = self.news.subscribe();
         let (mut last_problem, mut patience) = (None, GREETING_TIMEOUT);
-        loop {
+        // A retired process goes on greeting the others, and so stays able to forward requests.
+        while !self.is_retired(slot) {
             let sent = Instant::now();
             let mut greeting = pin!(self.greet(slot));
             let answer = match timeout(patience, &mut greeting).await {
@@ -128,6 +146,7 @@ impl Peers {
             }
             _ = timeout(GREET_EVERY, news.changed()).await;
         }
+        self.up.send_if_modified(|up| up.remove(&slot).is_some());
     }
 
     fn note(&self, slot: Slot, health: anyhow::Result<Health>, last_problem: &mut Option<String>) {
@@ -147,15 +166,24 @@ impl Peers {
     }
 
     async fn greet(&self, slot: Slot) -> anyhow::Result<Health> {
-        let greeting = Request::Greet(self.roster(), *self.health.lock());
-        let (generation, Reply::Greeted(roster, health)) = self.exchange(slot, greeting).await? else {
-            bail!("it declined our greeting");
+        let (ours, health) = (self.roster(), *self.health.lock());
+        let greeting = match ours.level {
+            1 => Request::Greet(ours, health),
+            _ => Request::GreetSeated(ours.clone(), ours.seating, health),
+        };
+        let (generation, roster, health, profile) = match self.exchange(slot, greeting).await? {
+            (generation, Reply::Greeted(roster, health)) => (generation, roster, health, None),
+            (generation, Reply::GreetedSeated(theirs, health, profile)) => {
+                (generation, Roster { seating: theirs.1, ..theirs.0 }, health, Some(*profile))
+            }
+            _ => bail!("it declined our greeting"),
         };
         self.learn(slot, generation, &roster)?;
         ensure!(
             generation == Generation(0) || generation == self.roster.lock().generation(slot),
             "it has been replaced"
         );
+        self.profiles.lock().extend(profile.map(|profile| (slot, profile)));
         match generation {
             Generation(0) => self.newcomers.lock().insert(slot),
             _ => self.newcomers.lock().remove(&slot),
@@ -174,7 +202,27 @@ impl Peers {
         if self.learn(from, generation, roster).is_ok() && self.health(from) != Some(health) {
             self.news.send_replace(());
         }
-        Reply::Greeted(self.roster(), *self.health.lock())
+        let (roster, own) = (self.roster(), *self.health.lock());
+        if health.level == 1 {
+            return Reply::Greeted(roster, own);
+        }
+        let profile = self.profile(self.me).unwrap_or_default();
+        Reply::GreetedSeated((roster.clone(), roster.seating).into(), own, profile.into())
+    }
+
+    /// Takes over a level and a seating that the root group has committed, where they are newer.
+    pub fn follow_root(&self, level: u16, seating: &Seating) {
+        let mut roster = self.roster.lock();
+        // A seating may name a ring that this process is about to hear of.
+        let is_known = |slot: &Slot| slot.index() < roster.members.len();
+        let is_newer =
+            seating.version > roster.seating.version && seating.moved.values().flatten().all(is_known);
+        if is_newer || level > roster.level {
+            let seating = if is_newer { seating } else { &roster.seating }.clone();
+            let level = level.max(roster.level).max(if is_newer { 2 } else { 1 });
+            let new = Roster { level, seating, ..roster.clone() };
+            self.adopt(&mut roster, new);
+        }
     }
 
     fn learn(&self, from: Slot, generation: Generation, theirs: &Roster) -> anyhow::Result<()> {
@@ -204,8 +252,8 @@ impl Peers {
     }
 
     /// Stores the roster before anything is done on the strength of it. It rarely changes.
-    fn adopt(&self, roster: &mut Roster, new: Roster) {
-        if let Err(error) = sealed::store(&self.roster_path, &(self.me, new.clone())) {
+    pub(super) fn adopt(&self, roster: &mut Roster, new: Roster) {
+        if let Err(error) = self.save(&new) {
             halt(format_args!("cannot write {}: {error}", self.roster_path.display()));
         }
         if let Err(error) = new.check_level() {
@@ -220,30 +268,12 @@ impl Peers {
     pub fn scrub_roster(&self) -> io::Result<()> {
         let roster = self.roster.lock();
         if roster.generation(self.me) > Generation(0) && !sealed::is_sound(&self.roster_path)? {
-            sealed::store(&self.roster_path, &(self.me, roster.clone()))?;
+            self.save(&roster)?;
         }
         Ok(())
     }
 
-    /// Gives a process on an empty disk its generation, once all that share a group with it have answered and
-    /// `is_allowed` agrees. A new store is founded only when every process has answered, and none remembers one.
-    pub async fn join<F: Future<Output = bool>>(&self, is_allowed: impl Fn() -> F) {
-        while self.generation() == Generation(0) {
-            let Roster { store, layout, .. } = self.roster();
-            let neighbours = layout.groups_on(self.me).flat_map(|group| layout.replicas(group));
-            let awaited: Vec<Slot> =
-                if store.is_some() { neighbours.collect() } else { layout.slots().collect() };
-            if awaited.iter().all(|slot| self.is_up(*slot)) && is_allowed().await {
-                let mut roster = self.roster.lock();
-                let mut joined = roster.clone();
-                joined.store = joined.store.or((self.me == Slot(0)).then(rand::random));
-                joined.members[self.me.index()].generation =
-                    Generation(self.last_generation.load(Ordering::Relaxed) + 1);
-                if joined.store.is_some() {
-                    return self.adopt(&mut roster, joined);
-                }
-            }
-            sleep(GREET_EVERY / 10).await;
-        }
+    fn save(&self, roster: &Roster) -> io::Result<()> {
+        sealed::store(&self.roster_path, roster.level.min(LEVEL), &Stored(self.me, roster.clone()))
     }
 }

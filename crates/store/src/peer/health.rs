@@ -1,13 +1,15 @@
 //! How this process and the others are doing, and what they are therefore fit for.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 
 use super::Peers;
-use super::message::Health;
+use super::message::{Health, Profile};
 use crate::disk::room;
-use crate::layout::Slot;
+use crate::layout::{GroupId, Slot};
 use crate::metrics::METRICS;
+use crate::seating::Zones;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disk {
@@ -96,6 +98,59 @@ impl Peers {
 
     pub fn health(&self, slot: Slot) -> Option<Health> {
         if slot == self.me { Some(*self.health.lock()) } else { self.up.borrow().get(&slot).copied() }
+    }
+
+    pub fn report_profile(&self, change: impl FnOnce(&mut Profile)) {
+        change(self.profiles.lock().entry(self.me).or_default());
+    }
+
+    /// What a process last said of itself, even if it is down now.
+    pub fn profile(&self, slot: Slot) -> Option<Profile> {
+        self.profiles.lock().get(&slot).cloned()
+    }
+
+    pub fn zones(&self) -> Zones {
+        self.profiles.lock().iter().map(|(slot, profile)| (*slot, profile.zone.clone())).collect()
+    }
+
+    /// The groups that have two replicas in one zone, if the store has the three zones to mend that.
+    pub fn groups_to_set_apart(&self) -> Vec<GroupId> {
+        let zones = self.zones().into_values().flatten().collect::<BTreeSet<_>>().len();
+        if zones >= 3 { self.crowded() } else { Vec::new() }
+    }
+
+    /// How many groups have two replicas in one zone.
+    pub fn crowded_groups(&self) -> usize {
+        self.crowded().len()
+    }
+
+    fn crowded(&self) -> Vec<GroupId> {
+        let (roster, zones) = (self.roster(), self.zones());
+        roster
+            .layout
+            .groups()
+            .filter(|it| !roster.seating.crowded(&roster.layout, &zones, *it).is_empty())
+            .collect()
+    }
+
+    /// The groups that are fittest for a new directory: with room, in three zones, and under a leader that is well.
+    pub fn groups_for_new_keys(&self) -> Vec<GroupId> {
+        let roster = self.roster();
+        let mut groups: Vec<GroupId> = roster.layout.slots().map(GroupId::led_by).collect();
+        let unsettled = self.groups_to_set_apart();
+        let wishes: [&dyn Fn(&GroupId) -> bool; 3] = [
+            &|group| !roster.replicas(*group).into_iter().any(|slot| self.is_low_on_space(slot)),
+            &|group| {
+                roster.replicas(*group).first().is_some_and(|it| self.is_ready(*it) && self.can_lead(*it))
+            },
+            &|group| !unsettled.contains(group),
+        ];
+        for wish in wishes {
+            if groups.iter().any(wish) {
+                groups.retain(wish);
+            }
+        }
+        groups
     }
 
     pub fn is_up(&self, slot: Slot) -> bool {

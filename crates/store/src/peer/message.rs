@@ -2,6 +2,7 @@
 
 use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 
+use crate::balance::sizes::Sizes;
 use crate::body::Body;
 use crate::codec::codec;
 use crate::command::{ChunkId, Operation, Outcome, Refusal};
@@ -10,6 +11,7 @@ use crate::group::recovery::Account;
 use crate::layout::{GroupId, Slot};
 use crate::raft::{LogId, Types, Vote};
 use crate::roster::Roster;
+use crate::seating::Seating;
 use crate::state::State;
 
 /// How a process is doing, by its own account.
@@ -26,12 +28,30 @@ pub struct Health {
 }
 codec!(struct Health { level, caught_up, draining, low_on_space, snapshot_open });
 
+/// What a binary of level 2 adds to its [`Health`]. All of it only decides where keys and seats go.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Profile {
+    pub zone: Option<String>,
+    /// The bytes of its live chunks, the free bytes on its disk, and its `--min-free`.
+    pub used: u64,
+    pub free: u64,
+    pub min_free: u64,
+    /// The version of the seating that it has acted on.
+    pub seating: u64,
+    /// The groups that it has files of, and those that it has a seat in and has caught up with.
+    pub held: Vec<GroupId>,
+    pub caught_up: Vec<GroupId>,
+}
+codec!(struct Profile { zone, used, free, min_free, seating, held, caught_up });
+
 #[derive(Debug)]
 pub enum Request {
     Greet(Roster, Health),
+    /// The greeting from level 2 on.
+    GreetSeated(Roster, Seating, Health),
     Group(GroupId, ToGroup),
 }
-codec!(enum Request { 1 => Greet(roster, health), 2 => Group(group, message) });
+codec!(enum Request { 1 => Greet(roster, health), 2 => Group(group, message), 3 => GreetSeated(roster, seating, health) });
 
 #[derive(Debug)]
 pub enum ToGroup {
@@ -46,7 +66,7 @@ pub enum ToGroup {
     },
     Snapshot {
         vote: Vote,
-        state: State,
+        state: Box<State>,
     },
     HandOver {
         from: Vote,
@@ -73,7 +93,14 @@ codec!(enum ToGroup {
     9 => Ask(ask),
 });
 
-/// What a recovering replica asks of the others. These change nothing and leave nothing on a disk, so they go to
+impl ToGroup {
+    /// Whether only the holder of one of the group's seats may send this.
+    pub fn needs_a_seat(&self) -> bool {
+        !matches!(self, Self::Execute(_) | Self::Fetch { .. } | Self::Ask(_))
+    }
+}
+
+/// Questions about a replica's disk. These change nothing and leave nothing on a disk, so they go to
 /// any process whose binary has level 2, whatever the store's level.
 #[derive(Debug)]
 pub enum Ask {
@@ -82,8 +109,9 @@ pub enum Ask {
     Remains,
     /// The body of an entry that it has not applied.
     Body(LogId),
+    Sizes,
 }
-codec!(enum Ask { 1 => Account, 2 => Remains, 3 => Body(id) });
+codec!(enum Ask { 1 => Account, 2 => Remains, 3 => Body(id), 4 => Sizes });
 
 #[derive(Debug)]
 pub enum Reply {
@@ -106,6 +134,9 @@ pub enum Reply {
     Chunk(Option<Body>),
     Account(Account),
     Remains(Box<State>, Vec<EntryHead>),
+    /// Answers any greeting from a binary of level 2.
+    GreetedSeated(Box<(Roster, Seating)>, Health, Box<Profile>),
+    Sizes(Sizes),
 }
 codec!(enum Reply {
     1 => Greeted(roster, health),
@@ -120,4 +151,6 @@ codec!(enum Reply {
     10 => Chunk(body),
     11 => Account(account),
     12 => Remains(state, heads),
+    13 => GreetedSeated(roster, health, profile),
+    14 => Sizes(sizes),
 });

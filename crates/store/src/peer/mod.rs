@@ -2,6 +2,7 @@
 
 mod gossip;
 mod health;
+mod joining;
 pub mod link;
 pub mod message;
 
@@ -21,7 +22,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 pub use self::health::Disk;
 use self::health::Own;
 use self::link::{Link, Stream};
-use self::message::{Ask, Health, Reply, Request, ToGroup};
+use self::message::{Ask, Health, Profile, Reply, Request, ToGroup};
 use crate::body::BLOCK;
 use crate::command::{ChunkId, Operation};
 use crate::layout::{GroupId, Slot};
@@ -74,12 +75,19 @@ pub struct Peers {
     pub me: Slot,
     /// `--accept-loss`.
     pub accepts_loss: bool,
+    /// `--vital`.
+    pub vital: Vec<String>,
     secret: Option<String>,
     tls: Tls,
     roster_path: PathBuf,
     roster: Mutex<Roster>,
     health: Mutex<Health>,
     own: Mutex<Own>,
+    /// The latest profile of each process that has sent one, and this one's.
+    profiles: Mutex<HashMap<Slot, Profile>>,
+    /// The flag of a secret that is too short for a new store.
+    short_secret: Option<&'static str>,
+    started: Instant,
     /// The health of each process that answered its latest greeting.
     up: watch::Sender<HashMap<Slot, Health>>,
     /// Wakes the greeters when there is news.
@@ -97,7 +105,17 @@ impl Peers {
     }
 
     pub fn replicas(&self, group: GroupId) -> Vec<Slot> {
-        self.roster.lock().layout.replicas(group)
+        self.roster.lock().replicas(group)
+    }
+
+    /// The store's level.
+    pub fn level(&self) -> u16 {
+        self.roster.lock().level
+    }
+
+    pub fn is_retired(&self, slot: Slot) -> bool {
+        let roster = self.roster.lock();
+        roster.seating.is_retired(&roster.layout, slot)
     }
 
     pub fn address(&self, slot: Slot) -> Option<String> {
@@ -144,12 +162,15 @@ impl Peers {
         roster.generation(slot) == generation && generation.min(roster.generation(self.me)) > Generation(0)
     }
 
-    /// Equal on two processes only if they are of one store, and agree on which disks fill these slots.
+    /// Equal on two processes only if they are of one store, and agree on which disks hold the root group.
     pub fn members_digest(&self, slots: &[Slot]) -> u128 {
         let roster = self.roster.lock();
         let generations =
             slots.iter().fold(0, |all, slot| all << 32 | u128::from(roster.generation(*slot).0));
-        roster.store.unwrap_or_default() ^ generations
+        // Zero for the first three slots in order, as level 1 has it.
+        let moved =
+            slots.iter().zip(0..).fold(0, |all, (slot, usual)| all << 10 | u128::from(slot.0 ^ usual));
+        roster.store.unwrap_or_default() ^ generations ^ (moved << 96)
     }
 
     /// Returns at the next change in this process's health or roster, or at a greeting that brings news.
@@ -270,6 +291,14 @@ impl Peers {
                 (generation, Request::Greet(roster, health)) => {
                     self.greeted(from, generation, &roster, health)
                 }
+                (generation, Request::GreetSeated(roster, seating, health)) => {
+                    self.greeted(from, generation, &Roster { seating, ..roster }, health)
+                }
+                (_, Request::Group(group, message))
+                    if message.needs_a_seat() && !self.replicas(group).contains(&from) =>
+                {
+                    Reply::Declined
+                }
                 (_, Request::Group(group, ask @ ToGroup::Ask(_))) => answer(group, ask).await,
                 (generation, _) if !self.is_current(from, generation) => Reply::Declined,
                 (_, Request::Group(group, message)) => answer(group, message).await,
@@ -291,11 +320,13 @@ impl Peers {
         let turn = self.me.index() % replicas.len().max(1);
         replicas.rotate_left(turn);
         replicas.sort_by_key(|slot| !self.is_ready(*slot));
-        for slot in replicas.into_iter().filter(|slot| *slot != self.me) {
+        let former = self.roster.lock().seating.former_holder(group);
+        for slot in replicas.into_iter().chain(former).filter(|slot| *slot != self.me) {
             let fetch = ToGroup::Fetch { chunk, start: range.start as u32, end: range.end as u32 };
             match self.call(slot, Request::Group(group, fetch)).await {
                 Ok(Reply::Chunk(Some(body))) => return Ok(body.data().clone()),
                 Ok(Reply::Chunk(None)) => {}
+                _ if Some(slot) == former => {}
                 _ => failure = Unfetched::Unreachable,
             }
         }

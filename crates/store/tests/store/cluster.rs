@@ -16,7 +16,7 @@ use windlass_blob::Bucket;
 use windlass_blob::s3::{S3, S3Args};
 
 pub const ACCESS_KEY: &str = "test-access";
-pub const SECRET_KEY: &str = "test-secret-key";
+pub const SECRET_KEY: &str = "the-test-secret-key";
 
 /// How long anything that must happen may take, on a loaded machine.
 const PATIENCE: Duration = Duration::from_secs(90);

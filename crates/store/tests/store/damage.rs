@@ -34,6 +34,19 @@ struct Scene {
 
 impl Scene {
     async fn new(seed: u64) -> Self {
+        loop {
+            let scene = Self::attempt(seed).await;
+            // A checkpoint may have come late, and passed the objects that are meant to be in the log alone.
+            let checkpoints =
+                files(scene.cluster.root.path()).into_iter().filter(|it| it.ends_with("checkpoint"));
+            let passes = |bytes: Vec<u8>| (24..28).any(|n| memmem::find(&bytes, key(n).as_bytes()).is_some());
+            if !checkpoints.map(|path| fs::read(path).unwrap()).any(passes) {
+                return scene;
+            }
+        }
+    }
+
+    async fn attempt(seed: u64) -> Self {
         let seed =
             std::env::var("WINDLASS_STORE_SEED").map_or(seed, |text| seed + text.parse::<u64>().unwrap());
         let cluster = Cluster::running(3).await;
@@ -48,7 +61,9 @@ impl Scene {
             fs::remove_dir_all(&scene.cluster.processes[at].dir).unwrap();
             scene.cluster.start_all().await;
         }
-        scene.write(16..56).await;
+        scene.write(16..20).await;
+        tokio::time::sleep(TIME_TO_FREE).await;
+        scene.write(20..56).await;
         for n in 0..4 {
             scene.cluster.bucket().delete(&key(n)).await.unwrap();
             scene.contents.insert(key(n), None);

@@ -16,6 +16,7 @@ use porcupine_rs::{Model, Operation, check_operations};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use windlass_blob::s3::S3;
 use windlass_blob::{Backend, BackendError, Condition, Version};
@@ -59,6 +60,8 @@ impl Model for Register {
         }
     }
 }
+
+type History = Vec<(String, Operation<Register>)>;
 
 fn operation(call_time: i64, return_time: i64, op: Step) -> Operation<Register> {
     Operation { client_id: None, call_time, return_time, op, metadata: None }
@@ -121,7 +124,7 @@ async fn client(
     seed: u64,
     start: Instant,
     done: Arc<AtomicBool>,
-) -> Vec<(String, Operation<Register>)> {
+) -> History {
     let mut rng = SmallRng::seed_from_u64(seed);
     let (mut history, mut known) = (Vec::new(), BTreeMap::new());
     let now = || start.elapsed().as_nanos() as i64;
@@ -188,20 +191,17 @@ async fn lookups_are_linearizable_while_the_catalogs_leader_fails() {
 /// Has a client for each range of processes, and faults among the first `victims`. Returns a lower bound on the
 /// number of lookups.
 async fn check_history(directories: [&'static str; 4], clients: [Range<usize>; 8], victims: usize) -> f64 {
-    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let (faults, seed): (u64, u64) =
         (setting("WINDLASS_STORE_FAULTS", 12), setting("WINDLASS_STORE_SEED", 1));
     let mut cluster = Cluster::new(3);
     let cut = relay::interpose(&mut cluster).await;
+    let old = std::env::var_os("WINDLASS_STORE_OLD_BINARY").map(PathBuf::from);
+    // A store that this binary founds is past the old one's level.
+    cluster.processes[0].binary = old.clone().or(cluster.processes[0].binary.take());
     cluster.start_all().await;
-    let (start, done) = (Instant::now(), Arc::new(AtomicBool::new(false)));
-    let clients: Vec<_> = (clients.into_iter().zip(100 * seed..))
-        .map(|(to, seed)| {
-            tokio::spawn(client(S3::new(&cluster.args(to)).unwrap(), directories, seed, start, done.clone()))
-        })
-        .collect();
+    let recording = Recording::start(&cluster, directories, clients);
     let mut rng = SmallRng::seed_from_u64(seed);
-    let (old, mut lookups) = (std::env::var_os("WINDLASS_STORE_OLD_BINARY").map(PathBuf::from), 0.0);
+    let mut lookups = 0.0;
     for fault in 0..faults {
         if old.is_some() {
             cluster
@@ -214,29 +214,64 @@ async fn check_history(directories: [&'static str; 4], clients: [Range<usize>; 8
             lookups = cluster.metric(at, "lookups").await.max(lookups);
         }
     }
-    done.store(true, Ordering::Relaxed);
-
-    let mut by_key: BTreeMap<String, Vec<Operation<Register>>> = BTreeMap::new();
-    for client in clients {
-        for (key, operation) in client.await.unwrap() {
-            by_key.entry(key).or_default().push(operation);
-        }
-    }
-    let (bucket, end) = (cluster.bucket(), start.elapsed().as_nanos() as i64);
-    for (key, history) in &mut by_key {
-        let last = bucket
-            .get(key)
-            .await
-            .unwrap()
-            .map(|found| u64::from_le_bytes(found.body[..8].try_into().unwrap()));
-        history.push(operation(end, end + 1, Step::Read(last)));
-        assert!(check_operations(history), "{key} is not linearizable: {history:?}");
-    }
-    let steps = || by_key.values().flatten().map(|operation| &operation.op);
-    let unknown = steps().filter(|step| matches!(step, Step::Write { won: None, .. })).count();
-    eprintln!("{} operations on {} keys, {unknown} of them unknown", steps().count(), by_key.len());
-    assert!(steps().count() - unknown > 200, "too little got through for the check to mean much");
+    recording.check(&cluster).await;
     lookups
+}
+
+pub fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
+}
+
+/// Clients at work, one for each range of processes.
+pub struct Recording {
+    start: Instant,
+    done: Arc<AtomicBool>,
+    clients: Vec<JoinHandle<History>>,
+}
+
+impl Recording {
+    pub fn start(cluster: &Cluster, directories: [&'static str; 4], clients: [Range<usize>; 8]) -> Self {
+        let (start, done) = (Instant::now(), Arc::new(AtomicBool::new(false)));
+        let clients = (clients.into_iter().zip(100 * setting("WINDLASS_STORE_SEED", 1)..))
+            .map(|(to, seed)| {
+                tokio::spawn(client(
+                    S3::new(&cluster.args(to)).unwrap(),
+                    directories,
+                    seed,
+                    start,
+                    done.clone(),
+                ))
+            })
+            .collect();
+        Self { start, done, clients }
+    }
+
+    /// Stops the clients, and checks what they saw.
+    pub async fn check(self, cluster: &Cluster) {
+        let Self { start, done, clients } = self;
+        done.store(true, Ordering::Relaxed);
+
+        let mut by_key: BTreeMap<String, Vec<Operation<Register>>> = BTreeMap::new();
+        for client in clients {
+            for (key, operation) in client.await.unwrap() {
+                by_key.entry(key).or_default().push(operation);
+            }
+        }
+        let (bucket, end) = (cluster.bucket(), start.elapsed().as_nanos() as i64);
+        for (key, history) in &mut by_key {
+            let last = bucket
+                .get(key)
+                .await
+                .unwrap()
+                .map(|found| u64::from_le_bytes(found.body[..8].try_into().unwrap()));
+            history.push(operation(end, end + 1, Step::Read(last)));
+            assert!(check_operations(history), "{key} is not linearizable: {history:?}");
+        }
+        let steps = || by_key.values().flatten().map(|operation| &operation.op);
+        let unknown = steps().filter(|step| matches!(step, Step::Write { won: None, .. })).count();
+        eprintln!("{} operations on {} keys, {unknown} of them unknown", steps().count(), by_key.len());
+        assert!(steps().count() - unknown > 200, "too little got through for the check to mean much");
+    }
 }
 
 #[test]

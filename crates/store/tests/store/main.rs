@@ -12,6 +12,7 @@ mod linearizability;
 mod lookups;
 mod membership;
 mod minio;
+mod moving;
 mod relay;
 #[cfg(target_os = "linux")]
 mod stalls;

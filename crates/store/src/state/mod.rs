@@ -2,15 +2,20 @@
 //!
 //! This is a pure state machine. Its maps are persistent, so a snapshot is a constant-time clone.
 
+mod encoding;
+pub mod gate;
+pub mod routes;
+
 use std::ops::Bound;
 
 use imbl::OrdMap;
 
-use crate::codec::codec;
+use self::gate::Gate;
+use self::routes::{Map, Route};
 use crate::command::{Chunk, ChunkId, Command, Condition, Meta, Object, Outcome, Proposal, Query};
 use crate::disk::replay::EntryHead;
-use crate::layout::GroupId;
 use crate::raft::{Ballot, LogId, ORIGIN};
+use crate::seating::Seating;
 
 const MAX_BALLOTS: usize = 1024;
 
@@ -20,14 +25,14 @@ pub struct State {
     objects: OrdMap<String, Object>,
     /// Lengths of the parts that wait for their put.
     staged: OrdMap<ChunkId, u32>,
-    /// Where each directory lives. Only the catalog group has these, and they never change.
-    directories: OrdMap<String, GroupId>,
-    /// For each group with a directory, the index of the entry that gave it its newest.
-    last_placed: OrdMap<GroupId, u64>,
+    pub gate: Gate,
+    /// Only the root group uses these three.
+    pub map: Map,
+    pub seating: Seating,
+    pub level: u16,
     /// The index of the first entry of each recent leader.
     ballots: OrdMap<u64, Ballot>,
 }
-codec!(struct State { applied, objects, staged, directories, last_placed, ballots });
 
 impl Default for State {
     fn default() -> Self {
@@ -35,8 +40,10 @@ impl Default for State {
             applied: ORIGIN,
             objects: OrdMap::new(),
             staged: OrdMap::new(),
-            directories: OrdMap::new(),
-            last_placed: OrdMap::new(),
+            gate: Gate::default(),
+            map: Map::default(),
+            seating: Seating::default(),
+            level: 1,
             ballots: OrdMap::new(),
         }
     }
@@ -74,8 +81,23 @@ impl State {
     ) -> Outcome {
         assert_eq!(id.index, self.applied.index + 1, "entries apply in order");
         self.skip_to(id);
-        let Some(command) = command else { return Outcome::Done };
-        let own = Chunk { id: ChunkId(id.index), len };
+        match command.map(Command::unrouted) {
+            None => Outcome::Done,
+            Some((version, command)) if self.gate.admits(version, command) => {
+                self.execute(command, len, freed)
+            }
+            Some(_) => self.turn_away(len, freed),
+        }
+    }
+
+    /// Leaves the state as it is, with any staged parts, for the command to be sent again.
+    fn turn_away(&self, len: u32, freed: &mut Vec<ChunkId>) -> Outcome {
+        freed.extend((len > 0).then_some(ChunkId(self.applied.index)));
+        Outcome::Moved
+    }
+
+    fn execute(&mut self, command: &Command, len: u32, freed: &mut Vec<ChunkId>) -> Outcome {
+        let own = Chunk { id: ChunkId(self.applied.index), len };
         match command {
             Command::Stage => {
                 self.staged.insert(own.id, own.len);
@@ -98,7 +120,22 @@ impl State {
                 }
                 Outcome::Done
             }
-            Command::Place { directory, candidates } => self.place(directory, candidates),
+            Command::Place { .. } if let Some(level) = command.raises_to() => {
+                self.level = self.level.max(level);
+                Outcome::Done
+            }
+            Command::Place { directory, candidates } => {
+                self.map.place(directory, candidates, own.id.0).map_or(Outcome::Missing, Outcome::Placed)
+            }
+            Command::Map(step) => self.map.apply(step, own.id.0),
+            Command::Gate(ticket, step) => self.apply_step(*ticket, step, len, freed),
+            Command::Seat(seating) => {
+                if seating.version > self.seating.version {
+                    self.seating = seating.clone();
+                }
+                if self.seating == *seating { Outcome::Done } else { Outcome::ConditionFailed }
+            }
+            Command::Routed(..) => self.turn_away(len, freed),
         }
     }
 
@@ -119,48 +156,46 @@ impl State {
         outcome
     }
 
-    /// Picks the candidate with the fewest directories of the same kind (`wal/`, `shard/`) among the
-    /// new one's neighbours in name order, so that each kind is spread evenly whatever the others do.
-    fn place(&mut self, directory: &str, candidates: &[GroupId]) -> Outcome {
-        if let Some(group) = self.directories.get(directory) {
-            return Outcome::Placed(*group);
-        }
-        let kind = directory.split_inclusive('/').next().unwrap_or_default();
-        let earlier = self.directories.range::<_, str>((Bound::Included(kind), Bound::Excluded(directory)));
-        let recent: Vec<GroupId> =
-            earlier.rev().take(candidates.len().saturating_sub(1)).map(|(_, group)| *group).collect();
-        let load = |group: &&GroupId| {
-            (recent.iter().filter(|used| used == group).count(), self.last_placed.get(*group).copied())
-        };
-        let Some(&group) = candidates.iter().min_by_key(load) else { return Outcome::Missing };
-        self.directories.insert(directory.to_owned(), group);
-        self.last_placed.insert(group, self.applied.index);
-        Outcome::Placed(group)
-    }
-
     pub fn query(&self, query: &Query) -> Outcome {
+        let (version, query) =
+            if let Query::Routed(version, query) = query { (*version, &**query) } else { (0, query) };
+        let groups = || self.map.last_placed.keys().copied().collect();
         match query {
+            _ if !self.gate.admits_query(version, query) => Outcome::Moved,
             Query::Object { key } => self.object(key).cloned().map_or(Outcome::Missing, Outcome::Object),
             Query::List { prefix, after, limit } => Outcome::Keys(self.list(prefix, after, *limit as usize)),
+            // A process that has not yet heard of level 2 asks again, by which time it has.
+            Query::Directory { directory } if self.map.spread.contains_key(directory) => Outcome::Moved,
             Query::Directory { directory } => {
-                self.directories.get(directory).copied().map_or(Outcome::Missing, Outcome::Placed)
+                self.map.homes.get(directory).copied().map_or(Outcome::Missing, Outcome::Placed)
             }
-            Query::Groups => Outcome::Groups(self.last_placed.keys().copied().collect()),
+            Query::Groups => Outcome::Groups(groups()),
             Query::Position => Outcome::Position(self.applied.index),
+            Query::Route { directory } => {
+                self.map.route(directory, self.applied.index).map_or(Outcome::Missing, Outcome::Route)
+            }
+            Query::Everywhere => Outcome::Route(Route { version: self.applied.index, groups: groups() }),
+            Query::Page { part, after } => self.page_of(part, after),
+            Query::Seating => Outcome::Seating(self.seating.clone()),
+            Query::Routed(..) => Outcome::Moved,
         }
     }
 
     pub fn object(&self, key: &str) -> Option<&Object> {
-        self.objects.get(key)
+        self.objects.get(key).filter(|_| !self.gate.hides(key))
     }
 
     pub fn list(&self, prefix: &str, after: &str, limit: usize) -> Vec<(String, Meta)> {
+        let shown = self.objects_under(prefix, after).filter(|(key, _)| !self.gate.hides(key));
+        shown.take(limit).map(|(key, object)| (key.clone(), object.meta)).collect()
+    }
+
+    /// The objects after `after` whose keys start with `prefix`, hidden ones included.
+    pub fn objects_under(&self, prefix: &str, after: &str) -> impl Iterator<Item = (&String, &Object)> {
         let start = if after >= prefix { Bound::Excluded(after) } else { Bound::Included(prefix) };
-        (self.objects.range::<_, str>((start, Bound::Unbounded)))
-            .take_while(|(key, _)| key.starts_with(prefix))
-            .take(limit)
-            .map(|(key, object)| (key.clone(), object.meta))
-            .collect()
+        self.objects
+            .range::<_, str>((start, Bound::Unbounded))
+            .take_while(move |(key, _)| key.starts_with(prefix))
     }
 
     /// Every chunk that a replica in this state must hold.
@@ -194,6 +229,7 @@ impl State {
 mod tests {
     use super::*;
     use crate::body::Body;
+    use crate::layout::GroupId;
 
     fn apply(state: &mut State, command: Command, body: &'static [u8]) -> (Outcome, Vec<u64>) {
         let id = LogId { index: state.applied.index + 1, ..ORIGIN };

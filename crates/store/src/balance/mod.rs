@@ -1,0 +1,184 @@
+//! Keeps replicas in different zones, off processes that are leaving, and disks evenly full. The process that leads
+//! the root group does this, one step at a time. Two that both think they lead can only waste each other's work.
+
+mod plan;
+pub mod sizes;
+mod transfer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use windlass_blob::s3::directory;
+
+use self::plan::{Disk, Holding, Survey};
+use self::sizes::Sizes;
+use crate::command::{Command, Operation, Outcome, Refusal};
+use crate::layout::{GroupId, Slot};
+use crate::peer::message::{Ask, Reply};
+use crate::roster::Roster;
+use crate::router::Router;
+use crate::seating::Zones;
+use crate::state::routes::{Map, Part};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// Sizes are counted this often, or so that counting takes one part in `REST_PER_COUNT` of the time.
+const COUNT_EVERY: Duration = Duration::from_secs(3);
+const REST_PER_COUNT: u32 = 50;
+
+/// A directory leaves the map when it has been empty for this long, with at most this many others at a look.
+const EMPTY_FOR: Duration = Duration::from_secs(20);
+const REMOVALS_PER_LOOK: usize = 64;
+
+/// Slices whose move failed, as when one of their objects is damaged, are left alone for this long.
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(15);
+
+struct Balancer {
+    router: Arc<Router>,
+    count_at: Instant,
+    is_evening: bool,
+    empty_since: BTreeMap<String, Instant>,
+    failed: Vec<(Instant, Part)>,
+}
+
+pub async fn run(router: Arc<Router>) -> anyhow::Result<()> {
+    let mut balancer = Balancer {
+        router,
+        count_at: Instant::now(),
+        is_evening: false,
+        empty_since: BTreeMap::new(),
+        failed: Vec::new(),
+    };
+    loop {
+        match balancer.step().await {
+            Ok(true) => continue,
+            Ok(false) => {}
+            Err(refusal) => tracing::debug!("balancing must wait: {refusal}"),
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+impl Balancer {
+    /// Returns whether there may be more to do at once.
+    async fn step(&mut self) -> Result<bool, Refusal> {
+        let router = self.router.clone();
+        let root =
+            router.groups.get(GroupId::CATALOG).filter(|root| root.leads() && router.peers.level() > 1);
+        let Some(root) = root.filter(|_| !router.peers.is_stopping()) else { return Ok(false) };
+        let map = root.storage.applied.lock().state.map.clone();
+        if let Some(moving) = &map.moving {
+            return transfer::conclude(&router, moving.id, false).await.map(|_| true);
+        }
+        if self.reseat().await? {
+            return Ok(true);
+        }
+        let began = Instant::now();
+        if began < self.count_at {
+            return Ok(false);
+        }
+        let survey = self.survey(map).await;
+        self.count_at = began + COUNT_EVERY.max(REST_PER_COUNT * began.elapsed());
+        self.failed.retain(|(at, _)| at.elapsed() < REST_AFTER_FAILURE);
+        let resting: Vec<&Part> = self.failed.iter().map(|(_, part)| part).collect();
+        // A backup keeps deleted space in use, so a move would only add to it.
+        let is_due = (self.is_evening || survey.is_uneven()) && !router.peers.keep_deleted();
+        let evening = is_due.then(|| survey.evening(&resting)).flatten();
+        self.is_evening = evening.is_some();
+        let Some((part, to)) = survey.rescue(&resting).or(evening) else {
+            return self.remove_empty(&survey).await.map(|()| false);
+        };
+        self.count_at = Instant::now();
+        if !transfer::run(&router, part.clone(), Some(to)).await? {
+            self.failed.push((Instant::now(), part));
+        }
+        Ok(true)
+    }
+
+    /// Ends the change of seats that is under way, or begins the next.
+    async fn reseat(&self) -> Result<bool, Refusal> {
+        let peers = &self.router.peers;
+        let roster = peers.roster();
+        let Roster { layout, seating, .. } = &roster;
+        let current =
+            |slot| peers.profile(slot).filter(|it| peers.is_up(slot) && it.seating == seating.version);
+        let zones = peers.zones();
+        let fit = |group: GroupId, from: Slot| -> Zones {
+            let is_fit = |slot: Slot| {
+                peers.can_lead(slot) && current(slot).is_some_and(|it| !it.held.contains(&group))
+            };
+            // The two replicas that stay must both be whole, since for a while they are the only ones.
+            let is_whole = |slot: &Slot| current(*slot).is_some_and(|it| it.caught_up.contains(&group));
+            let can_change = roster.replicas(group).iter().filter(|slot| **slot != from).all(is_whole);
+            zones.clone().into_iter().filter(|(slot, _)| can_change && is_fit(*slot)).collect()
+        };
+        let next = match seating.change {
+            Some(change) if current(change.to).is_some_and(|it| it.caught_up.contains(&change.group)) => {
+                Some(seating.then(|next| next.change = None))
+            }
+            _ => seating.next(layout, &zones, fit),
+        };
+        let Some(next) = next else { return Ok(false) };
+        if let Some(change) = next.change {
+            tracing::info!(group = %change.group, "process {} takes the place of process {}", change.to, change.from);
+        }
+        let seat = Operation::Write(Command::Seat(next.clone()).into());
+        let is_done = self.router.execute(GroupId::CATALOG, seat).await? == Outcome::Done;
+        if is_done {
+            peers.follow_root(roster.level, &next);
+        }
+        Ok(is_done)
+    }
+
+    /// The groups whose replicas are all ready and staying, and their disks.
+    async fn survey(&self, map: Map) -> Survey {
+        let (peers, roster) = (&self.router.peers, self.router.peers.roster());
+        let disk = |slot| {
+            let profile = peers
+                .profile(slot)
+                .filter(|_| peers.is_up(slot) && !roster.seating.leaving.contains(&slot))?;
+            Some((slot, Disk { free: profile.free, min_free: profile.min_free }))
+        };
+        let disks: BTreeMap<Slot, Disk> = roster.layout.slots().filter_map(disk).collect();
+        let unsettled = peers.groups_to_set_apart();
+        let holding = |group| {
+            let (replicas, is_changing) =
+                (roster.replicas(group), roster.seating.former_holder(group).is_some());
+            let is_open = !is_changing
+                && replicas.iter().all(|slot| peers.is_ready(*slot) && disks.contains_key(slot))
+                && !unsettled.contains(&group);
+            async move { Some((group, Holding { sizes: self.sizes(group).await?, replicas, is_open })) }
+        };
+        let groups = join_all(roster.layout.groups().map(holding)).await.into_iter().flatten().collect();
+        Survey { map, disks, groups }
+    }
+
+    async fn sizes(&self, group: GroupId) -> Option<Sizes> {
+        let reply = match self.router.groups.get(group) {
+            Some(group) if group.is_caught_up() => group.tell(Ask::Sizes).await,
+            _ => self.router.peers.ask(self.router.leader(group)?, group, Ask::Sizes).await?,
+        };
+        if let Reply::Sizes(sizes) = reply { Some(sizes) } else { None }
+    }
+
+    async fn remove_empty(&mut self, survey: &Survey) -> Result<(), Refusal> {
+        let used: BTreeSet<&str> =
+            survey.groups.values().flat_map(|group| group.sizes.keys()).map(|it| directory(it)).collect();
+        let is_counted = |name: &&String| {
+            let route = survey.map.route(name, 0);
+            route.is_some_and(|it| it.groups.iter().all(|group| survey.groups.contains_key(group)))
+        };
+        let empty = survey.map.directories().filter(|it| !used.contains(it.as_str())).filter(is_counted);
+        let since = |name: &String| self.empty_since.get(name).copied().unwrap_or_else(Instant::now);
+        self.empty_since = empty.map(|name| (name.clone(), since(name))).collect();
+        let due =
+            self.empty_since.extract_if(.., |_, since| since.elapsed() >= EMPTY_FOR).take(REMOVALS_PER_LOOK);
+        for (directory, _) in due.collect::<Vec<_>>() {
+            transfer::run(&self.router, Part { directory, slices: u128::MAX }, None).await?;
+        }
+        Ok(())
+    }
+}

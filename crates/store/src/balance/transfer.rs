@@ -1,0 +1,206 @@
+//! Moving a part of a directory from one group to another, while clients use it.
+//!
+//! 1. The root group records the move, and gives it its ID.
+//! 2. The target hides the part, and is sent copies of its objects, in rounds that each send what has changed.
+//! 3. The source freezes the part. From here to step 5, requests for those keys wait. Rounds go on until one finds
+//!    both sides equal.
+//! 4. The target opens the part. No route leads there yet.
+//! 5. The root group changes the map, unless it has already given the move up.
+//! 6. The source deletes its copies, and turns away the routes from before step 5.
+//!
+//! So at no time do both groups take requests for a key. Whoever finds a move unfinished asks the root group to give
+//! it up, and acts on the verdict, whichever it is. An empty directory leaves the map by the same steps, with no target.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::body::Body;
+use crate::command::{Command, Condition, Object, Operation, Outcome, Proposal, Query, Refusal};
+use crate::layout::GroupId;
+use crate::metrics::METRICS;
+use crate::router::Router;
+use crate::state::gate::{GateStep, Ticket};
+use crate::state::routes::{MapStep, Move, Part, Verdict};
+
+/// The part is frozen once a round has had no more than this to send. A part that is written faster than it can be
+/// copied does not get there in `MAX_ROUNDS`, and stays where it is.
+const QUIET_BYTES: u64 = 16 << 20;
+const QUIET_OBJECTS: usize = 512;
+const MAX_ROUNDS: u32 = 12;
+
+/// Objects that are copied at once, each with one chunk in memory.
+const CONCURRENT_COPIES: usize = 8;
+
+/// The steps of a ticket that come after the rounds.
+const OPEN: u32 = u32::MAX - 1;
+const END: u32 = u32::MAX;
+
+/// Returns whether the map has changed.
+pub async fn run(router: &Router, part: Part, to: Option<GroupId>) -> Result<bool, Refusal> {
+    let Outcome::Move(moving) = ask_root(router, MapStep::Begin { part, to }).await? else {
+        return Ok(false);
+    };
+    let transfer = Transfer { router, moving: &moving };
+    let prepared = match to {
+        Some(to) => transfer.copy(to).await,
+        None => transfer.is_empty().await,
+    };
+    let is_done = conclude(router, moving.id, prepared == Ok(true)).await?;
+    let Move { part, from, .. } = moving;
+    if let Some(to) = to {
+        let slices = part.slices.count_ones();
+        match is_done {
+            true => {
+                tracing::info!("moved {slices} slices of {:?} from group {} to {to}", part.directory, from[0])
+            }
+            false => tracing::warn!("gave up a move of {:?} to group {to}: {prepared:?}", part.directory),
+        }
+    }
+    METRICS.moves.inc_by(is_done.into());
+    Ok(is_done)
+}
+
+/// Asks for a verdict on a move, carries out the one that stands, and returns whether the map has changed.
+pub async fn conclude(router: &Router, id: u64, is_done: bool) -> Result<bool, Refusal> {
+    let moving = match ask_root(router, MapStep::Decide { id, is_done }).await? {
+        Outcome::Move(moving) if moving.id == id => moving,
+        _ => return Ok(false),
+    };
+    let (transfer, part) = (Transfer { router, moving: &moving }, moving.part.clone());
+    let (target, source) = match moving.verdict {
+        Verdict::Done(fence) => (GateStep::Open, GateStep::Drop { part, fence }),
+        _ => (GateStep::Drop { part, fence: 0 }, GateStep::Open),
+    };
+    // The sources come first, since clients wait for them, but not while the target may be showing its copies.
+    let may_be_showing = !matches!(moving.verdict, Verdict::Done(_));
+    let mut steps: Vec<_> = moving.from.iter().map(|group| (*group, source.clone())).collect();
+    if let Some(to) = moving.to {
+        steps.insert(if may_be_showing { 0 } else { steps.len() }, (to, target));
+    }
+    for (group, step) in steps {
+        transfer.step(group, END, step).await?;
+    }
+    ask_root(router, MapStep::Forget { id }).await?;
+    Ok(!may_be_showing)
+}
+
+async fn ask_root(router: &Router, step: MapStep) -> Result<Outcome, Refusal> {
+    router.execute(GroupId::CATALOG, Operation::Write(Command::Map(step).into())).await
+}
+
+struct Transfer<'a> {
+    router: &'a Router,
+    moving: &'a Move,
+}
+
+impl Transfer<'_> {
+    async fn write(
+        &self,
+        group: GroupId,
+        step: u32,
+        action: GateStep,
+        body: Body,
+    ) -> Result<Outcome, Refusal> {
+        let command = Command::Gate(Ticket { id: self.moving.id, step }, action);
+        self.router.execute(group, Operation::Write(Proposal { command, body })).await
+    }
+
+    /// Returns false if the group has gone past this step.
+    async fn step(&self, group: GroupId, step: u32, action: GateStep) -> Result<bool, Refusal> {
+        Ok(self.write(group, step, action, Body::default()).await? == Outcome::Done)
+    }
+
+    async fn freeze(&self) -> Result<bool, Refusal> {
+        for group in &self.moving.from {
+            if !self.step(*group, 1, GateStep::Freeze(self.moving.part.clone())).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn objects(&self, group: GroupId) -> Result<BTreeMap<String, Object>, Refusal> {
+        let (mut objects, mut next) = (BTreeMap::new(), Some(String::new()));
+        while let Some(after) = next {
+            let query = Query::Page { part: self.moving.part.clone(), after };
+            let Outcome::Page(page, more) = self.router.execute(group, Operation::Read(query)).await? else {
+                return Err(Refusal::Unknown);
+            };
+            objects.extend(page);
+            next = more;
+        }
+        Ok(objects)
+    }
+
+    async fn is_empty(&self) -> Result<bool, Refusal> {
+        let mut is_empty = self.freeze().await?;
+        for group in &self.moving.from {
+            is_empty = is_empty && self.objects(*group).await?.is_empty();
+        }
+        Ok(is_empty)
+    }
+
+    /// Steps 2 to 4. Returns whether the target now holds exactly what the frozen source does.
+    async fn copy(&self, to: GroupId) -> Result<bool, Refusal> {
+        let [from] = self.moving.from[..] else { return Ok(false) };
+        let (mut is_frozen, mut is_quiet) = (false, false);
+        for round in 1..=MAX_ROUNDS {
+            // A new ticket, so that no copy of an earlier round can land after this round has compared the two.
+            if !self.step(to, round, GateStep::Hide(self.moving.part.clone())).await? {
+                return Ok(false);
+            }
+            if is_quiet && !std::mem::replace(&mut is_frozen, true) && !self.freeze().await? {
+                return Ok(false);
+            }
+            let (mut missing, mut extra) = tokio::try_join!(self.objects(from), self.objects(to))?;
+            missing.retain(|key, object| extra.remove(key).is_none_or(|copy| copy.meta != object.meta));
+            if is_frozen && missing.is_empty() && extra.is_empty() {
+                return self.step(to, OPEN, GateStep::Open).await;
+            }
+            let bytes: u64 = missing.values().map(|object| object.meta.size).sum();
+            is_quiet = bytes <= QUIET_BYTES && missing.len() <= QUIET_OBJECTS;
+            if !extra.is_empty() {
+                let delete = Command::Delete { keys: extra.into_keys().collect() };
+                self.step(to, round, GateStep::Copy(delete.into())).await?;
+            }
+            let copies =
+                stream::iter(missing).map(|(key, object)| self.copy_object(from, to, round, key, object));
+            let copied: Vec<bool> = copies.buffer_unordered(CONCURRENT_COPIES).try_collect().await?;
+            // Clients must not wait for an object that cannot be read. One that was only deleted is gone next round.
+            if copied.contains(&false) {
+                if is_frozen {
+                    return Ok(false);
+                }
+                is_quiet = false;
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns false if the object can no longer be read.
+    async fn copy_object(
+        &self,
+        from: GroupId,
+        to: GroupId,
+        round: u32,
+        key: String,
+        object: Object,
+    ) -> Result<bool, Refusal> {
+        let (mut parts, mut body) = (Vec::new(), Body::default());
+        for (at, chunk) in object.chunks.iter().enumerate() {
+            if at > 0 {
+                let stage = Operation::Write(Proposal { command: Command::Stage, body });
+                let Outcome::Staged(part) = self.router.execute(to, stage).await? else { return Ok(false) };
+                parts.push(part);
+            }
+            let Ok(bytes) = self.router.read(from, chunk.id, 0..chunk.len as usize).await else {
+                return Ok(false);
+            };
+            METRICS.balanced_bytes.inc_by(bytes.len() as u64);
+            body = Body::new(bytes);
+        }
+        let put = Command::Put { key, condition: Condition::Always, meta: object.meta, parts };
+        Ok(self.write(to, round, GateStep::Copy(put.into()), body).await? == Outcome::Done)
+    }
+}

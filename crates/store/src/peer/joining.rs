@@ -1,0 +1,68 @@
+//! How a process on an empty folder becomes part of a store, and how a store begins.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::ensure;
+
+use super::Peers;
+use crate::LEVEL;
+use crate::layout::Slot;
+use crate::roster::{Generation, Roster};
+use crate::seating::Seating;
+
+pub const SHORTEST_SECRET: usize = 16;
+
+/// How long a process with a short secret listens for a store that already has that secret.
+const LISTEN_FOR_A_STORE: Duration = Duration::from_secs(3);
+
+impl Peers {
+    /// A process joins once all that share a group with it have answered. A new store is founded only when every
+    /// process has answered, and none remembers one.
+    pub fn hears_enough_to_join(&self) -> anyhow::Result<bool> {
+        let roster = self.roster();
+        if roster.store.is_some() {
+            let mut neighbours =
+                roster.groups_on(self.me).into_iter().flat_map(|group| roster.replicas(group));
+            return Ok(neighbours.all(|slot| self.is_up(slot)));
+        }
+        let hears_all = roster.layout.slots().all(|slot| self.is_up(slot));
+        if let Some(flag) =
+            self.short_secret.filter(|_| self.profile(self.me).is_some_and(|it| it.held.is_empty()))
+        {
+            let is_new = roster.members.len() == 1 || self.started.elapsed() > LISTEN_FOR_A_STORE;
+            ensure!(!is_new, "a new store needs a {flag} of at least {SHORTEST_SECRET} characters");
+            return Ok(false);
+        }
+        for slot in roster.layout.slots().filter(|_| hears_all && !self.accepts_loss) {
+            let held = self.profile(slot).unwrap_or_default().held;
+            ensure!(
+                held.iter().all(|group| roster.replicas(*group).contains(&slot)),
+                "no process has a roster, and process {slot} holds groups that --peers does not give it; \
+                 correct --peers, restore a backup, or start with --accept-loss"
+            );
+        }
+        Ok(hears_all)
+    }
+
+    /// Takes the next step towards a generation, unless the roster is no longer `seen`.
+    pub fn join(&self, seen: &Roster) {
+        let mut next = seen.clone();
+        if seen.store.is_some() {
+            next.members[self.me.index()].generation =
+                Generation(self.last_generation.load(Ordering::Relaxed) + 1);
+        } else if self.me == Slot(0) {
+            next.store = Some(rand::random());
+            // One older binary, or data that one may have to read again, and the store starts at level 1.
+            let is_fresh =
+                |slot| self.takes_asks(slot) && self.profile(slot).is_some_and(|it| it.held.is_empty());
+            if seen.layout.slots().all(is_fresh) {
+                (next.level, next.seating) = (LEVEL, Seating::for_new_store(&seen.layout, &self.zones()));
+            }
+        }
+        let mut roster = self.roster.lock();
+        if *roster == *seen && next != *seen {
+            self.adopt(&mut roster, next);
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Which processes hold each group, where that is not as the layout has it.
+//!
+//! A group has three *seats*. To keep its replicas in different zones, or to retire a process, one seat passes to
+//! another process. That is as safe as replacing a disk, and for the same reason: the newcomer starts empty, and
+//! has no say until both other replicas have answered its survey, which they do only once they have stopped
+//! listening to the seat's former holder.
+//!
+//! Each change is an entry of the root group, and reaches the processes with the roster. One is under way at a time.
+
+use std::collections::BTreeMap;
+
+use imbl::OrdMap;
+
+use crate::codec::codec;
+use crate::layout::{GroupId, Layout, Slot};
+
+/// The zone of each process that is fit to take a seat, if it was given one.
+pub type Zones = BTreeMap<Slot, Option<String>>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Seating {
+    /// Counts the changes.
+    pub version: u64,
+    pub moved: OrdMap<GroupId, Vec<Slot>>,
+    pub change: Option<Change>,
+    /// The processes that are to give up their seats, or have.
+    pub leaving: Vec<Slot>,
+}
+codec!(struct Seating { version, moved, change, leaving });
+
+/// A seat whose new holder is still copying. Until it is done, the former one keeps its files and serves them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub group: GroupId,
+    pub from: Slot,
+    pub to: Slot,
+}
+codec!(struct Change { group, from, to });
+
+impl Seating {
+    /// A group's replicas, its usual leader first. Empty if the group is not in this layout.
+    pub fn replicas(&self, layout: &Layout, group: GroupId) -> Vec<Slot> {
+        self.moved.get(&group).cloned().unwrap_or_else(|| layout.replicas(group))
+    }
+
+    pub fn groups_on(&self, layout: &Layout, slot: Slot) -> Vec<GroupId> {
+        layout.groups().filter(|group| self.replicas(layout, *group).contains(&slot)).collect()
+    }
+
+    /// The process whose copy of `group` is about to be given up.
+    pub fn former_holder(&self, group: GroupId) -> Option<Slot> {
+        self.change.filter(|change| change.group == group).map(|change| change.from)
+    }
+
+    /// Whether a process has been told to leave, and nothing depends on it any more.
+    pub fn is_retired(&self, layout: &Layout, slot: Slot) -> bool {
+        let is_needed =
+            || self.change.is_some_and(|it| it.from == slot) || !self.groups_on(layout, slot).is_empty();
+        self.leaving.contains(&slot) && !is_needed()
+    }
+
+    /// The next version, in which `edit` has been made.
+    pub fn then(&self, edit: impl FnOnce(&mut Self)) -> Self {
+        let mut next = Self { version: self.version + 1, ..self.clone() };
+        edit(&mut next);
+        next
+    }
+
+    /// The seating of a new store, whose groups are still empty and can all change at once.
+    pub fn for_new_store(layout: &Layout, zones: &Zones) -> Self {
+        let mut seating = Self::default();
+        while let Some(change) =
+            seating.needed(layout, zones, &|_, _| zones.clone()).or_else(|| seating.evening(layout, zones))
+        {
+            seating.pass(layout, change);
+            seating.version = 1;
+        }
+        seating
+    }
+
+    /// The next version, if a seat has to pass. `zones` has every process whose zone is known, and `fit` those
+    /// that can take over a given seat now.
+    pub fn next(&self, layout: &Layout, zones: &Zones, fit: impl Fn(GroupId, Slot) -> Zones) -> Option<Self> {
+        let change = match self.change {
+            // The newcomer is itself to go, perhaps because it died. Only its own seat may pass meanwhile.
+            Some(Change { group, to, .. }) if self.leaving.contains(&to) => {
+                self.successor(layout, zones, &fit(group, to), group, to)
+            }
+            Some(_) => None,
+            None => self.needed(layout, zones, &fit),
+        }?;
+        Some(self.then(|next| {
+            next.pass(layout, change);
+            next.change = Some(Change { from: self.change.map_or(change.from, |it| it.from), ..change });
+        }))
+    }
+
+    /// The replicas of `group` that are in the same zone as an earlier one.
+    pub fn crowded(&self, layout: &Layout, zones: &Zones, group: GroupId) -> Vec<Slot> {
+        let replicas = self.replicas(layout, group);
+        let is_crowded = |at: &usize| shares_zone(zones, replicas[*at], &replicas[..*at]);
+        (0..replicas.len()).filter(is_crowded).map(|at| replicas[at]).collect()
+    }
+
+    fn pass(&mut self, layout: &Layout, Change { group, from, to }: Change) {
+        let replicas = self.replicas(layout, group).into_iter().map(|it| if it == from { to } else { it });
+        self.moved.insert(group, replicas.collect());
+    }
+
+    fn needed(&self, layout: &Layout, zones: &Zones, fit: &dyn Fn(GroupId, Slot) -> Zones) -> Option<Change> {
+        layout.groups().find_map(|group| {
+            let leaving = self.replicas(layout, group).into_iter().filter(|slot| self.leaving.contains(slot));
+            let mut seats = leaving.chain(self.crowded(layout, zones, group));
+            seats.find_map(|from| self.successor(layout, zones, &fit(group, from), group, from))
+        })
+    }
+
+    /// A change that takes a seat from a process which has two more than another.
+    fn evening(&self, layout: &Layout, zones: &Zones) -> Option<Change> {
+        let seats = |group| self.replicas(layout, group).into_iter().skip(1).map(move |slot| (group, slot));
+        let mut changes = layout
+            .groups()
+            .flat_map(seats)
+            .filter_map(|(group, from)| self.successor(layout, zones, zones, group, from));
+        changes.find(|it| self.seats(layout, it.from) > self.seats(layout, it.to) + 1)
+    }
+
+    /// Gives a seat to the process with the fewest, in a zone that the group's other replicas are not in. A
+    /// process that leaves a store with too few zones for that is followed by any.
+    fn successor(
+        &self,
+        layout: &Layout,
+        zones: &Zones,
+        fit: &Zones,
+        group: GroupId,
+        from: Slot,
+    ) -> Option<Change> {
+        let mut others = self.replicas(layout, group);
+        others.retain(|slot| *slot != from);
+        let is_free = |slot: &&Slot| **slot != from && !others.contains(slot) && !self.leaving.contains(slot);
+        let is_apart = |slot: &&Slot| !shares_zone(zones, **slot, &others);
+        let any_will_do =
+            self.leaving.contains(&from) && !zones.keys().filter(is_free).any(|it| is_apart(&it));
+        let candidates = fit.keys().filter(is_free).filter(|slot| any_will_do || is_apart(slot));
+        candidates.min_by_key(|slot| self.seats(layout, **slot)).map(|to| Change { group, from, to: *to })
+    }
+
+    /// The root group holds little, and is not counted.
+    fn seats(&self, layout: &Layout, slot: Slot) -> usize {
+        self.groups_on(layout, slot).into_iter().filter(|group| *group != GroupId::CATALOG).count()
+    }
+}
+
+fn shares_zone(zones: &Zones, slot: Slot, others: &[Slot]) -> bool {
+    let zone = |slot: &Slot| zones.get(slot).and_then(Option::as_ref);
+    zone(&slot).is_some() && others.iter().any(|other| zone(other) == zone(&slot))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn store(zones: &str) -> (Layout, Zones) {
+        let peers: Vec<String> = (0..zones.len()).map(|at| format!("s{at}:1")).collect();
+        let zones = zones.chars().zip(0..).map(|(zone, at)| (Slot(at), (zone != '-').then(|| zone.into())));
+        (Layout::parse(&peers.join(",")).unwrap().0, zones.collect())
+    }
+
+    fn settle(mut seating: Seating, layout: &Layout, zones: &Zones) -> Seating {
+        while let Some(next) = seating.next(layout, zones, |_, _| zones.clone()) {
+            assert_eq!(next.next(layout, zones, |_, _| zones.clone()), None, "one change at a time");
+            seating = next.then(|it| it.change = None);
+        }
+        seating
+    }
+
+    #[test]
+    fn in_any_order_of_three_zones_no_group_has_two_replicas_in_one() {
+        for code in 0..3usize.pow(6) {
+            let order: String = (0..6).map(|at| ['a', 'b', 'c'][code / 3usize.pow(at) % 3]).collect();
+            let (layout, zones) = store(&order);
+            let running = settle(Seating::default(), &layout, &zones);
+            for seating in [Seating::for_new_store(&layout, &zones), running] {
+                let is_apart =
+                    layout.groups().all(|group| seating.crowded(&layout, &zones, group).is_empty());
+                assert_eq!(is_apart, "abc".chars().all(|zone| order.contains(zone)), "{order}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_new_store_shares_its_seats_evenly_and_moves_none_without_need() {
+        for order in ["aabbcc", "aaabbbccc"] {
+            let (layout, zones) = store(order);
+            let seating = Seating::for_new_store(&layout, &zones);
+            assert!(layout.slots().all(|slot| seating.seats(&layout, slot) == 3), "{order}");
+        }
+        for order in ["-----", "abcabc", "aaaa"] {
+            let (layout, zones) = store(order);
+            assert_eq!(Seating::for_new_store(&layout, &zones), Seating::default());
+        }
+    }
+
+    #[test]
+    fn a_process_that_leaves_is_followed_in_its_own_zone_and_waits_for_that() {
+        let (layout, zones) = store("abcabc");
+        let seating = Seating::default().then(|it| it.leaving = vec![Slot(0)]);
+        let without_its_twin =
+            |_, _| zones.clone().into_iter().filter(|(slot, _)| *slot != Slot(3)).collect();
+        assert_eq!(seating.next(&layout, &zones, without_its_twin), None);
+        let seating = settle(seating, &layout, &zones);
+        assert!(seating.is_retired(&layout, Slot(0)));
+        assert_eq!(seating.groups_on(&layout, Slot(3)).len(), layout.groups().count());
+    }
+}

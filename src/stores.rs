@@ -1,0 +1,98 @@
+//! `windlass stores`: looking at the bundled store as a whole, and giving it orders. It needs no node.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use windlass_base::{Level, Sequence};
+use windlass_blob::Bucket;
+use windlass_catalog::SUPPORTED_LEVEL;
+use windlass_log::stored::{read_entries, read_root};
+use windlass_store::orders;
+
+use crate::bucket::WhichBucket;
+use crate::columns::align;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const ENTRIES_AT_ONCE: usize = 32;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show each store process, and the store's level
+    Status {
+        #[command(flatten)]
+        store: WhichBucket,
+    },
+    /// Raise the store's level to this binary's. Older releases can never run a store process again
+    Raise {
+        #[command(flatten)]
+        store: WhichBucket,
+    },
+    /// Move a store process's data to the others, and wait until it can be switched off
+    Retire {
+        /// The process's --index
+        index: u16,
+        #[command(flatten)]
+        store: WhichBucket,
+    },
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let bucket = match args.command {
+        Command::Status { store } => store.connect()?,
+        Command::Raise { store } => {
+            let bucket = store.connect()?;
+            let level = database_level(&bucket).await?.unwrap_or(SUPPORTED_LEVEL);
+            ensure!(
+                level >= SUPPORTED_LEVEL,
+                "the database is at level {level}, and could still be rolled back; finish its upgrade first"
+            );
+            order(&bucket, orders::RAISE).await?;
+            bucket
+        }
+        Command::Retire { index, store } => {
+            let bucket = store.connect()?;
+            order(&bucket, &format!("{}{index}", orders::RETIRE)).await?;
+            eprintln!("Process {index} is handing its data over. That goes on if this command is stopped.");
+            while !orders::shows_retired(&status(&bucket).await?, index) {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+            bucket
+        }
+    };
+    let text = status(&bucket).await?;
+    let (table, remarks) = text.split_once("\n\n").unwrap_or((&text, ""));
+    let rows: Vec<Vec<String>> =
+        table.lines().map(|row| row.split('\t').map(String::from).collect()).collect();
+    print!("{}\n{remarks}", align(&rows));
+    Ok(())
+}
+
+async fn order(bucket: &Bucket, key: &str) -> Result<()> {
+    // Any other store would take the order for an object to keep.
+    status(bucket).await?;
+    Ok(bucket.put(key, Bytes::new()).await?)
+}
+
+async fn status(bucket: &Bucket) -> Result<String> {
+    let found = bucket.get(orders::STATUS).await?;
+    let found =
+        found.context("this is not `windlass store`, or the process that answered is 0.3.0 or older")?;
+    Ok(String::from_utf8_lossy(&found.body).into_owned())
+}
+
+/// The committed level of the database in the bucket, if there is one.
+async fn database_level(bucket: &Bucket) -> Result<Option<Level>> {
+    let root = read_root(bucket, SUPPORTED_LEVEL).await?;
+    let from = root.as_ref().map_or(Sequence(1), |(root, _)| Sequence(root.catalog.sequence().0 + 1));
+    let checkpointed = root.map(|(root, _)| root.catalog.level());
+    let entries = read_entries(bucket, from, ENTRIES_AT_ONCE);
+    Ok(entries.try_fold(checkpointed, async |_, entry| Ok(Some(entry.level))).await?)
+}
