@@ -8,6 +8,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, or cannot reach the store"
 
+      - alert: WindlassCertificateExpires
+        expr: '{__name__=~"windlass_.*tls_certificate_expiry_seconds"} < time() + 14 * 86400'
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within two weeks; replace its files"
+
       - alert: WindlassWritesFailing
         expr: |
           sum(rate(windlass_http_requests_total{kind="write",status=~"5.."}[5m]))

@@ -41,15 +41,15 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_STORE_BUCKET", default_value = "windlass")]
     pub bucket: String,
 
-    /// Access key that S3 clients sign with.
+    /// Access key that S3 clients sign with. NEW,OLD stands for both.
     #[arg(long, env = "WINDLASS_STORE_ACCESS_KEY")]
     pub access_key: String,
 
-    /// Secret key that S3 clients sign with.
+    /// Secret key that S3 clients sign with. NEW,OLD stands for both.
     #[arg(long, env = "WINDLASS_STORE_SECRET_KEY", hide_env_values = true)]
     pub secret_key: String,
 
-    /// Secret that store processes prove to each other. Required with --peers.
+    /// Secret that store processes prove to each other. Required with --peers. NEW,OLD stands for both.
     #[arg(long, env = "WINDLASS_STORE_REPLICA_SECRET", hide_env_values = true)]
     pub replica_secret: Option<String>,
 

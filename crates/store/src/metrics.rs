@@ -43,6 +43,7 @@ pub struct Metrics {
     pub repaired_chunks: Counter,
     pub snapshots_received: Counter,
     pub full_refusals: Counter,
+    pub certificate_expiry: Gauge,
     pub free_bytes: Gauge,
     pub waiting_for_room: Gauge,
     pub disk_trouble: Gauge,
@@ -65,6 +66,10 @@ impl Metrics {
     pub fn render(&self, router: &Router) -> String {
         let mut registry = Registry::with_prefix("windlass_store");
         registry.register("request_seconds", "Time to answer an S3 request", self.requests.0.clone());
+        if self.certificate_expiry.get() != 0 {
+            let help = "When the certificate expires, in seconds since 1970";
+            registry.register("tls_certificate_expiry_seconds", help, self.certificate_expiry.clone());
+        }
         for (name, help, counter) in [
             ("put_bytes", "Bytes stored through this process", &self.put_bytes),
             ("get_bytes", "Bytes read through this process", &self.get_bytes),

@@ -90,7 +90,24 @@ impl Router {
         if slot == self.peers.me {
             return self.groups.get(group).ok_or(Refusal::NotLeader(None))?.execute(operation).await;
         }
-        match self.peers.call(slot, Request::Group(group, ToGroup::Execute(operation))).await {
+        let replica = self.groups.get(group);
+        replica.iter().for_each(|replica| replica.need_leader());
+        // In a moment it will have answered or been replaced. A write that it had been sent would be in doubt.
+        if replica.as_ref().is_some_and(|replica| replica.silent_leader() == Some(slot)) {
+            return Err(Refusal::NotLeader(None));
+        }
+        let replaced = async {
+            match &replica {
+                Some(group) => group.until_replaced(slot).await,
+                None => std::future::pending().await,
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = self.peers.call(slot, Request::Group(group, ToGroup::Execute(operation))) => reply,
+            () = replaced => return Err(Refusal::Unknown),
+        };
+        match reply {
             Ok(Reply::Outcome(outcome)) => Ok(outcome),
             Ok(Reply::Refused(refusal)) => Err(refusal),
             Ok(Reply::Declined) | Err(CallError::NotSent(_)) => Err(Refusal::NotLeader(None)),

@@ -1,78 +1,76 @@
-//! Optional TLS, the same for S3 clients and for other store processes.
+//! Encryption, the same for S3 clients and for other store processes: by a certificate if there is one, and
+//! otherwise keyed from the secrets, for those who ask.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Context;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ServerConfig};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use windlass_blob::s3::KeyPair;
+use windlass_tls::keyed::{self, Purpose};
+use windlass_tls::{Certificates, Secrets, leaves_the_machine};
 
 use crate::Args;
+use crate::metrics::METRICS;
 use crate::peer::link::Stream;
 use crate::socket::Socket;
 
+/// From this store level on, every process takes keyed TLS, and none can be rolled back to a binary that does not.
+pub const KEYED_LEVEL: u16 = 2;
+
 #[derive(Clone)]
-pub struct Tls(Option<(TlsAcceptor, TlsConnector)>);
-
-fn certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    let all: Result<Vec<_>, _> = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-    let all = all.with_context(|| format!("cannot read certificates from {}", path.display()))?;
-    anyhow::ensure!(!all.is_empty(), "{} holds no PEM certificate", path.display());
-    Ok(all)
-}
-
-/// Loads PEM files into the settings for accepting connections and for making them. Those that are made
-/// trust `ca` alone or, without it, `cert` itself.
-pub fn tls_configs(
-    cert: &Path,
-    key: &Path,
-    ca: Option<&Path>,
-) -> anyhow::Result<(ServerConfig, ClientConfig)> {
-    let private = PrivateKeyDer::from_pem_file(key)
-        .with_context(|| format!("cannot read a key from {}", key.display()))?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let server = ServerConfig::builder_with_provider(provider.clone())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(certificates(cert)?, private)
-        .with_context(|| format!("the key in {} does not fit {}", key.display(), cert.display()))?;
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates(ca.unwrap_or(cert))?);
-    let client = ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    Ok((server, client))
+pub struct Tls {
+    server: Arc<ServerConfig>,
+    client: Arc<ClientConfig>,
+    has_certificate: bool,
 }
 
 impl Tls {
+    /// Also starts to follow the certificate's files.
     pub fn load(args: &Args) -> anyhow::Result<Self> {
-        let (Some(cert), Some(key)) = (&args.tls_cert, &args.tls_key) else { return Ok(Self(None)) };
-        let (server, client) = tls_configs(cert, key, args.tls_ca.as_deref())?;
-        Ok(Self(Some((Arc::new(server).into(), Arc::new(client).into()))))
+        if let (Some(chain), Some(key)) = (&args.tls_cert, &args.tls_key) {
+            let address =
+                args.peers.as_ref().and_then(|peers| peers.split([',', '+']).nth(args.index.into()));
+            let certificates =
+                Certificates::load(chain, key, args.tls_ca.as_deref(), address.map(str::trim))?;
+            let (server, client) = (certificates.server().into(), certificates.client().into());
+            tokio::spawn(certificates.follow(METRICS.certificate_expiry.clone()));
+            return Ok(Self { server, client, has_certificate: true });
+        }
+        let secrets = args.replica_secret.as_deref().filter(|it| !it.is_empty()).map(Secrets::of_store);
+        let replicas = keyed::keys(Purpose::StoreReplicas, secrets.iter().flat_map(Secrets::all));
+        let pairs = KeyPair::all(&args.access_key, &args.secret_key);
+        let clients = keyed::keys(Purpose::StoreClients, pairs.iter().map(|pair| &pair.secret));
+        let server = keyed::server([replicas.clone(), clients].concat()).into();
+        Ok(Self { server, client: keyed::client(replicas).into(), has_certificate: false })
     }
 
-    pub async fn accept(&self, tcp: TcpStream) -> io::Result<Stream> {
+    /// Also says whether the connection is exposed: it leaves the machine, and is not encrypted.
+    pub async fn accept(&self, tcp: TcpStream) -> io::Result<(Stream, bool)> {
         tcp.set_nodelay(true)?;
         // Frees the connections of machines that vanished.
         rustix::net::sockopt::set_socket_keepalive(&tcp, true)?;
-        let tcp = Socket::new(tcp);
-        Ok(BufReader::new(match &self.0 {
-            Some((acceptor, _)) => Box::new(acceptor.accept(tcp).await?),
-            None => Box::new(tcp),
-        }))
+        let mut first = [0];
+        tcp.peek(&mut first).await?;
+        if !self.has_certificate && first != [windlass_tls::FIRST_BYTE] {
+            let is_exposed = leaves_the_machine(&tcp)?;
+            return Ok((BufReader::new(Box::new(Socket::new(tcp))), is_exposed));
+        }
+        let stream = windlass_tls::accept(&self.server, Socket::new(tcp)).await?;
+        Ok((BufReader::new(Box::new(stream)), false))
     }
 
-    pub async fn connect(&self, tcp: TcpStream, address: &str) -> io::Result<Stream> {
+    /// Connects to another process of a store that is at `level`.
+    pub async fn connect(&self, address: &str, level: u16) -> io::Result<Stream> {
+        let tcp = TcpStream::connect(address).await?;
         tcp.set_nodelay(true)?;
-        let Some((_, connector)) = &self.0 else { return Ok(BufReader::new(Box::new(tcp))) };
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        Ok(BufReader::new(Box::new(connector.connect(name, tcp).await?)))
+        if !self.has_certificate && (level < KEYED_LEVEL || !leaves_the_machine(&tcp)?) {
+            return Ok(BufReader::new(Box::new(tcp)));
+        }
+        // A keyed listener is known by its key, so its name need not be one that a certificate could hold.
+        let name = if self.has_certificate { address } else { "store" };
+        let stream = windlass_tls::connect(&self.client, tcp, name).await?;
+        Ok(BufReader::new(Box::new(stream)))
     }
 }

@@ -4,6 +4,7 @@
 //! This crate knows nothing of what a link carries. The caller always proves itself inside it.
 
 mod certificates;
+mod complaints;
 pub mod keyed;
 mod secrets;
 
@@ -18,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 pub use self::certificates::Certificates;
+pub use self::complaints::Complaints;
 pub use self::secrets::{MIN_SECRET_BYTES, Secrets};
 
 /// The first byte that a TLS client sends. No other protocol of ours begins with it.
@@ -33,10 +35,9 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::aws_lc_rs::default_provider())
 }
 
-/// Whether a connection's bytes pass over a network.
+/// Whether a connection's bytes may pass over a network. One within a machine has the same address at both ends.
 pub fn leaves_the_machine(tcp: &TcpStream) -> io::Result<bool> {
-    let there = tcp.peer_addr()?.ip().to_canonical();
-    Ok(!there.is_loopback() && there != tcp.local_addr()?.ip().to_canonical())
+    Ok(tcp.peer_addr()?.ip() != tcp.local_addr()?.ip())
 }
 
 pub async fn accept<S>(config: &Arc<ServerConfig>, stream: S) -> io::Result<Encrypted<S>>
@@ -44,7 +45,7 @@ where
     S: AsyncRead + AsyncWrite + Unpin,
 {
     let stream = BufReader::with_capacity(READ_BYTES, stream);
-    let mut stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
+    let mut stream = TlsAcceptor::from(config.clone()).accept(stream).await.map_err(name_the_cause)?;
     stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
     Ok(stream.into())
 }
@@ -55,7 +56,10 @@ where
     S: AsyncRead + AsyncWrite + Unpin,
 {
     let stream = BufReader::with_capacity(READ_BYTES, stream);
-    let mut stream = TlsConnector::from(config.clone()).connect(host_of(address)?, stream).await?;
+    let mut stream = TlsConnector::from(config.clone())
+        .connect(host_of(address)?, stream)
+        .await
+        .map_err(name_the_cause)?;
     stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
     Ok(stream.into())
 }
@@ -88,8 +92,13 @@ pub fn is_plain_text(error: &io::Error) -> bool {
     matches!(inner(error), Some(rustls::Error::InvalidMessage(_)))
 }
 
-/// What an operator must mend, if a handshake failed over a certificate or a secret.
-pub fn misconfiguration(error: &io::Error) -> Option<String> {
+/// Turns a handshake that failed over a certificate or a secret into [`io::ErrorKind::PermissionDenied`], with
+/// what an operator must mend.
+fn name_the_cause(error: io::Error) -> io::Error {
+    misconfiguration(&error).map_or(error, |cause| io::Error::new(io::ErrorKind::PermissionDenied, cause))
+}
+
+fn misconfiguration(error: &io::Error) -> Option<String> {
     use AlertDescription::{AccessDenied, BadCertificate, CertificateExpired, DecryptError, UnknownCA};
     Some(match inner(error)? {
         rustls::Error::InvalidCertificate(fault) => {

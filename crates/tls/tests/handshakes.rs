@@ -3,13 +3,13 @@ use std::sync::Arc;
 
 use rustls::{ClientConfig, ServerConfig};
 use windlass_tls::keyed::{self, Purpose};
-use windlass_tls::{Certificates, Secrets, accept, connect, misconfiguration};
+use windlass_tls::{Certificates, Secrets, accept, connect};
 
 /// What the caller and the listener each say is wrong. Both say nothing if the handshake succeeds.
 async fn shake(client: ClientConfig, server: ServerConfig) -> [String; 2] {
     let ((near, far), client, server) = (tokio::io::duplex(1 << 16), Arc::new(client), Arc::new(server));
     let (called, accepted) = tokio::join!(connect(&client, near, "db1:8581"), accept(&server, far));
-    let said = |error: std::io::Error| misconfiguration(&error).unwrap_or_else(|| error.to_string());
+    let said = |error: std::io::Error| error.to_string();
     [called.err(), accepted.err()].map(|error| error.map(said).unwrap_or_default())
 }
 

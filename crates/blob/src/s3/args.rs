@@ -41,7 +41,7 @@ pub struct S3Args {
     #[arg(id = "store-access-key", long, env = "WINDLASS_STORE_ACCESS_KEY", value_name = "KEY")]
     pub access_key: Option<String>,
 
-    /// Secret key.
+    /// Secret key. While the store's is being rotated, NEW,OLD stands for both.
     #[arg(
         id = "store-secret-key",
         long,
@@ -71,6 +71,12 @@ pub struct S3Args {
 }
 
 impl S3Args {
+    /// The keys that were given, if any.
+    pub(super) fn key_pairs(&self) -> Vec<super::KeyPair> {
+        let keys = self.access_key.as_ref().zip(self.secret_key.as_ref());
+        keys.map(|(access, secret)| super::KeyPair::all(access, secret)).unwrap_or_default()
+    }
+
     /// The default bucket at `endpoints`, signed in to with a pair of keys.
     pub fn new(endpoints: Vec<String>, access_key: &str, secret_key: &str) -> Self {
         Self {

@@ -10,15 +10,16 @@ use parking_lot::Mutex;
 use reqwest::Client;
 use tokio::time::{Instant, timeout};
 
-use super::S3Args;
 use super::fault::describe;
+use super::{KeyPair, S3Args};
 
 /// How long a refresh may take, and how long after a failed one the next is tried.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
 const REST: Duration = Duration::from_secs(5);
 
 pub enum Credentials {
-    Fixed(Arc<AwsCredential>),
+    /// More than one in a rotation.
+    Fixed(Vec<Arc<AwsCredential>>),
     Renewed(Arc<Renewed>),
 }
 
@@ -41,10 +42,13 @@ impl HttpConnector for SharedClient {
 
 impl Credentials {
     pub fn new(args: &S3Args, client: &Client) -> Result<Self, String> {
-        match (args.access_key.clone(), args.secret_key.clone(), args.instance_credentials) {
-            (Some(key_id), Some(secret_key), false) => {
+        match (&args.access_key, &args.secret_key, args.instance_credentials) {
+            (Some(_), Some(_), false) => {
                 let token = args.session_token.clone().filter(|token| !token.is_empty());
-                Ok(Self::Fixed(Arc::new(AwsCredential { key_id, secret_key, token })))
+                let keys = |KeyPair { access, secret }| {
+                    Arc::new(AwsCredential { key_id: access, secret_key: secret, token: token.clone() })
+                };
+                Ok(Self::Fixed(args.key_pairs().into_iter().map(keys).collect()))
             }
             (None, None, true) => {
                 let store = AmazonS3Builder::from_env()
@@ -66,10 +70,15 @@ impl Credentials {
         Self::Renewed(Arc::new(Renewed { provider, last: Mutex::default() }))
     }
 
+    /// How many there are to choose from.
+    pub fn choices(&self) -> usize {
+        if let Self::Fixed(all) = self { all.len() } else { 1 }
+    }
+
     #[allow(clippy::disallowed_methods, reason = "the simulation has a backend of its own")]
-    pub async fn get(&self) -> Result<Arc<AwsCredential>, String> {
+    pub async fn get(&self, choice: usize) -> Result<Arc<AwsCredential>, String> {
         let renewed = match self {
-            Self::Fixed(keys) => return Ok(keys.clone()),
+            Self::Fixed(keys) => return Ok(keys[choice].clone()),
             Self::Renewed(renewed) => renewed,
         };
         if let Some((keys, due)) = &mut *renewed.last.lock() {
@@ -127,9 +136,9 @@ mod tests {
     async fn a_failed_refresh_leaves_the_last_keys_in_use() {
         let credentials =
             Credentials::from_provider(Arc::new(Scripted(Mutex::new(vec!["", "a", "", "b", "b"]))));
-        assert!(credentials.get().await.is_err());
+        assert!(credentials.get(0).await.is_err());
         for expected in ["a", "a", "a", "b"] {
-            assert_eq!(credentials.get().await.unwrap().key_id, expected);
+            assert_eq!(credentials.get(0).await.unwrap().key_id, expected);
             tokio::time::sleep(REFRESH_TIMEOUT + REST).await;
         }
     }

@@ -10,10 +10,11 @@ use futures::FutureExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reqwest::header::{CONNECTION, HeaderMap, UPGRADE};
-use reqwest::{Certificate, Client, Response, Url};
+use reqwest::{Certificate, Client, ClientBuilder, Response, Url};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use windlass_base::metrics::Counter;
+use windlass_tls::keyed::{self, Purpose};
 
 use super::fault::{Fault, describe};
 use super::keys::{CHECKPOINTS, LANES, MANIFEST_LANE, lane};
@@ -21,6 +22,7 @@ use super::liveness::Liveness;
 use super::lookup::wire::OFFER_HEADER;
 use super::routes::Routes;
 use super::store_name::{OwnStore, STORE_HEADER, StoreName};
+use super::way::{KEYED_HEADER, Tried, Way};
 use super::{LEADER_HEADER, S3Args, writes};
 use crate::BackendError;
 
@@ -49,11 +51,16 @@ struct Endpoint {
     lanes: [Semaphore; LANES],
     /// As of its latest response. The processes of one store differ while it is upgraded or rolled back.
     takes_writes: AtomicBool,
+    way: Way,
+    /// The same port, for keyed TLS.
+    keyed_url: String,
 }
 
 pub struct Endpoints {
     all: Vec<Endpoint>,
     pub client: Client,
+    /// For keyed TLS, if we have a secret key and a use for that.
+    keyed_client: Option<Client>,
     pub routes: Mutex<Routes>,
     pub liveness: Liveness,
     pub own_store: OwnStore,
@@ -71,17 +78,37 @@ impl Endpoint {
             .and_then(|url| Some((address(&url)?, url.origin().ascii_serialization())))
             .ok_or(format!("--store takes http(s)://HOST:PORT, not {text:?}"))?;
         let lane = |lane| Semaphore::new(if lane == MANIFEST_LANE { SOLE_LANE_WIDTH } else { width });
-        Ok(Self { url, address, lanes: std::array::from_fn(lane), takes_writes: AtomicBool::new(false) })
+        Ok(Self {
+            way: Way::default(),
+            keyed_url: format!("https://{address}"),
+            url,
+            address,
+            lanes: std::array::from_fn(lane),
+            takes_writes: AtomicBool::new(false),
+        })
     }
 }
 
-fn client(args: &S3Args) -> Result<Client, String> {
-    let client = Client::builder()
+fn builder() -> ClientBuilder {
+    Client::builder()
         .http1_only()
         .redirect(reqwest::redirect::Policy::none())
         .retry(reqwest::retry::never())
         .connect_timeout(CONNECT_TIMEOUT)
-        .pool_idle_timeout(IDLE_TIMEOUT);
+        .pool_idle_timeout(IDLE_TIMEOUT)
+}
+
+fn keyed_client(args: &S3Args) -> Result<Option<Client>, String> {
+    let pairs = args.key_pairs();
+    if pairs.is_empty() || args.endpoints.iter().any(|url| url.starts_with("https:")) {
+        return Ok(None);
+    }
+    let config = keyed::client(keyed::keys(Purpose::StoreClients, pairs.iter().map(|pair| &pair.secret)));
+    builder().no_proxy().tls_backend_preconfigured(config).build().map(Some).map_err(|error| describe(&error))
+}
+
+fn client(args: &S3Args) -> Result<Client, String> {
+    let client = builder();
     let is_public = args.instance_credentials || args.endpoints.iter().any(|url| url.starts_with("https:"));
     let client = if is_public { client } else { client.no_proxy() };
     let client = match &args.ca {
@@ -112,8 +139,15 @@ impl Endpoints {
         }
         // Random, or every node that starts would send its first requests to the same process.
         let first = RandomState::new().hash_one(()) as usize % all.len();
+        let keyed_client = keyed_client(args)?;
+        // Not even the first request to another machine is to be readable.
+        let is_here = |it: &Endpoint| {
+            ["localhost:", "127.0.0.1:", "[::1]:"].iter().any(|host| it.address.starts_with(host))
+        };
+        all.iter().filter(|it| keyed_client.is_some() && !is_here(it)).for_each(|it| it.way.reconsider());
         Ok(Self {
             client: client(args)?,
+            keyed_client,
             routes: Mutex::new(Routes::new(all.len(), first)),
             liveness: Liveness::new(all.len()),
             own_store: OwnStore::default(),
@@ -129,6 +163,52 @@ impl Endpoints {
 
     pub fn url(&self, at: usize) -> &str {
         &self.all[at].url
+    }
+
+    pub fn way(&self, at: usize) -> &Way {
+        &self.all[at].way
+    }
+
+    /// The client and the start of a URL by which an endpoint is reached at present.
+    pub fn way_to(&self, at: usize) -> (&Client, &str) {
+        match (&self.keyed_client, &self.all[at]) {
+            (Some(client), endpoint) if endpoint.way.is_keyed() => (client, &endpoint.keyed_url),
+            (_, endpoint) => (&self.client, &endpoint.url),
+        }
+    }
+
+    /// Whether a response came through keyed TLS.
+    pub fn is_keyed(&self, at: usize, response: &Response) -> bool {
+        !self.url(at).starts_with("https:") && response.url().scheme() == "https"
+    }
+
+    /// Turns to keyed TLS if the endpoint has come to offer it.
+    async fn settle_way(&self, at: usize) -> Result<(), Fault> {
+        let trial = async || {
+            let Ok(Some(plain)) = timeout(CONNECT_TIMEOUT, self.probe(at)).await else {
+                return Tried::Silent;
+            };
+            let Some(client) =
+                self.keyed_client.as_ref().filter(|_| plain.headers().contains_key(KEYED_HEADER))
+            else {
+                return Tried::NotOffered;
+            };
+            self.count_probe();
+            let keyed = client.head(format!("{}/health", self.all[at].keyed_url)).timeout(CONNECT_TIMEOUT);
+            keyed.send().await.map_or_else(
+                |error| {
+                    let (store, error) = (self.url(at), describe(&error));
+                    tracing::warn!(
+                        store,
+                        error,
+                        "cannot encrypt the link, as with a wrong key or an HTTP proxy"
+                    );
+                    Tried::Failed
+                },
+                |_| Tried::Keyed,
+            )
+        };
+        self.way(at).settle(trial).await.then_some(()).ok_or_else(|| self.silence_of(at))
     }
 
     pub fn is_bundled(&self) -> bool {
@@ -181,13 +261,14 @@ impl Endpoints {
     ) -> Result<T, Fault> {
         let send = async {
             let _place = self.place_in_lane(at, key).await?;
+            self.settle_way(at).await?;
             request.await
         };
         let probe = |at| self.probe(at).map(|answer| answer.is_some());
         tokio::select! {
             biased;
             result = send => result,
-            () = self.liveness.silence(at, probe), if self.count() > 1 => Err(self.silence_of(at)),
+            () = self.liveness.silence(at, self.is_bundled(), probe), if self.count() > 1 => Err(self.silence_of(at)),
         }
     }
 
@@ -207,13 +288,14 @@ impl Endpoints {
         }
     }
 
-    fn count_probe(&self) {
+    pub fn count_probe(&self) {
         self.probes.get().map(Counter::inc);
     }
 
     async fn probe(&self, at: usize) -> Option<Response> {
         self.count_probe();
-        self.client.head(format!("{}/health", self.url(at))).send().await.ok()
+        let (client, origin) = self.way_to(at);
+        client.head(format!("{origin}/health")).send().await.ok()
     }
 
     /// Takes in what the headers of a response say about the store, and fails if that is not ours.
@@ -238,6 +320,9 @@ impl Endpoints {
             }
         }
         self.all[at].takes_writes.store(headers.contains_key(writes::wire::OFFER_HEADER), Ordering::Relaxed);
+        if self.keyed_client.is_some() && headers.contains_key(KEYED_HEADER) {
+            self.all.iter().for_each(|it| it.way.reconsider());
+        }
         let offers = headers.contains_key(OFFER_HEADER);
         if offers || named.is_some() {
             self.is_bundled.store(offers, Ordering::Relaxed);
@@ -260,8 +345,10 @@ impl Endpoints {
 
     /// Asks an endpoint of our store to turn a connection into a channel of `protocol`.
     pub async fn upgrade(&self, at: usize, path: &str, protocol: &str) -> Result<Response, Fault> {
+        self.settle_way(at).await?;
         self.count_probe();
-        let request = self.client.get(format!("{}{path}", self.url(at)));
+        let (client, origin) = self.way_to(at);
+        let request = client.get(format!("{origin}{path}"));
         let request = request.header(CONNECTION, "upgrade").header(UPGRADE, protocol);
         let response = request.send().await.map_err(Fault::silence)?;
         self.hear(at, "", response.headers()).await?;

@@ -18,6 +18,10 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The most that an endpoint is given while another answers promptly.
 const SINGLED_OUT_AFTER: Duration = Duration::from_secs(1);
 
+/// Where requests take a few milliseconds and there has been no verdict lately, a probe comes this soon, and is
+/// given as long again if another endpoint answers.
+const QUICK_STEP: Duration = Duration::from_millis(90);
+
 /// The time-out returns to its first value after this long without a verdict.
 const CALM_AFTER: Duration = Duration::from_secs(3);
 
@@ -51,15 +55,26 @@ impl Liveness {
     }
 
     /// Returns once the endpoint is found silent. `probe` says whether it got any response from an endpoint.
-    pub async fn silence<F: Future<Output = bool>>(&self, at: usize, probe: impl Fn(usize) -> F) {
+    pub async fn silence<F: Future<Output = bool>>(
+        &self,
+        at: usize,
+        is_nearby: bool,
+        probe: impl Fn(usize) -> F,
+    ) {
         let (endpoint, began) = (&self.endpoints[at], Instant::now());
         loop {
-            sleep(PROBE_AFTER).await;
+            let is_quick = is_nearby && self.raised.lock().1 <= Instant::now();
+            let (step, grace) = if is_quick {
+                (QUICK_STEP, Duration::ZERO)
+            } else {
+                (PROBE_AFTER, SINGLED_OUT_AFTER - PROBE_AFTER)
+            };
+            sleep(step).await;
             let mut silent_at = endpoint.silent_at.lock().await;
             if *silent_at >= Some(began) {
                 return;
             }
-            if self.quiet_for(at) < PROBE_AFTER {
+            if self.quiet_for(at) < step {
                 continue;
             }
             let (raised, until) = *self.raised.lock();
@@ -69,7 +84,7 @@ impl Liveness {
                 tokio::select! {
                     biased;
                     answered = probe(at) => answered,
-                    () = self.single_out(at, &probe) => false,
+                    () = self.single_out(at, grace, step, &probe) => false,
                 }
             };
             if timeout(allowed, Box::pin(answers)).await == Ok(true) {
@@ -84,11 +99,17 @@ impl Liveness {
     }
 
     /// Returns once one of the other endpoints has shown that the trouble is not general.
-    async fn single_out<F: Future<Output = bool>>(&self, at: usize, probe: impl Fn(usize) -> F) {
-        sleep(SINGLED_OUT_AFTER - PROBE_AFTER).await;
+    async fn single_out<F: Future<Output = bool>>(
+        &self,
+        at: usize,
+        grace: Duration,
+        step: Duration,
+        probe: impl Fn(usize) -> F,
+    ) {
+        sleep(grace).await;
         for other in (0..self.endpoints.len()).filter(|other| *other != at).cycle() {
             // Always waited out, so that endpoints which wake together all get to answer.
-            let (answer, ()) = tokio::join!(timeout(PROBE_AFTER, probe(other)), sleep(PROBE_AFTER));
+            let (answer, ()) = tokio::join!(timeout(step, probe(other)), sleep(step));
             if answer == Ok(true) {
                 return;
             }
@@ -107,7 +128,7 @@ mod tests {
         let liveness = Liveness::new(2);
         let verdict_takes = async |endpoint| {
             let start = Instant::now();
-            liveness.silence(endpoint, |_| pending()).await;
+            liveness.silence(endpoint, false, |_| pending()).await;
             start.elapsed().as_millis()
         };
         let busy = async {
@@ -126,10 +147,20 @@ mod tests {
     async fn an_outage_of_all_does_not_excuse_a_later_one_of_one() {
         let liveness = Liveness::new(3);
         for endpoint in [0, 1, 2, 0] {
-            liveness.silence(endpoint, |_| pending()).await;
+            liveness.silence(endpoint, false, |_| pending()).await;
         }
         let start = Instant::now();
-        liveness.silence(1, |endpoint| async move { endpoint != 1 || pending().await }).await;
+        liveness.silence(1, true, |endpoint| async move { endpoint != 1 || pending().await }).await;
         assert_eq!(start.elapsed(), PROBE_AFTER + SINGLED_OUT_AFTER);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_nearby_endpoint_is_left_quickly_only_if_another_answers() {
+        for (others_answer, takes) in [(true, 2 * QUICK_STEP), (false, QUICK_STEP + FIRST_TIMEOUT)] {
+            let start = Instant::now();
+            let probe = |endpoint| async move { (others_answer && endpoint != 1) || pending().await };
+            Liveness::new(3).silence(1, true, probe).await;
+            assert_eq!(start.elapsed(), takes);
+        }
     }
 }

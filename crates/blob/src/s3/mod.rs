@@ -16,6 +16,7 @@ mod request;
 mod response;
 mod routes;
 mod store_name;
+mod way;
 pub mod writes;
 
 use std::ops::Range;
@@ -30,13 +31,14 @@ use xxhash_rust::xxh3::xxh3_128;
 pub use self::args::S3Args;
 use self::endpoints::Endpoints;
 pub use self::fault::Fault;
-pub use self::identity::{CHALLENGE_HEADER, Identity};
+pub use self::identity::{CHALLENGE_HEADER, Identity, KeyPair};
 use self::keys::CHECKPOINTS;
 pub use self::keys::{CATALOG, MAX_KEY_BYTES, directory};
 use self::lookup::{Dialer, Lookups};
 use self::request::{Request, Sender};
 pub use self::response::Response;
 pub use self::store_name::{STORE_HEADER, StoreName};
+pub use self::way::KEYED_HEADER;
 use self::writes::Writes;
 use self::writes::wire::{Outcome, Write};
 use crate::{Backend, BackendError, Condition, Listed, Object, Page, StoreError, Version};
@@ -64,14 +66,14 @@ impl S3 {
     /// Checks the flags. Nothing is sent until the first request.
     pub fn new(args: &S3Args) -> Result<Self, StoreError> {
         let endpoints = Arc::new(Endpoints::new(args).map_err(StoreError::Refused)?);
-        let keys = args.access_key.as_ref().zip(args.secret_key.as_ref());
-        let identity =
-            |protocol| keys.map(|(access, secret)| Identity::new(protocol, access, secret, &args.bucket));
+        let pairs = args.key_pairs();
+        let identities =
+            |protocol| (!pairs.is_empty()).then(|| Identity::all(protocol, &pairs, &args.bucket));
         Ok(Self {
             sender: Sender::new(args, endpoints.clone()).map_err(StoreError::Refused)?,
-            writes: identity(writes::wire::PROTOCOL).map(|identity| Writes::new(endpoints.clone(), identity)),
-            lookups: identity(lookup::wire::PROTOCOL)
-                .map(|identity| Lookups::new(Dialer { endpoints: endpoints.clone(), identity })),
+            writes: identities(writes::wire::PROTOCOL).map(|all| Writes::new(endpoints.clone(), all)),
+            lookups: identities(lookup::wire::PROTOCOL)
+                .map(|all| Lookups::new(Dialer { endpoints: endpoints.clone(), identities: all.into() })),
             is_shut_out: AtomicBool::new(false),
             versioning_warning: Once::new(),
             endpoints,

@@ -4,6 +4,7 @@
 use std::fmt::Write;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use base64::Engine;
 use bytes::Bytes;
@@ -94,6 +95,8 @@ impl<'a> Request<'a> {
 pub struct Sender {
     endpoints: Arc<Endpoints>,
     credentials: Credentials,
+    /// For each endpoint, the credentials that it last took. They differ while the store's keys are rotated.
+    choices: Vec<AtomicUsize>,
     bucket: String,
     region: String,
 }
@@ -113,15 +116,37 @@ impl Sender {
         if !is_plain(&region) {
             return Err(format!("--store-region takes a name such as us-east-1, not {region:?}"));
         }
-        Ok(Self { credentials: Credentials::new(args, &endpoints.client)?, endpoints, bucket, region })
+        let choices = (0..endpoints.count()).map(|_| AtomicUsize::new(0)).collect();
+        Ok(Self {
+            choices,
+            credentials: Credentials::new(args, &endpoints.client)?,
+            endpoints,
+            bucket,
+            region,
+        })
     }
 
     /// Returns a whole response of our own store, whatever its status.
     pub async fn send(&self, at: usize, request: &Request<'_>) -> Result<Response, Fault> {
+        let (first, count) = (self.choices[at].load(Ordering::Relaxed), self.credentials.choices());
+        let mut response = self.send_with(first, at, request).await?;
+        for choice in (first + 1..count).chain(0..first) {
+            if response.status != http::StatusCode::FORBIDDEN {
+                break;
+            }
+            self.endpoints.count_probe();
+            response = self.send_with(choice, at, request).await?;
+            self.choices[at].store(choice, Ordering::Relaxed);
+        }
+        Ok(response)
+    }
+
+    async fn send_with(&self, choice: usize, at: usize, request: &Request<'_>) -> Result<Response, Fault> {
+        let (client, origin) = self.endpoints.way_to(at);
         let moved = Arc::new(Mutex::new(Instant::now()));
-        let signed = self.sign(at, request, &moved).await?;
+        let signed = self.sign(choice, at, origin, request, &moved).await?;
         let exchange = async {
-            let mut response = self.endpoints.client.execute(signed).await.map_err(Fault::silence)?;
+            let mut response = client.execute(signed).await.map_err(Fault::silence)?;
             self.endpoints.hear(at, request.key, response.headers()).await?;
             let mut body =
                 Vec::with_capacity(response.content_length().unwrap_or(0).min(TRUSTED_LENGTH) as usize);
@@ -150,12 +175,14 @@ impl Sender {
 
     async fn sign(
         &self,
+        choice: usize,
         at: usize,
+        origin: &str,
         Request { method, target, headers, body, .. }: &Request<'_>,
         moved: &Arc<Mutex<Instant>>,
     ) -> Result<reqwest::Request, Fault> {
         let malformed = |error: &dyn std::error::Error| Fault::Store(BackendError::Refused(describe(error)));
-        let url = format!("{}/{}{target}", self.endpoints.url(at), self.bucket);
+        let url = format!("{origin}/{}{target}", self.bucket);
         let mut head = http::Request::builder().method(method).uri(url);
         for (name, value) in headers {
             head = head.header(*name, value);
@@ -164,7 +191,7 @@ impl Sender {
         // Every S3 store checks a body against the SHA-256 in its signature. Ours checks a cheaper sum.
         let is_hashed = method != Method::PUT || !self.endpoints.is_bundled();
         let digest = if is_hashed { Some(sha256(body).await) } else { None };
-        let keys = self.credentials.get().await.map_err(Fault::unavailable)?;
+        let keys = self.credentials.get(choice).await.map_err(Fault::unavailable)?;
         if [&keys.key_id].into_iter().chain(&keys.token).any(|text| HeaderValue::from_str(text).is_err()) {
             return Err(Fault::Unfit("the access key or session token holds a control character".into()));
         }

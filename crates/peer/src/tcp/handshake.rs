@@ -111,7 +111,7 @@ fn mac(secret: &str, role: Role, first: &Greeting, second: &Greeting) -> Hmac<Sh
 pub(super) async fn connect(endpoint: &Endpoint, address: &str) -> io::Result<Box<dyn Stream>> {
     // A caller has one proof to give on each connection, so in a rotation it may have to call again.
     for secret in endpoint.keys.secrets.all() {
-        let (mut stream, greetings) = greet(endpoint, address).await.map_err(name_the_cause)?;
+        let (mut stream, greetings) = greet(endpoint, address).await?;
         send(&mut *stream, &greetings.proof(secret, Role::Caller)).await?;
         if greetings.is_proved(secret, Role::Listener, &receive(&mut *stream).await?) {
             return Ok(stream);
@@ -146,7 +146,7 @@ async fn greet(endpoint: &Endpoint, address: &str) -> io::Result<(Box<dyn Stream
 
 /// Fails as [`connect`] does.
 pub(super) async fn accept(endpoint: &Endpoint, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
-    let (mut stream, greetings) = be_greeted(endpoint, socket).await.map_err(name_the_cause)?;
+    let (mut stream, greetings) = be_greeted(endpoint, socket).await?;
     // Anybody can call, so a caller proves itself first. One that fails gets zeros: they tell it why, and give it
     // nothing to try guesses against.
     let shown = receive(&mut *stream).await?;
@@ -183,10 +183,6 @@ async fn receive<const N: usize>(stream: &mut dyn Stream) -> io::Result<[u8; N]>
     let mut theirs = [0; N];
     stream.read_exact(&mut theirs).await?;
     Ok(theirs)
-}
-
-fn name_the_cause(error: io::Error) -> io::Error {
-    windlass_tls::misconfiguration(&error).map_or(error, denied)
 }
 
 fn denied(reason: String) -> io::Error {

@@ -3,7 +3,6 @@
 //! A node opens at most three connections to a peer, one for each [`Lane`], when it first needs them, and
 //! closes them when idle. It keeps at most [`MAX_KEPT_CONNECTIONS`], whatever the size of the cluster.
 
-mod complaints;
 mod frame;
 mod handshake;
 mod inbound;
@@ -21,9 +20,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use windlass_base::metrics::Counter;
 use windlass_base::{ClusterId, Env, Level};
-use windlass_tls::Certificates;
+use windlass_tls::{Certificates, Complaints};
 
-use self::complaints::Complaints;
 use self::handshake::Keys;
 pub use self::pool::MAX_KEPT_CONNECTIONS;
 use self::pool::Pool;

@@ -11,8 +11,8 @@ use hyper::body::Incoming;
 use s3s::Body;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use windlass_blob::s3::Identity;
 use windlass_blob::s3::lookup::wire::{self, Answer, Get, Reply};
+use windlass_blob::s3::{Identity, KeyPair};
 
 use super::opening::Opening;
 use super::s3::version;
@@ -25,7 +25,7 @@ use crate::router::Router;
 use crate::{Args, MAX_DISK_THREADS};
 
 pub struct Lookups {
-    identity: Identity,
+    identities: Vec<Identity>,
     router: Arc<Router>,
     /// Has a thread of its own, so that a lookup never waits while megabytes of a put are copied and summed.
     runtime: Handle,
@@ -39,8 +39,9 @@ impl Lookups {
         std::thread::Builder::new()
             .name("store-lookup".into())
             .spawn(move || runtime.block_on(pending::<()>()))?;
-        let identity = Identity::new(wire::PROTOCOL, &args.access_key, &args.secret_key, &args.bucket);
-        Ok(Self { identity, router: router.clone(), runtime: handle })
+        let identities =
+            Identity::all(wire::PROTOCOL, &KeyPair::all(&args.access_key, &args.secret_key), &args.bucket);
+        Ok(Self { identities, router: router.clone(), runtime: handle })
     }
 
     /// Answers a request to open a channel.
@@ -60,7 +61,7 @@ impl Lookups {
         let (stream, challenge) = opening.complete().await?;
         let mut frames = wire::frames(stream);
         let proof = timeout(OPENING_TIMEOUT, frames.next()).await?.transpose()?.unwrap_or_default();
-        if !self.identity.is_proved(challenge.as_bytes(), &proof) {
+        if !self.identities.iter().any(|it| it.is_proved(challenge.as_bytes(), &proof)) {
             return Err(io::Error::other("it has other keys, or names another bucket"));
         }
         let answer = async move {
@@ -79,6 +80,10 @@ impl Lookups {
 
 async fn reply(catalog: &Group, gets: &[Get]) -> Reply {
     let standing = catalog.public_standing();
+    // A client brings its gets to a follower only when the leader is late.
+    if !standing.leads() && !gets.is_empty() {
+        catalog.need_leader();
+    }
     let (mut answers, mut room) = (Vec::new(), wire::MAX_BODY_BYTES);
     for get in gets.iter().filter(|_| standing.leads()) {
         let object = catalog.storage.applied.lock().state.object(&get.key).cloned();

@@ -5,6 +5,7 @@ mod listing;
 mod lookup;
 mod opening;
 mod s3;
+mod signatures;
 mod status;
 mod upload;
 mod writes;
@@ -23,15 +24,14 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use s3s::Body;
-use s3s::auth::SimpleAuth;
-use s3s::service::{S3Service, S3ServiceBuilder};
 use tokio::io::AsyncBufReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use windlass_blob::s3::lookup::wire as lookup_wire;
 use windlass_blob::s3::writes::wire as write_wire;
-use windlass_blob::s3::{Identity, LEADER_HEADER, STORE_HEADER, StoreName};
+use windlass_blob::s3::{Identity, KEYED_HEADER, KeyPair, LEADER_HEADER, STORE_HEADER, StoreName};
+use windlass_tls::Complaints;
 
 use self::lookup::Lookups;
 use self::opening::Opening;
@@ -40,7 +40,7 @@ use crate::metrics::METRICS;
 use crate::peer::link::{PREAMBLE, Stream};
 use crate::peer::message::Reply;
 use crate::router::Router;
-use crate::tls::Tls;
+use crate::tls::{KEYED_LEVEL, Tls};
 
 /// How long a new connection may take to show what it is.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -59,18 +59,19 @@ fn quarters_of_descriptors(quarters: usize) -> Semaphore {
 struct Additions {
     lookups: Lookups,
     /// Who may open a write channel.
-    writer: Identity,
+    writers: Vec<Identity>,
 }
 
 pub struct Front {
     router: Arc<Router>,
-    s3: S3Service,
+    s3: signatures::Services,
     api: s3::Api,
     /// `None` while the store stands in for S3, which has no such things.
     additions: Option<Additions>,
     /// The value of [`STORE_HEADER`], once this process knows which store it is of.
     name: OnceLock<HeaderValue>,
     tls: Tls,
+    complaints: Complaints,
     bucket_path: String,
     latency: Latency,
     clients: Semaphore,
@@ -82,18 +83,19 @@ impl Front {
     pub fn new(args: &Args, router: Arc<Router>, tls: Tls) -> io::Result<Arc<Self>> {
         let is_itself = args.latency.unwrap_or_default() == Latency::default();
         let api = s3::Api::new(router.clone(), args.bucket.clone(), is_itself);
-        let writer = Identity::new(write_wire::PROTOCOL, &args.access_key, &args.secret_key, &args.bucket);
-        let mut s3 = S3ServiceBuilder::new(api.clone());
-        s3.set_auth(SimpleAuth::from_single(args.access_key.clone(), args.secret_key.clone()));
+        let pairs = KeyPair::all(&args.access_key, &args.secret_key);
+        let writers = Identity::all(write_wire::PROTOCOL, &pairs, &args.bucket);
+        let s3 = signatures::Services::new(&api, &pairs);
         Ok(Arc::new(Self {
             additions: is_itself
-                .then(|| Lookups::start(args, &router).map(|lookups| Additions { lookups, writer }))
+                .then(|| Lookups::start(args, &router).map(|lookups| Additions { lookups, writers }))
                 .transpose()?,
             api,
             router,
-            s3: s3.build(),
+            s3,
             name: OnceLock::new(),
             tls,
+            complaints: Complaints::default(),
             bucket_path: format!("/{}/", args.bucket),
             latency: args.latency.unwrap_or_default(),
             clients: quarters_of_descriptors(2),
@@ -110,7 +112,7 @@ impl Front {
                     let front = self.clone();
                     tokio::spawn(async move {
                         if let Err(error) = front.serve(tcp).await {
-                            tracing::debug!("connection from {from}: {error}");
+                            front.complaints.note(&from.ip().to_string(), &error);
                         }
                         drop(permit);
                     });
@@ -130,10 +132,10 @@ impl Front {
     }
 
     async fn serve(&self, tcp: TcpStream) -> io::Result<()> {
-        let mut stream = timeout(OPENING_TIMEOUT, Box::pin(self.tls.accept(tcp))).await??;
+        let (mut stream, is_exposed) = timeout(OPENING_TIMEOUT, Box::pin(self.tls.accept(tcp))).await??;
         if timeout(OPENING_TIMEOUT, stream.fill_buf()).await??.first() != PREAMBLE.first() {
             let _room = self.clients.try_acquire().map_err(|_| io::Error::other("too many clients"))?;
-            return self.serve_client(stream).await;
+            return self.serve_client(stream, is_exposed).await;
         }
         let Router { peers, groups, .. } = &*self.router;
         let link = timeout(OPENING_TIMEOUT, peers.accept(stream)).await??;
@@ -146,12 +148,12 @@ impl Front {
         peers.serve(link, answer).await
     }
 
-    async fn serve_client(&self, stream: Stream) -> io::Result<()> {
+    async fn serve_client(&self, stream: Stream, is_exposed: bool) -> io::Result<()> {
         let opening = Mutex::new(None);
-        self.serve_http(stream, &opening).await.map_err(io::Error::other)?;
+        self.serve_http(stream, is_exposed, &opening).await.map_err(io::Error::other)?;
         match self.additions.as_ref().zip(opening.into_inner()) {
             Some((additions, opening)) if opening.protocol == write_wire::PROTOCOL => {
-                self.serve_writes(opening, &additions.writer).await
+                self.serve_writes(opening, &additions.writers).await
             }
             Some((additions, opening)) => additions.lookups.serve(opening).await,
             None => Ok(()),
@@ -159,7 +161,12 @@ impl Front {
     }
 
     /// Returns when the connection ends, or when it has become the channel left in `opening`.
-    async fn serve_http(&self, stream: Stream, opening: &Mutex<Option<Opening>>) -> hyper::Result<()> {
+    async fn serve_http(
+        &self,
+        stream: Stream,
+        is_exposed: bool,
+        opening: &Mutex<Option<Opening>>,
+    ) -> hyper::Result<()> {
         let service = hyper::service::service_fn(|request: Request<Incoming>| async move {
             let mut response;
             match (&self.additions, request.uri().path()) {
@@ -172,7 +179,7 @@ impl Front {
                 }
                 _ => response = self.respond(request).await,
             }
-            self.introduce(response.headers_mut());
+            self.introduce(response.headers_mut(), is_exposed);
             Ok::<_, Infallible>(response)
         });
         let http = hyper::server::conn::http1::Builder::new();
@@ -196,14 +203,14 @@ impl Front {
     }
 
     /// Says which store this is, and what it adds to S3.
-    fn introduce(&self, headers: &mut HeaderMap) {
+    fn introduce(&self, headers: &mut HeaderMap, is_exposed: bool) {
         if let Some(name) = self.name() {
             headers.insert(STORE_HEADER, name.clone());
         }
-        for offer in
-            [lookup_wire::OFFER_HEADER, write_wire::OFFER_HEADER].iter().filter(|_| self.additions.is_some())
-        {
-            headers.insert(*offer, HeaderValue::from_static("1"));
+        let keyed = (is_exposed && self.router.peers.level() >= KEYED_LEVEL).then_some(KEYED_HEADER);
+        let offers = [lookup_wire::OFFER_HEADER, write_wire::OFFER_HEADER].into_iter().chain(keyed);
+        for offer in offers.filter(|_| self.additions.is_some()) {
+            headers.insert(offer, HeaderValue::from_static("1"));
         }
     }
 
@@ -233,7 +240,7 @@ impl Front {
         // Half before and half after, so the operation takes effect in the middle, as it does far away.
         lag(delay / 2).await;
         let mut response =
-            self.s3.call(request.map(Body::from)).await.unwrap_or_else(|error| {
+            self.s3.call(request).await.unwrap_or_else(|error| {
                 status::text(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:?}"))
             });
         lag(delay / 2).await;

@@ -29,9 +29,9 @@ fn is_plain(key: &str) -> bool {
 
 impl Front {
     /// Answers the writes on a channel until it closes, or until this process does.
-    pub(super) async fn serve_writes(&self, opening: Opening, identity: &Identity) -> io::Result<()> {
+    pub(super) async fn serve_writes(&self, opening: Opening, identities: &[Identity]) -> io::Result<()> {
         let (stream, challenge) = opening.complete().await?;
-        let mut channel = Channel::new(stream, identity, challenge.as_bytes());
+        let mut channel = Channel::new(stream, identities, challenge.as_bytes());
         let (mut closing, mut patience) = (self.closing.subscribe(), OPENING_TIMEOUT);
         loop {
             let has_more = tokio::select! {

@@ -1,7 +1,7 @@
 //! What a replica does as the leader: writes and linearizable reads.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -10,7 +10,6 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use windlass_blob::s3::lookup::wire::{Role, Standing};
 
-use super::pacing::HURRY_AFTER;
 use super::{Group, Raft};
 use crate::command::{Operation, Outcome, Proposal, Query, Refusal};
 use crate::layout::Slot;
@@ -99,8 +98,9 @@ impl Group {
             METRICS.full_refusals.inc();
             return Err(Refusal::Full);
         }
+        let began = Instant::now();
         let overdue = async {
-            sleep(HURRY_AFTER).await;
+            sleep(self.write_time.overdue_after()).await;
             self.hurry.notify_one();
             sleep(WRITE_TIMEOUT).await;
         };
@@ -108,7 +108,10 @@ impl Group {
         // which another replica may still commit. So every failure from here on is an unknown outcome.
         tokio::select! {
             biased;
-            written = raft.client_write(proposal) => written.map(|it| it.data).map_err(|_| Refusal::Unknown),
+            written = raft.client_write(proposal) => {
+                self.write_time.note(began.elapsed());
+                written.map(|it| it.data).map_err(|_| Refusal::Unknown)
+            }
             () = self.peers.lose_majority(&replicas) => Err(Refusal::Unknown),
             () = self.abandon_writes.notified() => Err(Refusal::Unknown),
             () = overdue => Err(Refusal::Unknown),

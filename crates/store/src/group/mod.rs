@@ -9,6 +9,7 @@ mod pacing;
 pub mod recovery;
 mod room;
 mod scrub;
+mod silence;
 mod space;
 pub mod storage;
 mod succession;
@@ -54,6 +55,8 @@ pub struct Group {
     abandon_writes: tokio::sync::Notify,
     /// Ends the rest of the follower that is sent batches. It is remembered if that one is busy just now.
     hurry: tokio::sync::Notify,
+    write_time: pacing::WriteTime,
+    silence: silence::Silence,
     paused: Mutex<Option<leader::Paused>>,
     rounds_begun: AtomicU64,
     last_round: tokio::sync::Mutex<leader::Round>,
@@ -93,6 +96,8 @@ impl Group {
             writing: Arc::default(),
             abandon_writes: tokio::sync::Notify::new(),
             hurry: tokio::sync::Notify::new(),
+            write_time: pacing::WriteTime::default(),
+            silence: silence::Silence::default(),
             paused: Mutex::default(),
             rounds_begun: AtomicU64::new(0),
             last_round: tokio::sync::Mutex::default(),

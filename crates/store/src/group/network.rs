@@ -189,6 +189,11 @@ impl Group {
     }
 
     async fn answer_as_voter(&self, raft: &Raft, message: ToGroup) -> Option<Reply> {
+        if let ToGroup::Append(request) = &message
+            && request.vote.leader_id >= self.storage.vote().leader_id
+        {
+            self.silence.hear(request.vote.leader_id.node_id);
+        }
         Some(match message {
             // A leader that cannot reach its followers, or its disk, must not talk them out of an election.
             ToGroup::Confirm
@@ -207,8 +212,7 @@ impl Group {
                 Err(AppendError::HigherVote(vote)) => self.standing(vote),
             },
             ToGroup::Vote { request, .. } if !self.reaches_floor(request.last_log_id) => Reply::Declined,
-            ToGroup::Vote { request, trial: true } => Reply::Voted(raft.pre_vote(request).await.ok()?),
-            ToGroup::Vote { request, trial: false } => Reply::Voted(raft.vote(request).await.ok()?),
+            ToGroup::Vote { request, trial } => self.vote(raft, request, trial).await?,
             ToGroup::Snapshot { vote, state } => {
                 self.storage.salvage(&state).await;
                 let snapshot = Adapter::new(self).snapshot_of(*state);

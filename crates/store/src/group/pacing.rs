@@ -2,8 +2,9 @@
 //! waking threads, not on bytes, so each saved message counts. Neither bears on safety: they only
 //! delay, or leave out a message that carries nothing new but the commit index.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::stream::{self, BoxStream};
@@ -19,8 +20,9 @@ use crate::raft::{self, LogId, Types, Vote};
 /// which these messages then stand in for.
 const THIRD_REPLICA_GAP: Duration = Duration::from_millis(85);
 
-/// A write that has waited this long ends that gap. If the other follower stalls, this is what it loses.
-pub const HURRY_AFTER: Duration = Duration::from_millis(20);
+/// A write that has waited twice the usual time ends that gap, within these bounds. If the other follower stalls,
+/// this is what it loses. Feeding both at once would lose nothing, for 28% more CPU (`journal/store-speed.md`).
+const HURRY_AFTER: RangeInclusive<Duration> = Duration::from_millis(4)..=Duration::from_millis(20);
 
 /// After a message this large there is no gap, so that the follower keeps up with any load.
 const HEAVY_ENTRIES: usize = 128;
@@ -37,6 +39,22 @@ impl Group {
         let carries = |first| is_fit(first) && self.matched(first) >= self.matched(follower);
         // A hand-over, which holds `writing`, waits for its successor to have everything.
         self.others().next().is_some_and(carries) && self.writing.try_read().is_ok()
+    }
+}
+
+/// A moving average of the time that a write takes, in microseconds.
+#[derive(Default)]
+pub struct WriteTime(AtomicU32);
+
+impl WriteTime {
+    pub fn note(&self, took: Duration) {
+        let (usual, took) = (self.0.load(Ordering::Relaxed), took.min(*HURRY_AFTER.end()).as_micros() as u32);
+        self.0.store((15 * usual + took) / 16, Ordering::Relaxed);
+    }
+
+    pub fn overdue_after(&self) -> Duration {
+        let usual = Duration::from_micros(self.0.load(Ordering::Relaxed).into());
+        (2 * usual).clamp(*HURRY_AFTER.start(), *HURRY_AFTER.end())
     }
 }
 

@@ -39,6 +39,7 @@ impl Group {
             result = self.trim(raft) => result,
             result = self.tend(raft) => result,
             result = self.succeed_the_dead(raft) => result,
+            result = self.succeed_the_silent(raft) => result,
             never = self.place_lead() => never,
         }
     }

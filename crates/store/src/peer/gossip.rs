@@ -12,6 +12,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use windlass_tls::Secrets;
 
 use super::joining::SHORTEST_SECRET;
 use super::message::{Health, Profile, Reply, Request};
@@ -45,7 +46,9 @@ impl Peers {
         );
 
         let secrets = [("--secret-key", Some(&args.secret_key)), ("--replica-secret", secret.as_ref())];
-        let is_short = |secret: &String| secret.chars().count() < SHORTEST_SECRET;
+        let is_short = |text: &String| {
+            Secrets::of_store(text).all().iter().any(|it| it.chars().count() < SHORTEST_SECRET)
+        };
         let short_secret = secrets.into_iter().find(|(_, it)| it.is_some_and(is_short)).map(|(flag, _)| flag);
         if let Some(flag) = short_secret {
             tracing::warn!(
@@ -75,7 +78,7 @@ impl Peers {
             me,
             accepts_loss: args.accept_loss,
             vital: args.vital.clone(),
-            secret,
+            secrets: secret.as_deref().map(Secrets::of_store),
             tls,
             roster_path: path,
             roster: Mutex::new(roster),
@@ -92,6 +95,7 @@ impl Peers {
             started: Instant::now(),
             up: watch::Sender::default(),
             news: watch::Sender::default(),
+            leader_needed: watch::Sender::default(),
             pools: Mutex::default(),
             last_generation: 0.into(),
             newcomers: Mutex::default(),

@@ -10,9 +10,11 @@ use futures::FutureExt;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use windlass_tls::{Secrets, write_pieces};
 
 use crate::codec::{Codec, decode, encode, encode_pieces};
 use crate::layout::Slot;
+use crate::tls::Tls;
 
 /// What a store process sends first. No HTTP request begins with a zero byte, so both share a port.
 pub const PREAMBLE: [u8; 8] = *b"\0WLSTOR1";
@@ -33,7 +35,8 @@ pub type Stream = BufReader<Box<dyn Io>>;
 type Nonce = [u8; 16];
 type Proof = [u8; 32];
 
-pub struct Link(Stream);
+/// The stream and, if this end dialed, the store's level at that time, which says how it is encrypted.
+pub struct Link(Stream, u16);
 
 fn invalid(problem: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, problem.to_string())
@@ -59,12 +62,30 @@ pub fn frame(value: &impl Codec) -> io::Result<Vec<Bytes>> {
 }
 
 fn check(mac: Hmac<Sha256>, proof: Proof) -> io::Result<()> {
-    mac.verify_slice(&proof).map_err(|_| invalid("it has a different --replica-secret"))
+    mac.verify_slice(&proof)
+        .map_err(|_| io::Error::new(io::ErrorKind::InvalidInput, "it has a different --replica-secret"))
 }
 
 impl Link {
-    pub async fn dial(stream: Stream, secret: &str, me: Slot, expected: Slot) -> io::Result<Self> {
-        let mut link = Self(stream);
+    /// Connects to the process in `expected`. A link takes one proof, so in a rotation that may take several tries.
+    pub async fn dial(
+        tls: &Tls,
+        (address, expected): (&str, Slot),
+        secrets: &Secrets,
+        (me, level): (Slot, u16),
+    ) -> io::Result<Self> {
+        let mut secrets = secrets.all().iter().peekable();
+        loop {
+            let link = Self(tls.connect(address, level).await?, level);
+            match link.prove(secrets.next().expect("there is a secret"), me, expected).await {
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput && secrets.peek().is_some() => {}
+                dialed => return dialed,
+            }
+        }
+    }
+
+    async fn prove(self, secret: &str, me: Slot, expected: Slot) -> io::Result<Self> {
+        let mut link = self;
         let ours = (me, rand::random::<Nonce>());
         link.0.write_all(&PREAMBLE).await?;
         link.send(&ours).await?;
@@ -79,8 +100,8 @@ impl Link {
     }
 
     /// Returns the link and the slot of the process that dialed.
-    pub async fn accept(stream: Stream, secret: &str, me: Slot) -> io::Result<(Self, Slot)> {
-        let mut link = Self(stream);
+    pub async fn accept(stream: Stream, secrets: &Secrets, me: Slot) -> io::Result<(Self, Slot)> {
+        let mut link = Self(stream, 0);
         if link.0.read_u64().await?.to_be_bytes() != PREAMBLE {
             return Err(invalid("it is not a store process"));
         }
@@ -88,28 +109,23 @@ impl Link {
         let ours = (me, rand::random::<Nonce>());
         link.send(&ours).await?;
         // Ours comes second, so that a stranger gets nothing to try guesses against.
-        let checked = check(mac(secret, theirs, ours, true), link.receive_within(MAX_HANDSHAKE_FRAME).await?);
-
-        link.send(&checked.is_ok().then(|| proof(secret, ours, theirs, false))).await?;
-        checked.map(|()| (link, theirs.0))
+        let shown: Proof = link.receive_within(MAX_HANDSHAKE_FRAME).await?;
+        let secret =
+            secrets.all().iter().find(|secret| check(mac(secret, theirs, ours, true), shown).is_ok());
+        link.send(&secret.map(|secret| proof(secret, ours, theirs, false))).await?;
+        secret.map(|_| (link, theirs.0)).ok_or_else(|| invalid("it tried another --replica-secret"))
     }
 
-    /// Whether an idle link is still open. Catching this before a write is sent spares an unknown outcome.
-    pub fn is_open(&mut self) -> bool {
-        self.0.fill_buf().now_or_never().is_none()
+    /// Whether an idle link is still open, and as a store at `level` would dial it. Catching a closed one before a
+    /// write is sent spares an unknown outcome.
+    pub fn is_fit(&mut self, level: u16) -> bool {
+        self.1 == level && self.0.fill_buf().now_or_never().is_none()
     }
 
     pub async fn send<T: Codec>(&mut self, value: &T) -> io::Result<()> {
         let pieces = frame(value)?;
-        let mut slices: Vec<IoSlice<'_>> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
-        let mut rest = &mut slices[..];
-        while !rest.is_empty() {
-            match self.0.write_vectored(rest).await? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                written => IoSlice::advance_slices(&mut rest, written),
-            }
-        }
-        self.0.flush().await
+        write_pieces(&mut self.0, &mut pieces.iter().map(|piece| IoSlice::new(piece)).collect::<Vec<_>>())
+            .await
     }
 
     pub async fn receive<T: Codec>(&mut self) -> io::Result<T> {

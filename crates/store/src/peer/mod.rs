@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use windlass_tls::Secrets;
 
 pub use self::health::Disk;
 use self::health::Own;
@@ -77,7 +77,7 @@ pub struct Peers {
     pub accepts_loss: bool,
     /// `--vital`.
     pub vital: Vec<String>,
-    secret: Option<String>,
+    secrets: Option<Secrets>,
     tls: Tls,
     roster_path: PathBuf,
     roster: Mutex<Roster>,
@@ -92,6 +92,8 @@ pub struct Peers {
     up: watch::Sender<HashMap<Slot, Health>>,
     /// Wakes the greeters when there is news.
     news: watch::Sender<()>,
+    /// Somebody is waiting for a leader. Every group looks at its own, since a process stops for all at once.
+    pub leader_needed: watch::Sender<()>,
     pools: Mutex<HashMap<Slot, Pool>>,
     /// While this process has no generation, the highest that others remember for its slot.
     last_generation: AtomicU32,
@@ -250,7 +252,7 @@ impl Peers {
     }
 
     async fn link_to(&self, slot: Slot) -> io::Result<(String, Link)> {
-        let address = self.address(slot).ok_or(io::ErrorKind::NotFound)?;
+        let (address, level) = (self.address(slot).ok_or(io::ErrorKind::NotFound)?, self.level());
         {
             let mut pools = self.pools.lock();
             let Pool { address: to, idle: links, .. } = pools.entry(slot).or_default();
@@ -258,26 +260,23 @@ impl Peers {
                 (*to, *links) = (address.clone(), Vec::new());
             }
             while let Some(mut link) = links.pop() {
-                if link.is_open() {
+                if link.is_fit(level) {
                     return Ok((address, link));
                 }
             }
         }
         // Boxed, since a TLS handshake would otherwise add kilobytes to the future of every call.
-        let link = Box::pin(async {
-            let stream = self.tls.connect(TcpStream::connect(&address).await?, &address).await?;
-            Link::dial(stream, self.secret()?, self.me, slot).await
-        });
-        let link = link.await?;
+        let link =
+            Box::pin(Link::dial(&self.tls, (&address, slot), self.secrets()?, (self.me, level))).await?;
         Ok((address, link))
     }
 
-    fn secret(&self) -> io::Result<&str> {
-        self.secret.as_deref().ok_or_else(|| io::Error::other("this process has no replicas"))
+    fn secrets(&self) -> io::Result<&Secrets> {
+        self.secrets.as_ref().ok_or_else(|| io::Error::other("this process has no replicas"))
     }
 
     pub async fn accept(&self, stream: Stream) -> io::Result<(Link, Slot)> {
-        Link::accept(stream, self.secret()?, self.me).await
+        Link::accept(stream, self.secrets()?, self.me).await
     }
 
     /// Answers the requests on a link until it closes.

@@ -42,7 +42,7 @@ async fn requests_need_the_right_key_and_bucket() {
 async fn a_replica_with_the_wrong_secret_is_not_let_in() {
     let mut cluster = Cluster::running(3).await;
     cluster.stop(2).await;
-    cluster.processes[2].replica_secret = "wrong";
+    cluster.processes[2].replica_secret = "wrong".into();
     cluster.start(2);
     for at in [0, 2] {
         eventually("it says why", async || cluster.log(at).contains("a different --replica-secret")).await;

@@ -53,7 +53,9 @@ pub struct Process {
     pub port: u16,
     pub dir: PathBuf,
     pub flags: Vec<String>,
-    pub replica_secret: &'static str,
+    pub access_key: String,
+    pub secret_key: String,
+    pub replica_secret: String,
     /// A `windlass` binary to run in place of this crate's own.
     pub binary: Option<PathBuf>,
     child: Option<Child>,
@@ -95,13 +97,14 @@ impl Cluster {
     pub fn add(&mut self, index: usize) -> usize {
         let ((port, lock), at) = (reserve_port(), self.processes.len());
         let dir = self.root.path().join(format!("store-{at}"));
-        let replica_secret = "test-replica-secret";
         self.processes.push(Process {
             index,
             port,
             dir,
             flags: Vec::new(),
-            replica_secret,
+            access_key: ACCESS_KEY.into(),
+            secret_key: SECRET_KEY.into(),
+            replica_secret: "test-replica-secret".into(),
             binary: std::env::var_os("WINDLASS_STORE_BINARY").map(PathBuf::from),
             child: None,
             _port_lock: lock,
@@ -126,11 +129,11 @@ impl Cluster {
             .args(["--listen", &address, "--peers", &self.peers, "--index", &process.index.to_string()])
             .args([
                 "--access-key",
-                ACCESS_KEY,
+                &process.access_key,
                 "--secret-key",
-                SECRET_KEY,
+                &process.secret_key,
                 "--replica-secret",
-                process.replica_secret,
+                &process.replica_secret,
             ])
             .arg("--dir")
             .arg(&process.dir)

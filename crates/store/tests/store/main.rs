@@ -14,6 +14,7 @@ mod membership;
 mod minio;
 mod moving;
 mod relay;
+mod secrets;
 #[cfg(target_os = "linux")]
 mod stalls;
 mod writes;

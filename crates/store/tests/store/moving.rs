@@ -288,17 +288,17 @@ async fn the_level_rises_only_by_order_and_then_keeps_older_binaries_out() {
 #[tokio::test]
 async fn a_new_store_refuses_a_short_secret() {
     let mut cluster = Cluster::new(3);
-    cluster.processes[1].replica_secret = "fifteen-letters";
+    cluster.processes[1].replica_secret = "fifteen-letters".into();
     cluster.start(1);
     assert!(!cluster.exited(1).await.success());
     assert!(cluster.log(1).contains("a new store needs a --replica-secret of at least 16 characters"));
 
     // One that exists only warns, also in a process that replaces another.
-    cluster.processes[1].replica_secret = cluster.processes[0].replica_secret;
+    cluster.processes[1].replica_secret = cluster.processes[0].replica_secret.clone();
     cluster.start_all().await;
     cluster.kill_all().await;
     fs::remove_dir_all(&cluster.processes[0].dir).unwrap();
-    cluster.processes.iter_mut().for_each(|process| process.replica_secret = "fifteen-letters");
+    cluster.processes.iter_mut().for_each(|process| process.replica_secret = "fifteen-letters".into());
     cluster.start_all().await;
     assert!(cluster.log(0).contains("--replica-secret has fewer than 16 characters"));
 }

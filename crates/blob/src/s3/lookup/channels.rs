@@ -27,17 +27,29 @@ const REST_UNINVOLVED: Duration = Duration::from_secs(60);
 
 /// A channel that owes a reply and sends nothing for this long is closed.
 const SILENCE: Duration = Duration::from_millis(750);
+/// The same for a leader in whose place another has been elected.
+const SILENCE_OF_REPLACED: Duration = Duration::from_millis(100);
 
 /// What it takes to open a channel.
 #[derive(Clone)]
 pub struct Dialer {
     pub endpoints: Arc<Endpoints>,
-    pub identity: Identity,
+    pub identities: Arc<[Identity]>,
 }
 
 impl Dialer {
     /// Fails with the time to wait before trying again.
     async fn dial(&self, endpoint: usize) -> Result<Channel, Duration> {
+        for identity in self.identities.iter() {
+            match self.dial_as(identity, endpoint).await {
+                Err(REST_UNWILLING) => {}
+                dialed => return dialed,
+            }
+        }
+        Err(REST_UNWILLING)
+    }
+
+    async fn dial_as(&self, identity: &Identity, endpoint: usize) -> Result<Channel, Duration> {
         let response = self.endpoints.upgrade(endpoint, wire::PATH, wire::PROTOCOL).await;
         let response =
             response.map_err(|fault| if fault.is_silence() { REST_UNREACHABLE } else { REST_UNWILLING })?;
@@ -45,7 +57,8 @@ impl Dialer {
             return Err(REST_UNINVOLVED);
         }
         let challenge = response.headers().get(CHALLENGE_HEADER).ok_or(REST_UNWILLING)?;
-        let proof = self.identity.proof(challenge.as_bytes());
+        let (proof, is_keyed) =
+            (identity.proof(challenge.as_bytes()), self.endpoints.is_keyed(endpoint, &response));
         let mut frames = wire::frames(response.upgrade().await.map_err(|_| REST_UNWILLING)?);
         frames.send(proof).await.map_err(|_| REST_UNREACHABLE)?;
         let reply = frames.next().await.and_then(|frame| Reply::decode(&frame.ok()?).ok());
@@ -54,7 +67,14 @@ impl Dialer {
         if standing.role == Role::Sole && self.endpoints.count() > 1 {
             return Err(REST_UNWILLING);
         }
-        Ok(Channel { endpoint, standing, frames, owed: VecDeque::new(), quiet_since: Instant::now() })
+        Ok(Channel {
+            endpoint,
+            is_keyed,
+            standing,
+            frames,
+            owed: VecDeque::new(),
+            quiet_since: Instant::now(),
+        })
     }
 }
 
@@ -62,6 +82,7 @@ pub struct Channel {
     pub endpoint: usize,
     /// As of its latest reply, which is good only for choosing whom to ask.
     pub standing: Standing,
+    is_keyed: bool,
     frames: Frames<Upgraded>,
     /// The rounds that it has been asked about and has not answered, oldest first.
     pub owed: VecDeque<u64>,
@@ -106,8 +127,15 @@ impl Channels {
         Self { dialer, open: Vec::new(), opening: FuturesUnordered::new(), dial_at }
     }
 
-    /// Dials the endpoints that have rested, if a replica is missing.
+    /// Dials the endpoints that have rested, if a replica is missing. A channel that could now be encrypted is
+    /// replaced.
     pub fn replenish(&mut self) {
+        let is_outdated = |it: &Channel| {
+            it.owed.is_empty() && !self.dialer.endpoints.way(it.endpoint).is_still(it.is_keyed)
+        };
+        if let Some(at) = self.open.iter().position(is_outdated) {
+            self.close(at);
+        }
         if self.open.len() >= REPLICAS {
             return;
         }
@@ -124,7 +152,12 @@ impl Channels {
 
     /// Closes the silent channels, and turns S3 requests away from their endpoints too.
     pub fn close_silent(&mut self) {
-        let silent = |channel: &Channel| !channel.owed.is_empty() && channel.quiet_since.elapsed() >= SILENCE;
+        let newest = self.open.iter().filter(|it| it.standing.leads()).map(|it| it.standing.ballot).max();
+        let silent = |channel: &Channel| {
+            let is_replaced = channel.standing.leads() && Some(channel.standing.ballot) < newest;
+            let allowed = if is_replaced { SILENCE_OF_REPLACED } else { SILENCE };
+            !channel.owed.is_empty() && channel.quiet_since.elapsed() >= allowed
+        };
         while let Some(at) = self.open.iter().position(silent) {
             self.dialer.endpoints.routes.lock().failed(self.open[at].endpoint);
             self.close(at);

@@ -143,6 +143,7 @@ impl Rounds {
         let Some(round) = self.rounds.get_mut(&number) else { return };
         if round.hear(reply) {
             if self.rounds.remove(&number).is_some_and(|round| round.asked_around) {
+                self.channels.close_silent();
                 self.ask_around_about_all();
             }
         } else if self.channels.open.iter().all(|it| !it.owed.contains(&number)) {

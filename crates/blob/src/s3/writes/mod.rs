@@ -22,18 +22,22 @@ use super::{CHALLENGE_HEADER, Fault, Identity};
 /// A reply is a few dozen bytes.
 const READ_BUFFER_BYTES: usize = 256;
 
-type Open = Channel<BufReader<Upgraded>>;
+struct Open {
+    channel: Channel<BufReader<Upgraded>>,
+    is_keyed: bool,
+    used_at: Instant,
+}
 
 pub(super) struct Writes {
     endpoints: Arc<Endpoints>,
-    identity: Identity,
-    /// For each endpoint, its idle channels and since when, oldest first. The lanes bound their number.
-    idle: Vec<Mutex<VecDeque<(Instant, Open)>>>,
+    identities: Vec<Identity>,
+    /// For each endpoint, its idle channels, oldest first. The lanes bound their number.
+    idle: Vec<Mutex<VecDeque<Open>>>,
 }
 
 impl Writes {
-    pub fn new(endpoints: Arc<Endpoints>, identity: Identity) -> Self {
-        Self { idle: (0..endpoints.count()).map(|_| Mutex::default()).collect(), endpoints, identity }
+    pub fn new(endpoints: Arc<Endpoints>, identities: Vec<Identity>) -> Self {
+        Self { idle: (0..endpoints.count()).map(|_| Mutex::default()).collect(), endpoints, identities }
     }
 
     /// Sends a write about `key` to one endpoint. It is declined if that takes no channel from us.
@@ -50,7 +54,7 @@ impl Writes {
             let Reply { outcome, leader } = exchange(&mut channel, write, body)
                 .await
                 .map_err(|error| Fault::Silence(format!("{}: {error}", self.endpoints.url(at))))?;
-            self.idle[at].lock().push_back((Instant::now(), channel));
+            self.idle[at].lock().push_back(Open { used_at: Instant::now(), ..channel });
             self.endpoints.liveness.heard(at);
             self.endpoints.advise(key, leader.as_bytes());
             Ok(outcome)
@@ -61,22 +65,30 @@ impl Writes {
 
     fn take_idle(&self, at: usize) -> Option<Open> {
         let mut idle = self.idle[at].lock();
-        while idle.pop_front_if(|(since, _)| since.elapsed() > IDLE_TIMEOUT).is_some() {}
-        std::iter::from_fn(|| idle.pop_back())
-            .find_map(|(_, mut channel)| channel.is_open().then_some(channel))
+        while idle.pop_front_if(|open| open.used_at.elapsed() > IDLE_TIMEOUT).is_some() {}
+        let is_fit =
+            |open: &mut Open| self.endpoints.way(at).is_still(open.is_keyed) && open.channel.is_open();
+        std::iter::from_fn(|| idle.pop_back()).find_map(|mut open| is_fit(&mut open).then_some(open))
     }
 
     async fn dial(&self, at: usize) -> Result<Option<Open>, Fault> {
-        let response = self.endpoints.upgrade(at, wire::PATH, wire::PROTOCOL).await?;
-        let Some(challenge) = response.headers().get(CHALLENGE_HEADER).cloned() else { return Ok(None) };
-        let Ok(stream) = response.upgrade().await else { return Ok(None) };
-        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
-        let mut channel = Channel::new(stream, &self.identity, challenge.as_bytes());
-        Ok(exchange(&mut channel, &Write::Hello, &[]).await.is_ok().then_some(channel))
+        for identity in self.identities.chunks(1) {
+            let response = self.endpoints.upgrade(at, wire::PATH, wire::PROTOCOL).await?;
+            let Some(challenge) = response.headers().get(CHALLENGE_HEADER).cloned() else { break };
+            let is_keyed = self.endpoints.is_keyed(at, &response);
+            let Ok(stream) = response.upgrade().await else { break };
+            let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+            let channel = Channel::new(stream, identity, challenge.as_bytes());
+            let mut open = Open { channel, is_keyed, used_at: Instant::now() };
+            if exchange(&mut open, &Write::Hello, &[]).await.is_ok() {
+                return Ok(Some(open));
+            }
+        }
+        Ok(None)
     }
 }
 
-async fn exchange(channel: &mut Open, write: &Write, body: &[u8]) -> io::Result<Reply> {
+async fn exchange(Open { channel, .. }: &mut Open, write: &Write, body: &[u8]) -> io::Result<Reply> {
     channel.send(&write.encode(), body).await?;
     Reply::decode(&channel.receive_head().await?.0).map_err(io::Error::other)
 }

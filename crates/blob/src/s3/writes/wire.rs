@@ -17,8 +17,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite};
 use windlass_base::{DecodeError, Reader, Writer};
+use windlass_tls::write_pieces;
 
 use crate::s3::Identity;
 use crate::{Condition, Version};
@@ -148,18 +149,19 @@ impl Reply {
 /// One end of a channel. After any error, or a call that is dropped half-way, it is of no more use.
 pub struct Channel<S> {
     stream: S,
-    key: Hmac<Sha256>,
+    /// The first frame that arrives leaves only the one that it is signed with.
+    keys: Vec<Hmac<Sha256>>,
     last_tag: Tag,
 }
 
-impl<S: AsyncBufRead + AsyncWrite + Unpin> Channel<S> {
-    pub fn new(stream: S, identity: &Identity, challenge: &[u8]) -> Self {
-        let key = Hmac::new_from_slice(&identity.proof(challenge)).expect("HMAC takes any key");
-        Self { stream, key, last_tag: Tag::default() }
-    }
+fn mac(key: &Hmac<Sha256>, last_tag: Tag, lengths: &[u8], head: &[u8]) -> Hmac<Sha256> {
+    key.clone().chain_update(last_tag).chain_update(lengths).chain_update(head)
+}
 
-    fn mac(&self, lengths: &[u8], head: &[u8]) -> Hmac<Sha256> {
-        self.key.clone().chain_update(self.last_tag).chain_update(lengths).chain_update(head)
+impl<S: AsyncBufRead + AsyncWrite + Unpin> Channel<S> {
+    pub fn new(stream: S, identities: &[Identity], challenge: &[u8]) -> Self {
+        let key = |it: &Identity| Hmac::new_from_slice(&it.proof(challenge)).expect("HMAC takes any key");
+        Self { stream, keys: identities.iter().map(key).collect(), last_tag: Tag::default() }
     }
 
     /// Returns once a frame begins to arrive, or false if the other end has closed. It may be dropped.
@@ -174,16 +176,13 @@ impl<S: AsyncBufRead + AsyncWrite + Unpin> Channel<S> {
 
     pub async fn send(&mut self, head: &[u8], body: &[u8]) -> io::Result<()> {
         let lengths = [head.len(), body.len()].map(|length| (length as u32).to_le_bytes());
-        let tag = self.mac(lengths.as_flattened(), head).finalize().into_bytes();
+        let tag = mac(&self.keys[0], self.last_tag, lengths.as_flattened(), head).finalize().into_bytes();
         self.last_tag.copy_from_slice(&tag[..size_of::<Tag>()]);
-        let mut pieces = &mut [lengths.as_flattened(), &self.last_tag, head, body].map(IoSlice::new)[..];
-        while !pieces.is_empty() {
-            match self.stream.write_vectored(pieces).await? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                written => IoSlice::advance_slices(&mut pieces, written),
-            }
-        }
-        self.stream.flush().await
+        write_pieces(
+            &mut self.stream,
+            &mut [lengths.as_flattened(), &self.last_tag, head, body].map(IoSlice::new),
+        )
+        .await
     }
 
     /// The next frame's head, and the length of the body that is then to be read.
@@ -198,7 +197,10 @@ impl<S: AsyncBufRead + AsyncWrite + Unpin> Channel<S> {
         }
         self.stream.read_exact(&mut tag).await?;
         let head = self.receive_bytes(head_bytes).await?;
-        if self.mac(lengths.as_flattened(), &head).verify_truncated_left(&tag).is_err() {
+        self.keys.retain(|key| {
+            mac(key, self.last_tag, lengths.as_flattened(), &head).verify_truncated_left(&tag).is_ok()
+        });
+        if self.keys.is_empty() {
             return Err(io::Error::other("a frame was damaged, or is signed with other keys"));
         }
         self.last_tag = tag;
@@ -225,7 +227,7 @@ mod tests {
     use super::*;
 
     fn channel(bytes: &[u8], secret: &str) -> Channel<Cursor<Vec<u8>>> {
-        Channel::new(Cursor::new(bytes.to_vec()), &Identity::new(PROTOCOL, "a", secret, "b"), b"challenge")
+        Channel::new(Cursor::new(bytes.to_vec()), &[Identity::new(PROTOCOL, "a", secret, "b")], b"challenge")
     }
 
     #[test]

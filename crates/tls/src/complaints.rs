@@ -12,7 +12,7 @@ const REPEAT_AFTER: Duration = Duration::from_secs(60);
 const MAX_COMPLAINTS: usize = 256;
 
 #[derive(Default)]
-pub(super) struct Complaints(Mutex<HashMap<String, Instant>>);
+pub struct Complaints(Mutex<HashMap<String, Instant>>);
 
 impl Complaints {
     /// Logs why a connection ended, if that is something to be mended.
