@@ -4,6 +4,7 @@ use anyhow::Result;
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use super::undo::{self, NewName, When, report, report_retention};
 use super::{change, order, print_rows};
 use crate::client::Client;
 
@@ -21,12 +22,14 @@ pub enum Command {
         #[arg(long, value_name = "PERIOD")]
         retention: Option<String>,
     },
-    /// Set how long a database keeps its data. What is older is deleted at once and for good, from every table
-    /// without a period of its own, so set those first
+    /// Set how long a database keeps its data. What is older is removed from every table without a period of
+    /// its own. For a day, setting the earlier period again brings it back
     Retain {
         name: String,
         /// Such as 12h, 30d, 2y or forever
         period: String,
+        #[command(flatten)]
+        when: When,
     },
     /// Bound a database's schema. Lines that would add more get 400, and nothing that is there is removed
     #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
@@ -39,13 +42,23 @@ pub enum Command {
         #[arg(long, group = "limits", value_name = "N", value_parser = limit)]
         tables: Option<Value>,
     },
-    /// Delete a database and all its data, and take its name out of the tokens
+    /// Delete a database and all its data, and take its name out of the tokens. For a day, undrop brings it back
     Drop {
         name: String,
         /// Leave the tokens as they are, so that they work for the next database of this name
         #[arg(long)]
         keep_tokens: bool,
+        #[command(flatten)]
+        when: When,
     },
+    /// Bring back the database that was last dropped under this name, with its tokens' grants
+    Undrop {
+        name: String,
+        #[command(flatten)]
+        under: NewName,
+    },
+    /// List the drops and shortened retentions that can still be undone, those of tables and fields too
+    Dropped,
 }
 
 fn limit(text: &str) -> Result<Value, String> {
@@ -61,17 +74,26 @@ pub async fn names(client: &Client) -> Result<Vec<String>> {
 }
 
 pub async fn run(command: Command, client: &Client) -> Result<()> {
-    let (method, name, period) = match command {
-        Command::List => return list(client).await,
-        Command::Create { name, retention } => (Method::POST, name, retention),
-        Command::Retain { name, period } => (Method::PUT, name, Some(period)),
+    match command {
+        Command::List => list(client).await,
+        Command::Create { name, retention } => {
+            change(client, Method::POST, PATH, json!({"db": name, "retention_period": retention})).await
+        }
+        Command::Retain { name, period, when } => {
+            let keys = json!({"db": name, "retention_period": period, "now": when.key()});
+            report_retention(&order(client, Method::PUT, PATH, keys).await?, &["database", "retain", &name]);
+            Ok(())
+        }
         Command::Limit { name, columns, tables } => {
             let keys = json!({"db": name, "columns": columns, "tables": tables});
-            return change(client, Method::PUT, &format!("{PATH}/limits"), keys).await;
+            change(client, Method::PUT, &format!("{PATH}/limits"), keys).await
         }
-        Command::Drop { name, keep_tokens } => return remove(client, &name, keep_tokens).await,
-    };
-    change(client, method, PATH, json!({"db": name, "retention_period": period})).await
+        Command::Drop { name, keep_tokens, when } => remove(client, &name, keep_tokens, when).await,
+        Command::Undrop { name, under } => {
+            undo::undrop(client, json!({"db": name, "as": under.new_name})).await
+        }
+        Command::Dropped => undo::list(client).await,
+    }
 }
 
 async fn list(client: &Client) -> Result<()> {
@@ -86,9 +108,10 @@ async fn list(client: &Client) -> Result<()> {
     Ok(())
 }
 
-async fn remove(client: &Client, name: &str, keep_tokens: bool) -> Result<()> {
-    let keys = json!({"db": name, "keep_tokens": keep_tokens.then_some(true)});
+async fn remove(client: &Client, name: &str, keep_tokens: bool, when: When) -> Result<()> {
+    let keys = json!({"db": name, "keep_tokens": keep_tokens.then_some(true), "now": when.key()});
     let answer = order(client, Method::DELETE, PATH, keys).await?;
+    report(&answer, &format!("dropped the database {name}"), &["database", "undrop", name]);
     let news = [
         ("tokens_changed", "its name was taken out of these tokens"),
         ("tokens_kept", "these tokens still name it, and work for the next database of that name"),

@@ -6,6 +6,7 @@ pub mod queries;
 pub mod rows;
 pub mod table;
 pub mod token;
+mod undo;
 
 use anyhow::Result;
 use reqwest::Method;

@@ -4,7 +4,8 @@ use anyhow::Result;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::{InTable, change, print_rows};
+use super::undo::{NewName, When, report, report_retention, undrop};
+use super::{InTable, change, order, print_rows};
 use crate::client::Client;
 
 const PATH: &str = "/api/v3/configure/table";
@@ -33,12 +34,14 @@ pub enum Command {
         #[arg(long, value_name = "PERIOD")]
         retention: Option<String>,
     },
-    /// Set how long a table keeps its data. What is older is deleted
+    /// Set how long a table keeps its data. What is older is removed. For a day, setting the earlier period again brings it back
     Retain {
         #[command(flatten)]
         target: InTable,
         /// Such as 12h, 30d, 2y or forever; or inherit, to follow the database again
         period: String,
+        #[command(flatten)]
+        when: When,
     },
     /// Describe a table or one of its columns. An empty text removes the earlier one
     Describe {
@@ -50,8 +53,20 @@ pub enum Command {
         #[arg(long)]
         unit: Option<String>,
     },
-    /// Delete a table and all its data
-    Drop(InTable),
+    /// Delete a table and all its data. For a day, undrop brings it back
+    Drop {
+        #[command(flatten)]
+        target: InTable,
+        #[command(flatten)]
+        when: When,
+    },
+    /// Bring back the table that was last dropped under this name
+    Undrop {
+        #[command(flatten)]
+        target: InTable,
+        #[command(flatten)]
+        under: NewName,
+    },
 }
 
 fn field(text: &str) -> Result<Value, &'static str> {
@@ -68,22 +83,35 @@ pub async fn run(command: Command, client: &Client) -> Result<()> {
             target,
             json!({"tags": tags, "fields": fields, "retention_period": retention}),
         ),
-        Command::Retain { target, period } if period == "inherit" => {
-            (Method::DELETE, "/api/v3/configure/table/retention_period", target, json!({}))
-        }
-        Command::Retain { target, period } => {
-            (Method::PUT, PATH, target, json!({"retention_period": period}))
-        }
+        Command::Retain { target, period, when } => return retain(client, target, period, when).await,
         Command::Describe { target, column, description, unit } => (
             Method::PUT,
             "/api/v3/configure/description",
             target,
             json!({"column": column, "description": description, "unit": unit}),
         ),
-        Command::Drop(target) => (Method::DELETE, PATH, target, json!({})),
+        Command::Drop { target: InTable { db, table }, when } => {
+            let keys = json!({"db": db, "table": table, "now": when.key()});
+            let answer = order(client, Method::DELETE, PATH, keys).await?;
+            report(&answer, &format!("dropped the table {table}"), &["table", "undrop", "--db", &db, &table]);
+            return Ok(());
+        }
+        Command::Undrop { target: InTable { db, table }, under } => {
+            return undrop(client, json!({"db": db, "table": table, "as": under.new_name})).await;
+        }
     };
     (keys["db"], keys["table"]) = (target.db.into(), target.table.into());
     change(client, method, path, keys).await
+}
+
+async fn retain(client: &Client, InTable { db, table }: InTable, period: String, when: When) -> Result<()> {
+    let (method, path, period) = match &*period {
+        "inherit" => (Method::DELETE, "/api/v3/configure/table/retention_period", None),
+        _ => (Method::PUT, PATH, Some(period)),
+    };
+    let keys = json!({"db": db, "table": table, "retention_period": period, "now": when.key()});
+    report_retention(&order(client, method, path, keys).await?, &["table", "retain", "--db", &db, &table]);
+    Ok(())
 }
 
 pub async fn list(client: &Client, database: &str) -> Result<()> {

@@ -112,6 +112,10 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_SOAK", value_parser = parse_duration)]
     soak: Option<Duration>,
 
+    /// How long a drop or a shortened retention can be undone. 0s makes them final [default: 24h]
+    #[arg(long, env = "WINDLASS_UNDO_WINDOW", value_parser = parse_duration)]
+    undo_window: Option<Duration>,
+
     /// How long a node may be silent before it is suspected [default: 1200ms]
     #[arg(long, env = "WINDLASS_FAILURE_TIMEOUT", value_parser = interval)]
     failure_timeout: Option<Duration>,
@@ -173,6 +177,7 @@ impl Tuning {
             given.into_iter().for_each(|given| *setting = given);
         }
         set(&mut config.cluster.soak, self.soak);
+        set(&mut config.cluster.undo_window, self.undo_window);
         set(&mut config.cluster.failure_timeout, self.failure_timeout);
         set(&mut config.cluster.split_above, self.split_above);
         set(&mut config.cluster.balance_interval, self.balance_interval);

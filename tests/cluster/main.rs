@@ -20,3 +20,4 @@ mod support;
 mod tenants;
 mod tls;
 mod tokens;
+mod undo;

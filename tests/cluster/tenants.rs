@@ -25,7 +25,7 @@ async fn a_runaway_agent_is_contained_and_cleaned_up_in_one_commit() {
     let before = sequence().await;
     assert_eq!(
         cluster.typed("field drop --db plant t --match evt_*").await.ok().trim(),
-        "dropped 3000 fields"
+        "dropped 3000 fields; this is final"
     );
     assert!(sequence().await < before + 20);
     assert!(

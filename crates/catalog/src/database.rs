@@ -7,6 +7,7 @@ use imbl::OrdMap;
 use windlass_base::{DatabaseId, Sequence, TableId};
 
 use crate::rules::Expiry;
+use crate::undo::Undo;
 use crate::{Attachments, Position, Shard, TableRules};
 
 /// A database and its shards.
@@ -22,6 +23,7 @@ pub struct Database {
     pub attachments: Attachments,
     /// How long its data is kept, unless a table says otherwise. `None` is for ever.
     pub retention: Option<Duration>,
+    pub(crate) undo: Undo,
     pub(crate) expiries: Vec<Expiry>,
     pub(crate) rules: OrdMap<TableId, Arc<TableRules>>,
     /// In range order, covering every position once.
@@ -68,7 +70,7 @@ impl Database {
         self.tables_with_rules().filter(move |(_, rules)| has_one(rules)).map(|(table, _)| table)
     }
 
-    /// How long a table's data is kept. `None` is for ever.
+    /// How long a table's data is stored. `None` is for ever. Queries go by [`Self::shown_retention_of`].
     pub fn retention_of(&self, table: TableId) -> Option<Duration> {
         self.rules(table).retention.or(self.retention).filter(|&period| period != Duration::MAX)
     }

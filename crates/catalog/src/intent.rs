@@ -7,7 +7,9 @@ use windlass_base::{
     ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, StreamId, TableId,
 };
 
-use crate::{Catalog, ColumnSet, Handoff, NodeInfo, Position, Record, RowFilter, Token, TokenHash};
+use crate::{
+    Catalog, ColumnSet, Handoff, NodeInfo, Position, Record, RowFilter, Scope, Shortening, Token, TokenHash,
+};
 
 /// Changes that are granted together, in order, in one log entry, or refused together.
 ///
@@ -153,6 +155,36 @@ pub enum Change {
     RetireDeletes {
         database: DatabaseId,
         through: Sequence,
+    },
+    /// Drops a database, table or field, and keeps its data until the wall time `until`. A database's name is
+    /// taken out of the tokens unless `keep_tokens`. [`Catalog::undoable`] makes these.
+    Hide {
+        scope: Scope,
+        until: i64,
+        keep_tokens: bool,
+    },
+    /// Undoes a [`Self::Hide`], under a name that is not in use.
+    Unhide {
+        scope: Scope,
+        name: String,
+    },
+    /// Destroys what was hidden, if it still is and with this `until`.
+    Purge {
+        scope: Scope,
+        until: i64,
+    },
+    /// Has queries follow a shorter retention. The next [`Self::SetRetention`] or `Shorten` takes its place.
+    Shorten {
+        database: DatabaseId,
+        table: Option<TableId>,
+        shortening: Shortening,
+    },
+    /// Turns a shortening into a [`Self::SetRetention`], if it is still there and with this `until`.
+    CarryOutShortening {
+        database: DatabaseId,
+        table: Option<TableId>,
+        until: i64,
+        now: i64,
     },
     /// Adds a token whose name is not in use.
     CreateToken(Token),

@@ -36,6 +36,11 @@ wire_enum!(Change {
     22 => RetireDeletes { database, through },
     23 => DropDatabaseAndGrants { database },
     24 => DropFields { database, table, columns },
+    25 => Hide { scope, until, keep_tokens },
+    26 => Unhide { scope, name },
+    27 => Purge { scope, until },
+    28 => Shorten { database, table, shortening },
+    29 => CarryOutShortening { database, table, until, now },
     40 => SwitchToStream { shard, expected },
     41 => EndGeneration { stream, generation, end, sealed, writer, handoffs },
     42 => RaiseFloor { stream, generation, floor },
@@ -91,6 +96,11 @@ impl Change {
             | Self::CloseStream { .. } => Some(STREAM_V1),
             Self::Reshard { .. } => Some(RESHARD),
             Self::DropFields { .. } => Some(DROP_FIELDS),
+            Self::Hide { .. }
+            | Self::Unhide { .. }
+            | Self::Purge { .. }
+            | Self::Shorten { .. }
+            | Self::CarryOutShortening { .. } => Some(HIDE),
         }
     }
 }

@@ -32,6 +32,7 @@ mod shard;
 mod state;
 mod stream;
 mod token;
+mod undo;
 mod whole;
 pub mod wire;
 
@@ -56,4 +57,5 @@ pub use shard::{Manifested, Position, Shard, ShardRange};
 pub use state::Catalog;
 pub use stream::{Destination, Generation, Handoff, Route, Stream};
 pub use token::{Grant, MAX_TOKENS, Token, TokenHash};
+pub use undo::{Hidden, MAX_UNDOABLE, MAX_UNDOABLE_FIELDS, Shortening};
 pub use whole::WholeCatalog;

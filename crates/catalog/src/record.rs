@@ -39,12 +39,51 @@ pub enum Scope {
 }
 
 impl Scope {
+    /// The database that it is, or is in.
+    pub fn database(self) -> Option<DatabaseId> {
+        match self {
+            Self::Database(database) | Self::Table(database, _) | Self::Column(database, ..) => {
+                Some(database)
+            }
+            Self::Cluster => None,
+        }
+    }
+
+    pub fn column(self) -> Option<ColumnId> {
+        if let Self::Column(.., column) = self { Some(column) } else { None }
+    }
+
+    #[inline]
+    fn take_ids(count: u8, reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(match count {
+            0 => Self::Cluster,
+            1 => Self::Database(reader.varint()?),
+            2 => Self::Table(reader.varint()?, reader.varint()?),
+            3 => Self::Column(reader.varint()?, reader.varint()?, reader.varint()?),
+            _ => return Err(DecodeError("a record has unknown flags")),
+        })
+    }
+
     /// The table that it is, or is in.
     pub fn table(self) -> Option<(DatabaseId, TableId)> {
         match self {
             Self::Table(database, table) | Self::Column(database, table, _) => Some((database, table)),
             Self::Cluster | Self::Database(_) => None,
         }
+    }
+}
+
+/// Outside an envelope: the list of its IDs.
+impl<'a> Wire<'a> for Scope {
+    fn put(&self, out: &mut Vec<u8>) {
+        let ids =
+            [self.database().map(|it| it.0), self.table().map(|it| it.1.0), self.column().map(|it| it.0)];
+        ids.into_iter().flatten().collect::<Vec<_>>().put(out);
+    }
+
+    fn take(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let ids = reader.u8()?;
+        Self::take_ids(ids, reader)
     }
 }
 
@@ -116,13 +155,7 @@ impl<'a> Wire<'a> for RawRecord<'a> {
     #[inline]
     fn take(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let (id, flags) = (RecordId(reader.varint()?), reader.u8()?);
-        let scope = match flags >> SCOPE_SHIFT {
-            0 => Scope::Cluster,
-            1 => Scope::Database(reader.varint()?),
-            2 => Scope::Table(reader.varint()?, reader.varint()?),
-            3 => Scope::Column(reader.varint()?, reader.varint()?, reader.varint()?),
-            _ => return Err(DecodeError("a record has unknown flags")),
-        };
+        let scope = Scope::take_ids(flags >> SCOPE_SHIFT, reader)?;
         let (skip_safe, tombstone) = (flags & SKIP_SAFE != 0, flags & TOMBSTONE != 0);
         Ok(Self { id, skip_safe, tombstone, scope, key: reader.bytes()?, body: reader.bytes()? })
     }

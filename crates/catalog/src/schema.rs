@@ -135,11 +135,27 @@ impl TableSchema {
         if self.column_by_id(id).is_none() {
             return false;
         }
-        match id.0.checked_sub(self.settled.len()) {
-            Some(index) => self.recent.rename(index, name),
-            None => Arc::make_mut(&mut self.settled).rename(id.0, name),
-        }
+        let (columns, index) = self.place_of(id);
+        columns.rename(index, name);
         true
+    }
+
+    /// Gives a dropped field a name again. False if it is not one, or the name is in use.
+    pub(crate) fn restore(&mut self, id: ColumnId, name: &str, kind: ColumnKind) -> bool {
+        if id >= self.next_column() || self.at(id.0).is_some() || self.column(name).is_some() {
+            return false;
+        }
+        let (columns, index) = self.place_of(id);
+        columns.rename(index, Some(name));
+        columns.slots[index as usize] = Slot { kind, dropped: false, ..columns.slots[index as usize] };
+        true
+    }
+
+    fn place_of(&mut self, id: ColumnId) -> (&mut Columns, u32) {
+        match id.0.checked_sub(self.settled.len()) {
+            Some(index) => (&mut self.recent, index),
+            None => (Arc::make_mut(&mut self.settled), id.0),
+        }
     }
 
     /// Every ID that was given out, with no name for those that are dropped.

@@ -7,7 +7,7 @@ use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Level, Sequ
 
 use crate::dropped::DroppedTables;
 use crate::stream::Streams;
-use crate::{Attachments, Blocker, Database, Gate, Member, MemberState, RosterEntry, Shard};
+use crate::{Attachments, Blocker, Database, Gate, Member, MemberState, RosterEntry, Scope, Shard};
 
 pub(crate) const NO_DATABASE: DecodeError = DecodeError("a record names a database that does not exist");
 pub(crate) const NO_SHARD: DecodeError = DecodeError("a record names a shard that does not exist");
@@ -182,7 +182,7 @@ impl Catalog {
         Err(Gate { feature: feature.to_owned(), required, committed: self.level, blockers, held: self.held })
     }
 
-    /// The databases in the order they were created.
+    /// The databases in the order they were created, with those that were dropped and can be brought back.
     pub fn databases(&self) -> impl ExactSizeIterator<Item = &Arc<Database>> {
         self.databases.values()
     }
@@ -192,7 +192,7 @@ impl Catalog {
     }
 
     pub fn database_named(&self, name: &str) -> Option<&Arc<Database>> {
-        self.database(*self.database_names.get(name)?)
+        self.database(*self.database_names.get(name)?).filter(|database| !database.is_hidden())
     }
 
     /// Every shard, in ID order.
@@ -233,7 +233,8 @@ impl Catalog {
         self.database(database).is_none_or(|database| {
             let changed =
                 |table| self.dropped_tables.contains(table) || database.table_changed_since(table, stamp);
-            database.invalidated > stamp && tables.into_iter().any(changed)
+            database.invalidated > stamp
+                && (database.renamed_since(None, stamp) || tables.into_iter().any(changed))
         })
     }
 
@@ -265,6 +266,20 @@ impl Catalog {
 impl Catalog {
     pub(crate) fn database_mut(&mut self, id: DatabaseId) -> Result<&mut Database, DecodeError> {
         self.databases.get_mut(&id).map(Arc::make_mut).ok_or(NO_DATABASE)
+    }
+
+    /// Notes that a table's data is unwanted, and forgets all else about it.
+    pub(crate) fn forget_table(&mut self, database: DatabaseId, table: TableId) -> Result<(), DecodeError> {
+        let sequence = self.sequence;
+        self.dropped_tables.insert(table);
+        let found = self.database_mut(database)?;
+        found.invalidated = sequence;
+        found.rules.remove(&table);
+        found.undo.renamed.remove(&Scope::Table(database, table));
+        for column in found.hidden_fields(table).collect::<Vec<_>>() {
+            found.undo.hidden.remove(&Scope::Column(database, table, column));
+        }
+        Ok(())
     }
 
     pub(crate) fn insert_database(&mut self, database: Database) -> Result<(), DecodeError> {

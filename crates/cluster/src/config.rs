@@ -10,6 +10,8 @@ pub struct ClusterConfig {
     pub failure_timeout: Duration,
     /// How long every member must have run a new level before it is committed.
     pub soak: Duration,
+    /// How long a drop or a shortened retention that this node is asked for can be undone.
+    pub undo_window: Duration,
     /// A shard that takes fewer points a second than this is never split.
     pub split_above: u64,
     /// How often load is surveyed, and shards are split and moved to even it out.
@@ -21,6 +23,7 @@ impl Default for ClusterConfig {
         Self {
             failure_timeout: Duration::from_millis(1200),
             soak: Duration::from_secs(3600),
+            undo_window: Duration::from_secs(24 * 3600),
             split_above: 50_000,
             balance_interval: Duration::from_secs(5),
         }

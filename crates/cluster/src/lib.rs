@@ -13,6 +13,7 @@ mod placement;
 mod probe;
 mod steward;
 mod survey;
+mod undo;
 mod upgrade;
 mod watched;
 mod waves;

@@ -13,6 +13,7 @@ use crate::detector::Detector;
 use crate::heartbeat::Heartbeat;
 use crate::probe::{Prober, Standing};
 use crate::steward::Steward;
+use crate::undo::finalize_overdue;
 use crate::watched::Watched;
 use crate::{Arrival, ClusterConfig, survey};
 
@@ -61,6 +62,7 @@ impl Membership {
 
     /// Watches peers, and acts as the steward when its turn comes, until `env` is cancelled.
     pub fn serve(self: &Arc<Self>, env: &Env, log: &Log, me: Incarnation, shards: Shards) {
+        env.spawn(finalize_overdue(env.clone(), log.clone(), me, shards.clone()));
         let surges = survey::serve(env, &*self.network, shards.clone());
         env.spawn(survey::tell_of_surges(self.network.clone(), log.clone(), shards, self.config.split_above));
         env.spawn(Detector::new(env.clone(), self.clone(), log.clone(), me).run());

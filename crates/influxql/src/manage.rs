@@ -58,7 +58,7 @@ struct Manager<'a> {
 
 impl Manager<'_> {
     fn databases(&self) -> Prepared {
-        let mut names: Vec<_> = self.catalog.databases().map(|database| &*database.name).collect();
+        let mut names: Vec<_> = self.catalog.listed_databases().map(|database| &*database.name).collect();
         names.retain(|name| self.host.may_read(name));
         names.sort_unstable();
         let rows: Vec<_> = names.into_iter().map(|name| vec![Value::Text(text(name))]).collect();
@@ -173,7 +173,7 @@ impl Manager<'_> {
 }
 
 fn period_of(database: &Database) -> Duration {
-    database.retention.unwrap_or(Duration::MAX)
+    database.shown_retention().unwrap_or(Duration::MAX)
 }
 
 /// `SHOW RETENTION POLICIES`, of those that the caller may read.
@@ -194,7 +194,7 @@ pub(crate) async fn policies(database: Option<String>, databases: &Databases) ->
     for (policy, stored) in autogen.into_iter().chain(others).collect::<Vec<_>>() {
         if databases.open_if_allowed(&stored.name).await?.is_some() {
             let seconds = stored
-                .retention
+                .shown_retention()
                 .filter(|period| *period != Duration::MAX)
                 .map_or(0, |period| period.as_secs());
             // What InfluxDB 1 would choose. It means nothing here.

@@ -118,6 +118,7 @@ impl Lifecycle {
             log: log.clone(),
             shards,
             soak: self.config.cluster.soak,
+            undo_window: self.config.cluster.undo_window,
         };
         tracing::info!(name, %incarnation, level = %log.current().level(), "joined the cluster");
         self.set_phase(Phase::Member(Arc::new(session), membership));

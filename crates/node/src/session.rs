@@ -25,6 +25,8 @@ pub struct Session {
     pub shards: Shards,
     /// How long every member must run a new level before it rises by itself.
     pub soak: Duration,
+    /// How long a drop can be undone.
+    pub undo_window: Duration,
 }
 
 impl Session {

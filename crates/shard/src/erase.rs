@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use windlass_base::DatabaseId;
+use windlass_base::{DatabaseId, Sequence};
 use windlass_catalog::{Catalog, RowDelete};
 use windlass_scan::TimeRange;
 use windlass_segment::{Delete, Erase, Erasures};
@@ -33,4 +33,20 @@ pub(crate) fn erasures(catalog: &Catalog, database: DatabaseId, now: i64) -> Era
         }
     };
     Erase { sequence: catalog.sequence(), of_table: Arc::new(of_table) }
+}
+
+/// [`erasures`], and also what a drop or a shorter retention hides while it can still be undone.
+pub(crate) fn erasures_for_queries(catalog: &Catalog, database: DatabaseId, now: i64) -> Erase {
+    let (Erase { sequence, of_table: stored }, found) =
+        (erasures(catalog, database, now), catalog.database(database).cloned());
+    let of_table = move |table| {
+        let mut erasures = stored(table);
+        if let Some(database) = &found {
+            erasures.keep_from = database.shown_from(table, now);
+            // No segment, however new, is rid of them.
+            erasures.dropped_columns.extend(database.hidden_fields(table).map(|id| (id, Sequence(u64::MAX))));
+        }
+        erasures
+    };
+    Erase { sequence, of_table: Arc::new(of_table) }
 }

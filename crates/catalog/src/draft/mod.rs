@@ -7,6 +7,7 @@ mod cluster;
 mod rules;
 mod schema;
 mod streams;
+mod undo;
 
 use std::sync::Arc;
 
@@ -175,6 +176,13 @@ impl<'a> Draft<'a> {
                 self.delete_rows(database, table, rows, nonce)
             }
             Change::RetireDeletes { database, through } => self.retire_deletes(database, through),
+            Change::Hide { scope, until, keep_tokens } => self.hide(scope, until, keep_tokens),
+            Change::Unhide { scope, ref name } => self.unhide(scope, name),
+            Change::Purge { scope, until } => self.purge(scope, until),
+            Change::Shorten { database, table, shortening } => self.shorten(database, table, shortening),
+            Change::CarryOutShortening { database, table, until, now } => {
+                self.carry_out_shortening(database, table, until, now)
+            }
             Change::CreateToken(ref token) => self.create_token(token),
             Change::RevokeToken { ref hash } => self.revoke_token(hash),
             Change::SwitchToStream { shard, expected } => self.switch_to_stream(shard, expected),

@@ -9,8 +9,8 @@ use super::{Draft, Step, within};
 use crate::names::{check_column_name, check_length};
 use crate::records::{DeleteRows, DropField, DropFields, RenameField, RetireDeletes, SetRetention};
 use crate::{
-    Column, ColumnSet, Database, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE,
-    MAX_TOKENS, Refusal, RowFilter, Scope, TableSchema, Token, TokenHash,
+    Column, ColumnSet, Database, Grant, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE,
+    MAX_DELETES_PER_TABLE, MAX_TOKENS, Refusal, RowFilter, Scope, TableSchema, Token, TokenHash,
 };
 
 impl Draft<'_> {
@@ -21,21 +21,38 @@ impl Draft<'_> {
         retention: Option<Duration>,
         now: i64,
     ) -> Step {
-        if retention == Some(Duration::ZERO) {
-            return Err(Refusal::Invalid("a retention period of zero would delete everything".into()).into());
-        }
+        self.check_retention(database, table, retention)?;
         let found = self.database(database)?;
         let (scope, before) = match table {
-            Some(table) => (
-                Scope::Table(database, self.existing_table(database, table)?.id),
-                found.rules(table).retention,
-            ),
+            Some(table) => (Scope::Table(database, table), found.rules(table).retention),
             None => (Scope::Database(database), found.retention),
         };
+        // A table whose own, shorter period is not carried out yet must not lose data by the database's.
+        let waiting = found.shortenings().filter_map(|(own, _)| own).filter(|_| table.is_none());
+        let mut pinned = Vec::new();
+        for table in waiting.filter(|&table| found.rules(table).retention.is_none()) {
+            pinned.extend(self.table(database, table)?.map(|schema| Scope::Table(database, schema.id)));
+        }
+        self.end_shortening(database, table)?;
         if retention != before {
+            let as_it_is = SetRetention { retention: Some(before.unwrap_or(Duration::MAX)), now };
+            pinned.into_iter().for_each(|table| self.write(table, &as_it_is));
             self.write(scope, &SetRetention { retention, now });
         }
         Ok(())
+    }
+
+    pub(super) fn check_retention(
+        &mut self,
+        database: DatabaseId,
+        table: Option<TableId>,
+        retention: Option<Duration>,
+    ) -> Step {
+        if retention == Some(Duration::ZERO) {
+            return Err(Refusal::Invalid("a retention period of zero would delete everything".into()).into());
+        }
+        self.database(database)?;
+        table.map_or(Ok(()), |table| self.existing_table(database, table).map(drop))
     }
 
     pub(super) fn drop_field(&mut self, database: DatabaseId, table: TableId, column: ColumnId) -> Step {
@@ -139,17 +156,19 @@ impl Draft<'_> {
         self.catalog.token(hash).map_or(Ok(()), |_| self.attach(&Token::record(hash, None).as_raw()))
     }
 
-    /// Takes a database's name out of every token, unless it is already dropped.
-    pub(super) fn take_back_grants(&mut self, database: DatabaseId) -> Step {
-        let Some(name) = self.catalog.database(database).map(|it| it.name.clone()) else { return Ok(()) };
+    /// Takes a database's name out of every token, unless it is already dropped, and returns the grants.
+    pub(super) fn take_back_grants(&mut self, database: DatabaseId) -> Step<Vec<(TokenHash, Grant)>> {
+        let mut taken = Vec::new();
+        let Some(name) = self.catalog.database(database).map(|it| it.name.clone()) else { return Ok(taken) };
         for mut token in self.catalog.tokens().filter(|token| token.names(&name)).collect::<Vec<_>>() {
-            token.grants.retain(|grant| grant.database.as_deref() != Some(&name));
+            let grants = token.grants.extract_if(.., |grant| grant.database.as_deref() == Some(&name));
+            taken.extend(grants.map(|grant| (token.hash, grant)));
             self.attach(&Token::record(&token.hash, Some(&token)).as_raw())?;
         }
-        Ok(())
+        Ok(taken)
     }
 
-    fn database(&self, id: DatabaseId) -> Step<Arc<Database>> {
+    pub(super) fn database(&self, id: DatabaseId) -> Step<Arc<Database>> {
         Ok(self
             .catalog
             .database(id)
@@ -157,7 +176,7 @@ impl Draft<'_> {
             .clone())
     }
 
-    fn existing_table(&mut self, database: DatabaseId, table: TableId) -> Step<Arc<TableSchema>> {
+    pub(super) fn existing_table(&mut self, database: DatabaseId, table: TableId) -> Step<Arc<TableSchema>> {
         Ok(self
             .table(database, table)?
             .ok_or_else(|| Refusal::NotFound(Scope::Table(database, table).to_string()))?)
@@ -171,7 +190,7 @@ fn column(schema: &TableSchema, id: ColumnId) -> Result<Column<'_>, Refusal> {
 }
 
 /// The column, unless it is a tag: tags say which series a row belongs to.
-fn field<'a>(schema: &'a TableSchema, id: ColumnId, verb: &str) -> Result<Column<'a>, Refusal> {
+pub(super) fn field<'a>(schema: &'a TableSchema, id: ColumnId, verb: &str) -> Result<Column<'a>, Refusal> {
     match column(schema, id)? {
         Column { name, kind: ColumnKind::Tag, .. } => {
             Err(Refusal::Invalid(format!("'{name}' is a tag, and only a field can be {verb}")))

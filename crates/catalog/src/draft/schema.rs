@@ -17,7 +17,10 @@ impl Draft<'_> {
             return Ok(database.id);
         }
         self.catalog.check_new_database(name)?;
-        within(self.catalog.databases.len() + 1, self.limits.databases, || "databases in a cluster".into())?;
+        if self.catalog.databases.len() >= self.limits.databases {
+            let count = self.catalog.listed_databases().count();
+            within(count + 1, self.limits.databases, || "databases in a cluster".into())?;
+        }
         let id = self.catalog.next.database;
         let shard = Child { id: self.catalog.next.shard, owner: self.least_loaded()? };
         self.create_part(Part::directory(id));
@@ -71,7 +74,9 @@ impl Draft<'_> {
 
     pub(super) fn drop_table(&mut self, database: DatabaseId, table: TableId) -> Step {
         let scope = Scope::Table(database, table);
-        if let Some(schema) = self.table(database, table)? {
+        if let Some(until) = self.catalog.hidden(scope).map(|hidden| hidden.until) {
+            self.purge(scope, until)?;
+        } else if let Some(schema) = self.table(database, table)? {
             self.directory(database)?;
             self.write(scope, &DropTable { name: &schema.name });
         } else if !self.catalog.is_table_dropped(database, table) {

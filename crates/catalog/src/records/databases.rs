@@ -28,6 +28,7 @@ impl Event for CreateDatabase {
             table_count: 0,
             attachments: Attachments::default(),
             retention: None,
+            undo: Default::default(),
             expiries: Vec::new(),
             rules: Default::default(),
             shards: Arc::new(vec![Arc::new(shard)]),

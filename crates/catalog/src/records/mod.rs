@@ -13,6 +13,7 @@ mod rules;
 mod snapshot;
 mod streams;
 mod tables;
+mod undo;
 
 use std::fmt::Debug;
 
@@ -30,6 +31,7 @@ use self::snapshot::{ClusterState, DatabaseState, MemberEntry, RosterName};
 use self::streams::StreamsState;
 pub(crate) use self::streams::{CloseStream, OpenGeneration, RaiseFloor, RouteShard};
 pub(crate) use self::tables::{AddColumns, CreateTable, DropTable};
+pub(crate) use self::undo::{Hide, Purge, UndoState, Unhide};
 use crate::wire::Wire;
 use crate::{Catalog, Directory, RawRecord, RecordId, Scope, TableSchema};
 
@@ -119,7 +121,12 @@ registry! {
     44 DROP_FIELDS     Event(DropFields)       "dropping many fields at once";
     45 WIDE_NAMES      Format                  "database names with spaces, dots or other letters";
     46 DEFAULT_POLICY  Setting                 "default retention policies";
-    47 STREAM_V1       Format                  "write streams";
+    47 UNDO_STATE      Snapshot(UndoState)     "a checkpoint's drops that can be undone";
+    48 SHORTENING      Setting                 "a shortened retention that can be undone";
+    49 UNHIDE          Event(Unhide<'_>)       "undoing a drop";
+    50 PURGE           Event(Purge)            "making a drop final";
+    51 HIDE            Event(Hide)             "a drop that can be undone";
+    52 STREAM_V1       Format                  "write streams";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

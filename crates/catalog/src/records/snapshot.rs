@@ -6,7 +6,8 @@ use windlass_base::{DecodeError, Incarnation, Sequence, TableId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    DROPPED_FIELDS, DatabaseRules, DroppedFields, Effect, Event, StreamsState, WRONG_SCOPE, ensure, write,
+    DROPPED_FIELDS, DatabaseRules, DroppedFields, Effect, Event, StreamsState, UndoState, WRONG_SCOPE,
+    ensure, write,
 };
 use crate::dropped::DroppedTables;
 use crate::state::NextIds;
@@ -34,6 +35,7 @@ impl Catalog {
             };
             write(out, Scope::Database(database.id), &state);
             database.attachments.write(out);
+            UndoState::of(&database.undo).inspect(|undo| write(out, Scope::Database(database.id), undo));
             if database.retention.is_some() || !database.expiries.is_empty() || !database.rules.is_empty() {
                 let tables: Vec<_> =
                     database.tables_with_rules().map(|(table, rules)| (table, rules.clone())).collect();
@@ -156,6 +158,7 @@ impl Event for DatabaseState {
             table_count: self.table_count,
             attachments: Attachments::default(),
             retention: None,
+            undo: Default::default(),
             expiries: Vec::new(),
             rules: Default::default(),
             shards: Arc::new(self.shards.into_iter().map(Arc::new).collect()),

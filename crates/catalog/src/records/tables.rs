@@ -55,13 +55,9 @@ impl Event for DropTable<'_> {
 
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
         let Scope::Table(database, table) = scope else { return Err(WRONG_SCOPE) };
-        let sequence = catalog.sequence;
-        catalog.dropped_tables.insert(table);
-        let database = catalog.database_mut(database)?;
-        database.table_count = database.table_count.saturating_sub(1);
-        database.invalidated = sequence;
-        database.rules.remove(&table);
-        Ok(())
+        let count = &mut catalog.database_mut(database)?.table_count;
+        *count = count.saturating_sub(1);
+        catalog.forget_table(database, table)
     }
 
     fn apply_to_directory(self, _: Scope, directory: &mut Directory) -> Effect {

@@ -9,7 +9,7 @@ use windlass_base::{
 };
 use windlass_catalog::{
     Blocker, Change, Destination, Gate, Grant, Handoff, NodeInfo, Note, Position, Quota, Record, RecordId,
-    Refusal, RowFilter, SUPPORTED_LEVEL, Scope, Token,
+    Refusal, RowFilter, SUPPORTED_LEVEL, Scope, Shortening, Token,
 };
 
 use crate::model::{Model, ensure};
@@ -204,6 +204,22 @@ fn release_0_4_0() -> History {
     let grants = ["tide", "wind"].map(|name| Grant { database: Some(name.into()), read: true, write: false });
     let token = Token { name: "t".into(), hash: [1; 32], grants: grants.into(), created_at: 9 };
     commit(&mut model, Change::CreateToken(token));
+    commit(&mut model, ensure("wind", "mast", &[("height", ColumnKind::Float)]));
+    let (field, mast) = (Scope::Column(database, table, ColumnId(3)), Scope::Table(database, TableId(2)));
+    commit(&mut model, Note::Unit.set(field, "kept"));
+    for scope in [field, mast, Scope::Database(database)] {
+        commit(&mut model, Change::Hide { scope, until: 5, keep_tokens: false });
+        commit(&mut model, Change::Unhide { scope, name: "back".into() });
+    }
+    for scope in [field, mast] {
+        commit(&mut model, Change::Hide { scope, until: 6, keep_tokens: true });
+    }
+    commit(&mut model, Change::Purge { scope: mast, until: 6 });
+    for (table, seconds) in [(None, 60), (Some(table), 30)] {
+        let shortening = Shortening { retention: Some(Duration::from_secs(seconds)), until: 7 };
+        commit(&mut model, Change::Shorten { database, table, shortening });
+    }
+    commit(&mut model, Change::CarryOutShortening { database, table: None, until: 7, now: 8 });
     commit(&mut model, Change::DropDatabaseAndGrants { database: DatabaseId(2) });
     let (stream, [a, b]) = (StreamId(1), [1, 2].map(Incarnation));
     let shard = model.catalog.database(database).unwrap().shards()[0].clone();

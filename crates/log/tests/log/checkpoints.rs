@@ -9,7 +9,8 @@ use tokio::time::sleep;
 use windlass_base::{ColumnId, ColumnKind, Env, Sequence};
 use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{
-    BASE_LEVEL, Change, Grant, Intent, Quota, Record, RecordId, RowFilter, SUPPORTED_LEVEL, Scope, Token,
+    BASE_LEVEL, Change, Grant, Intent, Quota, Record, RecordId, RowFilter, SUPPORTED_LEVEL, Scope,
+    Shortening, Token,
 };
 use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key, read_root, run_of_pack};
 use windlass_log::{Log, LogConfig, audit};
@@ -76,7 +77,7 @@ async fn random_change(env: &Env, log: &Log) -> Change {
     ];
     let (column, period) = (ColumnId(pick(8) as u32), Duration::from_secs(pick(3) as u64));
     let (database, table, hash) = (database.id, table.id, [pick(3) as u8; 32]);
-    match pick(52) {
+    match pick(64) {
         0 => Change::DropDatabase { database },
         1..=3 => Change::DropTable { database, table },
         4..=5 => Change::Assign { shard: shard.id, expected: shard.epoch, owner, home: Some(name("n", 3)) },
@@ -116,6 +117,30 @@ async fn random_change(env: &Env, log: &Log) -> Change {
         }
         41 if pick(3) == 0 => Change::DropDatabaseAndGrants { database },
         42 => Quota::Columns.set(catalog.database(database).unwrap(), [None, Some(20)][pick(2)]),
+        43..=45 => Change::Hide {
+            scope: scopes[1 + pick(5).div_ceil(2)],
+            until: pick(2) as i64,
+            keep_tokens: pick(2) == 0,
+        },
+        46..=49 => {
+            let hidden: Vec<_> =
+                catalog.databases().flat_map(|it| it.hidden().map(|(scope, _)| scope)).collect();
+            let Some(&scope) = hidden.get(pick(hidden.len().max(1))) else { return ensure() };
+            let name = if scope.column().is_some() {
+                name("c", 30)
+            } else if scope.table().is_some() {
+                name("t", 6)
+            } else {
+                name("db", 3)
+            };
+            if pick(3) == 0 { Change::Purge { scope, until: 0 } } else { Change::Unhide { scope, name } }
+        }
+        50 => {
+            let shortening =
+                Shortening { retention: Some(Duration::from_millis(500)), until: pick(2) as i64 };
+            Change::Shorten { database, table: [None, Some(table)][pick(2)], shortening }
+        }
+        51 => catalog.overdue(0).last().unwrap_or_else(ensure),
         38 => Change::RetireDeletes { database, through: windlass_base::Sequence(pick(100) as u64) },
         _ => ensure(),
     }

@@ -13,9 +13,10 @@ use windlass_catalog::{AUTOGEN, Catalog, Change, Refusal, policy_database};
 use windlass_influxql::{Failure, Host, InfluxQl, Outcome, Parameters};
 use windlass_ingest::{Outcome as Written, Precision, WriteOptions};
 
+use super::Shared;
 use super::configure::retention::{self, Period};
+use super::configure::undo::destroy;
 use super::input::{parameters, small_body};
-use super::{Shared, commit};
 use crate::Server;
 use crate::access::{Caller, Reading};
 use crate::error::{ApiError, ApiResult};
@@ -122,11 +123,11 @@ impl Host for Reading {
     }
 
     async fn commit(&self, change: Change) -> Outcome<()> {
-        Ok(commit(&*self.server.session().await?, change).await.map(drop)?)
+        Ok(destroy(&self.server, &*self.server.session().await?, vec![change], false).await.map(drop)?)
     }
 
     async fn set_retention(&self, database: &str, period: Duration) -> Outcome<()> {
-        Ok(retention::set(&self.server, database, None, Some(Period(period))).await?)
+        Ok(retention::set(&self.server, database, None, Some(Period(period)), false).await.map(drop)?)
     }
 
     async fn write_target(&self, database: &str, policy: Option<&str>) -> Outcome<String> {

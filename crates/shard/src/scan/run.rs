@@ -15,7 +15,7 @@ use windlass_segment::{Execution, SegmentError, Size, Snapshot};
 use super::admission::Seat;
 use super::{Outlet, share};
 use crate::cache::StoredSegment;
-use crate::erase::erasures;
+use crate::erase::erasures_for_queries;
 use crate::owner::Owner;
 use crate::stream::{self, Goal, Stuck};
 use crate::tenure::{Pin, Tenure};
@@ -275,7 +275,7 @@ impl Run {
     /// Picks a time at or after which the table's period was still in force. By a later one, the scan would hide
     /// rows that a lengthening has saved meanwhile.
     async fn learn_time(&mut self, owner: &Owner) -> Result<(), Reply> {
-        let period = |catalog: &Catalog| catalog.database(self.database)?.retention_of(self.scan.table);
+        let period = |catalog: &Catalog| catalog.database(self.database)?.shown_retention_of(self.scan.table);
         if period(&self.catalog).is_none() {
             return Ok(());
         }
@@ -299,7 +299,7 @@ impl Run {
         let Self { scan, catalog, database, hashes, segments, memtables, now } = self;
         let engine = owner
             .engine
-            .erasing(erasures(&catalog, database, now))
+            .erasing(erasures_for_queries(&catalog, database, now))
             .taking_turns(owner.scans.computing(&owner.env), database.into());
         let for_engine = segments.iter().map(StoredSegment::for_engine).collect();
         Running {

@@ -176,7 +176,7 @@ fn usage(session: Arc<Session>, _: &Asked) -> Rows {
         let mut report = Report::of_all(session.view.ask_every_node(Ask::Usage.encode()).await);
         let silent = report.silent_nodes.into_keys().reduce(|names, name| format!("{names}, {name}"));
         let (catalog, token) = (session.view.catalog(), &session.admitted.origin.token);
-        let names = catalog.databases().map(|database| &*database.name);
+        let names = catalog.listed_databases().map(|database| &*database.name);
         let rows = names.filter(|name| token.as_ref().is_none_or(|token| token.may_read(name))).map(|name| {
             let usage = report.usage.remove(name).unwrap_or_default();
             vec![

@@ -77,7 +77,7 @@ fn tables(session: Arc<Session>, asked: &Asked) -> Rows {
         let catalog = session.view.catalog();
         for_each_table(session, asked, move |table| {
             let retention =
-                catalog.database(table.database).and_then(|database| database.retention_of(table.id));
+                catalog.database(table.database).and_then(|database| database.shown_retention_of(table.id));
             let row =
                 table_row([SCHEMA, &table.name, BASE_TABLE], table.note(Note::Description, None), retention);
             stream::iter([Ok(vec![row])]).boxed()

@@ -107,6 +107,7 @@ fn is_stale(catalog: &Catalog, &Waiting { database, stamp, ref parts, .. }: &Wai
             changed =
                 (Some(row.table()), catalog.columns_changed_since(database, row.table(), stamp).collect());
         }
-        catalog.is_table_dropped(database, row.table()) || changed.1.iter().any(|&it| row.get(it).is_some())
+        catalog.is_table_gone_since(database, row.table(), stamp)
+            || changed.1.iter().any(|&it| row.get(it).is_some())
     })
 }

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use windlass_base::ColumnKind;
 use windlass_catalog::{Change, ColumnSet, Note, Scope, TableSchema};
 
+use super::undo::{Destroyed, Dropped, destroy, purge};
 use super::{column_named, find_table};
 use crate::Server;
 use crate::error::{ApiError, ApiResult};
@@ -27,6 +29,8 @@ pub(super) struct Removal {
     table: String,
     field: Option<String>,
     r#match: Option<String>,
+    #[serde(default)]
+    now: bool,
 }
 
 #[derive(Deserialize)]
@@ -53,19 +57,19 @@ pub(super) async fn remove(
     State(server): Shared,
     Parameters(order): Parameters<Removal>,
 ) -> ApiResult<Json<Value>> {
-    let Removal { db, table, field, r#match: pattern } = order;
+    let Removal { db, table, field, r#match: pattern, now } = order;
     if field.is_some() == pattern.is_some() {
         return Err(ApiError::invalid("give either a field or a pattern to match"));
     }
     let mut dropped = 1;
     let change = |schema: &TableSchema| {
         let (database, table) = (schema.database, schema.id);
-        let Some(pattern) = pattern else {
-            let column = column_named(schema, &field.unwrap_or_default())?.id;
+        let Some(pattern) = &pattern else {
+            let column = column_named(schema, field.as_deref().unwrap_or_default())?.id;
             return Ok(Change::DropField { database, table, column });
         };
         let fields = schema.columns().filter(|column| column.kind != ColumnKind::Tag);
-        let columns: ColumnSet = fields.filter(|it| matches(&pattern, it.name)).map(|it| it.id).collect();
+        let columns: ColumnSet = fields.filter(|it| matches(pattern, it.name)).map(|it| it.id).collect();
         dropped = columns.len();
         if columns.is_empty() {
             return Err(ApiError::not_found(format!(
@@ -75,12 +79,17 @@ pub(super) async fn remove(
         }
         Ok(Change::DropFields { database, table, columns })
     };
-    change_fields(&server, &db, &table, change).await?;
-    Ok(Json(json!({"dropped": dropped})))
+    match change_fields(&server, &db, &table, change, now).await {
+        Err(missing) if now && missing.status == StatusCode::NOT_FOUND => {
+            let named = Dropped { db, table: Some(table), field, r#match: pattern, r#as: None };
+            Ok(purge(&server, named, missing).await?.answer(json!({"dropped": 0})))
+        }
+        destroyed => Ok(destroyed?.answer(json!({"dropped": dropped}))),
+    }
 }
 
 /// Whether a whole name fits a pattern in which `*` stands for any text.
-fn matches(pattern: &str, name: &str) -> bool {
+pub(super) fn matches(pattern: &str, name: &str) -> bool {
     let Some((start, rest)) = pattern.split_once('*') else { return pattern == name };
     let (middle, end) = rest.rsplit_once('*').unwrap_or(("", rest));
     let between = name.strip_prefix(start).and_then(|name| name.strip_suffix(end));
@@ -95,7 +104,7 @@ pub(super) async fn rename(State(server): Shared, Document(order): Document<Rena
         let column = column_named(schema, &field)?.id;
         Ok(Change::RenameField { database: schema.database, table: schema.id, column, name })
     };
-    change_fields(&server, &db, &table, change).await
+    change_fields(&server, &db, &table, change, true).await.map(drop)
 }
 
 /// Answers only once the table's owners know of the change. One that had not heard could log a later line
@@ -105,15 +114,16 @@ async fn change_fields(
     database: &str,
     table: &str,
     change: impl FnOnce(&TableSchema) -> ApiResult<Change>,
-) -> ApiResult<()> {
+    at_once: bool,
+) -> ApiResult<Destroyed> {
     let (session, table) = find_table(server, database, table).await?;
     let found = match change(&table) {
-        Ok(change) => Ok(commit(&session, change).await?),
+        Ok(change) => Ok(destroy(server, &session, vec![change], at_once).await?),
         Err(missing) => Err(missing),
     };
     // Also when the field is gone, which is what the resend of a request that got 504 here finds.
     match timeout(ANNOUNCE_PATIENCE, session.reader.announce(table.database, table.id)).await {
-        Ok(Ok(())) => found.map(drop),
+        Ok(Ok(())) => found,
         _ => Err(ApiError::unknown_outcome(
             "the owners of the table's data cannot all be reached; send this again",
         )),

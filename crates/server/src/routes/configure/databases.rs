@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
@@ -12,6 +11,7 @@ use windlass_catalog::{Change, Database, Limits, Quota};
 
 use super::database_named;
 use super::retention::{self, Period};
+use super::undo::{Dropped, destroy, purge};
 use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::routes::input::{Document, Parameters};
@@ -30,6 +30,8 @@ pub(super) struct Removal {
     db: String,
     #[serde(default)]
     keep_tokens: bool,
+    #[serde(default)]
+    now: bool,
 }
 
 /// A limit that is left out stays as it is.
@@ -49,11 +51,11 @@ pub(super) async fn list(
 ) -> ApiResult<Json<Value>> {
     let (_, catalog) = server.fresh().await?;
     let mut databases: Vec<_> =
-        catalog.databases().filter(|database| caller.may_read(&database.name)).collect();
+        catalog.listed_databases().filter(|database| caller.may_read(&database.name)).collect();
     databases.sort_by_key(|database| &database.name);
     let row = |database: &Arc<Database>| {
         let mut row = json!({"iox::database": database.name, "tables": database.table_count});
-        if let Some(period) = database.retention.filter(|period| *period != Duration::MAX) {
+        if let Some(period) = database.shown_retention() {
             row["retention_period"] = Period(period).to_string().into();
         }
         for (quota, key) in QUOTA_KEYS {
@@ -104,19 +106,25 @@ pub(super) async fn remove(
     Parameters(order): Parameters<Removal>,
 ) -> ApiResult<Json<Value>> {
     let (session, before) = server.fresh().await?;
-    let database = database_named(&before, &order.db)?.id;
+    let database = match database_named(&before, &order.db) {
+        Err(missing) if order.now => {
+            let purged = purge(&server, Dropped { db: order.db, ..Dropped::default() }, missing).await?;
+            return Ok(purged.answer(json!({})));
+        }
+        found => found?.id,
+    };
     let change = if order.keep_tokens {
         Change::DropDatabase { database }
     } else {
         Change::drop_database(&before, database)
     };
-    let after = commit(&session, change).await?;
-    let [named, kept] = [before, after].map(|catalog| {
+    let destroyed = destroy(&server, &session, vec![change], order.now).await?;
+    let [named, kept] = [&before, &destroyed.catalog].map(|catalog| {
         catalog
             .tokens()
             .filter(|token| token.names(&order.db))
             .map(|token| token.name)
             .collect::<BTreeSet<_>>()
     });
-    Ok(Json(json!({"tokens_changed": &named - &kept, "tokens_kept": kept})))
+    Ok(destroyed.answer(json!({"tokens_changed": &named - &kept, "tokens_kept": kept})))
 }

@@ -9,6 +9,7 @@ pub(super) mod retention;
 mod rows;
 mod tables;
 mod tokens;
+pub(super) mod undo;
 
 use std::sync::Arc;
 
@@ -38,6 +39,7 @@ pub(super) fn changes() -> Router<Arc<Server>> {
         .route("/api/v3/configure/table/retention_period", delete(retention::clear_on_table))
         .route("/api/v3/configure/field", put(columns::rename).delete(columns::remove))
         .route("/api/v3/configure/description", put(columns::describe))
+        .route("/api/v3/configure/undrop", get(undo::list).post(undo::undrop))
         .route("/api/v3/delete", post(rows::remove))
         .route("/api/v3/configure/token", get(tokens::list).post(tokens::create).delete(tokens::revoke))
         .route("/api/v3/enterprise/configure/token", post(tokens::create))
@@ -72,7 +74,9 @@ struct DatabaseName {
 
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
-struct TableName {
+struct TableRemoval {
     db: String,
     table: String,
+    #[serde(default)]
+    now: bool,
 }

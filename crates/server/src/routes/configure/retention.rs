@@ -3,15 +3,18 @@
 use std::fmt;
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 use windlass_catalog::{Catalog, Change, records};
 
-use super::{DatabaseName, TableName, database_named, find_table};
+use super::undo::destroy;
+use super::{DatabaseName, TableRemoval, database_named, find_table};
 use crate::error::{ApiError, ApiResult};
+use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
-use crate::routes::{Shared, commit};
 use crate::{CATALOG_PATIENCE, Server};
 
 const FOREVER: &str = "forever";
@@ -57,6 +60,8 @@ impl fmt::Display for Period {
 pub(super) struct OnDatabase {
     db: String,
     retention_period: Period,
+    #[serde(default)]
+    now: bool,
 }
 
 #[derive(Deserialize)]
@@ -65,31 +70,36 @@ pub(super) struct OnTable {
     db: String,
     table: String,
     retention_period: Period,
+    #[serde(default)]
+    now: bool,
 }
 
 pub(super) async fn set_on_database(
     State(server): Shared,
     Document(order): Document<OnDatabase>,
-) -> ApiResult<()> {
-    set(&server, &order.db, None, Some(order.retention_period)).await
+) -> ApiResult<Json<Value>> {
+    set(&server, &order.db, None, Some(order.retention_period), order.now).await
 }
 
-pub(super) async fn set_on_table(State(server): Shared, Document(order): Document<OnTable>) -> ApiResult<()> {
-    set(&server, &order.db, Some(&order.table), Some(order.retention_period)).await
+pub(super) async fn set_on_table(
+    State(server): Shared,
+    Document(order): Document<OnTable>,
+) -> ApiResult<Json<Value>> {
+    set(&server, &order.db, Some(&order.table), Some(order.retention_period), order.now).await
 }
 
 pub(super) async fn clear_on_database(
     State(server): Shared,
     Parameters(named): Parameters<DatabaseName>,
-) -> ApiResult<()> {
-    set(&server, &named.db, None, None).await
+) -> ApiResult<Json<Value>> {
+    set(&server, &named.db, None, None, false).await
 }
 
 pub(super) async fn clear_on_table(
     State(server): Shared,
-    Parameters(named): Parameters<TableName>,
-) -> ApiResult<()> {
-    set(&server, &named.db, Some(&named.table), None).await
+    Parameters(named): Parameters<TableRemoval>,
+) -> ApiResult<Json<Value>> {
+    set(&server, &named.db, Some(&named.table), None, named.now).await
 }
 
 /// Asked before something is created with a period, so that a refusal leaves nothing behind.
@@ -108,7 +118,7 @@ pub(super) async fn set_on_new(
     if period.is_none() {
         return Ok(());
     }
-    set(server, database, table, period).await.map_err(|failure| {
+    set(server, database, table, period, true).await.map(drop).map_err(|failure| {
         ApiError::unknown_outcome(format!("it was created, but set its retention again: {}", failure.message))
     })
 }
@@ -118,7 +128,8 @@ pub(in crate::routes) async fn set(
     database: &str,
     table: Option<&str>,
     period: Option<Period>,
-) -> ApiResult<()> {
+    at_once: bool,
+) -> ApiResult<Json<Value>> {
     let (session, database, table) = match table {
         Some(table) => {
             let (session, table) = find_table(server, database, table).await?;
@@ -134,7 +145,18 @@ pub(in crate::routes) async fn set(
     let now =
         now.map_err(|_| ApiError::unavailable("the time cannot be confirmed: the store is not answering"))?;
     let (now, retention) = (now.map_err(ApiError::unavailable)?, period.map(|period| period.0));
-    commit(&session, Change::SetRetention { database, table, retention, now }).await.map(drop)
+    let before = session
+        .log
+        .current()
+        .database(database)
+        .filter(|it| it.has_tables() && it.would_shorten(table, retention))
+        .cloned();
+    let earlier = before.map(|before| match table.map(|table| before.rules(table).retention) {
+        Some(None) => "inherit".into(),
+        own => Period(own.flatten().or(before.retention).unwrap_or(Duration::MAX)).to_string(),
+    });
+    let change = Change::SetRetention { database, table, retention, now };
+    Ok(destroy(server, &session, vec![change], at_once).await?.answer(json!({"shortened_from": earlier})))
 }
 
 #[cfg(test)]

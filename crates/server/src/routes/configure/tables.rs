@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,7 +14,8 @@ use windlass_catalog::{Change, Column, Database, Note};
 use windlass_node::Session;
 
 use super::retention::{self, Period};
-use super::{TableName, database_named, find_table};
+use super::undo::{Dropped, destroy, purge};
+use super::{TableRemoval, database_named, find_table};
 use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::routes::input::{Document, Parameters};
@@ -75,7 +77,9 @@ pub(super) async fn list(
     let (session, catalog) = server.fresh().await?;
     let databases: Vec<_> = match db {
         Some(name) => vec![database_named(&catalog, &name)?.clone()],
-        None => catalog.databases().filter(|database| caller.may_read(&database.name)).cloned().collect(),
+        None => {
+            catalog.listed_databases().filter(|database| caller.may_read(&database.name)).cloned().collect()
+        }
     };
     let listings = stream::iter(databases).map(|database| tables_of(&session, database));
     let mut tables: Vec<_> = listings.buffer_unordered(CONCURRENT_LISTINGS).try_concat().await?;
@@ -105,7 +109,7 @@ async fn describe(server: &Server, database: &str, name: &str) -> ApiResult<Valu
     };
     let mut described = annotated(json!({"db": database, "table": name}), None);
     if let Some(period) =
-        session.log.current().database(table.database).and_then(|owner| owner.retention_of(table.id))
+        session.log.current().database(table.database).and_then(|owner| owner.shown_retention_of(table.id))
     {
         described["retention_period"] = Period(period).to_string().into();
     }
@@ -129,9 +133,27 @@ pub(super) async fn create(State(server): Shared, Document(new): Document<NewTab
     retention::set_on_new(&server, &db, Some(&table), retention_period).await
 }
 
-pub(super) async fn remove(State(server): Shared, Parameters(named): Parameters<TableName>) -> ApiResult<()> {
-    let (session, table) = find_table(&server, &named.db, &named.table).await?;
-    commit(&session, Change::DropTable { database: table.database, table: table.id }).await.map(drop)
+pub(super) async fn remove(
+    State(server): Shared,
+    Parameters(order): Parameters<TableRemoval>,
+) -> ApiResult<Json<Value>> {
+    let TableRemoval { db, table, now } = order;
+    let destroyed = match find_table(&server, &db, &table).await {
+        Err(missing) if now && missing.status == StatusCode::NOT_FOUND => {
+            purge(&server, Dropped { db, table: Some(table), ..Dropped::default() }, missing).await?
+        }
+        found => {
+            let (session, table) = found?;
+            destroy(
+                &server,
+                &session,
+                vec![Change::DropTable { database: table.database, table: table.id }],
+                now,
+            )
+            .await?
+        }
+    };
+    Ok(destroyed.answer(json!({})))
 }
 
 fn type_name(kind: ColumnKind) -> &'static str {

@@ -1,0 +1,174 @@
+//! Destroying data in a way that can be undone for a while, and undoing that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+use windlass_catalog::{Catalog, Change, Database, Scope};
+use windlass_node::Session;
+
+use super::columns::matches;
+use super::retention::Period;
+use super::{database_named, find_table};
+use crate::error::{ApiError, ApiResult};
+use crate::routes::cluster::timestamp;
+use crate::routes::input::Document;
+use crate::routes::{Shared, commit};
+use crate::{CATALOG_PATIENCE, Server, patiently};
+
+/// A database, one of its tables, or some fields of that.
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Dropped {
+    pub db: String,
+    pub table: Option<String>,
+    pub field: Option<String>,
+    pub r#match: Option<String>,
+    /// The name to bring it back under, if not its own.
+    pub r#as: Option<String>,
+}
+
+/// What was committed.
+pub(in crate::routes) struct Destroyed {
+    pub catalog: Arc<Catalog>,
+    /// The wall time until which it can be undone, if it can.
+    pub until: Option<i64>,
+}
+
+impl Destroyed {
+    /// `answer`, with whether and how long the change can be undone.
+    pub fn answer(&self, mut answer: Value) -> Json<Value> {
+        answer["undo_until"] = self.until.map(timestamp).into();
+        Json(answer)
+    }
+}
+
+/// Commits changes together. Unless `at_once`, those that destroy data take the form that can be undone, if any.
+pub(in crate::routes) async fn destroy(
+    server: &Server,
+    session: &Session,
+    changes: Vec<Change>,
+    at_once: bool,
+) -> ApiResult<Destroyed> {
+    let catalog = session.log.current();
+    let can_wait = |change| catalog.undoable(change, 0).is_some();
+    if at_once || session.undo_window.is_zero() || !changes.iter().any(can_wait) {
+        return Ok(Destroyed { catalog: commit(session, changes).await?, until: None });
+    }
+    // The later of the two, since a slow clock would cut the time short.
+    let settled = timeout(CATALOG_PATIENCE, session.shards.settled_time()).await.ok().and_then(Result::ok);
+    let now = server.env.wall_nanos().max(settled.unwrap_or(i64::MIN));
+    let until = now.saturating_add(i64::try_from(session.undo_window.as_nanos()).unwrap_or(i64::MAX));
+    let deferred = |change: &Change| catalog.undoable(change, until).unwrap_or_else(|| vec![change.clone()]);
+    let catalog = commit(session, changes.iter().flat_map(deferred).collect::<Vec<_>>()).await?;
+    // A period that is set a second time keeps its first deadline.
+    let earlier = match changes[..] {
+        [Change::SetRetention { database, table, .. }] => {
+            catalog.database(database).and_then(|it| it.shortening(table))
+        }
+        _ => None,
+    };
+    Ok(Destroyed { catalog, until: Some(earlier.map_or(until, |shortening| shortening.until)) })
+}
+
+/// Destroys at once what was dropped under a name earlier. Fails with `missing` if there is none.
+pub(super) async fn purge(server: &Server, named: Dropped, missing: ApiError) -> ApiResult<Destroyed> {
+    let (session, found) = find(server, &named).await?;
+    let changes: Vec<_> = found.into_iter().map(|(_, scope, until)| Change::Purge { scope, until }).collect();
+    if changes.is_empty() {
+        return Err(missing);
+    }
+    Ok(Destroyed { catalog: commit(&session, changes).await?, until: None })
+}
+
+/// Brings back the last thing that was dropped under each name.
+pub(super) async fn undrop(
+    State(server): Shared,
+    Document(named): Document<Dropped>,
+) -> ApiResult<Json<Value>> {
+    let (session, mut found) = find(&server, &named).await?;
+    found.sort_by_key(|&(_, scope, until)| (until, scope));
+    let latest: BTreeMap<_, _> = found.into_iter().map(|(name, scope, _)| (name, scope)).collect();
+    if latest.is_empty() {
+        let name =
+            [&named.r#match, &named.field, &named.table].into_iter().flatten().next().unwrap_or(&named.db);
+        return Err(ApiError::not_found(format!(
+            "nothing named {name} was dropped that can still be brought back"
+        )));
+    }
+    let restored = latest.len();
+    let unhide = |(name, scope): (Arc<str>, _)| Change::Unhide {
+        scope,
+        name: named.r#as.as_deref().unwrap_or(&name).into(),
+    };
+    commit(&session, latest.into_iter().map(unhide).collect::<Vec<_>>()).await?;
+    Ok(Json(json!({"restored": restored})))
+}
+
+/// Each dropped thing that fits, with its name and the time until which it can be brought back.
+async fn find(server: &Server, named: &Dropped) -> ApiResult<(Arc<Session>, Vec<(Arc<str>, Scope, i64)>)> {
+    let (session, catalog) = server.fresh().await?;
+    let among = |database: &Database, fits: &dyn Fn(Scope, &str) -> bool| -> Vec<_> {
+        let fitting = database.hidden().filter(|(scope, hidden)| fits(*scope, &hidden.name));
+        fitting.map(|(scope, hidden)| (hidden.name.clone(), scope, hidden.until)).collect()
+    };
+    let found = match (&named.table, &named.field, &named.r#match) {
+        (None, None, None) => {
+            let fits = |scope: Scope, name: &str| scope.table().is_none() && name == named.db;
+            catalog.databases().flat_map(|database| among(database, &fits)).collect()
+        }
+        (Some(table), None, None) => {
+            let fits = |scope, name: &str| matches!(scope, Scope::Table(..)) && name == table;
+            among(database_named(&catalog, &named.db)?, &fits)
+        }
+        (Some(table), field, pattern) if field.is_none() || pattern.is_none() => {
+            let table = find_table(server, &named.db, table).await?.1.id;
+            let fits = |scope, name: &str| {
+                matches!(scope, Scope::Column(_, id, _) if id == table)
+                    && (field.as_deref() == Some(name)
+                        || pattern.as_ref().is_some_and(|it| matches(it, name)))
+            };
+            among(database_named(&catalog, &named.db)?, &fits)
+        }
+        _ => {
+            return Err(ApiError::invalid(
+                "name a database, a table, or a table and either a field or a pattern",
+            ));
+        }
+    };
+    Ok((session, found))
+}
+
+/// Everything that can still be undone, the soonest to become final first.
+pub(super) async fn list(State(server): Shared) -> ApiResult<Json<Value>> {
+    let (session, catalog) = server.fresh().await?;
+    let mut rows = Vec::new();
+    for database in catalog.databases() {
+        let name = catalog.hidden(Scope::Database(database.id)).map_or(&database.name, |hidden| &hidden.name);
+        let drops = database.hidden().map(|(scope, hidden)| {
+            let field = scope.column().map(|_| json!({"field": hidden.name}));
+            (scope.table().map(|(_, table)| table), hidden.until, field.unwrap_or_else(|| json!({})))
+        });
+        let shortenings = database.shortenings().map(|(table, shortening)| {
+            let stored = table.map_or(database.retention, |table| database.retention_of(table));
+            let earlier = Period(stored.unwrap_or(std::time::Duration::MAX)).to_string();
+            (table, shortening.until, json!({"earlier_retention_period": earlier}))
+        });
+        for (table, until, mut row) in drops.chain(shortenings).collect::<Vec<_>>() {
+            if let Some(table) = table {
+                let Some(schema) = patiently(session.log.table_by_id(database.id, table)).await? else {
+                    continue;
+                };
+                row["table"] = json!(schema.name);
+            }
+            (row["db"], row["undo_until"]) = (json!(name), timestamp(until).into());
+            rows.push((until, row));
+        }
+    }
+    rows.sort_by_key(|&(until, _)| until);
+    Ok(Json(rows.into_iter().map(|(_, row)| row).collect()))
+}
