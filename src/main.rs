@@ -14,6 +14,7 @@ mod serve;
 mod stores;
 mod up;
 mod upgrade;
+mod verify;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -60,6 +61,10 @@ enum Command {
     Backup(backup::Args),
     /// Fill an empty bucket from a backup
     Restore(backup::RestoreArgs),
+    /// Check every object that the cluster needs, in its bucket or in a backup, while it runs
+    Verify(verify::Args),
+    /// Mend the objects that `verify` finds missing or damaged, while the cluster runs
+    Repair(verify::RepairArgs),
 }
 
 /// `upgrade roll` reads the levels here before it stops any process.
@@ -86,6 +91,8 @@ fn main() -> ExitCode {
         Command::Catalog(args) => on_this_thread(catalog::run(args)),
         Command::Backup(args) => on_this_thread(backup::backup(args)),
         Command::Restore(args) => on_this_thread(backup::restore(args)),
+        Command::Verify(args) => on_this_thread(verify::verify(args)),
+        Command::Repair(args) => on_this_thread(verify::repair(args)),
     };
     outcome.map_or_else(report, |()| ExitCode::SUCCESS)
 }

@@ -1,23 +1,15 @@
 //! Checking a whole segment without a manifest.
 
-use windlass_base::{ClusterId, DecodeError, Sequence};
+use windlass_base::{ClusterId, DecodeError, Sequence, TableId};
 use windlass_scan::TimeRange;
 
 use crate::codec::run::Run;
-use crate::format::{Root, TableIndex};
+use crate::format::{Root, TableEntry, TableIndex};
 use crate::{SegmentError, SegmentId, Summary};
 
-/// What a sound segment says about itself.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Inspected {
-    /// As its writer made it, except for what the segment does not hold: `bulk` is all of `time`, and the stamp is 0.
-    pub summary: Summary,
-    /// By rising ID, each with the times of its rows.
-    pub tables: Vec<(windlass_base::TableId, TimeRange)>,
-}
-
-/// Checks every checksum in the segment `id`, which cover all its bytes.
-pub fn inspect(object: &[u8], cluster: ClusterId, id: SegmentId) -> Result<Inspected, SegmentError> {
+/// Checks every checksum in the segment `id`, which cover all its bytes. Returns its summary as its writer made it,
+/// except for what the segment does not hold: `bulk` is all of `time`, and the stamp is 0.
+pub fn inspect(object: &[u8], cluster: ClusterId, id: SegmentId) -> Result<Summary, SegmentError> {
     let root_bytes = object.last_chunk().map(|&size| u32::from_le_bytes(size));
     let root_at = root_bytes.and_then(|size| object.len().checked_sub(size as usize));
     let (root_bytes, root_at) =
@@ -38,8 +30,8 @@ pub fn inspect(object: &[u8], cluster: ClusterId, id: SegmentId) -> Result<Inspe
     let (first, last) = root.tables.first().zip(root.tables.last()).ok_or(DecodeError("it has no table"))?;
     let (mut low, mut high) = (u64::MAX, 0);
     for entry in &root.tables {
-        let index = TableIndex::decode(&object[entry.index.start as usize..entry.index.end as usize], entry)?;
-        summary.points += count_points(&index, &object[entry.pages.start as usize..])?;
+        let (index, points) = check_table(object, entry)?;
+        summary.points += points;
         summary.series += index.series_count() as u64;
         summary.time = summary.time.union(entry.time);
         for hash in (0..index.series_count()).map(|series| index.hash(series)) {
@@ -47,11 +39,30 @@ pub fn inspect(object: &[u8], cluster: ClusterId, id: SegmentId) -> Result<Inspe
         }
     }
     (summary.tables, summary.hashes, summary.bulk) = (first.table..=last.table, low..=high, summary.time);
-    Ok(Inspected { summary, tables: root.tables.iter().map(|entry| (entry.table, entry.time)).collect() })
+    Ok(summary)
 }
 
-/// Opens each page of a table, whose bytes begin `pages`.
-fn count_points(index: &TableIndex, pages: &[u8]) -> Result<u64, DecodeError> {
+/// The tables of a segment that may be damaged, each with the times of its rows and whether it is intact.
+pub fn inspect_tables(
+    object: &[u8],
+    cluster: ClusterId,
+    summary: &Summary,
+) -> Result<Vec<(TableId, TimeRange, bool)>, SegmentError> {
+    if object.len() as u64 != summary.bytes {
+        return Err(DecodeError("it is not as long as its manifest says").into());
+    }
+    let root = Root::decode(&object[Root::range(summary).start as usize..], cluster, summary)?;
+    Ok(root
+        .tables
+        .iter()
+        .map(|entry| (entry.table, entry.time, check_table(object, entry).is_ok()))
+        .collect())
+}
+
+/// Opens each page of a table, and returns its index and the number of its points.
+fn check_table(object: &[u8], entry: &TableEntry) -> Result<(TableIndex, u64), DecodeError> {
+    let index = TableIndex::decode(&object[entry.index.start as usize..entry.index.end as usize], entry)?;
+    let pages = &object[entry.pages.start as usize..];
     for (group, bytes) in index.pages(index.times) {
         index.open_page(group, &pages[bytes])?;
     }
@@ -63,5 +74,5 @@ fn count_points(index: &TableIndex, pages: &[u8]) -> Result<u64, DecodeError> {
             points += Run { bytes, rows }.statistics()?.count as u64;
         }
     }
-    Ok(points)
+    Ok((index, points))
 }

@@ -34,7 +34,7 @@ pub use compact::{Compaction, Effort, Plan, plan_compaction};
 pub use engine::{Engine, Keep, Sizes};
 pub use erase::{Delete, Erase, Erasures, Waste};
 pub use flush::Flush;
-pub use inspect::{Inspected, inspect};
+pub use inspect::{inspect, inspect_tables};
 pub use memtable::{Memtable, Snapshot, WriteOrder};
 pub use scan::{Execution, SCAN_BYTES, Size};
 pub use source::{RangeReader, Segment, SegmentError};

@@ -186,7 +186,9 @@ pub(crate) async fn merge(
                 if matches!(error, SegmentError::Damaged(_) | SegmentError::Refused(_)) {
                     inputs.iter().for_each(|input| input.suspect());
                 }
-                return Err(StoredSegment::blame(inputs).await.map_or(error.into(), Error::Damage));
+                return Err(StoredSegment::examine_suspects(inputs)
+                    .await
+                    .map_or(error.into(), Error::Damage));
             }
         }
     }

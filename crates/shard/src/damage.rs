@@ -5,7 +5,7 @@
 //! | Its manifest, or a WAL object that it must replay | Takes no write and answers no query, and looks again |
 //! | A segment | Takes writes, fails the scans that need the segment, and compacts around it |
 //!
-//! Nothing is given up here: that takes an operator's order.
+//! Nothing is given up here: that takes an operator's order, which [`crate::audit`] carries out.
 
 use std::fmt;
 use std::sync::Arc;

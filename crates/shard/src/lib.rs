@@ -17,6 +17,7 @@
 //!
 //! This crate never looks inside a row or a segment, and never decides who owns what.
 
+pub mod audit;
 mod cache;
 mod claim;
 mod clock;

@@ -163,7 +163,10 @@ async fn judge(owner: &Owner, tenure: &Tenure, segment: &Arc<StoredSegment>) -> 
     let waste = match waste {
         Ok(waste) => waste,
         Err(error) => {
-            StoredSegment::blame(std::slice::from_ref(segment)).await.or(segment.damage()).ok_or(error)?;
+            StoredSegment::examine_suspects(std::slice::from_ref(segment))
+                .await
+                .or(segment.damage())
+                .ok_or(error)?;
             return Ok(if is_all_erased(owner, tenure, summary) { Fate::Unlist } else { Fate::Unknown });
         }
     };

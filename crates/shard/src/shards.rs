@@ -123,8 +123,13 @@ impl Shards {
         self.flush_tenures(tenures, spread).await;
     }
 
-    /// [`Self::flush`] for every shard, all at once.
+    /// [`Self::flush`] for every shard, all at once. It also writes again any manifest that was lost.
     pub async fn flush_all(&self) {
+        let reload = |tenure: Arc<Tenure>| {
+            let owner = self.0.clone();
+            tenure.env.clone().spawn(async move { tenure.reload(&owner).await })
+        };
+        join_all(self.tenures().into_iter().map(reload)).await;
         self.flush_tenures(self.tenures(), Duration::ZERO).await;
     }
 

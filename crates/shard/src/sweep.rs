@@ -60,7 +60,7 @@ pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let found: HashSet<_> = stored.iter().collect();
     let own = before.iter().filter(|segment| segment.part.shard == shard.id);
     own.filter(|segment| !found.contains(&segment.part.file())).for_each(|segment| segment.suspect());
-    if StoredSegment::blame(&before).await.is_some() {
+    if StoredSegment::examine_suspects(&before).await.is_some() {
         return;
     }
     drop(before);

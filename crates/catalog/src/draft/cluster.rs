@@ -70,7 +70,7 @@ impl Draft<'_> {
         home: &Option<String>,
     ) -> Step {
         let scope = Scope::Database(self.shard_at(shard, expected)?.database);
-        self.member(owner)?;
+        self.may_own(owner)?;
         self.write(scope, &Assign { shard, owner, home: home.clone() });
         Ok(())
     }
@@ -88,7 +88,7 @@ impl Draft<'_> {
                 Refusal::Invalid(format!("that split would leave part of shard {parent} empty")).into()
             );
         }
-        owners.iter().try_for_each(|&owner| self.member(owner).map(drop))?;
+        owners.iter().try_for_each(|&owner| self.may_own(owner))?;
         let id = self.catalog.next.shard;
         let (low, high) = (Child { id, owner: owners[0] }, Child { id: id.next(), owner: owners[1] });
         self.write(Scope::Database(shard.database), &Split { parent, at, low, high });
@@ -115,7 +115,7 @@ impl Draft<'_> {
         {
             return Err(invalid("a shard is not yet known to have a manifest").into());
         }
-        children.iter().try_for_each(|&(_, owner)| self.member(owner).map(drop))?;
+        children.iter().try_for_each(|&(_, owner)| self.may_own(owner))?;
         let ids = (self.catalog.next.shard.0..).map(ShardId);
         let record = Reshard {
             parents: shards.iter().map(|shard| shard.id).collect(),
@@ -149,6 +149,15 @@ impl Draft<'_> {
     pub(super) fn set_hold(&mut self, held: bool) -> Step {
         if held != self.catalog.held {
             self.write(Scope::Cluster, &SetHold { held });
+        }
+        Ok(())
+    }
+
+    /// A member that has begun to drain may already have seen itself without shards, and be about to leave.
+    fn may_own(&self, owner: Incarnation) -> Step {
+        let is_active = |member: &Member| member.state == MemberState::Active;
+        if !is_active(self.member(owner)?) && self.catalog.members().any(|member| is_active(member)) {
+            return Err(Refusal::Invalid(format!("incarnation {owner} is draining")).into());
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use windlass_base::{
     ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, StreamId, TableId,
 };
+use windlass_catalog::Manifested;
 use windlass_catalog::{
     Blocker, Change, Destination, Gate, Grant, Handoff, NodeInfo, Note, Position, Quota, Record, RecordId,
     Refusal, RowFilter, SUPPORTED_LEVEL, Scope, Shortening, Token,
@@ -256,5 +257,15 @@ fn release_0_4_0() -> History {
             handoffs,
         },
     );
+    let cuts = vec![(Position::MIN, a), (Position::new(table, 5), b), (Position::new(table, 9), a)];
+    for children in [cuts, vec![(Position::MIN, b)]] {
+        let manifested = Manifested::all_but(&model.catalog, vec![sun]).change();
+        commit(&mut model, manifested);
+        let shards = model.catalog.database(database).unwrap().shards();
+        let (parents, forgotten) =
+            (shards.iter().map(|it| (it.id, it.epoch)).collect(), shards[0].ancestors.clone());
+        commit(&mut model, Change::Reshard { parents, forgotten, children });
+    }
+    assert_eq!(model.catalog.database(database).unwrap().shards()[0].ancestors.len(), 3);
     History { release: "0.4.0", level, model, changes, refusals: Vec::new() }
 }

@@ -8,7 +8,7 @@ use windlass_blob::StoreError;
 use windlass_segment::inspect;
 
 use super::{StoredSegment, missing};
-use crate::Damage;
+use crate::{Damage, Fault};
 
 impl StoredSegment {
     /// What was wrong with it when it was last examined.
@@ -16,8 +16,16 @@ impl StoredSegment {
         self.damage.lock().clone()
     }
 
-    /// After a failed read of `segments`, examines those that may be to blame. If none is, the read may be tried again.
+    /// [`Self::examine_suspects`] for a scan, which should try again until the manifest has been read anew. A repair may
+    /// have replaced the segment.
     pub async fn blame(segments: &[Arc<Self>]) -> Option<Damage> {
+        let damage = Self::examine_suspects(segments).await?;
+        let is_listed = segments.iter().any(|it| it.key == damage.key && it.is_still_listed.load(Relaxed));
+        (is_listed || damage.fault == Fault::Missing).then_some(damage)
+    }
+
+    /// After a failed read of `segments`, examines those that may be to blame. If none is, the read may be tried again.
+    pub async fn examine_suspects(segments: &[Arc<Self>]) -> Option<Damage> {
         let mut found = None;
         for segment in segments.iter().filter(|segment| segment.suspected.swap(false, Relaxed)) {
             let damage = match segment.damage() {
@@ -45,6 +53,7 @@ impl StoredSegment {
 
     /// Puts the cache's copy in the store, if it has a good one. Only for a segment that its manifest still lists.
     pub async fn restore(&self) -> Result<(), StoreError> {
+        self.is_still_listed.store(true, Relaxed);
         let _alone = self.cache.examining.lock().await;
         if let Some(copy) = self.cached_copy().await {
             self.cache.bucket.put(&self.key, copy).await?;

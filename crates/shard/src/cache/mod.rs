@@ -148,6 +148,8 @@ pub(crate) struct StoredSegment {
     /// A read has failed in a way that this segment may be to blame for, and it has not been examined since.
     suspected: AtomicBool,
     damage: Mutex<Option<Damage>>,
+    /// The manifest has been read since damage was found.
+    is_still_listed: AtomicBool,
 }
 
 /// The ranges of one read, each with its bytes once they are found.
@@ -165,6 +167,7 @@ impl StoredSegment {
             fetching: Mutex::default(),
             suspected: false.into(),
             damage: Mutex::default(),
+            is_still_listed: false.into(),
         }
     }
 

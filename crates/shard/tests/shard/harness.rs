@@ -42,7 +42,7 @@ pub struct Node {
 }
 
 pub struct Cluster {
-    env: Env,
+    pub env: Env,
     pub config: Config,
     pub store: Arc<MemoryBackend>,
     pub store_clock: Arc<SeededHost>,

@@ -1,6 +1,7 @@
 //! Owners, the real log and readers in one process, on a store whose requests a test can hold back.
 //! Time is paused, so waiting costs nothing.
 
+mod audit;
 mod cache;
 mod cleanup;
 mod clocks;

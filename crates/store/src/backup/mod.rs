@@ -83,6 +83,11 @@ impl Backup {
         self.index.0.keys().map(String::as_str)
     }
 
+    /// `None` unless the bucket had the key. It is 0 if the index does not say.
+    pub fn size_of(&self, key: &str) -> Option<u64> {
+        self.index.0.get(key).map(|entry| entry.map_or(0, |entry| entry.size))
+    }
+
     /// An object, checked against the index.
     pub async fn read(&self, key: &str) -> Result<Bytes> {
         let entry = self.index.0.get(key).with_context(|| format!("{key} is not in the backup"))?;

@@ -1,0 +1,130 @@
+//! The catalog and every shard's manifest, which together say which objects must exist.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use windlass_base::{DatabaseId, Env, ShardId, TableId};
+use windlass_blob::Bucket;
+use windlass_catalog::{Catalog, Manifested, PartState, SUPPORTED_LEVEL, Shard};
+use windlass_log::stored::{read_entries, read_root};
+use windlass_log::{Halt, LogError};
+use windlass_manifest::Manifest;
+
+use super::{Finding, Object, Rows};
+use crate::claim::Manifests;
+use crate::{Damage, Error};
+
+pub(super) const READS_AT_ONCE: usize = 16;
+
+/// An ID and a name.
+type Table = (TableId, Arc<str>);
+/// What a shard consists of: its own manifest, or until its first claim those of its parents.
+type Contents = (Arc<Shard>, Result<Vec<Manifest>, Damage>);
+
+pub(super) struct Census {
+    pub env: Env,
+    pub bucket: Bucket,
+    pub catalog: Catalog,
+    pub catalog_fault: Option<String>,
+    /// As of the census's first catalog. `None` if that was damaged.
+    tables: Option<BTreeMap<DatabaseId, Vec<Table>>>,
+    contents: Vec<Contents>,
+}
+
+impl Census {
+    pub async fn take(env: &Env, bucket: &Bucket) -> Result<Self, Error> {
+        let (catalog, catalog_fault, tables) = match windlass_log::audit(bucket).await {
+            Ok(audit) => {
+                let mut tables = BTreeMap::<_, Vec<_>>::new();
+                let states = audit.whole.parts.into_iter().filter(|(part, _)| part.table.is_some());
+                for table in states.filter_map(|(_, state)| PartState::into_table(state)) {
+                    tables.entry(table.database).or_default().push((table.id, table.name.clone()));
+                }
+                tables.values_mut().for_each(|tables| tables.sort());
+                (audit.whole.catalog, None, Some(tables))
+            }
+            Err(LogError::Halted(Halt::Damaged(why))) => {
+                let root = read_root(bucket, SUPPORTED_LEVEL).await.ok().flatten();
+                let (root, _) = root.ok_or_else(|| LogError::from(Halt::Damaged(why.clone())))?;
+                (Catalog::clone(&root.catalog), Some(why), None)
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let (env, bucket) = (env.clone(), bucket.clone());
+        let mut census = Self { env, bucket, catalog, catalog_fault, tables, contents: Vec::new() };
+        census.refresh().await?;
+        Ok(census)
+    }
+
+    /// Reads on to the catalog's tail, and then reads the manifests.
+    pub async fn refresh(&mut self) -> Result<(), Error> {
+        let mut entries = read_entries(&self.bucket, self.catalog.sequence().next(), READS_AT_ONCE).boxed();
+        while let Some(entry) = entries.try_next().await? {
+            let applied = self.catalog.apply(&entry, SUPPORTED_LEVEL);
+            self.catalog = applied.map_err(|error| LogError::from(Halt::from(error)))?;
+        }
+        drop(entries);
+        let known = self.catalog.manifested();
+        let reads: Vec<_> = self.catalog.shards().map(|shard| self.read(shard.clone(), &known)).collect();
+        self.contents = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await?;
+        Ok(())
+    }
+
+    async fn read(&self, shard: Arc<Shard>, known: &Manifested) -> Result<Contents, Error> {
+        let (mut wanted, mut found) = (vec![shard.range], Vec::new());
+        for &id in [shard.id].iter().chain(shard.ancestors.iter().rev()) {
+            let stored = match self.manifests(shard.database).read_unless_new(id, known).await {
+                Err(Error::Damage(damage)) => return Ok((shard, Err(damage))),
+                read => read?,
+            };
+            if let Some(manifest) = stored.map(|stored| stored.manifest) {
+                let held = manifest.range.unwrap_or(shard.range);
+                let before = std::mem::take(&mut wanted);
+                wanted.extend(before.iter().flat_map(|range| range.without(held)));
+                found.extend((wanted != before).then_some(manifest));
+            }
+            if wanted.is_empty() {
+                break;
+            }
+        }
+        Ok((shard, Ok(found)))
+    }
+
+    pub fn manifests(&self, database: DatabaseId) -> Manifests<'_> {
+        Manifests { bucket: &self.bucket, cluster: self.catalog.cluster(), database }
+    }
+
+    /// Each manifest that could be read, with the shard that depends on it.
+    pub fn sound(&self) -> impl Iterator<Item = (&Arc<Shard>, &Manifest)> {
+        self.contents
+            .iter()
+            .flat_map(|(shard, manifests)| manifests.iter().flatten().map(move |it| (shard, it)))
+    }
+
+    /// The shards of which it is not known what they consist of.
+    pub fn unknown(&self) -> impl Iterator<Item = (&Arc<Shard>, &Damage)> {
+        self.contents.iter().filter_map(|(shard, manifests)| Some((shard, manifests.as_ref().err()?)))
+    }
+
+    pub fn lost_manifests(&self) -> Vec<Finding> {
+        let finding = |(shard, damage): (&Arc<Shard>, &Damage)| Finding {
+            damage: damage.clone(),
+            holds: Vec::from_iter(self.rows_of(shard.id)),
+            object: Object::Manifest(shard.id),
+        };
+        self.unknown().map(finding).collect()
+    }
+
+    /// All that a shard may hold.
+    pub fn rows_of(&self, shard: ShardId) -> Option<Rows> {
+        let shard = self.catalog.shard(shard)?;
+        self.rows(shard.database, |table| shard.range.hashes_of(table).is_some(), None)
+    }
+
+    /// `None` if they are not known, as for a database that is newer than the census.
+    pub fn tables_of(&self, database: DatabaseId) -> Option<&[Table]> {
+        let tables = self.tables.as_ref()?.get(&database)?;
+        (tables.len() >= self.catalog.database(database)?.table_count as usize).then_some(tables)
+    }
+}

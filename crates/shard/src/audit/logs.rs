@@ -1,0 +1,93 @@
+//! Checking the WALs that owners write below the level of streams, by the rule of [`crate::wal::replay`].
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use windlass_base::{DatabaseId, Incarnation, ShardId};
+use windlass_batch::{Batch, BatchId};
+use windlass_manifest::{Slot, Unflushed};
+
+use super::census::{Census, READS_AT_ONCE};
+use super::{Finding, Object, Report, add_rows};
+use crate::layout::wal_key;
+use crate::wal::Survey;
+use crate::wal::format::{self, Identity};
+use crate::wal::replay::has_landed;
+use crate::{Damage, Error};
+
+pub(super) async fn check(census: &Census, report: &mut Report) -> Result<(), Error> {
+    let mut by_wal = BTreeMap::<Incarnation, Vec<(ShardId, Unflushed)>>::new();
+    for (shard, manifest) in census.sound() {
+        manifest
+            .logs
+            .iter()
+            .for_each(|log| by_wal.entry(log.incarnation).or_default().push((shard.id, *log)));
+    }
+    for (incarnation, logs) in by_wal {
+        check_wal(census, incarnation, &logs, report).await?;
+    }
+    Ok(())
+}
+
+async fn check_wal(
+    census: &Census,
+    incarnation: Incarnation,
+    logs: &[(ShardId, Unflushed)],
+    report: &mut Report,
+) -> Result<(), Error> {
+    let from = logs.iter().map(|(_, log)| log.from).min().unwrap_or(Slot::FIRST);
+    let listed = Survey::new(census.bucket.clone()).slots(incarnation, from).await?;
+    let Some((first, last)) = listed.first().zip(listed.last()) else { return Ok(()) };
+    let until = |log: &Unflushed| log.until.unwrap_or(last.0.next());
+    let readers = |slot| logs.iter().filter(move |(_, log)| (log.from..until(log)).contains(&slot));
+    let end = logs.iter().map(|(_, log)| until(log)).max().unwrap_or(from);
+    let slots = (first.0.0..end.0).map(Slot).filter(|&slot| readers(slot).next().is_some());
+    let get =
+        |slot| async move { Ok::<_, Error>((slot, census.bucket.get(&wal_key(incarnation, slot)).await?)) };
+    let (mut objects, mut is_kept) = (stream::iter(slots).map(get).buffered(READS_AT_ONCE), false);
+    while let Some((slot, object)) = objects.try_next().await? {
+        let (id, key) =
+            (Identity { cluster: census.catalog.cluster(), incarnation, slot }, wal_key(incarnation, slot));
+        let (mut damage, mut hit) = (Damage::missing(&key), Vec::new());
+        report.wal_objects += usize::from(object.is_some());
+        match object.map(|object| (format::decode_index(id, &object.body), object.body)) {
+            None => hit.extend(readers(slot).filter(|(_, log)| is_kept && has_landed(slot, until(log)))),
+            Some((Err(error), _)) => {
+                (damage, hit) = (Damage::unreadable(key, error), readers(slot).collect())
+            }
+            Some((Ok(index), body)) => {
+                for reader @ (_, log) in readers(slot) {
+                    for entry in index.iter().filter(|it| (it.shard, it.epoch) == (log.shard, log.epoch)) {
+                        is_kept = true;
+                        if let Err(error) = entry.rows(&body) {
+                            damage = Damage::unreadable(&key, error);
+                            hit.push(reader);
+                        }
+                    }
+                }
+            }
+        }
+        if !hit.is_empty() {
+            let mut holds = Vec::new();
+            hit.iter().for_each(|&&(shard, _)| add_rows(&mut holds, census.rows_of(shard)));
+            report.findings.push(Finding { damage, holds, object: Object::Wal(id) });
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn is_sound(id: Identity, object: &Bytes) -> bool {
+    format::decode_index(id, object).is_ok_and(|index| index.iter().all(|entry| entry.rows(object).is_ok()))
+}
+
+/// A WAL object with those batches of `damaged` that are intact.
+pub(super) fn salvage(id: Identity, damaged: Option<&Bytes>) -> Bytes {
+    let index = damaged.and_then(|object| format::decode_index(id, object).ok()).unwrap_or_default();
+    let batch = |entry: &format::Entry| {
+        let (shard, epoch, stamp, rows) = (entry.shard, entry.epoch, entry.stamp, entry.rows(damaged?).ok()?);
+        // A WAL object holds neither of these IDs.
+        Some(Batch { id: BatchId(0), database: DatabaseId(0), shard, epoch, stamp, rows })
+    };
+    format::encode(id, Vec::from_iter(index.iter().filter_map(batch)).iter())
+}

@@ -1,0 +1,150 @@
+//! Checking a whole bucket, and mending it, from outside the cluster.
+//!
+//! Neither needs the cluster to stop. Objects come and go while it runs, so a fault counts only if it is found twice,
+//! the second time by a catalog and manifests that were read after the first. A repair changes a manifest by
+//! compare-and-set, and its owner takes the change up.
+
+mod census;
+mod logs;
+mod rebuild;
+mod repair;
+mod segments;
+mod slots;
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use windlass_base::{DatabaseId, Env, ShardId, TableId};
+use windlass_blob::Bucket;
+use windlass_manifest::Part;
+use windlass_scan::TimeRange;
+use windlass_stream::slot::SlotId;
+
+use self::census::Census;
+pub use self::repair::{Outcome, Repair};
+use crate::wal::format::Identity;
+use crate::{Damage, Error};
+
+/// How closely segments are checked. Everything else is always read whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    /// That each exists and has its size.
+    Listings,
+    /// Every checksum.
+    Contents,
+}
+
+/// Why a check or a repair could not be finished.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unfinished(String);
+
+impl From<Error> for Unfinished {
+    fn from(error: Error) -> Self {
+        Self(error.to_string())
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Report {
+    /// What is wrong with the catalog. The rest then goes by its checkpoint, and names no tables.
+    pub catalog_fault: Option<String>,
+    pub shards: usize,
+    pub segments: usize,
+    pub segment_bytes: u64,
+    /// WAL objects that may hold rows which are in no segment.
+    pub wal_objects: usize,
+    /// In key order.
+    pub findings: Vec<Finding>,
+}
+
+/// An object that is needed, and is missing or damaged.
+#[derive(Clone, Debug)]
+pub struct Finding {
+    pub damage: Damage,
+    /// What cannot be read for want of it.
+    pub holds: Vec<Rows>,
+    object: Object,
+}
+
+#[derive(Clone, Debug)]
+enum Object {
+    Manifest(ShardId),
+    Segment(DatabaseId, Box<Part>),
+    Wal(Identity),
+    Slot(SlotId),
+    Seal,
+}
+
+/// Rows that an object may have held.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rows {
+    pub database: String,
+    /// `None` stands for all its tables.
+    pub tables: Option<Vec<String>>,
+    /// `None` for rows in a WAL or a manifest, whose times are not known.
+    pub time: Option<TimeRange>,
+}
+
+impl Report {
+    pub fn is_sound(&self) -> bool {
+        self.catalog_fault.is_none() && self.findings.is_empty()
+    }
+}
+
+/// Checks the catalog and every object that it leads to. This writes nothing.
+pub async fn verify(env: &Env, bucket: &Bucket, depth: Depth) -> Result<Report, Unfinished> {
+    Ok(verify_with(&mut Census::take(env, bucket).await?, depth).await?)
+}
+
+async fn verify_with(census: &mut Census, depth: Depth) -> Result<Report, Error> {
+    let mut report = check(census, depth, None).await?;
+    if !report.findings.is_empty() {
+        let suspects: BTreeSet<_> = report.findings.iter().map(|it| it.damage.key.clone()).collect();
+        census.refresh().await?;
+        report.findings = check(census, depth, Some(&suspects)).await?.findings;
+        report.findings.retain(|finding| suspects.contains(&finding.damage.key));
+        report.findings.sort_by(|a, b| a.damage.cmp(&b.damage));
+    }
+    Ok(report)
+}
+
+/// With `only`, other segments and slots may be left unread.
+async fn check(census: &Census, depth: Depth, only: Option<&BTreeSet<String>>) -> Result<Report, Error> {
+    let (catalog_fault, shards) = (census.catalog_fault.clone(), census.catalog.shards().len());
+    let mut report = Report { catalog_fault, shards, findings: census.lost_manifests(), ..Report::default() };
+    // The WAL first, since it is trimmed within a minute or so.
+    logs::check(census, &mut report).await?;
+    slots::check(census, only, &mut report).await?;
+    segments::check(census, depth, only, &mut report).await?;
+    Ok(report)
+}
+
+impl Census {
+    /// The rows of those tables that `has` picks, unless there is no such table any more.
+    fn rows(
+        &self,
+        database: DatabaseId,
+        has: impl Fn(TableId) -> bool,
+        time: Option<TimeRange>,
+    ) -> Option<Rows> {
+        let name = self.catalog.database(database)?.name.to_string();
+        let Some(tables) = self.tables_of(database) else {
+            return Some(Rows { database: name, tables: None, time });
+        };
+        let picked: Vec<_> =
+            tables.iter().filter(|table| has(table.0)).map(|table| table.1.to_string()).collect();
+        (!picked.is_empty()).then_some(Rows { database: name, tables: Some(picked), time })
+    }
+}
+
+/// Adds rows to a list that does not have them yet.
+fn add_rows(list: &mut Vec<Rows>, rows: Option<Rows>) {
+    list.extend(rows.filter(|rows| !list.contains(rows)));
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.damage.key, self.damage.fault)
+    }
+}

@@ -1,0 +1,119 @@
+//! Checking streams, from their floors on.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use windlass_base::{StreamId, StreamPosition};
+use windlass_catalog::{Shard, ShardRange, Stream};
+use windlass_stream::slot::{self, Head, SlotId, SlotIndex};
+
+use super::census::{Census, READS_AT_ONCE};
+use super::{Finding, Object, Report, Rows, add_rows};
+use crate::stream::Places;
+use crate::{Damage, Error};
+
+/// The end of a stream's settled slots is taken from the heads of this many of its last.
+const LAST_HEADS: usize = 4;
+
+pub(super) async fn check(
+    census: &Census,
+    only: Option<&BTreeSet<String>>,
+    report: &mut Report,
+) -> Result<(), Error> {
+    for stream in census.catalog.streams() {
+        let id = |slot| SlotId { stream: stream.id, generation: stream.generation_of(slot).number, slot };
+        let ids = (stream.floor..known_end(census, stream).await?).map(id);
+        let ids = ids.filter(|id| only.is_none_or(|only| only.contains(&id.key())));
+        let checks: Vec<_> = ids.map(|id| check_slot(census, id)).collect();
+        report.wal_objects += checks.len();
+        let findings: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
+        report.findings.extend(findings.into_iter().flatten());
+        for pair in stream.generations.windows(2).filter(|pair| pair[1].follows_seal) {
+            let key =
+                SlotId { stream: stream.id, generation: pair[0].number, slot: pair[1].first_slot }.key();
+            let damage = match census.bucket.get(&key).await? {
+                None => Damage::missing(key),
+                Some(seal) if seal.body == slot::seal(census.catalog.cluster()) => continue,
+                Some(_) => Damage::unreadable(key, "it is not the seal of its generation"),
+            };
+            report.findings.push(Finding { damage, holds: Vec::new(), object: Object::Seal });
+        }
+    }
+    Ok(())
+}
+
+/// Every slot before this must exist: those that a later one says have settled, and those that follow with no gap.
+async fn known_end(census: &Census, stream: &Stream) -> Result<u64, Error> {
+    let open = stream.current();
+    let listed = census.bucket.list(&slot::directory(stream.id), None).await?;
+    let slots =
+        listed.iter().filter(|it| it.size != slot::SEAL_BYTES).filter_map(|it| SlotId::parse(&it.key));
+    let slots: Vec<_> = slots.filter(|id| id.generation == open.number).collect();
+    let mut end = open.first_slot.max(stream.floor);
+    for id in slots.iter().rev().take(LAST_HEADS) {
+        let head = id.read_head(&census.bucket, census.catalog.cluster()).await?;
+        end = end.max(head.map_or(0, |head| head.own.settled));
+    }
+    Ok(slots.iter().fold(end, |end, id| if id.slot == end { end + 1 } else { end }))
+}
+
+async fn check_slot(census: &Census, id: SlotId) -> Result<Option<Finding>, Error> {
+    let body = census.bucket.get(&id.key()).await?.map(|object| object.body);
+    let Err(damage) = body.as_ref().ok_or(slot::Damage::Missing).and_then(|body| read(census, id, body))
+    else {
+        return Ok(None);
+    };
+    let holds = salvage(census, id, body).await?.1;
+    Ok(Some(Finding { damage: Damage::of_slot(id.key(), damage), holds, object: Object::Slot(id) }))
+}
+
+pub(super) fn read(census: &Census, id: SlotId, object: &Bytes) -> Result<(), slot::Damage> {
+    let head = Head::decode(census.catalog.cluster(), id, object)?;
+    head.own.places().try_for_each(|(part, place)| part.rows_in(object, place).map(drop))
+}
+
+/// A slot with the intact parts of `damaged`, and the unflushed rows that it would lack.
+pub(super) async fn salvage(
+    census: &Census,
+    id: SlotId,
+    damaged: Option<Bytes>,
+) -> Result<(Bytes, Vec<Rows>), Error> {
+    let (cluster, damaged, mut lost) = (census.catalog.cluster(), damaged.unwrap_or_default(), Vec::new());
+    let (earlier, index) = match Head::decode(cluster, id, &damaged) {
+        Ok(head) => (head.earlier, Some(head.own)),
+        Err(_) => {
+            let next = SlotId { slot: id.slot + 1, ..id }.read_head(&census.bucket, cluster).await?;
+            (Vec::new(), next.into_iter().flat_map(|head| head.earlier).find(|index| index.slot == id.slot))
+        }
+    };
+    let (mut parts, mut rows) = (Vec::new(), Vec::new());
+    let mut lose = |shard: &Shard, range: ShardRange| {
+        if let Some(range) = range.intersect(shard.range).filter(|_| needs(census, shard, id.stream, id.slot))
+        {
+            add_rows(&mut lost, census.rows(shard.database, |table| range.hashes_of(table).is_some(), None));
+        }
+    };
+    for (part, place) in index.iter().flat_map(SlotIndex::places) {
+        if let Ok(intact) = part.rows_in(&damaged, place) {
+            parts.push(*part);
+            rows.push(intact);
+        } else if let Some(database) = census.catalog.database(part.database) {
+            database.shards_in(part.range).iter().for_each(|shard| lose(shard, part.range));
+        }
+    }
+    if index.is_none() {
+        census.catalog.shards().for_each(|shard| lose(shard, ShardRange::ALL));
+    }
+    let own = SlotIndex { slot: id.slot, parts, ..index.unwrap_or_default() };
+    let mut head = Head { stream: id.stream, generation: id.generation, salvaged: true, earlier, own };
+    Ok((head.encode(cluster, rows.iter().map(|rows| &rows.as_bytes()[..])), lost))
+}
+
+/// Whether a shard's rows in a slot would be in no segment.
+fn needs(census: &Census, shard: &Shard, stream: StreamId, slot: u64) -> bool {
+    let own = census.sound().find(|(of, manifest)| of.id == shard.id && manifest.shard == shard.id);
+    let flushed = own.map(|(_, manifest)| Places::from_manifest(shard.range, &manifest.streamed).least());
+    census.catalog.route(shard).is_some_and(|route| route.uses(stream))
+        && flushed <= Some(StreamPosition { stream, slot })
+}

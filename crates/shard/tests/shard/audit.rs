@@ -1,0 +1,242 @@
+//! Each object in turn is damaged or removed. No answer may be wrong, the check must find it, and a repair must mend it.
+
+use std::sync::Arc;
+
+use windlass_base::Env;
+use windlass_blob::{Backend, Bucket};
+use windlass_catalog::{Change, Position, Shard};
+use windlass_shard::Config;
+use windlass_shard::audit::{Depth, Outcome, Repair, Report, verify};
+
+use crate::harness::{Cluster, Node, Point, Table, fleet, pass};
+
+/// A stopped cluster with flushed, overwritten, inherited and unflushed rows.
+struct Scene {
+    cluster: Cluster,
+    /// Two of one database, and one of another. Each has its name and what it holds.
+    tables: Vec<(Table, &'static str, Vec<Point>)>,
+    backup: Bucket,
+}
+
+impl Cluster {
+    fn bucket(&self) -> Bucket {
+        Bucket::new(&self.client.env, Arc::clone(&self.store) as Arc<dyn Backend>)
+    }
+
+    async fn verify(&self) -> Report {
+        verify(&self.client.env, &self.bucket(), Depth::Contents).await.unwrap()
+    }
+
+    async fn repair(&self, backup: Option<&Bucket>, accept_loss: bool) -> (Vec<Outcome>, Report) {
+        let (env, bucket, mut outcomes) = (&self.client.env, &self.bucket(), Vec::new());
+        let repair = Repair { env, bucket, backup, depth: Depth::Contents, accept_loss };
+        let report = repair.run(|_, _, outcome| outcomes.push(outcome.clone())).await.unwrap();
+        (outcomes, report)
+    }
+
+    async fn back_up(&self) -> Bucket {
+        let backup = Bucket::in_memory(&self.client.env);
+        for key in self.keys("").await {
+            backup.put(&key, self.store.get(&key, None).await.unwrap().body).await.unwrap();
+        }
+        backup
+    }
+}
+
+impl Drop for Scene {
+    fn drop(&mut self) {
+        self.cluster.env.cancel();
+    }
+}
+
+impl Scene {
+    async fn new(is_streamed: bool) -> Self {
+        let cluster =
+            if is_streamed { Cluster::streamed(Config::default()).await } else { Cluster::new().await };
+        let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+        let (t, u) = (cluster.table("db", &a).await, cluster.add_table("db", "u").await);
+        let other = cluster.table("other", &a).await;
+        for reading in 1..=3 {
+            if reading == 3 {
+                cluster.split(&cluster.shard(t), Position::new(t.id, 1 << 63), [&a, &a]).await;
+            }
+            for table in [t, u, other] {
+                cluster.write(table, &fleet(0, reading)).await;
+            }
+            a.shards.flush_all().await;
+            pass(20).await;
+        }
+        let mut expected = [fleet(0, 3), fleet(0, 3), fleet(0, 3)];
+        for time in 1..=8 {
+            for (table, rows) in [(t, 0), (other, 2)] {
+                cluster.write(table, &[(99, time, time)]).await;
+                expected[rows].push((99, time, time));
+            }
+        }
+        cluster.kill(&a).await;
+        cluster.kill(&b).await;
+        let tables = [(t, "t"), (u, "u"), (other, "t")].into_iter().zip(expected);
+        let tables = tables.map(|((table, name), rows)| (table, name, rows)).collect();
+        Self { backup: cluster.back_up().await, cluster, tables }
+    }
+
+    async fn restart(&self) -> Node {
+        let node = self.cluster.node("c").await;
+        let log = &self.cluster.client.log;
+        let assign = |it: &Arc<Shard>| Change::Assign {
+            shard: it.id,
+            expected: it.epoch,
+            owner: node.id(),
+            home: None,
+        };
+        log.commit(Vec::from_iter(log.current().shards().map(assign))).await.unwrap();
+        pass(5).await;
+        node
+    }
+
+    /// Returns how many of the tables answer. Those that do must be right.
+    async fn answers(&self, context: &str) -> usize {
+        let mut answered = 0;
+        for (table, _, expected) in &self.tables {
+            if let Ok(rows) = self.cluster.try_read(*table).await.unwrap() {
+                assert_eq!(&rows, expected, "{context}");
+                answered += 1;
+            }
+        }
+        answered
+    }
+}
+
+/// Nothing tells that an owner's WAL has lost its first unflushed object or one of its last eight, or a stream its last.
+async fn can_be_missed(cluster: &Cluster, key: &str) -> bool {
+    let Some((directory, _)) = key.rsplit_once('/').filter(|_| key.starts_with("wal/")) else { return false };
+    let keys = cluster.keys(&format!("{directory}/")).await;
+    let later = keys.iter().filter(|other| other.as_str() > key).count();
+    if key.starts_with("wal/s") { later == 0 } else { later < 8 || later == keys.len() - 1 }
+}
+
+async fn damage_each_object(is_streamed: bool) {
+    let (env, first) = (Env::seeded(is_streamed.into()), Scene::new(is_streamed).await);
+    assert!(first.cluster.verify().await.is_sound());
+    let keys = [first.cluster.keys("shard/").await, first.cluster.keys("wal/").await].concat();
+    let mut found = 0;
+    drop(first);
+    for (key, is_lost) in keys.iter().flat_map(|key| [(key, true), (key, false)]) {
+        let (scene, has_backup) = (Scene::new(is_streamed).await, env.random() % 2 == 0);
+        let (cluster, context) = (&scene.cluster, format!("{key}, lost: {is_lost}, backup: {has_backup}"));
+        println!("{context}");
+        if is_lost && can_be_missed(cluster, key).await {
+            continue;
+        }
+        let mut intact = cluster.segment_keys().await;
+        intact.retain(|other| other != key);
+        if is_lost {
+            cluster.lose(key).await
+        } else {
+            cluster.flip(key, env.random() as usize >> 8).await
+        };
+        let _node = scene.restart().await;
+        let answered = scene.answers(&context).await;
+        pass(140).await;
+        let (left, report) = (cluster.segment_keys().await, cluster.verify().await);
+        assert!(intact.iter().all(|key| left.contains(key)), "{context}");
+        if answered == scene.tables.len() && report.is_sound() {
+            continue;
+        }
+        found += 1;
+        assert!(answered > 0 || key.starts_with("wal/"), "{context}");
+        assert_eq!(Vec::from_iter(report.findings.iter().map(|it| &it.damage.key)), [key], "{context}");
+
+        let (outcomes, after) = cluster.repair(Some(&scene.backup).filter(|_| has_backup), false).await;
+        let is_left = matches!(outcomes[..], [Outcome::Left(_)]);
+        assert!(after.is_sound() != is_left && !(is_left && has_backup), "{context}: {outcomes:?}");
+        if is_left {
+            assert!(cluster.repair(None, true).await.1.is_sound(), "{context}");
+        }
+        pass(10).await;
+        assert!(cluster.verify().await.is_sound(), "{context}");
+        for (table, name, expected) in &scene.tables {
+            let database = cluster.client.log.current().database(table.database).unwrap().name.to_string();
+            let mut named = report.findings[0].holds.iter().filter(|rows| rows.database == database);
+            let may_differ =
+                is_left && named.any(|rows| rows.tables.as_ref().unwrap().iter().any(|it| it == name));
+            let rows = cluster.read(*table).await;
+            assert!(may_differ || rows == *expected, "{context}");
+            cluster.write(*table, &[(0, 99, 0)]).await;
+        }
+    }
+    assert!(found > 20, "{found}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_one_object_of_an_owners_wal_or_a_shard_is_found_and_mended() {
+    damage_each_object(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_one_object_of_a_stream_or_a_shard_is_found_and_mended() {
+    damage_each_object(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn giving_up_on_a_damaged_segment_keeps_its_other_tables_and_its_owner() {
+    let cluster = Cluster::streamed(Config::default()).await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let (hit, spared) = (cluster.table("db", &a).await, cluster.add_table("db", "u").await);
+    cluster.write(hit, &fleet(1, 1)).await;
+    cluster.write(spared, &fleet(1, 1)).await;
+    a.shards.flush_all().await;
+    let segment = a.shards.segment_infos().remove(0);
+    cluster.flip(&segment.key, segment.bytes as usize * 8 - 1).await;
+    cluster.hand(hit, &b).await;
+    cluster.write(hit, &fleet(2, 2)).await;
+    assert_eq!(cluster.verify().await.findings[0].holds.len(), 1);
+    assert_eq!(cluster.repair(None, true).await.0, [Outcome::GivenUp(Vec::new())]);
+    b.shards.flush_all().await;
+    assert_eq!((cluster.read(hit).await, cluster.read(spared).await), (fleet(2, 2), fleet(1, 1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_entry_comes_back_from_a_backup() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    cluster.table("db", &a).await;
+    pass(600).await;
+    let (backup, keys) = (cluster.back_up().await, cluster.keys("catalog/log/").await);
+    cluster.lose(&keys[1]).await;
+    cluster.flip(&keys[2], 0).await;
+    let (outcomes, report) = cluster.repair(Some(&backup), false).await;
+    assert_eq!((outcomes, report.is_sound()), (vec![Outcome::FromBackup; 2], true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_cluster_is_never_taken_for_a_damaged_one() {
+    let flush_interval = std::time::Duration::from_millis(30);
+    let cluster =
+        Cluster::streamed(Config { flush_interval, deletion_delay: flush_interval, ..Config::default() })
+            .await;
+    let nodes = [cluster.node("a").await, cluster.node("b").await];
+    let table = cluster.table("db", &nodes[0]).await;
+    let link = Arc::new(crate::store::Link::new(cluster.store.clone()));
+    let (env, bucket) = (&cluster.client.env, Bucket::new(&cluster.client.env, link));
+    let work = async {
+        for step in 0..400 {
+            cluster.write(table, &fleet(step, 1)).await;
+            if step % 100 == 99 {
+                pass(3).await;
+                cluster.reshard(table, &[&nodes[0], &nodes[1]][..=step as usize / 100 % 2]).await;
+            }
+        }
+    };
+    let check = async {
+        loop {
+            let report = verify(env, &bucket, Depth::Contents).await.unwrap();
+            assert!(report.is_sound(), "{report:?}");
+        }
+    };
+    tokio::select! {
+        biased;
+        () = work => {}
+        () = check => {}
+    }
+}

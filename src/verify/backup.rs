@@ -1,0 +1,75 @@
+//! A backup, read as if it were a bucket.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use windlass_blob::s3::S3Args;
+use windlass_blob::{Backend, BackendError, Condition, Listed, Object, Version};
+use windlass_store::Backup;
+
+pub struct BackupBackend {
+    backup: Backup,
+    /// The keys that have been read, each with why that failed, if it did.
+    read: Mutex<BTreeMap<String, Option<String>>>,
+}
+
+impl BackupBackend {
+    pub async fn open(name: &Path, own: &S3Args) -> Result<Arc<Self>> {
+        let backup = Backup::open(&crate::backup::place(name, own)?).await?;
+        Ok(Arc::new(Self { backup, read: Mutex::default() }))
+    }
+
+    /// Reads what has not been read yet, and returns all that does not match the backup's index.
+    pub async fn failures(&self) -> BTreeMap<String, String> {
+        let unread: Vec<_> = self.backup.keys().filter(|key| !self.read.lock().contains_key(*key)).collect();
+        for key in unread {
+            let _ = self.get(key, None).await;
+        }
+        self.read.lock().iter().filter_map(|(key, why)| Some((key.clone(), why.clone()?))).collect()
+    }
+}
+
+fn read_only() -> BackendError {
+    BackendError::Refused("a backup is not changed".into())
+}
+
+#[async_trait]
+impl Backend for BackupBackend {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError> {
+        self.backup.size_of(key).ok_or(BackendError::NotFound)?;
+        let body = self.backup.read(key).await;
+        self.read.lock().insert(key.into(), body.as_ref().err().map(|error| format!("{error:#}")));
+        let body = body.map_err(|_| BackendError::NotFound)?;
+        let within = |at: u64| body.len().min(at as usize);
+        let body = range.map_or(body.clone(), |range| body.slice(within(range.start)..within(range.end)));
+        Ok(Object { body, version: Version("".into()), modified: 0 })
+    }
+
+    async fn put(&self, _: &str, _: Bytes, _: Condition) -> Result<Version, BackendError> {
+        Err(read_only())
+    }
+
+    async fn delete(&self, _: &str) -> Result<(), BackendError> {
+        Err(read_only())
+    }
+
+    async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError> {
+        let keys = self.backup.keys().filter(|&key| key.starts_with(directory) && Some(key) > after);
+        let listed = |key: &str| Listed {
+            key: key.into(),
+            size: self.backup.size_of(key).unwrap_or(0),
+            version: Version("".into()),
+        };
+        Ok(keys.map(listed).collect())
+    }
+
+    fn notices_stalls(&self) -> bool {
+        true
+    }
+}

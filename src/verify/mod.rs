@@ -1,0 +1,139 @@
+//! `windlass verify` and `windlass repair`. They go straight to the bucket, and need no node.
+
+mod backup;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
+use chrono::{DateTime, SecondsFormat};
+use windlass_base::Env;
+use windlass_blob::Bucket;
+use windlass_blob::s3::S3Args;
+use windlass_shard::audit::{self, Depth, Finding, Outcome, Repair, Report, Rows};
+
+use self::backup::BackupBackend;
+use crate::bucket::WhichBucket;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Check this backup in place of the bucket: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE", conflicts_with = "quick")]
+    backup: Option<PathBuf>,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+pub struct RepairArgs {
+    /// Take objects from this backup: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    backup: Option<PathBuf>,
+    /// Give up for good on the rows that have no copy. A run without this says which they are
+    #[arg(long)]
+    accept_loss: bool,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// Check only that each segment exists and has its size, and do not read it
+    #[arg(long)]
+    quick: bool,
+    #[command(flatten)]
+    bucket: WhichBucket,
+}
+
+fn depth(quick: bool) -> Depth {
+    if quick { Depth::Listings } else { Depth::Contents }
+}
+
+pub async fn verify(Args { backup, common }: Args) -> Result<()> {
+    let env = Env::system();
+    let Some(place) = backup else {
+        let report = audit::verify(&env, &common.bucket.connect()?, depth(common.quick)).await?;
+        print_report(&report);
+        ensure!(report.is_sound(), "the bucket is damaged; `windlass repair` says what can be done");
+        println!("the bucket is sound");
+        return Ok(());
+    };
+    // A backup in a folder, or in a bucket that the environment names, can be checked without the cluster's store.
+    let own = common.bucket.store().unwrap_or_else(|_| S3Args::new(Vec::new(), "", ""));
+    let backup = BackupBackend::open(&place, &own).await?;
+    let report = audit::verify(&env, &Bucket::new(&env, backup.clone()), Depth::Contents).await;
+    let failures = backup.failures().await;
+    failures.values().for_each(|why| println!("{why}"));
+    let report = report?;
+    print_report(&report);
+    ensure!(report.is_sound() && failures.is_empty(), "the backup is damaged; take a new one");
+    println!("the backup is sound");
+    Ok(())
+}
+
+pub async fn repair(RepairArgs { backup, accept_loss, common }: RepairArgs) -> Result<()> {
+    let (env, store) = (Env::system(), common.bucket.store()?);
+    let backup = match backup {
+        Some(place) => Some(Bucket::new(&env, BackupBackend::open(&place, &store).await?)),
+        None => None,
+    };
+    let bucket = Bucket::new(&env, std::sync::Arc::new(windlass_blob::s3::S3::new(&store)?));
+    let repair = Repair {
+        env: &env,
+        bucket: &bucket,
+        backup: backup.as_ref(),
+        depth: depth(common.quick),
+        accept_loss,
+    };
+    let report = repair.run(print_outcome).await?;
+    if let Some(why) = report.catalog_fault {
+        bail!(
+            "the catalog is still damaged ({why}); give --backup one that has that object, or let a running node mend it"
+        );
+    }
+    let left = report.findings.len();
+    ensure!(
+        left == 0,
+        "{left} of the objects could not be mended; give --backup one that has them, or --accept-loss"
+    );
+    println!("the bucket is sound");
+    Ok(())
+}
+
+fn print_report(report: &Report) {
+    let Report { shards, segments, wal_objects, .. } = report;
+    let bytes = ByteSize(report.segment_bytes);
+    println!(
+        "checked the catalog, {shards} shards, {segments} segments of {bytes} and {wal_objects} WAL objects"
+    );
+    report.catalog_fault.iter().for_each(|why| println!("the catalog is damaged: {why}"));
+    for finding in &report.findings {
+        println!("{finding}");
+        finding.holds.iter().for_each(|rows| println!("  affects {}", describe(rows)));
+    }
+}
+
+fn print_outcome(key: &str, finding: Option<&Finding>, outcome: &Outcome) {
+    let (done, lost, doubts) = match outcome {
+        Outcome::FromBackup => return println!("{key}: taken from the backup"),
+        Outcome::Derived => return println!("{key}: rebuilt, with nothing lost"),
+        Outcome::GivenUp(doubts) if doubts.is_empty() => ("given up", "lost", doubts),
+        Outcome::GivenUp(doubts) => ("rebuilt as well as it can be", "affects", doubts),
+        Outcome::Left(doubts) if doubts.is_empty() => ("has no copy", "--accept-loss would lose", doubts),
+        Outcome::Left(doubts) => ("can be rebuilt only with --accept-loss", "affects", doubts),
+    };
+    println!("{key}: {done}");
+    finding.iter().flat_map(|it| &it.holds).for_each(|rows| println!("  {lost} {}", describe(rows)));
+    doubts.iter().for_each(|doubt| println!("  {doubt}"));
+}
+
+fn describe(Rows { database, tables, time }: &Rows) -> String {
+    let tables = match tables.as_deref() {
+        None => "any table".into(),
+        Some([table]) => format!("table {table:?}"),
+        Some(tables) => format!("tables {tables:?}").replacen('[', "", 1).trim_end_matches(']').into(),
+    };
+    let format = |nanos| DateTime::from_timestamp_nanos(nanos).to_rfc3339_opts(SecondsFormat::AutoSi, true);
+    let time = time.map(|time| format!(", from {} to {}", format(time.min), format(time.max)));
+    format!("rows of {tables} in database {database:?}{}", time.unwrap_or_default())
+}
