@@ -14,6 +14,7 @@ mod part;
 
 pub use edit::{Edit, Outdated};
 pub use format::FormatError;
+pub use lineage::Inheritance;
 pub use part::{FileId, Part, Rank, SegmentFormat, Tier};
 use windlass_base::{Epoch, Incarnation, ShardId, StreamPosition};
 use windlass_catalog::ShardRange;

@@ -1,9 +1,53 @@
 //! What the shards that come of a split or a merge start from.
 
 use windlass_base::ShardId;
-use windlass_catalog::ShardRange;
+use windlass_catalog::{Position, ShardRange};
 
 use crate::{Manifest, Part, Unflushed};
+
+/// Puts together what a shard starts from, out of its ancestors' manifests.
+///
+/// The newest ancestor is a parent. If it leaves some of the range uncovered, there was a merge, and the other parents
+/// are among the rest. Those have manifests with their own ranges, and no later shard overlapped them while they lasted.
+/// But a manifest of the first form has no range, and a shard that was never claimed has a copy of its parent's.
+pub struct Inheritance {
+    shard: ShardId,
+    wanted: Vec<ShardRange>,
+    pieces: Vec<(Position, Manifest)>,
+    is_newest: bool,
+}
+
+impl Inheritance {
+    pub fn new(shard: ShardId, range: ShardRange) -> Self {
+        Self { shard, wanted: vec![range], pieces: Vec::new(), is_newest: true }
+    }
+
+    /// Takes the ancestors' manifests, newest first. Returns whether the shard starts from any of this one.
+    pub fn offer(&mut self, ancestor: &Manifest) -> bool {
+        let is_copy = ancestor.sealed && ancestor.counter <= 1;
+        if !std::mem::take(&mut self.is_newest) && (ancestor.range.is_none() || is_copy) {
+            return false;
+        }
+        let (held, before) = (ancestor.range.unwrap_or(ShardRange::ALL), self.pieces.len());
+        for piece in self.wanted.iter().filter_map(|range| range.intersect(held)) {
+            self.pieces.push((piece.start, ancestor.project(self.shard, piece)));
+        }
+        self.wanted = self.wanted.iter().flat_map(|range| range.without(held)).collect();
+        self.pieces.len() > before
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.wanted.is_empty()
+    }
+
+    /// `None` unless it is complete.
+    pub fn finish(mut self) -> Option<Manifest> {
+        self.pieces.sort_by_key(|&(start, _)| start);
+        let mut pieces = self.pieces.into_iter().map(|(_, piece)| piece);
+        let first = pieces.next().filter(|_| self.wanted.is_empty())?;
+        pieces.try_fold(first, Manifest::union)
+    }
+}
 
 impl Manifest {
     /// What `shard` starts from, if it takes over `range` of this manifest's. It stays in the same form.

@@ -8,8 +8,8 @@
 use windlass_base::{ClusterId, DatabaseId, ShardId, obeys};
 use windlass_blob::{Bucket, Created, StoreError, Swapped, Version};
 use windlass_catalog::records::MANIFEST_V2;
-use windlass_catalog::{Catalog, Manifested, Shard, ShardRange};
-use windlass_manifest::{Edit, FileId, Manifest, Unflushed};
+use windlass_catalog::{Catalog, Manifested, Shard};
+use windlass_manifest::{Edit, FileId, Inheritance, Manifest, Unflushed};
 
 use crate::Error;
 use crate::damage::Damage;
@@ -123,29 +123,23 @@ impl Manifests<'_> {
         }
     }
 
-    /// What a shard starts from. Each of its positions was last held by the newest ancestor whose range has it.
-    pub async fn inherit(self, shard: &Shard, known: &Manifested) -> Result<Manifest, Error> {
-        let (mut wanted, mut pieces) = (vec![shard.range], Vec::new());
-        let mut ancestors = &shard.ancestors[..];
-        while !wanted.is_empty()
-            && let Some((&parent, earlier)) = ancestors.split_last()
+    /// What a shard starts from.
+    async fn inherit(self, shard: &Shard, known: &Manifested) -> Result<Manifest, Error> {
+        if shard.ancestors.is_empty() {
+            return Ok(Manifest::empty(shard.id));
+        }
+        let (mut inheritance, mut ancestors) =
+            (Inheritance::new(shard.id, shard.range), &shard.ancestors[..]);
+        while !inheritance.is_complete()
+            && let Some((&newest, earlier)) = ancestors.split_last()
         {
-            let parent = self.seal(parent, earlier, known).await?;
-            let held = parent.range.unwrap_or(ShardRange::ALL);
-            for piece in wanted.iter().filter_map(|range| range.intersect(held)) {
-                pieces.push((piece.start, parent.project(shard.id, piece)));
-            }
-            wanted = wanted.iter().flat_map(|range| range.without(held)).collect();
+            inheritance.offer(&self.seal(newest, earlier, known).await?);
             ancestors = earlier;
         }
-        pieces.sort_by_key(|&(start, _)| start);
-        let mut pieces = pieces.into_iter().map(|(_, piece)| piece);
-        let whole = match pieces.next() {
-            Some(first) => pieces.try_fold(first, Manifest::union).filter(|_| wanted.is_empty()),
-            None => shard.ancestors.is_empty().then(|| Manifest::empty(shard.id)),
-        };
         let key = manifest_key(self.database, shard.id);
-        Ok(whole.ok_or_else(|| Damage::unreadable(key, "its parents' manifests do not cover its range"))?)
+        Ok(inheritance
+            .finish()
+            .ok_or_else(|| Damage::unreadable(key, "its parents' manifests do not cover its range"))?)
     }
 
     /// Ends the manifest of a shard that was split or merged. One that was never claimed gets a sealed copy of its

@@ -123,13 +123,8 @@ impl Shards {
         self.flush_tenures(tenures, spread).await;
     }
 
-    /// [`Self::flush`] for every shard, all at once. It also writes again any manifest that was lost.
+    /// [`Self::flush`] for every shard, all at once.
     pub async fn flush_all(&self) {
-        let reload = |tenure: Arc<Tenure>| {
-            let owner = self.0.clone();
-            tenure.env.clone().spawn(async move { tenure.reload(&owner).await })
-        };
-        join_all(self.tenures().into_iter().map(reload)).await;
         self.flush_tenures(self.tenures(), Duration::ZERO).await;
     }
 

@@ -333,8 +333,11 @@ impl Tenure {
 
     /// Takes up what a repair has done to the manifest, and restores it if it was lost.
     pub async fn reload(&self, owner: &Owner) -> Result<(), Fenced> {
+        // Flushes need not wait for this read.
+        let found = owner.manifests(self.shard.database).read(self.shard.id).await.ok().flatten();
         let mut stored = self.manifest.lock().await;
-        let Some(stored) = stored.as_mut() else { return Ok(()) };
+        let is_other = |known: &&mut Stored| found.is_none_or(|found| found.version != known.version);
+        let Some(stored) = stored.as_mut().filter(is_other) else { return Ok(()) };
         self.read_again(owner, stored).await?;
         self.contents.lock().show(owner, &self.shard, &stored.manifest);
         Ok(())

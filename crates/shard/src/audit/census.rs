@@ -9,7 +9,7 @@ use windlass_blob::Bucket;
 use windlass_catalog::{Catalog, Manifested, PartState, SUPPORTED_LEVEL, Shard};
 use windlass_log::stored::{read_entries, read_root};
 use windlass_log::{Halt, LogError};
-use windlass_manifest::Manifest;
+use windlass_manifest::{Inheritance, Manifest};
 
 use super::{Finding, Object, Rows};
 use crate::claim::Manifests;
@@ -72,19 +72,14 @@ impl Census {
     }
 
     async fn read(&self, shard: Arc<Shard>, known: &Manifested) -> Result<Contents, Error> {
-        let (mut wanted, mut found) = (vec![shard.range], Vec::new());
+        let (mut inheritance, mut found) = (Inheritance::new(shard.id, shard.range), Vec::new());
         for &id in [shard.id].iter().chain(shard.ancestors.iter().rev()) {
             let stored = match self.manifests(shard.database).read_unless_new(id, known).await {
                 Err(Error::Damage(damage)) => return Ok((shard, Err(damage))),
                 read => read?,
             };
-            if let Some(manifest) = stored.map(|stored| stored.manifest) {
-                let held = manifest.range.unwrap_or(shard.range);
-                let before = std::mem::take(&mut wanted);
-                wanted.extend(before.iter().flat_map(|range| range.without(held)));
-                found.extend((wanted != before).then_some(manifest));
-            }
-            if wanted.is_empty() {
+            found.extend(stored.map(|stored| stored.manifest).filter(|manifest| inheritance.offer(manifest)));
+            if inheritance.is_complete() {
                 break;
             }
         }

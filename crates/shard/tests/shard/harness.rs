@@ -278,8 +278,13 @@ impl Cluster {
                 continue;
             }
             let owner = self.client.log.current().member(shard.owner.unwrap()).unwrap().name.clone();
-            let verdict = self.send_above(&owner, &self.batch(table, &shard, points), BatchId(0));
-            assert_eq!(verdict.await.unwrap(), Verdict::Saved);
+            let send = || self.send_above(&owner, &self.batch(table, &shard, points), BatchId(0));
+            let verdict = match send().await.unwrap() {
+                // A retirement of deletions overtook it, and a receiver would resolve it again.
+                Verdict::Unknown(Cause::Stale) | Verdict::Refused(Cause::Stale) => send().await.unwrap(),
+                verdict => verdict,
+            };
+            assert_eq!(verdict, Verdict::Saved);
         }
     }
 
