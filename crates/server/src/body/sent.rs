@@ -82,7 +82,7 @@ impl Drop for Sent {
 
 async fn discard(mut body: Incoming) {
     const LONGEST_SILENCE: Duration = Duration::from_secs(10);
-    let is_large = body.size_hint().upper().is_none_or(|rest| rest >= LARGE_BYTES as u64 / 8);
+    let is_large = body.size_hint().lower() >= LARGE_BYTES as u64;
     let _aside = if is_large { Some(step_aside().await) } else { None };
     let read = async { while let Ok(Some(Ok(_))) = timeout(LONGEST_SILENCE, body.frame()).await {} };
     let _ = timeout(READ_TIMEOUT, read).await;
