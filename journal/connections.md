@@ -1,0 +1,52 @@
+# Clients that have gone, are silent, or cannot tell the end of an answer
+
+## A write whose client has gone
+
+A node that was paused for a second woke to a request whose client had long since closed the connection and written a newer value through
+another node. The old value won in half of 20 tries. Whether it ran depended on whether hyper read the end of the stream before the request
+reached an owner. The same race gave a client that half-closes, as `nc -N` does, no answer although most of its writes applied.
+
+Both clients send the same packet, a FIN. So one of them must lose, unless the node can tell them apart:
+
+| Option | Client has gone | Client has half-closed |
+|---|---|---|
+| hyper's default | Applied about half the time | No answer, and mostly applied |
+| `half_close(true)` | Always applied, and its queries run on | Answered |
+| Refuse after any FIN | Dropped | Always 503 |
+| **Send one byte, and see what comes back** | Dropped | Answered |
+
+Every answer of HTTP/1 begins with `H`. When the kernel shows the socket in `CLOSE_WAIT`, the node sends that byte ahead and leaves it out of
+the answer later. A closed socket replies with a reset, and a half-closed one acknowledges it. `TCP_INFO` shows which, so no wait has to be
+guessed. The usual request pays one `getsockopt`, after its time in the queue and before it is inflated. With it, 0 of 20 old values won.
+
+This narrows the exception for abandoned writes and does not remove it: a client can still leave just after the check, or sit behind a proxy
+that keeps the connection open. Under TLS a byte cannot be slipped into the stream, so there any FIN counts as gone.
+
+## An export over HTTP/1.0
+
+HTTP/1.0 has no chunks, so the end of the connection is the end of the answer, and nginx speaks it by default. Resetting the connection when
+a query fails is the obvious cure, and is not enough: if the node itself is killed, its kernel sends an ordinary FIN. So the node sets
+`SO_LINGER` to zero when such an answer *begins*, and clears it only on the orderly shutdown after the last byte. Any other end is a reset.
+
+## Silent connections
+
+5,000 connections that sent nothing took all 4,096 slots for 15 minutes. A short time-out for the first request would free them, but only
+after that time, and would race with load balancers that open connections ahead of need. Instead a full node closes whoever keeps it
+waiting, least harm first: silent, then idle, then stuck. It goes on to the next kind only when none of the first is overdue, because closing an
+idle connection can fail its next request. This also took hyper's header timer, which was set for each request, off the path.
+
+Slots were counted by memory alone. With a limit of 1,024 descriptors, clients took them all, and the node could not reach its store.
+Clients now get half. 1,500 clients on such a node then had 26,886 of 26,886 writes acknowledged.
+
+## Refusals on a slow link
+
+The node used to read a refused body for 5 s and then answer. A client that needed 12 s to send it saw a broken pipe, and one that sent
+`Expect: 100-continue` was asked for a body that would be thrown away. Now the answer goes first. Dropping an unread body starts a task that
+reads the rest, so no handler has to remember to.
+
+## Lines older than their retention
+
+These get a 400, which makes agents drop them. So a receiver whose clock is a year ahead must not judge by it: its clock only picks the lines
+to look at, and they are refused by the cluster's time under a catalog that was read afterwards. The first version judged a line again in each
+round of its request. The simulation found a retention set between two rounds, and with it a refused line that had left its columns behind.
+A line that has asked for columns is now exempt.
