@@ -93,6 +93,11 @@ impl Nodes {
         }
     }
 
+    /// The same nodes, over connections of their own.
+    pub fn another_client(&self) -> Self {
+        Self::new(self.urls.clone(), &self.token)
+    }
+
     /// Polls every node's `/ready` for as long as the future is polled.
     pub async fn watch_readiness(&self) {
         let interval = LONGEST_PROBE_INTERVAL.min(PROBE_INTERVAL_PER_NODE * self.urls.len().max(6) as u32);

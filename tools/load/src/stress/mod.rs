@@ -55,7 +55,7 @@ pub struct StressArgs {
     /// The connections that measure the capacity [default: 24 for each node]
     #[arg(long)]
     pub connections: Option<usize>,
-    /// Agents, connections of the backfill, or heavy queries at once [default: 2,000, 1,000 or 600]
+    /// Agents, connections of the backfill, or heavy queries at once [default: 4,000, 1,000 or 600]
     #[arg(long)]
     pub clients: Option<usize>,
     /// How many times the capacity an overload offers
@@ -113,7 +113,7 @@ impl Stress {
     }
 
     fn agents(&self, name: &str, layout: Layout) -> Arc<Agents> {
-        Agents::new(self.nodes.clone(), name, layout, self.args.clients.unwrap_or(2000), self.args.impatient)
+        Agents::new(self.nodes.clone(), name, layout, self.args.clients.unwrap_or(4000), self.args.impatient)
     }
 
     /// The points a second that are saved for a few clients who each wait for their answer.

@@ -1,9 +1,10 @@
 //! A small tenant, which writes and queries at a steady rate and never resends.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -17,6 +18,12 @@ const GAP: Duration = Duration::from_millis(20);
 /// Enough that none has a write open when its next is due.
 const AGENTS: usize = 300;
 
+/// On the threads and connections of a flood, the small tenant would wait for this tool and not for the cluster.
+static THREAD: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(1).enable_all().build().expect("a thread can be started")
+});
+
+#[derive(Clone)]
 pub(super) struct Probe {
     nodes: Arc<Nodes>,
     agents: Arc<Agents>,
@@ -29,14 +36,19 @@ pub(super) struct Probed {
 
 impl Stress {
     pub(super) async fn probe(&self) -> Result<Probe> {
-        let agents = Agents::new(self.nodes.clone(), "small", Layout::Small, AGENTS, false);
-        agents.introduce().await?;
-        Ok(Probe { nodes: self.nodes.clone(), agents })
+        let nodes = Arc::new(self.nodes.another_client());
+        let probe =
+            Probe { agents: Agents::new(nodes.clone(), "small", Layout::Small, AGENTS, false), nodes };
+        THREAD.spawn(async { probe.agents.introduce().await.map(|()| probe) }).await?
     }
 }
 
 impl Probe {
     pub async fn run(&self, duration: Duration) -> Probed {
+        THREAD.spawn(self.clone().send_for(duration)).await.expect("the probe does not panic")
+    }
+
+    async fn send_for(self, duration: Duration) -> Probed {
         let (writes, queries, mut open) = (Timeline::begin(), Timeline::begin(), JoinSet::new());
         for turn in 0..duration.div_duration_f64(GAP) as u32 {
             let due = queries.start + GAP * turn;
