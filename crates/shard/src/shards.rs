@@ -176,7 +176,7 @@ impl Shards {
         const QUICK_REPLAY_BYTES: usize = 4 << 20;
         let fetch = async |tenure: &Arc<Tenure>| {
             if windlass_base::obeys("Flush nothing until replay is done") && tenure.settled().await.is_ok() {
-                let _ = stream::catch_up(&self.0, tenure, Goal::Query).await;
+                let _ = tenure.env.run(stream::catch_up(&self.0, tenure, Goal::Query)).await;
             }
         };
         join_all(tenures.iter().map(fetch).collect::<Vec<_>>()).await;
