@@ -12,6 +12,17 @@ use windlass_catalog::{Change, Intent};
 use windlass_fuzz::history::histories;
 use windlass_fuzz::{STEPS, round_trip};
 
+// What that file takes from the rest of its crate.
+mod repair {
+    #[derive(Debug, PartialEq)]
+    pub enum Damage {
+        Entry(windlass_base::Sequence),
+        Root,
+        Run(windlass_catalog::checkpoint::RunId),
+    }
+    windlass_catalog::wire_enum!(Damage { 1 => Entry(sequence), 2 => Root, 3 => Run(id) });
+}
+
 fn seeds() -> Vec<Vec<u8>> {
     let request = |(step, changes): (usize, &[Change])| {
         let intents: Vec<Intent> = changes.iter().map(|change| change.clone().into()).collect();

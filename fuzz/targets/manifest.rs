@@ -1,37 +1,40 @@
-//! Manifests, and the compactions that are planned from what they list.
+//! Manifests of both forms, and the compactions that are planned from what they list.
 #![no_main]
 
-#[path = "../../crates/shard/src/layout.rs"]
-mod layout;
-#[path = "../../crates/shard/src/manifest.rs"]
-mod manifest;
-
-use anyhow::Error;
-use manifest::{Listing, Manifest};
-use windlass_base::{Epoch, ShardId};
+use windlass_base::{Epoch, ShardId, StreamId, StreamPosition};
+use windlass_catalog::ShardRange;
 use windlass_fuzz::generate::Generator;
 use windlass_fuzz::shard::{CLUSTER, Shard};
 use windlass_fuzz::{block_on, round_trip, seed};
+use windlass_manifest::{FileId, Manifest, Part, Rank};
 use windlass_segment::{Effort, Segment, plan_compaction};
 
 const SHARD: ShardId = ShardId(5);
 
-async fn object(flushes: u64) -> bytes::Bytes {
+async fn object(flushes: u64) -> Vec<u8> {
     let (mut generator, mut shard) = (Generator::new(flushes), Shard::new(0));
     for _ in 0..flushes {
         shard.write(generator.batch());
         shard.flush().await;
     }
-    let list = |segment: Segment| Listing { shard: SHARD, epoch: Epoch(1), summary: segment.summary };
-    Manifest { segments: shard.segments.into_iter().map(list).collect(), ..Manifest::empty(SHARD) }
-        .encode(CLUSTER)
+    let list = |segment: Segment| Part::new(SHARD, Epoch(1), Rank::NONE, segment.summary);
+    let mut manifest =
+        Manifest { parts: shard.segments.into_iter().map(list).collect(), ..Manifest::empty(SHARD) };
+    if flushes.is_multiple_of(2) {
+        manifest.range = Some(ShardRange::ALL);
+        manifest.streamed = vec![(ShardRange::ALL, StreamPosition { stream: StreamId(1), slot: flushes })];
+    }
+    manifest.encode(CLUSTER)
 }
 
 libfuzzer_sys::fuzz_target!(init: seed((0..12).map(|flushes| block_on(object(flushes)))), |input: &[u8]| {
-    round_trip(input, Listing::decode_all, |listings| Listing::encode_all(listings.iter()));
+    round_trip(input, Part::decode_all, |parts| Part::encode_all(parts.iter()));
+    _ = str::from_utf8(input).map(FileId::parse);
     let decode = |bytes: &[u8]| Manifest::decode(CLUSTER, SHARD, bytes);
     if let Some(manifest) = round_trip(input, decode, |manifest| manifest.encode(CLUSTER)) {
-        let summaries: Vec<_> = manifest.segments.iter().map(|listing| &listing.summary).collect();
+        let range = manifest.range.unwrap_or(ShardRange::ALL);
+        manifest.parts.iter().for_each(|part| _ = (part.may_reach(range), part.bytes_in(range)));
+        let summaries: Vec<_> = manifest.parts.iter().map(|part| &part.summary).collect();
         plan_compaction(&summaries, Effort::Full);
     }
 });

@@ -37,9 +37,26 @@ mod metrics {
     #[derive(Default)]
     pub struct Metrics {
         pub syncs: Counter,
+        pub damaged_files: Counter,
         pub waiting_for_room: Gauge,
     }
     pub static METRICS: LazyLock<Metrics> = LazyLock::new(Metrics::default);
+}
+mod group {
+    pub mod recovery {
+        use crate::codec::codec;
+        use crate::raft::{LogId, Vote};
+
+        #[derive(Debug)]
+        pub struct Account {
+            vote: Vote,
+            last: LogId,
+            had: LogId,
+            committed: LogId,
+            forgetful: bool,
+        }
+        codec!(struct Account { vote, last, had, committed, forgetful });
+    }
 }
 const LEVEL: u16 = 1;
 /// The magic and level before a sealed file's contents.
@@ -86,5 +103,5 @@ libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed(seeds()), |input: &[u8]| {
     let mut unsealed = Bytes::copy_from_slice(input.get(SEAL_BYTES..).unwrap_or_default());
     _ = <(layout::Slot, roster::Roster)>::get(&mut unsealed.clone());
     _ = disk::replay::Checkpoint::get(&mut unsealed);
-    disk::record::read(Position::start_of(FileId::Log(1)), Bytes::copy_from_slice(input));
+    _ = disk::record::read(Position::start_of(FileId::Log(1)), Bytes::copy_from_slice(input));
 });

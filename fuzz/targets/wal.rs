@@ -14,7 +14,7 @@ use windlass_fuzz::shard::{CLUSTER, Shard};
 use windlass_fuzz::{block_on, scan_all, seed, small_batch};
 
 const ID: format::Identity =
-    format::Identity { cluster: CLUSTER, incarnation: Incarnation(3), slot: layout::Slot(300) };
+    format::Identity { cluster: CLUSTER, incarnation: Incarnation(3), slot: windlass_manifest::Slot(300) };
 
 fn object(seed: u64) -> bytes::Bytes {
     let mut generator = Generator::new(seed);

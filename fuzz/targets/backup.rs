@@ -1,0 +1,19 @@
+//! A backup's index, in today's form and in that of release 0.3.0.
+#![no_main]
+
+#[path = "../../crates/store/src/backup/index.rs"]
+mod index;
+
+use index::{Entry, Index};
+
+fn seeds() -> Vec<bytes::Bytes> {
+    let entry = Some(Entry { sum: 1, size: 2, stamp: 3 });
+    let whole = Index([("catalog/log/1".into(), entry)].into());
+    let lacking = Index([("shard/1/1/manifest".into(), entry), ("wal/s1/1".into(), None)].into());
+    [whole.encode(), lacking.encode()].into_iter().chain(whole.encode_old()).collect()
+}
+
+libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed(seeds()), |input: &[u8]| {
+    windlass_fuzz::round_trip(input, Index::decode, Index::encode);
+    Index::decode_old(input);
+});

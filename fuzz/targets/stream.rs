@@ -1,0 +1,48 @@
+//! The messages of the write streams, and their slots, whose rows go into a memtable that is then read.
+#![no_main]
+
+use bytes::Bytes;
+use windlass_base::{DatabaseId, Incarnation, Sequence, StreamId};
+use windlass_catalog::ShardRange;
+use windlass_catalog::wire::Wire;
+use windlass_fuzz::generate::Generator;
+use windlass_fuzz::shard::{CLUSTER, Shard};
+use windlass_fuzz::{block_on, scan_all, seed, small_batch};
+use windlass_stream::message::{Reply, Request};
+use windlass_stream::slot::{Head, Part, SlotId, SlotIndex};
+
+const ID: SlotId = SlotId { stream: StreamId(2), generation: 3, slot: 300 };
+
+fn slot(seed: u64) -> Bytes {
+    let mut generator = Generator::new(seed);
+    let rows = [(); 2].map(|()| small_batch(&mut generator).as_bytes().clone());
+    let part = |rows: &Bytes| Part {
+        database: DatabaseId(1),
+        range: ShardRange::ALL,
+        length: rows.len() as u32,
+        checksum: crc32fast::hash(rows),
+    };
+    let (batches, parts) = (vec![(Incarnation(4), 5)], rows.iter().map(part).collect());
+    let own = SlotIndex { slot: ID.slot, stamp: Sequence(200), settled: 299, rows_at: 0, batches, parts };
+    let earlier = vec![SlotIndex { slot: ID.slot - 1, ..own.clone() }];
+    let mut head = Head { stream: ID.stream, generation: ID.generation, salvaged: false, earlier, own };
+    Head::encode(&mut head, CLUSTER, rows.iter().map(|rows| &rows[..]))
+}
+
+libfuzzer_sys::fuzz_target!(init: seed((0..20).map(slot)), |input: &[u8]| {
+    if let Ok(request) = Request::decode(input) {
+        assert_eq!(Request::decode(&request.encode()), Ok(request));
+    }
+    if let Ok(reply) = Reply::decode(input) {
+        assert_eq!(Reply::decode(&reply.encode()), Ok(reply));
+    }
+    _ = str::from_utf8(input).map(SlotId::parse);
+    let Ok(head) = Head::decode(CLUSTER, ID, input) else { return };
+    let object = Bytes::copy_from_slice(input);
+    block_on(async {
+        let mut shard = Shard::new(0);
+        let places = head.earlier.iter().chain([&head.own]).flat_map(SlotIndex::places);
+        places.filter_map(|(part, place)| part.rows_in(&object, place).ok()).for_each(|rows| shard.write(rows));
+        scan_all(&shard).await;
+    });
+});
