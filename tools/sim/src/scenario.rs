@@ -230,6 +230,8 @@ async fn upgrade(sim: &Sim) {
         let workload = Workload { think: 200, drops: false, retention: false, strict: true, avoid: None };
         clients.spawn(workload.client(sim.clone(), move |_| done.load(Relaxed)));
     }
+    // Shards that were split under the old manifests are merged under the new.
+    reshape(sim, Fault::Split).await;
     if world.chance(0.5) {
         roll(sim, SUPPORTED_LEVEL, 0.7).await;
         roll(sim, old, 1.0).await;
@@ -238,10 +240,18 @@ async fn upgrade(sim: &Sim) {
     if let Err(error) = sim.commit(0, Change::Raise { level: SUPPORTED_LEVEL, despite_hold: false }).await {
         world.violate(format_args!("P7: the level could not be raised: {error}"));
     }
-    Fault::Split.inflict(sim.clone()).await;
+    reshape(sim, Fault::Split).await;
+    reshape(sim, Fault::Reshard).await;
     sleep(world.millis(0..=2_000)).await;
     done.store(true, Relaxed);
     clients.join_all().await;
+}
+
+async fn reshape(sim: &Sim, how: Fault) {
+    for _ in 0..sim.world.range(1..=8) {
+        sleep(sim.world.any_scale(1_000)).await;
+        how.inflict(sim.clone()).await;
+    }
 }
 
 /// Restarts about `share` of the nodes at `level`, one at a time in random order.
