@@ -114,6 +114,9 @@ impl Upgrade<'_> {
 
         self.roll(&new).await?;
         self.level_must_stay().await?;
+        if self.raise_store().await.is_ok() {
+            self.broken("the store's level rose before the database's".into());
+        }
         self.roll(&old).await?;
         // Old nodes alone now write checkpoints, and start cold from those of either release.
         self.driver.strike(Fault::KillAll).await?;
@@ -125,7 +128,16 @@ impl Upgrade<'_> {
         Rig::until(EXIT_WITHIN, risen).await.context("the level did not rise after the soak time")?;
         features::use_all(self.driver, &self.driver.rig.nodes).await?;
         self.driver.workload.below_streams.store(false, Relaxed);
+        if !self.driver.rig.on_minio() {
+            self.raise_store().await?;
+        }
         self.faults().await
+    }
+
+    async fn raise_store(&self) -> Result<()> {
+        let rig = &self.driver.rig;
+        self.driver.workload.history.note("ask for the store's level to be raised");
+        rig.bucket_command(&rig.cluster.process(&rig.nodes[0])?, &["stores", "raise"]).await
     }
 
     async fn same_level_story(&mut self) -> Result<()> {
