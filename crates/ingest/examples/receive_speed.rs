@@ -47,8 +47,13 @@ async fn measure(name: &str, requests: Vec<Request>) {
         time: Arc::new(|| Box::pin(async { Ok(0) })),
         inquest: Arc::new(|_, _| Box::pin(async { None })),
     };
-    let saved =
-        Reply::Judged { verdict: Verdict::Saved.code().into(), sequence: Sequence(0), settled: 0 }.encode();
+    let saved = Reply::Judged {
+        verdict: Verdict::Saved.code().into(),
+        sequence: Sequence(0),
+        settled: 0,
+        congested: false,
+    }
+    .encode();
     network.serve(&env, Service::Stream, Arc::new(move |_| std::future::ready(saved.clone().into())));
     let receiver = Receiver::new(&env, network, log, neighbours, ReceiverConfig::default());
 

@@ -86,7 +86,7 @@ pub(crate) async fn deliver(shared: &Shared, mut parcel: Parcel, progress: &Prog
 async fn deliver_slice(shared: &Shared, parcel: &Parcel, slice: Piece, progress: &Progress) -> Delivered {
     let (mut pending, mut stale, mut last_call) = (vec![slice], Vec::new(), LAST_CALL);
     loop {
-        if !progress.is_exposed() && Instant::now() + last_call > progress.deadline() {
+        if progress.is_too_late(last_call) {
             std::future::pending::<()>().await;
         }
         let (catalog, began) = (shared.log.current(), Instant::now());
@@ -161,10 +161,18 @@ async fn append(
     load: Load<'_>,
     progress: &Progress,
 ) -> Left {
+    let (database, bytes) =
+        (load[0].0.database, load.iter().map(|(_, piece)| piece.rows.as_bytes().len()).sum());
+    let turn = shared.streams.turn(stream, database, bytes).await;
+    if progress.is_too_late(LAST_CALL) {
+        drop(turn);
+        return std::future::pending().await;
+    }
     let ticket = shared.tickets.issue();
     let parts = load.iter().map(|(shard, piece)| (shard.range, &piece.rows)).collect();
-    let batch = Batch { database: load[0].0.database, parts };
-    let sender = Sender { id: ticket.id, low_water: shared.tickets.low_water(), waited: progress.waited() };
+    let batch = Batch { database, parts };
+    let sender =
+        Sender { turn, id: ticket.id, low_water: shared.tickets.low_water(), waited: progress.waited() };
     progress.note(Obstacle::WriterSilent);
     progress.expose(1);
     let (verdict, sequence) = shared.streams.append(catalog, stream, batch, sender).await;

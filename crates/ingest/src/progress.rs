@@ -100,6 +100,11 @@ impl Progress {
         self.state.lock().exposed > 0
     }
 
+    /// Whether nothing has been sent, and less than `last_call` is left.
+    pub fn is_too_late(&self, last_call: Duration) -> bool {
+        !self.is_exposed() && Instant::now() + last_call > self.deadline
+    }
+
     pub fn note_added_schema(&self) {
         self.state.lock().added_schema = true;
     }

@@ -14,6 +14,7 @@ use crate::config::DUE_HELD;
 use crate::link::ask;
 use crate::message::{Append, Ask, Reply, Report, Request, bytes_of};
 use crate::succession::ended;
+use crate::window::{Sign, Turn};
 
 /// The pauses between copies of a batch. News of the generation's end cuts one short.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -30,6 +31,7 @@ pub struct Batch<'a> {
 
 /// The receiver's account of one batch.
 pub struct Sender {
+    pub turn: Turn,
     /// Never used before.
     pub id: BatchId,
     /// No batch of a lower ID will be sent again.
@@ -48,6 +50,10 @@ pub struct Due {
 }
 
 impl Streams {
+    /// Waits until a batch of about `bytes` may be sent.
+    pub async fn turn(&self, stream: StreamId, database: DatabaseId, bytes: usize) -> Turn {
+        self.0.links.window(stream).turn(database, bytes).await
+    }
     /// Sends a batch to the generation that is open in `catalog`, until it has a verdict. Also returns a catalog
     /// sequence that shows the verdict's cause.
     ///
@@ -90,11 +96,17 @@ impl Streams {
             let reply = node.call(catalog, now, bytes_of(&request, payload)).await;
             let mut news = None;
             match reply.as_deref().map(Reply::decode) {
-                Ok(Ok(Reply::Judged { verdict, sequence, settled }))
+                Ok(Ok(Reply::Judged { verdict, sequence, settled, congested }))
                     if let Some(verdict) = u8::try_from(verdict).ok().and_then(Verdict::of_code) =>
                 {
                     let took = (verdict == Verdict::Saved && !in_doubt).then(|| began.elapsed());
                     node.links.note(stream, settled, took);
+                    let sign = match verdict {
+                        _ if congested => Sign::Congested,
+                        Verdict::Refused(Cause::Overloaded | Cause::Damaged) => Sign::HeldBack,
+                        _ => Sign::Clear,
+                    };
+                    sender.turn.end(batch.database, sign);
                     return (verdict, sequence);
                 }
                 Err(CallError::NotSent(_)) if !in_doubt => {

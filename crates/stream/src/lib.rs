@@ -30,6 +30,7 @@ mod read;
 pub mod slot;
 mod streams;
 mod succession;
+mod window;
 mod writer;
 
 pub use client::{Batch, Due, Sender};
@@ -39,3 +40,4 @@ pub use message::{Report, Want};
 pub use pace::{Pace, Pacing};
 pub use read::{Fetched, Piece, Run, Setback};
 pub use streams::Streams;
+pub use window::Turn;

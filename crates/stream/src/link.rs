@@ -21,6 +21,7 @@ use crate::config::{MAX_DOUBLINGS, MAX_QUIET, PING_PATIENCE, QUIET, SEALS_REMEMB
 use crate::message::{Ask, Reply, Request, bytes_of};
 use crate::streams::Node;
 use crate::succession::{self, ended};
+use crate::window::Window;
 
 /// How long calls go through a peer before the writer is tried again.
 const DETOUR: Duration = Duration::from_secs(5);
@@ -47,6 +48,7 @@ struct Link {
     detour: Option<(u64, Incarnation, Instant)>,
     investigating: bool,
     seals: VecDeque<Instant>,
+    window: Window,
 }
 
 impl Link {
@@ -74,6 +76,10 @@ impl Links {
             link.settled = link.settled.max(settled);
             link.usual = took.map_or(link.usual, |took| (link.usual * 7 + took.min(MAX_QUIET)) / 8);
         });
+    }
+
+    pub fn window(&self, stream: StreamId) -> Window {
+        self.with(stream, |link| link.window.clone())
     }
 
     pub fn note_seal(&self, stream: StreamId) {
@@ -165,10 +171,10 @@ impl Node {
         let mut reply = pin!(self.send_to(catalog, stream.writer(), ask(catalog, stream, Ask::Ping, 0)));
         for _ in 0..PING_TICKS {
             if let Ok(reply) = timeout(patience / PING_TICKS, &mut reply).await {
-                let Reply::Alive { bytes_per_second } = Reply::decode(&reply.ok()?).ok()? else {
+                let Reply::Alive { load_percent } = Reply::decode(&reply.ok()?).ok()? else {
                     return None;
                 };
-                return Some(bytes_per_second);
+                return Some(load_percent);
             }
         }
         None
@@ -229,7 +235,7 @@ impl Node {
             if load.is_some()
                 || self.links.with(id.0, |link| link.heard > began && link.helper(id.1).is_none())
             {
-                return Reply::Alive { bytes_per_second: load.unwrap_or(0) };
+                return Reply::Alive { load_percent: load.unwrap_or(0) };
             }
             // A task of its own, so that a seal is not left without its commit.
             let (node, settled) = (self.clone(), settled.max(self.links.settled(id.0)));

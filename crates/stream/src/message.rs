@@ -83,21 +83,15 @@ pub enum Reply<'a> {
         verdict: u16,
         sequence: Sequence,
         settled: u64,
+        /// Batches are queueing for a slot, so the receiver should send fewer at a time.
+        congested: bool,
     },
     /// One answer for each want. Every write that was acknowledged before the request lies before `settled`.
-    Rows {
-        settled: u64,
-        news: News,
-        answers: Vec<Answer<'a>>,
-    },
+    Rows { settled: u64, news: News, answers: Vec<Answer<'a>> },
     /// Shards that have rows waiting, with how many bytes, and shards that should be flushed.
-    Due {
-        waiting: Vec<(ShardId, u64)>,
-        overdue: Vec<ShardId>,
-    },
-    Alive {
-        bytes_per_second: u64,
-    },
+    Due { waiting: Vec<(ShardId, u64)>, overdue: Vec<ShardId> },
+    /// With the stream's load. It is divided above 100.
+    Alive { load_percent: u64 },
     /// There is no answer here, and the catalog at this sequence may say why.
     Elsewhere(Sequence),
 }
@@ -146,10 +140,10 @@ wire_enum!(Ask<'a> {
     6 => Forward { request },
 });
 wire_enum!(Reply<'a> {
-    1 => Judged { verdict, sequence, settled },
+    1 => Judged { verdict, sequence, settled, congested },
     2 => Rows { settled, news, answers },
     3 => Due { waiting, overdue },
-    4 => Alive { bytes_per_second },
+    4 => Alive { load_percent },
     5 => Elsewhere(sequence),
 });
 

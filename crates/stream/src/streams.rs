@@ -171,13 +171,18 @@ impl Writers {
                     false => writer.look_for(&append).await?,
                 };
                 let (sequence, settled) = (node.log.current().sequence(), writer.settled());
-                Reply::Judged { verdict: verdict.code().into(), sequence, settled }
+                Reply::Judged {
+                    verdict: verdict.code().into(),
+                    sequence,
+                    settled,
+                    congested: writer.is_congested(),
+                }
             }
             Ask::Fetch { wants, barrier } => {
                 return self.find(id, sequence).await?.fetch(&wants, barrier, sequence).await;
             }
             Ask::Due { owner, report } => self.find(id, sequence).await?.due(owner, report).await?,
-            Ask::Ping => Reply::Alive { bytes_per_second: self.find(id, sequence).await?.bytes_per_second() },
+            Ask::Ping => Reply::Alive { load_percent: self.find(id, sequence).await?.load_percent() },
             Ask::Appeal { settled } => {
                 node.log.catch_up(sequence).await.ok()?;
                 node.hear_appeal(id, settled).await

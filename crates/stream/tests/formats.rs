@@ -97,10 +97,10 @@ fn messages_keep_their_bytes() {
     let answers =
         vec![Answer::Found { through: 4, pieces }, Answer::Trimmed, Answer::Hole { generation: 5, slot: 6 }];
     let replies = [
-        Reply::Judged { verdict: 1, sequence, settled: 2 },
+        Reply::Judged { verdict: 1, sequence, settled: 2, congested: false },
         Reply::Rows { settled: 7, news: News::decode(&[21, 0]).unwrap(), answers },
         Reply::Due { waiting: vec![(ShardId(1), 2)], overdue: vec![ShardId(3)] },
-        Reply::Alive { bytes_per_second: 1 },
+        Reply::Alive { load_percent: 1 },
         Reply::Elsewhere(sequence),
     ];
     let (request_bytes, reply_bytes) = (requests.to_vec().encode(), replies.to_vec().encode());
@@ -113,7 +113,7 @@ fn messages_keep_their_bytes() {
     );
     assert_eq!(
         hex::encode(reply_bytes),
-        "0501011502020715000301040203140102010206000001040508090314010104726f7773020305060301010201030401\
+        "050101150200020715000301040203140102010206000001040508090314010104726f7773020305060301010201030401\
          0515"
     );
 }

@@ -255,8 +255,9 @@ impl Cluster {
         let (shards, range, stream) =
             (self.client.shards.clone(), shard.range, catalog.route(shard).unwrap().stream);
         self.env.spawn(async move {
+            let turn = shards.streams().turn(stream, batch.database, 0).await;
             let sender =
-                windlass_stream::Sender { id: batch.id, low_water: BatchId(0), waited: Duration::ZERO };
+                windlass_stream::Sender { turn, id: batch.id, low_water: BatchId(0), waited: Duration::ZERO };
             let batch =
                 windlass_stream::Batch { database: batch.database, parts: vec![(range, &batch.rows)] };
             shards.streams().append(&catalog, stream, batch, sender).await.0

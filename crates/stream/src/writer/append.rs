@@ -7,6 +7,7 @@
 //! gap, and a batch beyond a hole is never acknowledged.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -36,12 +37,17 @@ const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
 const BATCH_OVERHEAD_BYTES: usize = 256;
 /// On a store that charges by the request: $130 a month on S3 Standard.
 const BILLED_PUTS_PER_SECOND: f64 = 10.0;
-const COPY_AFTER: std::time::Duration = std::time::Duration::from_millis(100);
+/// With more streams than this, each gathers its batches for longer.
+const UNHURRIED_STREAMS: f64 = 4.0;
+const COPY_AFTER: Duration = Duration::from_millis(100);
+const CONGESTED_AFTER: Duration = Duration::from_millis(30);
 
 pub(super) struct Intake {
     ledger: Ledger,
     queue: Queue,
     closed: bool,
+    /// As much is in flight as may be.
+    is_blocked: bool,
     retirement: Option<Retirement>,
     /// The slot that is cut next. It is locked while one is, so a slot that is not counted here yet has a later stamp
     /// than any catalog that this node has had.
@@ -60,6 +66,7 @@ impl Intake {
             ledger: Ledger::default(),
             queue: Queue::default(),
             closed: false,
+            is_blocked: false,
             retirement: None,
             next_slot,
         }
@@ -150,6 +157,12 @@ impl Writer {
         self.stirred.notify_one();
     }
 
+    /// Whether more has waited for a slot, and for longer, than gathering one explains.
+    pub fn is_congested(&self) -> bool {
+        let intake = self.intake.lock();
+        intake.is_blocked && intake.queue.backlog().is_some_and(|it| it.arrived.elapsed() > CONGESTED_AFTER)
+    }
+
     pub(super) fn forget_departed_receivers(&self) {
         let mut intake = self.intake.lock();
         let catalog = self.node.log.current();
@@ -158,7 +171,9 @@ impl Writer {
 
     pub(super) async fn append(&self) -> Stop {
         let node = &*self.node;
-        let (linger, budget) = (node.config.linger, node.config.budget);
+        // Many streams would otherwise make as many puts as a WAL on each node did.
+        let crowd = (node.log.current().streams().len() as f64 / UNHURRIED_STREAMS).max(1.0);
+        let (linger, budget) = (node.config.linger.mul_f64(crowd.sqrt()), node.config.budget);
         let pacing =
             Pacing { linger, budget, billed_puts: BILLED_PUTS_PER_SECOND, billed_full_bytes: MAX_SLOT_BYTES };
         let (mut pace, hedge) = (Pace::new(pacing, Instant::now()), Mutex::new(Hedge::new(COPY_AFTER, 2)));
@@ -174,6 +189,7 @@ impl Writer {
                 || in_flight.iter().map(|&(_, bytes)| bytes).sum::<usize>() >= MAX_IN_FLIGHT_BYTES;
             let wake = {
                 let mut intake = self.intake.lock();
+                intake.is_blocked = stalled || full;
                 if in_flight.is_empty()
                     && let Some(retirement) = intake.retirement.take()
                 {

@@ -12,7 +12,12 @@ use super::{Retirement, Writer};
 use crate::config::PING_PATIENCE;
 
 /// How often the load is measured.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A stream is also divided when its writer's threads run, or wait for a core, for this share of the time. A small
+/// machine, or one whose network costs it much, gets there long before the stream has many bytes.
+const STRAINED: f64 = 0.45;
+/// Below this many bytes a second, the stream is not what strains its writer.
+const SMALLEST_DIVIDED: f64 = (4 << 20) as f64;
 /// About how long a stream must be light before it is folded into another.
 const CALM: Duration = Duration::from_secs(20);
 /// Streams are folded while they take less than this share of the load that divides one, together.
@@ -44,8 +49,9 @@ impl Writer {
     }
 
     async fn watch_load(&self) -> Vec<Handoff> {
-        let (node, limit) = (&*self.node, self.node.config.divide_above as f64);
-        let (mut looked, mut calm_until, mut usual) = (Instant::now(), Instant::now() + CALM, 0.0);
+        let node = &*self.node;
+        let (mut looked, mut demand) = (Instant::now(), node.env.cpu_demand());
+        let (mut calm_until, mut usual, mut last_strain) = (looked + CALM, 0.0, 0.0);
         loop {
             sleep(LOOK_EVERY).await;
             let seconds = std::mem::replace(&mut looked, Instant::now()).elapsed().as_secs_f64();
@@ -54,29 +60,36 @@ impl Writer {
                 (feed.index.take_loads(), feed.index.waiting_bytes())
             };
             node.note_backlog(self.stream.id, waiting);
-            let rate = loads.iter().map(|&(.., bytes)| bytes as f64).sum::<f64>() / seconds;
-            usual = rate.max(usual * 0.75 + rate * 0.25);
-            self.bytes_per_second.store(usual as u64, Relaxed);
+            let bytes = loads.iter().map(|&(.., bytes)| bytes as f64).sum::<f64>();
+            let before = std::mem::replace(&mut demand, node.env.cpu_demand());
+            let strain = demand.saturating_sub(before).as_secs_f64() / seconds / STRAINED;
+            // Over two looks, since a flush takes a whole core for a moment.
+            let lasting = strain.min(std::mem::replace(&mut last_strain, strain));
+            let rate = bytes / seconds;
+            // A stream is divided above 1.
+            let load = (rate / node.config.divide_above as f64).max(lasting.min(rate / SMALLEST_DIVIDED));
+            usual = load.max(usual * 0.8 + load * 0.2);
+            self.load_percent.store((usual * 100.0) as u64, Relaxed);
             let catalog = node.log.current();
-            if rate > limit {
-                let handoffs = self.divide(&catalog, &loads, limit * seconds);
+            if load > 1.0 {
+                let handoffs = self.divide(&catalog, &loads, bytes / load);
                 if !handoffs.is_empty() {
                     return handoffs;
                 }
             }
-            if usual > limit * FOLD_BELOW {
+            if usual > FOLD_BELOW {
                 calm_until = looked + CALM;
             } else if calm_until <= looked {
                 calm_until = looked + self.env.jitter(CALM / 2);
-                if let Some(fold) = self.fold(&catalog, limit * FOLD_BELOW - usual).await {
+                if let Some(fold) = self.fold(&catalog, FOLD_BELOW - usual).await {
                     return vec![fold];
                 }
             }
         }
     }
 
-    pub fn bytes_per_second(&self) -> u64 {
-        self.bytes_per_second.load(Relaxed)
+    pub fn load_percent(&self) -> u64 {
+        self.load_percent.load(Relaxed)
     }
 
     /// This stream's shards, with neighbours side by side.
@@ -110,7 +123,7 @@ impl Writer {
         to_others.map(|(shards, writer)| Handoff { shards, to: Destination::New(writer) }).collect()
     }
 
-    /// Gives everything to the next stream, if that takes fewer than `room` bytes a second.
+    /// Gives everything to the next stream, if its load is below `room`.
     async fn fold(&self, catalog: &Catalog, room: f64) -> Option<Handoff> {
         let shards = Some(self.shards(catalog)).filter(|shards| !shards.is_empty())?;
         let carries =
@@ -118,7 +131,7 @@ impl Writer {
         let newer: Vec<_> = catalog.streams().filter(|stream| stream.id > self.stream.id).collect();
         let next = newer.iter().find(|stream| carries(stream.id)).or(newer.last())?;
         let load = self.node.ping(catalog, next, PING_PATIENCE).await?;
-        ((load as f64) < room).then_some(Handoff { shards, to: Destination::Existing(next.id) })
+        (load as f64 / 100.0 < room).then_some(Handoff { shards, to: Destination::Existing(next.id) })
     }
 }
 

@@ -39,7 +39,7 @@ pub(crate) struct Writer {
     settled: watch::Sender<u64>,
     /// There once the indexes of earlier generations have been read.
     inheritance: watch::Sender<Option<Inheritance>>,
-    bytes_per_second: AtomicU64,
+    load_percent: AtomicU64,
 }
 
 /// How a writer means to end its own generation.
@@ -60,7 +60,7 @@ impl Writer {
             feed: Mutex::new(Feed::new(stream.floor)),
             settled: watch::Sender::new(generation.first_slot),
             inheritance: watch::Sender::new(None),
-            bytes_per_second: AtomicU64::new(0),
+            load_percent: AtomicU64::new(0),
             generation,
             stream,
         });
