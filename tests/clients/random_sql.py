@@ -48,6 +48,11 @@ AGGREGATES = [
     "avg(kw * 1.8)",
     "sum(noise / 1000)",
     "sum(-3 * kw)",
+    "sum(kw * noise)",
+    "max(abs(kw - n) / (u + 1.5))",
+    "stddev(kw)",
+    "var_pop(n)",
+    "covar_pop(kw, n * 0.5)",
     *(f"{f}({c})" for f in ("count", "min", "max") for c in [*FIELDS, "site"]),
     *(
         f"«selector_last({c}, time)['time']¦max(time) FILTER ({c} IS NOT NULL)»"
@@ -156,6 +161,7 @@ class Generator:
                 f"note {op} 'run'",
                 "ok",
                 "kw > n",
+                f"floor(kw) * 2 {op} n + noise",
             ]
         )
 

@@ -101,6 +101,7 @@ impl Test {
 
     /// Sets each of `passing` to whether the word at its position passes. Not for text.
     pub fn accepts_each(&self, words: &[u64], passing: &mut [bool]) {
+        #[expect(clippy::neg_cmp_op_on_partial_ord, reason = "a formula's NaN is greater than every number")]
         fn compare<T: PartialOrd>(
             values: impl Iterator<Item = T>,
             comparison: Comparison,
@@ -110,8 +111,9 @@ impl Test {
             let [less, equal, greater] =
                 [Ordering::Less, Ordering::Equal, Ordering::Greater].map(|order| comparison.holds(order));
             for (passes, value) in passing.iter_mut().zip(values) {
-                *passes =
-                    (less & (value < literal)) | (equal & (value == literal)) | (greater & (value > literal));
+                *passes = (less & (value < literal))
+                    | (equal & (value == literal))
+                    | (greater & !(value <= literal));
             }
         }
         let words = words.iter().copied();

@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use hashbrown::HashTable;
 use windlass_base::{ColumnKind, HashMap, Hasher};
 
-use crate::{Aggregate, Datum, Frame, Function, Vector};
+use crate::{Aggregate, Datum, Frame, Function, Moments, Vector};
 
 /// One combination of the values of the tags that are grouped by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -45,6 +45,8 @@ struct States {
     times: Vec<Option<i64>>,
     /// Empty unless the value is text.
     texts: Vec<String>,
+    /// Empty unless the aggregate is of those.
+    moments: Vec<Moments>,
 }
 
 impl Groups {
@@ -130,6 +132,13 @@ impl Groups {
         amounts.for_each(|(slot, amount)| add(kind, &mut words[slot.0 as usize], amount));
     }
 
+    /// As [`Self::update`], for [`Aggregate::Moments`].
+    #[inline]
+    pub fn merge_moments(&mut self, slot: Slot, index: usize, moments: Moments) {
+        let held = &mut self.states[index].moments[slot.0 as usize];
+        *held = held.merge(moments);
+    }
+
     /// For each row of a partial result of the same shape, its row in this one.
     pub fn slots_of(&mut self, frame: &Frame) -> Vec<usize> {
         let tags = &frame.vectors[..self.tags.len()];
@@ -149,9 +158,16 @@ impl Groups {
         let (slots, values) = (self.slots_of(frame), &frame.vectors[self.tags.len()..]);
         let mut next = 0;
         for states in &mut self.states {
-            let value = &values[next];
-            let times = states.aggregate.has_time().then(|| &values[next + 1]);
-            next += 1 + usize::from(times.is_some());
+            let own = &values[next..next + states.aggregate.vectors()];
+            next += own.len();
+            if let Aggregate::Moments(..) = states.aggregate {
+                for (row, &slot) in slots.iter().enumerate() {
+                    let parts = std::array::from_fn(|part| f64::from_bits(own[part].words[row]));
+                    states.moments[slot] = states.moments[slot].merge(Moments::from_parts(parts));
+                }
+                continue;
+            }
+            let (value, times) = (&own[0], own.get(1));
             for (row, &slot) in slots.iter().enumerate() {
                 match times {
                     Some(times) if !times.valid[row] => {}
@@ -171,6 +187,14 @@ impl Groups {
             vectors.push(Vector { kind, words, valid: groups().map(|group| valid[group]).collect(), texts });
         }
         for states in &self.states {
+            if let Aggregate::Moments(..) = states.aggregate {
+                vectors.extend((0..Moments::PARTS).map(|part| Vector {
+                    words: states.moments.iter().map(|moments| moments.parts()[part].to_bits()).collect(),
+                    valid: vec![true; states.moments.len()],
+                    ..Vector::new(ColumnKind::Float)
+                }));
+                continue;
+            }
             let mut values = Vector::new(states.kind);
             (0..self.places.len()).for_each(|slot| values.push(states.get(slot)));
             vectors.push(values);
@@ -198,12 +222,20 @@ fn add(kind: ColumnKind, sum: &mut Option<u64>, amount: u64) {
 
 impl States {
     fn new(aggregate: Aggregate) -> Self {
-        Self { aggregate, kind: aggregate.kind(), words: Vec::new(), times: Vec::new(), texts: Vec::new() }
+        Self {
+            aggregate,
+            kind: aggregate.kind(),
+            words: Vec::new(),
+            times: Vec::new(),
+            texts: Vec::new(),
+            moments: Vec::new(),
+        }
     }
 
     fn add_slot(&mut self) {
         let counts = matches!(self.aggregate, Aggregate::CountRows | Aggregate::Of(Function::Count, _));
         self.words.push(counts.then_some(0));
+        self.moments.extend(matches!(self.aggregate, Aggregate::Moments(..)).then(Moments::default));
         self.times.extend(self.aggregate.has_time().then_some(None));
         self.texts.extend(matches!(self.kind, ColumnKind::Tag | ColumnKind::String).then(String::new));
     }
@@ -223,6 +255,7 @@ impl States {
             Aggregate::MinTime => Function::Min,
             Aggregate::MaxTime => Function::Max,
             Aggregate::Of(function, _) => function,
+            Aggregate::Moments(..) => unreachable!("moments are more than one value"),
         };
         match (function, value) {
             (Function::Count | Function::Sum | Function::FloatSum, Datum::Word(word)) => {
@@ -237,15 +270,10 @@ impl States {
     /// Keeps the better of the state and the candidate.
     fn select(&mut self, function: Function, slot: usize, value: Datum<'_>, time: i64) {
         let (held, held_time) = (self.get(slot), self.times.get(slot).copied().flatten());
-        let greater = value.compare(held, self.kind);
-        let earlier = held_time.map_or(Ordering::Equal, |held| held.cmp(&time));
-        let better = match function {
-            Function::Min | Function::MinAt => greater.reverse().then(earlier),
-            Function::Max | Function::MaxAt => greater.then(earlier),
-            Function::First | Function::FirstRow => earlier.then(greater),
-            _ => earlier.reverse().then(greater),
-        };
-        if better.is_le() && (held != Datum::Null || held_time.is_some()) {
+        let later = held_time.map_or(Ordering::Equal, |held| time.cmp(&held));
+        if !function.prefers(value.compare(held, self.kind), later)
+            && (held != Datum::Null || held_time.is_some())
+        {
             return;
         }
         self.words[slot] = match value {

@@ -13,17 +13,21 @@
 //! was written for it, even when every column that a scan asks for is NULL.
 
 mod filter;
+mod formula;
 mod frame;
 mod groups;
 mod merge;
+mod moments;
 mod request;
 mod top;
 mod wire;
 
 pub use filter::{Comparison, Literal, MAX_PREDICATE_DEPTH, Predicate, Test};
+pub use formula::{Formula, MAX_FORMULAS, MAX_STEPS, Operation, Step};
 pub use frame::{Datum, Frame, Texts, Vector, rank};
 pub use groups::{Groups, Slot, TagGroup};
 pub use merge::Merger;
+pub use moments::Moments;
 pub use request::{
     Aggregate, Column, Function, Output, Scan, ScanInvalid, SortKey, TimeBucket, TimeRange, Top,
 };

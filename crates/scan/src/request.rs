@@ -2,7 +2,9 @@
 
 use windlass_base::{ColumnId, ColumnKind, TableId};
 
-use crate::Predicate;
+use std::cmp::Ordering;
+
+use crate::{Formula, MAX_FORMULAS, Moments, Predicate};
 
 /// A read of one table.
 #[derive(Clone, Debug, PartialEq)]
@@ -12,6 +14,8 @@ pub struct Scan {
     /// A row must pass all of these. They see rows after overwrites have been applied.
     pub filters: Vec<Predicate>,
     pub output: Output,
+    /// What its filters and aggregates mean by [`Column::of_formula`].
+    pub formulas: Vec<Formula>,
 }
 
 /// A tag or a field. Time is not a column: every [`crate::Frame`] carries it.
@@ -79,6 +83,9 @@ pub enum Aggregate {
     /// `max(time)`, as an integer.
     MaxTime,
     Of(Function, Column),
+    /// The [`Moments`] of two columns of floats, over the rows that have both, as a vector for each of its parts.
+    /// Sent from the level of `PEER_V2`.
+    Moments(Column, Column),
 }
 
 /// An aggregate of one column. Each skips NULLs, and is NULL if nothing is left, unless it says
@@ -115,12 +122,41 @@ pub struct ScanInvalid(pub &'static str);
 impl Scan {
     /// Every row of `table`.
     pub fn rows(table: TableId, columns: Vec<Column>) -> Self {
-        Self { table, time: TimeRange::ALL, filters: Vec::new(), output: Output::Rows(columns) }
+        Self {
+            table,
+            time: TimeRange::ALL,
+            filters: Vec::new(),
+            output: Output::Rows(columns),
+            formulas: Vec::new(),
+        }
+    }
+
+    /// Calls `visit` with each column whose values a filter or the output looks at.
+    pub fn for_each_input(&self, visit: &mut impl FnMut(Column)) {
+        self.filters.iter().for_each(|filter| filter.for_each_column(visit));
+        match &self.output {
+            Output::Rows(columns) | Output::Top(Top { columns, .. }) => {
+                columns.iter().copied().for_each(visit)
+            }
+            Output::Aggregate { aggregates, .. } => {
+                aggregates.iter().flat_map(Aggregate::inputs).for_each(visit)
+            }
+        }
     }
 
     /// Checks what the types cannot.
     pub fn validate(&self) -> Result<(), ScanInvalid> {
         self.filters.iter().try_for_each(|filter| filter.validate(0))?;
+        let mut are_listed =
+            self.formulas.len() <= MAX_FORMULAS && self.formulas.iter().all(Formula::is_sound);
+        self.for_each_input(&mut |column| {
+            are_listed &= column
+                .formula()
+                .is_none_or(|it| it < self.formulas.len() && column.kind == ColumnKind::Float);
+        });
+        if !are_listed {
+            return Err(ScanInvalid("a formula is missing or makes no sense"));
+        }
         match &self.output {
             Output::Top(Top { columns, key: SortKey::Column { index, .. }, .. })
                 if *index as usize >= columns.len() =>
@@ -146,8 +182,9 @@ impl Output {
             Self::Aggregate { group_by, aggregates, .. } => {
                 let mut kinds = vec![ColumnKind::Tag; group_by.len()];
                 for aggregate in aggregates {
+                    let others = if aggregate.has_time() { ColumnKind::Integer } else { ColumnKind::Float };
                     kinds.push(aggregate.kind());
-                    kinds.extend(aggregate.has_time().then_some(ColumnKind::Integer));
+                    kinds.extend(std::iter::repeat_n(others, aggregate.vectors() - 1));
                 }
                 kinds
             }
@@ -162,7 +199,7 @@ impl Aggregate {
             Self::CountRows | Self::MinTime | Self::MaxTime | Self::Of(Function::Count, _) => {
                 ColumnKind::Integer
             }
-            Self::Of(Function::FloatSum, _) => ColumnKind::Float,
+            Self::Of(Function::FloatSum, _) | Self::Moments(..) => ColumnKind::Float,
             Self::Of(_, column) => column.kind,
         }
     }
@@ -173,8 +210,41 @@ impl Aggregate {
         matches!(self, Self::Of(MinAt | MaxAt | First | Last | FirstRow | LastRow, _))
     }
 
+    /// How many vectors of a frame it takes.
+    pub fn vectors(&self) -> usize {
+        if matches!(self, Self::Moments(..)) { Moments::PARTS } else { 1 + usize::from(self.has_time()) }
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = Column> + use<> {
+        let inputs = match *self {
+            Self::Of(_, column) => [Some(column), None],
+            Self::Moments(x, y) => [Some(x), Some(y)],
+            Self::CountRows | Self::MinTime | Self::MaxTime => [None, None],
+        };
+        inputs.into_iter().flatten()
+    }
+
     fn sums_non_number(&self) -> bool {
-        matches!(self, Self::Of(Function::Sum | Function::FloatSum, column) if !column.is_number())
+        match self {
+            Self::Of(Function::Sum | Function::FloatSum, column) => !column.is_number(),
+            Self::Moments(..) => self.inputs().any(|column| column.kind != ColumnKind::Float),
+            _ => false,
+        }
+    }
+}
+
+impl Function {
+    /// Whether a point takes the place of another, given how its value and its time compare with that one's. Ties
+    /// are broken by the other half of the point, so that the answer does not depend on the order of arrival.
+    #[inline]
+    pub fn prefers(self, value: Ordering, time: Ordering) -> bool {
+        match self {
+            Self::Min | Self::MinAt => value.then(time).is_lt(),
+            Self::Max | Self::MaxAt => value.reverse().then(time).is_lt(),
+            Self::First | Self::FirstRow => time.then(value.reverse()).is_lt(),
+            Self::Last | Self::LastRow => time.then(value).is_gt(),
+            Self::Count | Self::Sum | Self::FloatSum => false,
+        }
     }
 }
 

@@ -4,8 +4,8 @@
 use windlass_base::{ColumnKind, DecodeError, Reader, Writer};
 
 use crate::{
-    Aggregate, Column, Comparison, Frame, Function, Literal, MAX_PREDICATE_DEPTH, Output, Predicate, Scan,
-    SortKey, Test, Texts, TimeBucket, TimeRange, Top, Vector,
+    Aggregate, Column, Comparison, Formula, Frame, Function, Literal, MAX_PREDICATE_DEPTH, Operation, Output,
+    Predicate, Scan, SortKey, Step, Test, Texts, TimeBucket, TimeRange, Top, Vector,
 };
 
 type Result<T> = std::result::Result<T, DecodeError>;
@@ -21,23 +21,36 @@ const FUNCTIONS: [Function; 11] = {
     [Count, Sum, FloatSum, Min, Max, MinAt, MaxAt, First, Last, FirstRow, LastRow]
 };
 
+/// An operation's code is its position here.
+const OPERATIONS: [Operation; 10] = {
+    use Operation::{Abs, Add, Ceil, Divide, Floor, Multiply, Negate, Order, Power, Subtract};
+    [Add, Subtract, Multiply, Divide, Power, Order, Negate, Abs, Floor, Ceil]
+};
+/// Stands in the place of an output's code, before formulas and then the output.
+const WITH_FORMULAS: u8 = 3;
+
 impl Scan {
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_varint(self.table);
         out.put_i64(self.time.min);
         out.put_i64(self.time.max);
         out.put_list(&self.filters, put_predicate);
+        if !self.formulas.is_empty() {
+            out.put_u8(WITH_FORMULAS);
+            out.put_list(&self.formulas, |out, formula| out.put_list(&formula.0, put_step));
+        }
         put_output(out, &self.output);
     }
 
     /// The result passes [`Scan::validate`].
     pub fn decode(reader: &mut Reader<'_>) -> Result<Self> {
-        let scan = Self {
-            table: reader.varint()?,
-            time: TimeRange { min: reader.i64()?, max: reader.i64()? },
-            filters: reader.list(|reader| predicate(reader, 0))?,
-            output: output(reader)?,
+        let (table, time) = (reader.varint()?, TimeRange { min: reader.i64()?, max: reader.i64()? });
+        let filters = reader.list(|reader| predicate(reader, 0))?;
+        let (formulas, code) = match reader.u8()? {
+            WITH_FORMULAS => (reader.list(|reader| reader.list(step).map(Formula))?, reader.u8()?),
+            code => (Vec::new(), code),
         };
+        let scan = Self { table, time, filters, output: output(reader, code)?, formulas };
         scan.validate().map_err(|invalid| DecodeError(invalid.0))?;
         Ok(scan)
     }
@@ -143,6 +156,32 @@ fn literal(reader: &mut Reader<'_>) -> Result<Literal> {
     })
 }
 
+fn put_step(out: &mut Vec<u8>, step: &Step) {
+    match step {
+        Step::Field(column) => {
+            out.put_u8(0);
+            put_column(out, column);
+        }
+        Step::Constant(constant) => {
+            out.put_u8(1);
+            out.put_u64(constant.to_bits());
+        }
+        Step::Apply(operation) => {
+            out.put_u8(2);
+            put_code(out, &OPERATIONS, *operation);
+        }
+    }
+}
+
+fn step(reader: &mut Reader<'_>) -> Result<Step> {
+    Ok(match reader.u8()? {
+        0 => Step::Field(column(reader)?),
+        1 => Step::Constant(reader.f64()?),
+        2 => Step::Apply(code(reader, &OPERATIONS)?),
+        _ => return Err(DecodeError("unknown step of a formula")),
+    })
+}
+
 fn put_output(out: &mut Vec<u8>, output: &Output) {
     match output {
         Output::Rows(columns) => {
@@ -172,8 +211,8 @@ fn put_output(out: &mut Vec<u8>, output: &Output) {
     }
 }
 
-fn output(reader: &mut Reader<'_>) -> Result<Output> {
-    Ok(match reader.u8()? {
+fn output(reader: &mut Reader<'_>, code: u8) -> Result<Output> {
+    Ok(match code {
         0 => Output::Rows(reader.list(column)?),
         1 => Output::Top(Top {
             columns: reader.list(column)?,
@@ -205,6 +244,11 @@ fn put_aggregate(out: &mut Vec<u8>, aggregate: &Aggregate) {
             put_code(out, &FUNCTIONS, *function);
             put_column(out, column);
         }
+        Aggregate::Moments(x, y) => {
+            out.put_u8(4);
+            put_column(out, x);
+            put_column(out, y);
+        }
     }
 }
 
@@ -214,6 +258,7 @@ fn aggregate(reader: &mut Reader<'_>) -> Result<Aggregate> {
         1 => Aggregate::MinTime,
         2 => Aggregate::MaxTime,
         3 => Aggregate::Of(code(reader, &FUNCTIONS)?, column(reader)?),
+        4 => Aggregate::Moments(column(reader)?, column(reader)?),
         _ => return Err(DecodeError("unknown aggregate")),
     })
 }

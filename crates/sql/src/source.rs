@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use windlass_catalog::records::PEER_V2;
 use windlass_catalog::{Catalog, TableSchema, Token};
 use windlass_gather::NodeReply;
 pub use windlass_gather::message::SegmentInfo;
@@ -55,6 +56,11 @@ pub trait Source: Send + Sync {
 #[async_trait]
 pub trait View: Send + Sync {
     fn catalog(&self) -> Arc<Catalog>;
+
+    /// Whether every owner can compute formulas and moments.
+    fn has_formulas(&self) -> bool {
+        self.catalog().level() >= PEER_V2.level()
+    }
 
     async fn table_names(&self) -> Result<Vec<Arc<str>>>;
 

@@ -41,8 +41,13 @@ fn scans() -> [Scan; 4] {
     let aggregates =
         of_rows.into_iter().chain(functions.map(|function| Aggregate::Of(function, FLOAT))).collect();
     let top = |key, descending| Output::Top(Top { columns: vec![TAG, FLOAT], key, descending, limit: 2 });
-    let scan =
-        |filters, output| Scan { table: TableId(7), time: TimeRange { min: -1, max: 2 }, filters, output };
+    let scan = |filters, output| Scan {
+        table: TableId(7),
+        time: TimeRange { min: -1, max: 2 },
+        filters,
+        output,
+        formulas: Vec::new(),
+    };
     [
         scan(filters, Output::Rows(vec![TAG, FLOAT])),
         scan(Vec::new(), top(SortKey::Time, true)),
@@ -163,4 +168,29 @@ fn mutated_messages_are_refused_or_can_be_merged() {
         assert_eq!(decoded(&encoded(&result, Frame::encode), Frame::decode), Ok(result));
     }
     assert!(merged > rounds / 10);
+}
+
+#[test]
+fn a_scan_with_formulas_and_moments_has_these_bytes() {
+    use windlass_scan::Operation::{Abs, Add, Ceil, Divide, Floor, Multiply, Negate, Order, Power, Subtract};
+    use windlass_scan::{Formula, Step};
+    let field = Column { id: ColumnId(5), kind: ColumnKind::Float };
+    let binary =
+        [Add, Subtract, Multiply, Divide, Power, Order].map(|it| [Step::Field(field), Step::Apply(it)]);
+    let steps =
+        [&[Step::Constant(2.0)][..], binary.as_flattened(), &[Negate, Abs, Floor, Ceil].map(Step::Apply)];
+    let aggregates = vec![Aggregate::Moments(field, Column::of_formula(0))];
+    let mut scan = Scan {
+        time: TimeRange::at(0),
+        output: Output::Aggregate { group_by: Vec::new(), bucket: None, aggregates },
+        formulas: vec![Formula(steps.concat())],
+        ..Scan::rows(TableId(7), Vec::new())
+    };
+    let bytes = encoded(&scan, Scan::encode);
+    assert_eq!(hex::encode(&bytes), "PIN");
+    assert_eq!(decoded(&bytes, Scan::decode).as_ref(), Ok(&scan));
+    scan.formulas[0].0.remove(0);
+    assert!(scan.validate().is_err());
+    scan.formulas.clear();
+    assert!(scan.validate().is_err());
 }

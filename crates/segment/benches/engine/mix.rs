@@ -72,7 +72,10 @@ async fn run_scans(fleet: &Fleet, shards: &[Shard], now: i64) {
     let mut any = || rng.below(fleet.devices.len());
     let last = |minutes: i64| TimeRange { min: now - minutes * 60 * SECOND, max: i64::MAX };
     let scan = |table: usize, time, filters, output| {
-        (&shards[fleet.tables[table].database], Scan { table: TableId(table as u32), time, filters, output })
+        (
+            &shards[fleet.tables[table].database],
+            Scan { table: TableId(table as u32), time, filters, output, formulas: Vec::new() },
+        )
     };
     let of_device = |device: usize, time, output| {
         scan(fleet.devices[device].table, time, scans::tag_is(DEVICE, &fleet.devices[device].name), output)

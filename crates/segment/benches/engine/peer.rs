@@ -63,7 +63,9 @@ fn batch(walks: &mut [(Vec<u8>, [i32; PEER_FIELDS])], time: i64, rng: &mut Rng) 
 async fn run_scans(shard: &Shard, devices: usize) {
     let mut rng = Rng::new(2, 0);
     let mut device = || scans::tag_is(DEVICE, &format!("d{}", rng.below(devices)));
-    let scan = |filters, output| (shard, Scan { table: TABLE, time: TimeRange::ALL, filters, output });
+    let scan = |filters, output| {
+        (shard, Scan { table: TABLE, time: TimeRange::ALL, filters, output, formulas: Vec::new() })
+    };
     let row = || (0..4).map(|tag| Column::tag(ColumnId(tag))).chain((0..PEER_FIELDS).map(float)).collect();
     measure::scans("latest reading", || scan(device(), scans::latest(row()))).await;
     measure::scans("one field of one device", || scan(device(), Output::Rows(vec![float(7)]))).await;

@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use windlass_base::{ColumnId, ColumnKind, DecodeError};
 use windlass_scan::{
-    Aggregate, Column, Datum, Frame, Function, Groups, Slot, TagGroup, TimeBucket, TimeRange,
+    Aggregate, Column, Datum, Frame, Function, Groups, Moments, Slot, TagGroup, TimeBucket, TimeRange,
 };
 
-use super::view::{StoredChunk, View};
+use super::view::{StoredChunk, View, in_common};
 use super::walk::Sink;
 use crate::cells::Cells;
 use crate::codec::run::{self, Statistics};
+use crate::cpu::vectorised;
 use crate::tags::tag;
 
 pub struct AggregateSink<'a> {
@@ -91,7 +92,7 @@ impl<'a> AggregateSink<'a> {
         cells: &Cells,
         reduce: impl Fn(Range<usize>, Range<usize>) -> (Datum<'c>, i64),
     ) {
-        for (slot, rows, values) in with_values(&self.spans, cells) {
+        for (slot, rows, values) in with_values(&self.spans, &cells.rows) {
             let (value, time) = reduce(rows, values);
             self.groups.update(slot, index, value, time);
         }
@@ -100,7 +101,7 @@ impl<'a> AggregateSink<'a> {
     /// As [`Self::update`] for counts and sums, which averages make by far the most common.
     #[inline]
     fn add(&mut self, index: usize, cells: &Cells, reduce: impl Fn(&[u64]) -> u64) {
-        let spans = with_values(&self.spans, cells).filter(|(_, _, values)| !values.is_empty());
+        let spans = with_values(&self.spans, &cells.rows).filter(|(_, _, values)| !values.is_empty());
         self.groups.add(index, spans.map(|(slot, _, values)| (slot, reduce(&cells.words[values]))));
     }
 
@@ -154,9 +155,10 @@ impl Sink for AggregateSink<'_> {
         self.glanced.clear();
         for (aggregate, input) in self.aggregates.iter().zip(&view.query.inputs) {
             let state = match (*aggregate, *input) {
-                (Aggregate::Of(function, column), Some(input)) => {
-                    from_statistics(function, column, view.statistics(at, input)?)
-                }
+                (Aggregate::Of(function, column), Some(input)) => view
+                    .statistics(at, input)?
+                    .and_then(|statistics| from_statistics(function, column, statistics)),
+                (Aggregate::Moments(..), _) => None,
                 (Aggregate::MinTime, _) => Some(Some(chunk.time.min as u64)),
                 (Aggregate::MaxTime, _) => Some(Some(chunk.time.max as u64)),
                 _ => Some(Some(chunk.rows.into())),
@@ -180,6 +182,21 @@ impl Sink for AggregateSink<'_> {
                 self.take_column(index, function, view.cells(column), view.times());
                 continue;
             }
+            if let Aggregate::Moments(x, y) = *aggregate {
+                let columns = [x, y].map(|column| view.query.position(column));
+                columns.iter().try_for_each(|&column| view.load(column))?;
+                let (rows, words) = in_common(columns.iter().map(|&column| view.cells(column)));
+                for (slot, _, values) in with_values(&self.spans, &rows) {
+                    let (xs, ys) = (&words[0][values.clone()], &words[1][values]);
+                    let moments = vectorised(
+                        xs.len(),
+                        #[inline(always)]
+                        || Moments::of_words(xs, ys),
+                    );
+                    self.groups.merge_moments(slot, index, moments);
+                }
+                continue;
+            }
             for (slot, rows) in &self.spans {
                 let word = match aggregate {
                     Aggregate::MinTime => view.times()[rows.start] as u64,
@@ -197,18 +214,18 @@ impl Sink for AggregateSink<'_> {
     }
 }
 
-/// Each span's slot and rows, and the positions of their values in `cells`.
+/// Each span's slot and rows, and their positions among those that are `present`.
 #[inline]
 fn with_values(
     spans: &[(Slot, Range<usize>)],
-    cells: &Cells,
+    present: &[u32],
 ) -> impl Iterator<Item = (Slot, Range<usize>, Range<usize>)> {
-    let (dense, mut end) = (spans.last().is_some_and(|span| span.1.end == cells.rows.len()), 0);
+    let (dense, mut end) = (spans.last().is_some_and(|span| span.1.end == present.len()), 0);
     spans.iter().map(move |(slot, rows)| {
         let start = end;
-        end = if dense { rows.end } else { cells.rows.len().min(start + rows.len()) };
+        end = if dense { rows.end } else { present.len().min(start + rows.len()) };
         // Few rows lack a value, mostly, so this is a short walk back.
-        while !dense && end > start && cells.rows[end - 1] as usize >= rows.end {
+        while !dense && end > start && present[end - 1] as usize >= rows.end {
             end -= 1;
         }
         (*slot, rows.clone(), start..end)

@@ -91,8 +91,8 @@ fn foresee_test(
     if column.kind == ColumnKind::Tag {
         return Ok(Some(test.accepts(tag(view.key, column.id))));
     }
-    let (statistics, of_nulls) =
-        (view.statistics(chunk, view.query.position(column))?, test.accepts(Datum::Null));
+    let Some(statistics) = view.statistics(chunk, view.query.position(column))? else { return Ok(None) };
+    let of_nulls = test.accepts(Datum::Null);
     let bounds = statistics.bounds.filter(|_| column.kind != ColumnKind::String);
     let of_values = bounds.and_then(|(min, max)| test.accepts_between(min, max));
     Ok(match statistics.count {

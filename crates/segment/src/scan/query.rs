@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use windlass_base::{ColumnId, HashMap, TableId};
-use windlass_scan::{Aggregate, Column, Output, Predicate, Scan, Top};
+use windlass_scan::{Column, Formula, Output, Predicate, Scan, Top};
 
 use crate::Erasures;
 use crate::tags::TagFilter;
@@ -17,18 +17,19 @@ pub struct Query {
     /// The filters that must look at each row.
     pub filters: Vec<Predicate>,
     pub output: Output,
+    pub formulas: Vec<Formula>,
     /// The most values that one slice may put in a frame of rows, unless that is a single row.
     pub frame_values: usize,
     /// Every column that is read, once.
     pub columns: Vec<Column>,
-    /// For each of the output's columns or aggregates, the position in `columns` of what it reads.
+    /// For each of the output's columns or aggregates, the position in `columns` of what it reads last.
     pub inputs: Vec<Option<usize>>,
     positions: HashMap<(ColumnId, u8), usize>,
 }
 
 impl Query {
     pub fn new(scan: Scan, hashes: RangeInclusive<u64>, erasures: Erasures, frame_values: usize) -> Self {
-        let Scan { table, mut filters, output, .. } = scan;
+        let Scan { table, mut filters, output, formulas, .. } = scan;
         let tags = TagFilter::extract(&mut filters);
         let (mut columns, mut positions) = (Vec::new(), HashMap::default());
         let mut position = |column: Column| {
@@ -37,23 +38,32 @@ impl Query {
                 columns.len() - 1
             })
         };
-        let inputs =
-            match &output {
-                Output::Rows(columns) | Output::Top(Top { columns, .. }) => {
-                    columns.iter().map(|&c| Some(position(c))).collect()
-                }
-                Output::Aggregate { aggregates, .. } => aggregates
-                    .iter()
-                    .map(|aggregate| {
-                        if let Aggregate::Of(_, column) = aggregate { Some(position(*column)) } else { None }
-                    })
-                    .collect(),
-            };
+        let inputs = match &output {
+            Output::Rows(columns) | Output::Top(Top { columns, .. }) => {
+                columns.iter().map(|&c| Some(position(c))).collect()
+            }
+            Output::Aggregate { aggregates, .. } => {
+                aggregates.iter().map(|aggregate| aggregate.inputs().map(&mut position).last()).collect()
+            }
+        };
         filters.iter().for_each(|filter| filter.for_each_column(&mut |column| _ = position(column)));
-        Self { table, hashes, erasures, tags, filters, output, frame_values, columns, inputs, positions }
+        formulas.iter().flat_map(Formula::fields).for_each(|field| _ = position(field));
+        Self {
+            table,
+            hashes,
+            erasures,
+            tags,
+            filters,
+            output,
+            formulas,
+            frame_values,
+            columns,
+            inputs,
+            positions,
+        }
     }
 
-    /// The position in `columns` of one that a filter tests.
+    /// The position in `columns` of one that is read.
     pub fn position(&self, column: Column) -> usize {
         self.positions[&(column.id, column.kind.code())]
     }

@@ -98,7 +98,7 @@ impl Sink for TopSink {
         if matches!(view.query.columns[key].kind, ColumnKind::Tag | ColumnKind::String) {
             return Ok(false);
         }
-        let statistics = view.statistics(at, key)?;
+        let Some(statistics) = view.statistics(at, key)? else { return Ok(false) };
         let some_value =
             statistics.count > 0 && statistics.bounds.is_none_or(|(min, max)| admits(min) || admits(max));
         let some_null = statistics.count < chunk.rows.into() && self.leaders.admits(Datum::Null);

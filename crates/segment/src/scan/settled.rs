@@ -31,7 +31,7 @@ impl Settled {
             .filter(|&last| aggregates.iter().all(|each| is_last(each) == Some(last)))?;
         // Each of these ends with a time, which is NULL until it has found a row that counts.
         let ends = aggregates.iter().scan(group_by.len(), |next, aggregate| {
-            *next += 1 + usize::from(aggregate.has_time());
+            *next += aggregate.vectors();
             Some(*next - 1)
         });
         Some((Self { group_by: group_by.clone(), needed: ends.collect(), groups: HashSet::default() }, last))

@@ -1,12 +1,16 @@
 //! A stretch of one series with overwrites applied, decoded a column at a time as it is asked for.
 
+use std::borrow::Cow;
+
+use smallvec::SmallVec;
 use windlass_base::{ColumnKind, DecodeError};
-use windlass_scan::{Datum, TimeRange};
+use windlass_scan::{Datum, Formula, TimeRange};
 
 use super::pages::Pages;
 use super::query::Query;
 use crate::cells::{Cells, DROPPED};
 use crate::codec::run::{Run, Statistics};
+use crate::cpu::vectorised;
 use crate::format::Chunk;
 use crate::memtable::BlockView;
 use crate::rewrite::Columns;
@@ -46,6 +50,8 @@ pub struct View<'a> {
     kept_rows: Vec<u32>,
     columns: Vec<Cells>,
     loaded: Vec<bool>,
+    /// Scratch space for formulas.
+    stack: Vec<f64>,
 }
 
 impl<'a> View<'a> {
@@ -60,6 +66,7 @@ impl<'a> View<'a> {
             kept_rows: Vec::new(),
             columns: query.columns.iter().map(|column| Cells::new(column.kind)).collect(),
             loaded: vec![false; query.columns.len()],
+            stack: Vec::new(),
         }
     }
 
@@ -68,12 +75,15 @@ impl<'a> View<'a> {
         self.pages[at.part as usize].chunk(at.chunk as usize)
     }
 
-    /// What a chunk's run says about itself, whether or not the chunk is in view.
+    /// What a chunk's run says about itself, whether or not the chunk is in view. A formula has no run.
     #[inline]
-    pub fn statistics(&mut self, at: StoredChunk, column: usize) -> Result<Statistics, DecodeError> {
+    pub fn statistics(&mut self, at: StoredChunk, column: usize) -> Result<Option<Statistics>, DecodeError> {
+        if self.query.columns[column].formula().is_some() {
+            return Ok(None);
+        }
         let rows = self.chunk(at).rows.into();
         let bytes = self.pages[at.part as usize].run(column, at.slot, at.chunk as usize)?;
-        bytes.map_or(Ok(Statistics::default()), |bytes| Run { bytes, rows }.statistics())
+        bytes.map_or(Ok(Statistics::default()), |bytes| Run { bytes, rows }.statistics()).map(Some)
     }
 
     /// Brings into view the rows in `stretch` of `pieces`, as [`crate::timeline::for_each_stretch`] gives them.
@@ -142,7 +152,30 @@ impl<'a> View<'a> {
         if std::mem::replace(&mut self.loaded[column], true) { Ok(()) } else { self.decode(column) }
     }
 
+    fn compute(&mut self, column: usize, formula: &Formula) -> Result<(), DecodeError> {
+        let inputs: SmallVec<[_; 4]> = formula.fields().map(|field| self.query.position(field)).collect();
+        inputs.iter().try_for_each(|&input| self.load(input))?;
+        let mut cells = std::mem::replace(&mut self.columns[column], Cells::new(ColumnKind::Float));
+        cells.clear();
+        {
+            let (rows, words) = in_common(inputs.iter().map(|&input| &self.columns[input]));
+            let words: SmallVec<[_; 4]> = words.iter().map(|words| &**words).collect();
+            cells.rows.extend_from_slice(&rows);
+            let (stack, out) = (&mut self.stack, &mut cells.words);
+            vectorised(
+                rows.len(),
+                #[inline(always)]
+                || formula.evaluate(rows.len(), &words, stack, out),
+            );
+        }
+        self.columns[column] = cells;
+        Ok(())
+    }
+
     fn decode(&mut self, column: usize) -> Result<(), DecodeError> {
+        if let Some(index) = self.query.columns[column].formula() {
+            return self.compute(column, &self.query.formulas[index]);
+        }
         let (cells, id) = (&mut self.columns[column], self.query.columns[column].id);
         cells.clear();
         if cells.kind == ColumnKind::Tag {
@@ -199,4 +232,32 @@ impl<'a> View<'a> {
                 .for_each(|row| *row = new_rows[*row as usize]);
         }
     }
+}
+
+/// Some columns' words, with those of each in the same rows.
+type Aligned<'c> = SmallVec<[Cow<'c, [u64]>; 4]>;
+
+/// The rows in which all of `columns` have a value, and those values. Mostly they all have the same rows.
+pub fn in_common<'c>(columns: impl Iterator<Item = &'c Cells> + Clone) -> (Cow<'c, [u32]>, Aligned<'c>) {
+    let mut all = columns.clone().map(|cells| Cow::from(&cells.rows));
+    let first = all.next().unwrap_or_default();
+    let rows = all.fold(first, |rows, others| match rows == others {
+        true => rows,
+        false => positions(&others, &rows).map(|at| others[at]).collect(),
+    });
+    let words = |cells: &'c Cells| match cells.rows.len() == rows.len() {
+        true => Cow::from(&cells.words),
+        false => positions(&cells.rows, &rows).map(|at| cells.words[at]).collect(),
+    };
+    let words = columns.map(words).collect();
+    (rows, words)
+}
+
+/// Where in `rows` those are that are also `wanted`. Both rise.
+fn positions(rows: &[u32], wanted: &[u32]) -> impl Iterator<Item = usize> {
+    let mut wanted = wanted.iter().peekable();
+    (0..rows.len()).filter(move |&at| {
+        while wanted.next_if(|&&row| row < rows[at]).is_some() {}
+        wanted.peek() == Some(&&rows[at])
+    })
 }

@@ -145,7 +145,13 @@ async fn the_latest_reading_opens_no_older_segment() {
     shard.segments[0].reader = Arc::new(Gone);
     let output = Output::Top(Top { columns: vec![FIELD], key: SortKey::Time, descending: true, limit: 1 });
     let latest = shard
-        .scan(&Scan { table: TABLE, time: TimeRange::ALL, filters: device_filter(0), output })
+        .scan(&Scan {
+            table: TABLE,
+            time: TimeRange::ALL,
+            filters: device_filter(0),
+            output,
+            formulas: Vec::new(),
+        })
         .await
         .unwrap();
     assert_eq!((latest.time[0], latest.vectors[0].get(0)), (60 * SECOND, Datum::Word(1.5f64.to_bits())));

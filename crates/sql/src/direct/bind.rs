@@ -46,7 +46,7 @@ pub(crate) fn bind(
     names: &Names,
 ) -> Option<Direct> {
     let mut each = query.tables.iter().zip(tables).map(|(named, table)| {
-        let pusher = Pusher { table, constants: Constants { now: names.now } };
+        let pusher = Pusher { table, constants: Constants { now: names.now }, formulas: None };
         let schema =
             DFSchema::try_from_qualified_schema(named.qualifier.clone(), &named_schema(table, survey));
         let (planner, context) = (SqlToRel::new(names), PlannerContext::new());

@@ -71,6 +71,7 @@ fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> ArrayRef {
         Pick::Average { sum, count } => {
             sums(&frame.vectors[sum], rows, |row| frame.vectors[count].words[row].max(1))
         }
+        Pick::Moments(_) => unreachable!("no plan has a column of its type"),
         Pick::Point(index) => {
             let halves =
                 [Pick::Vector(index), Pick::Times(index + 1)].map(|half| column(frame, half, rows.clone()));

@@ -4,7 +4,7 @@ use std::fmt;
 
 use chrono::DateTime;
 use windlass_base::ColumnId;
-use windlass_scan::{Aggregate, Column, Output, Predicate, SortKey, TimeRange};
+use windlass_scan::{Aggregate, Column, Output, Predicate, SortKey, Step, TimeRange};
 
 use super::Fetch;
 
@@ -38,6 +38,7 @@ impl fmt::Display for Fetch {
                 }
                 let describe = |aggregate: &Aggregate| match aggregate {
                     Aggregate::Of(function, column) => format!("{function:?}({})", self.name(column.id)),
+                    Aggregate::Moments(x, y) => format!("Moments({}, {})", self.name(x.id), self.name(y.id)),
                     other => format!("{other:?}"),
                 };
                 write!(f, ", aggregates=[{}]", join(aggregates, ", ", describe))
@@ -48,7 +49,15 @@ impl fmt::Display for Fetch {
 
 impl Fetch {
     fn name(&self, id: ColumnId) -> String {
-        self.table.column_by_id(id).map_or("?", |column| column.name).to_owned()
+        let step = |step: &Step| match step {
+            Step::Field(field) => self.name(field.id),
+            Step::Constant(constant) => format!("{constant:?}"),
+            Step::Apply(operation) => format!("{operation:?}"),
+        };
+        match Column::tag(id).formula() {
+            Some(index) => format!("[{}]", join(&self.scan.formulas[index].0, " ", step)),
+            None => self.table.column_by_id(id).map_or("?", |column| column.name).to_owned(),
+        }
     }
 
     fn predicate(&self, predicate: &Predicate) -> String {

@@ -39,9 +39,9 @@ pub(crate) struct Fetch {
 
 impl Fetch {
     pub fn new(table: Arc<TableSchema>, scan: Scan, wanted: Wanted, picks: Vec<Pick>) -> Self {
-        let mut output = wanted.finish();
-        let extra_tags = ties::keep_series_apart(&mut output, &table);
-        Self { table, scan: Scan { output, ..scan }, picks, ties_after: None, unmerged: false, extra_tags }
+        let mut scan = wanted.finish(scan);
+        let extra_tags = ties::keep_series_apart(&mut scan.output, &table);
+        Self { table, scan, picks, ties_after: None, unmerged: false, extra_tags }
     }
 
     /// The same, for an aggregate above that combines the parts of a group.

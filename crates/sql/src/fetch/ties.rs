@@ -39,7 +39,7 @@ pub(super) fn merge_series(mut series: Frame, output: &mut Output, extra_tags: u
     for end in ENDS {
         let mut next = group_by.len();
         let times = aggregates.iter().filter_map(|aggregate| {
-            next += 1 + usize::from(aggregate.has_time());
+            next += aggregate.vectors();
             takes(aggregate, end).then_some(next - 1)
         });
         let times: Vec<usize> = times.collect();

@@ -5,6 +5,7 @@ mod courses;
 mod floats;
 mod named_cast;
 mod selector;
+mod statistics;
 mod time;
 
 use std::sync::Arc;
@@ -12,9 +13,10 @@ use std::sync::Arc;
 pub(crate) use buckets::Buckets;
 pub(crate) use courses::Course;
 use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
-pub(crate) use floats::{Moments, between};
+pub(crate) use floats::between;
 pub(crate) use named_cast::NAMED_CAST;
 pub(crate) use selector::Selector;
+pub(crate) use statistics::{Finish, finisher, merging_moments};
 pub(crate) use time::{bin_argument_types, date_bin_wallclock};
 
 pub(crate) fn scalar() -> Vec<Arc<ScalarUDF>> {

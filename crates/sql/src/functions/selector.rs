@@ -1,7 +1,6 @@
 //! `selector_first`, `selector_last`, `selector_min` and `selector_max`: aggregates that pick one point and
 //! return it as a struct of `value` and `time`.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StructArray, make_comparator};
@@ -41,14 +40,14 @@ impl Selector {
         vec![Field::new("value", value.clone(), true), Field::new("time", time.clone(), true)].into()
     }
 
-    /// Whether a point beats another, given how their values and times compare. Ties are broken by the
-    /// other half of the point, so that the answer does not depend on the order in which rows arrive.
-    fn prefers(self, value: Ordering, time: Ordering) -> bool {
+    /// The function that picks the same point, and says which that is.
+    pub fn at_owners(self) -> windlass_scan::Function {
+        use windlass_scan::Function::{First, Last, MaxAt, MinAt};
         match self {
-            Self::First => time.then(value.reverse()).is_lt(),
-            Self::Last => time.then(value).is_gt(),
-            Self::Min => value.then(time).is_lt(),
-            Self::Max => value.reverse().then(time).is_lt(),
+            Self::First => First,
+            Self::Last => Last,
+            Self::Min => MinAt,
+            Self::Max => MaxAt,
         }
     }
 }
@@ -106,14 +105,17 @@ impl Accumulator for Best {
         let nulls = values.logical_nulls();
         let present = |row: &usize| times.is_valid(*row) && nulls.as_ref().is_none_or(|n| n.is_valid(*row));
         let best = (0..values.len()).filter(present).reduce(|best, row| {
-            let wins = self.selector.prefers(compare(row, best), times.value(row).cmp(&times.value(best)));
+            let wins = self
+                .selector
+                .at_owners()
+                .prefers(compare(row, best), times.value(row).cmp(&times.value(best)));
             if wins { row } else { best }
         });
         let Some(row) = best else { return Ok(()) };
         let (value, time) =
             (ScalarValue::try_from_array(values, row)?, ScalarValue::try_from_array(times, row)?);
         if self.time.is_null()
-            || self.selector.prefers(value.try_cmp(&self.value)?, time.try_cmp(&self.time)?)
+            || self.selector.at_owners().prefers(value.try_cmp(&self.value)?, time.try_cmp(&self.time)?)
         {
             (self.value, self.time) = (value.compacted(), time);
         }

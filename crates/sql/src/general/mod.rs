@@ -77,7 +77,8 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
             named_schema(table, survey)
         };
         guard::check_width(schema.fields().len())?;
-        let source = scans::Source { table: table.clone(), schema, constants, push_down };
+        let formulas = session.view.has_formulas().then(Default::default);
+        let source = scans::Source { table: table.clone(), schema, constants, push_down, formulas };
         names.tables.insert(table.name.to_string(), Arc::new(source));
     }
     guard::claim_for_planning(statement)?;

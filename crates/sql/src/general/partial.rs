@@ -27,8 +27,11 @@ use datafusion::logical_expr::{
     Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, Operator, Union, binary_expr, cast, lit, when,
 };
 
+use windlass_scan::Moments;
+
 use super::scans::{Read, ScanNode, lower};
 use crate::fetch::Fetch;
+use crate::functions::{finisher, merging_moments};
 use crate::push::{Pick, Wanted};
 
 /// Enough for any change of unit. A constant beyond these is likely there to keep a sum in range.
@@ -121,6 +124,9 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
             Pick::Point(value) => {
                 outputs.extend([Pick::Vector(value), Pick::Times(value + 1)].map(&mut column))
             }
+            Pick::Moments(first) => {
+                outputs.extend((first..first + Moments::PARTS).map(Pick::Vector).map(&mut column))
+            }
             whole => outputs.push(column(whole)),
         }
         if let Some((_, operator, scale)) = scaled {
@@ -148,7 +154,7 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
 /// That rounds differently, but no worse than another order of adding. An offset is left alone, because it may be
 /// there to keep digits that a sum of the bare values would lose. So is a constant that shrinks a float field, whose
 /// bare sum could overflow; integers, which arrive here cast, cannot.
-fn without_scale(call: &Expr) -> Option<(Expr, Operator, f64)> {
+pub(super) fn without_scale(call: &Expr) -> Option<(Expr, Operator, f64)> {
     let Expr::AggregateFunction(call) = call else { return None };
     let ("sum" | "avg", [Expr::BinaryExpr(product)]) = (call.func.name(), &call.params.args[..]) else {
         return None;
@@ -174,6 +180,9 @@ fn combine(call: &Expr, states: &mut impl Iterator<Item = Expr>) -> Option<Vec<E
         "count" => vec![sum(states.next()?)],
         "avg" => states.take(2).map(sum).collect(),
         "first_value" | "last_value" => return None,
+        name if finisher(name).is_some() => {
+            vec![merging_moments(name).call(states.take(Moments::PARTS).collect())]
+        }
         _ => vec![call.func.call(states.take(call.params.args.len()).collect())],
     })
 }

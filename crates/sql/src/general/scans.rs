@@ -13,11 +13,13 @@ use datafusion::logical_expr::{
     Aggregate, Expr, Extension, LogicalPlan, Sort, TableProviderFilterPushDown, TableScan, TableSource,
     UserDefinedLogicalNodeCore,
 };
+use parking_lot::Mutex;
 use windlass_catalog::TableSchema;
-use windlass_scan::Scan;
+use windlass_scan::{Formula, Scan};
 
 use super::{latest, partial};
 use crate::fetch::Fetch;
+use crate::mend::unaliased;
 use crate::push::{Constants, Order, Pusher, Wanted};
 
 /// One of the database's tables, as the planner sees it.
@@ -27,11 +29,12 @@ pub(super) struct Source {
     pub constants: Constants,
     /// False only for comparing answers: DataFusion then computes everything from whole rows.
     pub push_down: bool,
+    pub formulas: Option<Mutex<Vec<Formula>>>,
 }
 
 impl Source {
     pub fn pusher(&self) -> Pusher<'_> {
-        Pusher { table: &self.table, constants: self.constants }
+        Pusher { table: &self.table, constants: self.constants, formulas: self.formulas.as_ref() }
     }
 }
 
@@ -76,6 +79,10 @@ fn groups(aggregate: &Aggregate) -> Option<LogicalPlan> {
     let read = Read::whole(&aggregate.input)?;
     let in_table = |exprs: &[Expr]| exprs.iter().map(|expr| read.in_table(expr)).collect::<Option<Vec<_>>>();
     let (keys, values) = (in_table(&aggregate.group_expr)?, in_table(&aggregate.aggr_expr)?);
+    // Stored sums give these without reading the rows.
+    if values.iter().any(|call| partial::without_scale(unaliased(call)).is_some()) {
+        return None;
+    }
     let mut wanted = Wanted::groups(read.source.pusher(), &keys)?;
     let picks = keys.iter().chain(&values).map(|expr| wanted.add(expr)).collect::<Option<_>>()?;
     ScanNode::plan(Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks), &aggregate.schema)

@@ -9,7 +9,7 @@ use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, FieldRef, Float64Type};
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
@@ -17,8 +17,10 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, WindowFunctionDefinition,
 };
 
+use windlass_scan::Moments;
+
 use super::type_of;
-use crate::functions::Moments;
+use crate::functions::{Finish, finisher};
 
 /// Makes the accumulator of a function, for a window whose start moves or else for one whose start does not.
 type Accumulate = fn(&Arc<AggregateUDF>, AccumulatorArgs, bool) -> Result<Box<dyn Accumulator>>;
@@ -79,16 +81,11 @@ pub(super) fn without_subtraction(expr: &Expr, schema: &DFSchema) -> Result<Opti
     let Expr::WindowFunction(call) = expr else { return Ok(None) };
     let WindowFunctionDefinition::AggregateUDF(function) = &call.fun else { return Ok(None) };
     let (name, params) = (function.name(), &call.params);
-    let of_floats = params.args.first().is_some_and(|value| type_of(value, schema) == DataType::Float64);
-    let accumulate: Accumulate = match Moments::finisher(name) {
+    let of_floats = params.args.iter().all(|value| type_of(value, schema) == DataType::Float64);
+    let accumulate: Accumulate = match name {
         _ if params.distinct => return Ok(None),
-        Some(_) if of_floats => of_moments,
-        _ if ["bool_", "bit_", "corr", "covar", "regr_", "selector_"]
-            .iter()
-            .any(|it| name.starts_with(it)) =>
-        {
-            of_states
-        }
+        _ if of_floats && (matches!(name, "sum" | "avg") || finisher(name).is_some()) => without_states,
+        _ if ["bool_", "bit_", "regr_", "selector_"].iter().any(|it| name.starts_with(it)) => of_states,
         _ => return Ok(None),
     };
     let mut call = call.clone();
@@ -96,14 +93,15 @@ pub(super) fn without_subtraction(expr: &Expr, schema: &DFSchema) -> Result<Opti
     Ok(Some(Expr::WindowFunction(call)))
 }
 
-fn of_moments(
+fn without_states(
     function: &Arc<AggregateUDF>,
     args: AccumulatorArgs,
     slides: bool,
 ) -> Result<Box<dyn Accumulator>> {
-    match Moments::finisher(function.name()) {
-        Some(finish) if slides => Ok(Queue::boxed(OfFloats(finish))),
-        _ => function.accumulator(args),
+    match finisher(function.name()) {
+        _ if !slides => function.accumulator(args),
+        Some(finish) => Ok(Queue::boxed(OfMoments(finish))),
+        None => Ok(Queue::boxed(OfSums { averages: function.name() == "avg" })),
     }
 }
 
@@ -152,14 +150,41 @@ trait Totals: Send + Sync + 'static {
     }
 }
 
-struct OfFloats(fn(Moments) -> Option<f64>);
+fn float_at(column: &ArrayRef, row: usize) -> Option<f64> {
+    let values = column.as_primitive::<Float64Type>();
+    values.is_valid(row).then(|| values.value(row))
+}
 
-impl Totals for OfFloats {
+struct OfSums {
+    averages: bool,
+}
+
+impl Totals for OfSums {
+    /// The sum and the count.
+    type Total = (f64, f64);
+
+    fn of_row(&self, columns: &[ArrayRef], row: usize) -> Result<Self::Total> {
+        Ok(float_at(&columns[0], row).map_or((0.0, 0.0), |value| (0.0 + value, 1.0)))
+    }
+
+    fn merge(&self, older: &Self::Total, newer: &Self::Total) -> Result<Self::Total> {
+        Ok((older.0 + newer.0, older.1 + newer.1))
+    }
+
+    fn finish(&self, total: Option<&Self::Total>) -> Result<ScalarValue> {
+        let total = total.filter(|(_, count)| *count > 0.0);
+        Ok(total.map(|&(sum, count)| if self.averages { sum / count } else { sum }).into())
+    }
+}
+
+struct OfMoments(Finish);
+
+impl Totals for OfMoments {
     type Total = Moments;
 
     fn of_row(&self, columns: &[ArrayRef], row: usize) -> Result<Moments> {
-        let values = columns[0].as_primitive::<Float64Type>();
-        Ok(if columns[0].is_valid(row) { Moments::of(values.value(row)) } else { Moments::default() })
+        let pair = float_at(&columns[0], row).zip(float_at(&columns[columns.len() - 1], row));
+        Ok(pair.map(|(x, y)| Moments::of_pair(x, y)).unwrap_or_default())
     }
 
     fn merge(&self, older: &Moments, newer: &Moments) -> Result<Moments> {

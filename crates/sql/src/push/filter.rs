@@ -70,7 +70,11 @@ impl Pusher<'_> {
             }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => self
                 .compare(left, *op, right, negated)
-                .or_else(|| self.compare(right, op.swap()?, left, negated)),
+                .or_else(|| self.compare(right, op.swap()?, left, negated))
+                .or_else(|| {
+                    let test = Test::Compare(comparison(*op, negated)?, Literal::Float(0.0));
+                    Some(Predicate::Test(self.order(left, right)?, test))
+                }),
             Expr::Between(Between { expr, negated: outside, low, high }) => {
                 let flip = negated != *outside;
                 let ends = [(Operator::GtEq, low), (Operator::LtEq, high)];
@@ -106,15 +110,7 @@ impl Pusher<'_> {
     }
 
     fn compare(&self, column: &Expr, op: Operator, value: &Expr, negated: bool) -> Option<Predicate> {
-        let comparison = match if negated { op.negate()? } else { op } {
-            Operator::Eq => Comparison::Equal,
-            Operator::NotEq => Comparison::NotEqual,
-            Operator::Lt => Comparison::Less,
-            Operator::LtEq => Comparison::LessOrEqual,
-            Operator::Gt => Comparison::Greater,
-            Operator::GtEq => Comparison::GreaterOrEqual,
-            _ => return None,
-        };
+        let comparison = comparison(op, negated)?;
         let (column, cast) = (self.column(without_float_cast(column))?, matches!(column, Expr::Cast(_)));
         match self.constants.value(value)? {
             ScalarValue::Float64(Some(float)) if column.is_number() && column.kind != ColumnKind::Float => {
@@ -124,6 +120,18 @@ impl Pusher<'_> {
             value => Some(Predicate::Test(column, Test::Compare(comparison, literal(column.kind, &value)?))),
         }
     }
+}
+
+fn comparison(op: Operator, negated: bool) -> Option<Comparison> {
+    Some(match if negated { op.negate()? } else { op } {
+        Operator::Eq => Comparison::Equal,
+        Operator::NotEq => Comparison::NotEqual,
+        Operator::Lt => Comparison::Less,
+        Operator::LtEq => Comparison::LessOrEqual,
+        Operator::Gt => Comparison::Greater,
+        Operator::GtEq => Comparison::GreaterOrEqual,
+        _ => return None,
+    })
 }
 
 /// Looks through the cast that DataFusion puts on an integer that is used as a float.

@@ -6,6 +6,7 @@
 
 mod constant;
 mod filter;
+mod formula;
 mod grain;
 mod output;
 
@@ -14,8 +15,9 @@ use datafusion::logical_expr::Expr;
 pub(crate) use filter::time_range;
 pub(crate) use grain::{DAY, SECOND};
 pub(crate) use output::{MAX_TOP_ROWS, Order, Pick, Wanted};
+use parking_lot::Mutex;
 use windlass_catalog::TableSchema;
-use windlass_scan::{Column, Scan};
+use windlass_scan::{Column, Formula, Scan};
 
 use crate::table::TIME;
 
@@ -24,6 +26,8 @@ use crate::table::TIME;
 pub(crate) struct Pusher<'a> {
     pub table: &'a TableSchema,
     pub constants: Constants,
+    /// Those that the plan has needed so far. `None` before coercion, and while some owner may not know formulas.
+    pub formulas: Option<&'a Mutex<Vec<Formula>>>,
 }
 
 /// A stored value of a row.

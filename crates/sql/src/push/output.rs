@@ -4,12 +4,12 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, ScalarFunction};
 use datafusion::logical_expr::{Expr, SortExpr};
 use windlass_base::{ColumnId, ColumnKind};
-use windlass_scan::{Aggregate, Column, Function, Output, TimeBucket, TimeRange};
+use windlass_scan::{Aggregate, Column, Function, Output, Scan, TimeBucket, TimeRange};
 
 use super::filter::without_float_cast;
 use super::grain::{DAY, HOUR, MINUTE, SECOND, common_grain};
 use super::{Pusher, Stored};
-use crate::functions::{Buckets, Selector};
+use crate::functions::{Buckets, Selector, finisher};
 use crate::table::{TIME, TIME_TYPE, data_type};
 
 /// 1970-01-05, a Monday.
@@ -40,6 +40,8 @@ pub(crate) enum Pick {
     },
     /// A selector's struct, from this vector and the times that follow it.
     Point(usize),
+    /// The parts of some moments, from this vector on. Only an aggregate above can finish them.
+    Moments(usize),
 }
 
 impl Pick {
@@ -51,6 +53,7 @@ impl Pick {
             | Self::FloatSum(index)
             | Self::IntegerSum { sum: index, .. }
             | Self::Average { sum: index, .. } => data_type(kinds[index]),
+            Self::Moments(_) => DataType::Null,
             Self::Point(index) => DataType::Struct(Selector::fields(&data_type(kinds[index]), &TIME_TYPE)),
         }
     }
@@ -177,8 +180,11 @@ impl<'a> Wanted<'a> {
         }
     }
 
-    pub fn finish(self) -> Output {
-        self.output
+    /// `scan`, with this output.
+    pub fn finish(self, scan: Scan) -> Scan {
+        let mut scan = Scan { output: self.output, ..scan };
+        self.pusher.list_formulas(&mut scan);
+        scan
     }
 
     fn aggregate(&mut self, call: &AggregateFunction) -> Option<Pick> {
@@ -194,6 +200,10 @@ impl<'a> Wanted<'a> {
             return None;
         }
         match &params.args[..] {
+            [first, .., last] | [first @ last] if finisher(name).is_some() => {
+                let moments = Aggregate::Moments(self.pusher.float(first)?, self.pusher.float(last)?);
+                self.state(moments).map(Pick::Moments)
+            }
             [Expr::Literal(value, _)] if name == "count" && !value.is_null() => {
                 self.state(Aggregate::CountRows).map(Pick::Count)
             }
@@ -204,12 +214,8 @@ impl<'a> Wanted<'a> {
             },
             [value] => self.summary(name, value),
             [value, time] if self.pusher.stored(time) == Some(Stored::Time) => {
-                let function = match Selector::ALL.into_iter().find(|selector| selector.name() == name)? {
-                    Selector::First => Function::First,
-                    Selector::Last => Function::Last,
-                    Selector::Min => Function::MinAt,
-                    Selector::Max => Function::MaxAt,
-                };
+                let function =
+                    Selector::ALL.into_iter().find(|selector| selector.name() == name)?.at_owners();
                 self.state(Aggregate::Of(function, self.pusher.column(value)?)).map(Pick::Point)
             }
             _ => None,
@@ -218,8 +224,13 @@ impl<'a> Wanted<'a> {
 
     /// `count`, `sum`, `avg`, `min` or `max` of a column.
     fn summary(&mut self, name: &str, value: &Expr) -> Option<Pick> {
-        let column = self.pusher.column(without_float_cast(value))?;
-        let as_float = matches!(value, Expr::Cast(_));
+        let (column, as_float) = match self.pusher.column(without_float_cast(value)) {
+            Some(column) => (column, matches!(value, Expr::Cast(_))),
+            None if matches!(name, "count" | "sum" | "avg" | "min" | "max") => {
+                (self.pusher.float(value)?, false)
+            }
+            None => return None,
+        };
         let mut state = |function| self.state(Aggregate::Of(function, column));
         match name {
             "avg" if column.is_number() => {
@@ -261,7 +272,7 @@ impl<'a> Wanted<'a> {
     fn state(&mut self, aggregate: Aggregate) -> Option<usize> {
         let Output::Aggregate { group_by, aggregates, .. } = &mut self.output else { return None };
         let index = position_or_push(aggregates, aggregate);
-        Some(group_by.len() + index + aggregates[..index].iter().filter(|earlier| earlier.has_time()).count())
+        Some(group_by.len() + aggregates[..index].iter().map(Aggregate::vectors).sum::<usize>())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
@@ -10,13 +10,16 @@ use parking_lot::Mutex;
 use serde_json::Value;
 use windlass_base::{ClusterId, ColumnId, ColumnKind, DatabaseId, Env, TableId};
 use windlass_catalog::{Catalog, TableSchema};
-use windlass_scan::{Aggregate, Column, Datum, Frame, Function, Groups, Merger, Output, Scan, Top};
+use windlass_scan::{
+    Aggregate, Column, Datum, Formula, Frame, Function, Groups, Merger, Moments, Output, Scan, Top,
+};
 use windlass_sql::{Body, Engine, Error, Format, Frames, Limits, Request, Result, SegmentInfo, Source, View};
 
 /// 2025-03-01T00:00:00Z, which is also the time at which a seeded environment starts.
 pub const START_SECONDS: i64 = 1_740_787_200;
 const SHARDS: usize = 3;
 
+#[derive(Clone)]
 struct Row {
     time: i64,
     shard: usize,
@@ -24,6 +27,18 @@ struct Row {
 }
 
 impl Row {
+    fn with(&self, formulas: &[Formula]) -> Self {
+        let mut row = self.clone();
+        for (index, formula) in formulas.iter().enumerate() {
+            let word = |field: Column| Some(std::slice::from_ref(&self.values.get(&field.id)?.0));
+            let Some(fields) = formula.fields().map(word).collect::<Option<Vec<_>>>() else { continue };
+            let mut result = Vec::new();
+            formula.evaluate(1, &fields, &mut Vec::new(), &mut result);
+            row.values.insert(Column::of_formula(index).id, (result[0], String::new()));
+        }
+        row
+    }
+
     fn get(&self, column: Column) -> Datum<'_> {
         match (self.values.get(&column.id), column.kind) {
             (None, _) => Datum::Null,
@@ -44,6 +59,8 @@ pub struct State {
     pub ending: Mutex<Ending>,
     /// Views that have not been dropped.
     pub open_views: AtomicUsize,
+    /// Whether some owners are of a release that has no formulas.
+    pub is_mixed: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -170,6 +187,10 @@ impl View for FakeView {
         Arc::new(Catalog::empty(ClusterId::default()))
     }
 
+    fn has_formulas(&self) -> bool {
+        !self.0.is_mixed.load(Ordering::SeqCst)
+    }
+
     async fn table_names(&self) -> Result<Vec<Arc<str>>> {
         Ok(self.0.tables.lock().keys().map(|name| name.as_str().into()).collect())
     }
@@ -188,6 +209,15 @@ impl View for FakeView {
         }
         let tables = self.0.tables.lock();
         let (_, rows) = tables.values().find(|(schema, _)| schema.id == scan.table).unwrap();
+        assert!(self.has_formulas() || scan.formulas.is_empty());
+        let computed: Vec<_>;
+        let rows = match scan.formulas.is_empty() {
+            true => rows,
+            false => {
+                computed = rows.iter().map(|row| row.with(&scan.formulas)).collect();
+                &computed
+            }
+        };
         let passes = |row: &&Row| {
             scan.time.contains(row.time) && scan.filters.iter().all(|f| f.accepts(&|c| row.get(c)))
         };
@@ -228,7 +258,14 @@ fn answer<'a>(output: &Output, rows: impl Iterator<Item = &'a Row>) -> Frame {
                 let group = groups.tag_group(group_by.iter().map(|&tag| row.get(Column::tag(tag))));
                 let slot = groups.slot(group, bucket.map_or(0, |bucket| bucket.containing(row.time).min));
                 for (index, aggregate) in aggregates.iter().enumerate() {
-                    groups.update(slot, index, state_of(row, *aggregate), row.time);
+                    match aggregate {
+                        Aggregate::Moments(x, y) => {
+                            if let (Datum::Word(x), Datum::Word(y)) = (row.get(*x), row.get(*y)) {
+                                groups.merge_moments(slot, index, Moments::of_words(&[x], &[y]));
+                            }
+                        }
+                        _ => groups.update(slot, index, state_of(row, *aggregate), row.time),
+                    }
                 }
             }
             groups.finish()
@@ -238,6 +275,7 @@ fn answer<'a>(output: &Output, rows: impl Iterator<Item = &'a Row>) -> Frame {
 
 fn state_of(row: &Row, aggregate: Aggregate) -> Datum<'_> {
     match aggregate {
+        Aggregate::Moments(..) => unreachable!("it is not one value"),
         Aggregate::CountRows => Datum::Word(1),
         Aggregate::MinTime | Aggregate::MaxTime => Datum::Word(row.time as u64),
         Aggregate::Of(function, column) => match (function, column.kind, row.get(column)) {

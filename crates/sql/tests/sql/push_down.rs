@@ -84,3 +84,19 @@ async fn a_constant_can_keep_a_sum_in_range() {
         ["true,true"]
     );
 }
+
+#[tokio::test]
+async fn owners_compute_formulas_and_moments_once_all_of_them_can() {
+    let database = Database::new(
+        "t,id=a kw=1,Rpm=2i 0\nt,id=a kw=5,Rpm=4i 1\nt,id=a kw=9,Rpm=6i 2\nt,id=a kw=0,Rpm=0i 3\nt kw=3 4",
+    );
+    let sql = r#"SELECT id, sum(kw * "Rpm"), var_pop("Rpm"), corr(kw, "Rpm") FROM t WHERE kw / "Rpm" > 1 AND kw > 0 GROUP BY id"#;
+    let pushed =
+        ["FloatSum([kw Rpm Multiply])", "Moments(kw, [Rpm])", "[kw Rpm Divide 1.0 Order] Compare(Greater"];
+    check(&database, sql, "general", &pushed).await;
+    assert_eq!(database.rows(&sql.replace("corr(kw, \"Rpm\")", "stddev_pop(kw)")).await, ["a,74.0,1.0,2.0"]);
+    assert_eq!(database.rows(r#"SELECT count(*) FROM t WHERE kw / "Rpm" > 1"#).await, ["3"]);
+    database.state.is_mixed.store(true, std::sync::atomic::Ordering::SeqCst);
+    check(&database, sql, "general", &["rows=["]).await;
+    assert_eq!(database.rows(&sql.replace("corr(kw, \"Rpm\")", "stddev_pop(kw)")).await, ["a,74.0,1.0,2.0"]);
+}

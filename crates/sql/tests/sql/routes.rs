@@ -36,6 +36,8 @@ const AGGREGATES: &[&str] = &[
     "selector_max(n, time)['time']", "selector_min(u, time)", "count(*) FILTER (WHERE ok)", "median(n)",
     "selector_last(site, time)['value']", "last_value(time ORDER BY time)", "avg(kw * 2)", "sum(kw * 2)", "sum(-0.5 * kw)",
     "avg(n / 4.0)", "sum(u * 0.25)", "sum(n / 2)", "avg(n * 3)", "sum(kw * 0)", "avg(kw * 2 * n)", "avg(kw * 2 + 1)",
+    "max(kw / n)", "min(-abs(kw) + u)", "count(kw * n)", "sum(floor(kw) ^ 2)", "round(stddev(kw), 7)", "round(var_pop(n), 7)",
+    "round(corr(kw, n), 7) + 0.5", "round(regr_slope(kw, u), 7) + 0.5", "round(covar_samp(kw * 2, n), 7) + 0.5",
     "sum(DISTINCT kw * 2)", "avg(kw * 4) FILTER (WHERE ok)",
 ];
 const COLUMNS: &[&str] = &["id", "site", "time", "n", "u", "ok", "note"];
