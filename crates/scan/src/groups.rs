@@ -26,9 +26,9 @@ pub struct Groups {
     tags: Vec<Vector>,
     /// Each with a short hash of its values, so that growing reads no value.
     tag_groups: HashTable<(u32, TagGroup)>,
-    /// By [`TagGroup`]. Without buckets a group has no other slot, and `later_slots` stays empty.
-    first_slots: Vec<Option<Slot>>,
-    later_slots: HashMap<(TagGroup, i64), Slot>,
+    /// By [`TagGroup`]: its first slot, and those after it that came in order of time, as most do.
+    rising_slots: Vec<(Option<Slot>, Vec<Slot>)>,
+    other_slots: HashMap<(TagGroup, i64), Slot>,
     /// By slot.
     places: Vec<(TagGroup, i64)>,
     last: Slot,
@@ -54,8 +54,8 @@ impl Groups {
         Self {
             tags: vec![Vector::new(ColumnKind::Tag); tag_count],
             tag_groups: HashTable::new(),
-            first_slots: Vec::new(),
-            later_slots: HashMap::default(),
+            rising_slots: Vec::new(),
+            other_slots: HashMap::default(),
             places: Vec::new(),
             last: Slot(0),
             states: aggregates.iter().map(|&aggregate| States::new(aggregate)).collect(),
@@ -86,7 +86,7 @@ impl Groups {
         }
         let group = TagGroup(self.tag_groups.len() as u32);
         self.tag_groups.insert_unique(spread(hash), (hash, group), |&(hash, _)| spread(hash));
-        self.first_slots.push(None);
+        self.rising_slots.push((None, Vec::new()));
         self.tags.iter_mut().zip(values).for_each(|(tag, value)| tag.push(value));
         group
     }
@@ -106,9 +106,18 @@ impl Groups {
 
     fn look_up(&mut self, group: TagGroup, time: i64) -> Slot {
         let new = Slot(self.places.len() as u32);
-        let slot = match *self.first_slots[group.0 as usize].get_or_insert(new) {
-            first if first == new || self.places[first.0 as usize].1 == time => first,
-            _ => *self.later_slots.entry((group, time)).or_insert(new),
+        let ((first, later), start_of) =
+            (&mut self.rising_slots[group.0 as usize], |slot: &Slot| self.places[slot.0 as usize].1);
+        let slot = match *first.get_or_insert(new) {
+            first if first == new || start_of(&first) == time => first,
+            first if start_of(later.last().unwrap_or(&first)) < time => {
+                later.push(new);
+                new
+            }
+            _ => match later.binary_search_by_key(&time, start_of) {
+                Ok(index) => later[index],
+                Err(_) => *self.other_slots.entry((group, time)).or_insert(new),
+            },
         };
         if slot == new {
             self.places.push((group, time));

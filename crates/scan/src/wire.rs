@@ -267,7 +267,7 @@ impl Frame {
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.reserve(self.bytes());
         out.put_count(self.len());
-        out.extend(self.time.iter().flat_map(|time| time.to_le_bytes()));
+        put_each(out, &self.time, i64::to_le_bytes);
         out.put_list(&self.vectors, put_vector);
     }
 
@@ -279,18 +279,28 @@ impl Frame {
     }
 }
 
+/// Into room that is made first, which lets the compiler copy many at once.
+fn put_each<T: Copy, const N: usize>(out: &mut Vec<u8>, values: &[T], bytes: impl Fn(T) -> [u8; N]) {
+    let start = out.len();
+    out.resize(start + values.len() * N, 0);
+    out[start..].as_chunks_mut().0.iter_mut().zip(values).for_each(|(room, &value)| *room = bytes(value));
+}
+
 /// Kind, a bitmap if there are NULLs, the words in 1, 2, 4 or 8 bytes each, and the texts.
 fn put_vector(out: &mut Vec<u8>, vector: &Vector) {
     fn narrow<const N: usize>(out: &mut Vec<u8>, words: &[u64]) {
         out.put_u8(N as u8);
-        out.extend(
-            words.iter().flat_map(|word| -> [u8; N] { std::array::from_fn(|i| word.to_le_bytes()[i]) }),
-        );
+        put_each(out, words, |word| -> [u8; N] { std::array::from_fn(|i| word.to_le_bytes()[i]) });
     }
     out.put_u8(vector.kind.code());
-    out.put_option(vector.valid.contains(&false).then_some(&vector.valid), |out, valid| {
-        out.extend(valid.chunks(8).map(|bits| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit))));
-    });
+    out.put_option(
+        vector.valid.iter().fold(false, |so_far, valid| so_far | !valid).then_some(&vector.valid),
+        |out, valid| {
+            out.extend(
+                valid.chunks(8).map(|bits| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit))),
+            );
+        },
+    );
     match vector.words.iter().fold(0, |bits, word| bits | word) {
         0..=0xff => narrow::<1>(out, &vector.words),
         0x100..=0xffff => narrow::<2>(out, &vector.words),
@@ -328,7 +338,8 @@ fn vector(reader: &mut Reader<'_>, rows: usize) -> Result<Vector> {
             vector.texts.ends.push(vector.texts.data.len());
         }
         let count = vector.texts.len() as u64;
-        if vector.words.iter().zip(&vector.valid).any(|(&word, &valid)| word >= if valid { count } else { 1 })
+        let is_past = |(&word, &valid): (&u64, &bool)| word >= if valid { count } else { 1 };
+        if vector.words.iter().zip(&vector.valid).map(is_past).fold(false, |so_far, is_past| so_far | is_past)
         {
             return Err(DecodeError("a vector points past its texts"));
         }

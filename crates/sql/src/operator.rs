@@ -27,6 +27,8 @@ pub(crate) struct Operator {
     detail: Arc<dyn fmt::Display + Send + Sync>,
     inputs: Vec<Arc<dyn ExecutionPlan>>,
     properties: Arc<PlanProperties>,
+    /// Whether it reads the partition of its inputs that it is asked for, or else all of them as one stream.
+    is_by_partition: bool,
     run: Arc<Run>,
 }
 
@@ -52,7 +54,19 @@ impl Operator {
     ) -> Arc<dyn ExecutionPlan> {
         let (properties, run) =
             (properties(schema, partitions), Arc::new(move |partition, _| run(partition)));
-        Arc::new(Self { name, detail, inputs: Vec::new(), properties, run })
+        Arc::new(Self { name, detail, inputs: Vec::new(), properties, is_by_partition: true, run })
+    }
+
+    /// In the place of an operator with these `properties`, which makes a partition of each of its input's.
+    pub fn each_partition(
+        name: &'static str,
+        detail: Arc<dyn fmt::Display + Send + Sync>,
+        properties: Arc<PlanProperties>,
+        input: &Arc<dyn ExecutionPlan>,
+        run: impl Fn(SendableRecordBatchStream) -> Batches + Send + Sync + 'static,
+    ) -> Arc<dyn ExecutionPlan> {
+        let run = Arc::new(move |_, mut inputs: Vec<_>| run(inputs.remove(0)));
+        Arc::new(Self { name, detail, inputs: vec![input.clone()], properties, is_by_partition: true, run })
     }
 
     /// As [`Self::plan`], in the place of an operator with these `properties`, which must include having one partition.
@@ -63,7 +77,14 @@ impl Operator {
         inputs: Vec<Arc<dyn ExecutionPlan>>,
         run: impl Fn(Vec<SendableRecordBatchStream>) -> Batches + Send + Sync + 'static,
     ) -> Arc<dyn ExecutionPlan> {
-        Arc::new(Self { name, detail, inputs, properties, run: Arc::new(move |_, inputs| run(inputs)) })
+        Arc::new(Self {
+            name,
+            detail,
+            inputs,
+            properties,
+            is_by_partition: false,
+            run: Arc::new(move |_, inputs| run(inputs)),
+        })
     }
 }
 
@@ -117,7 +138,10 @@ impl ExecutionPlan for Operator {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let inputs = self.inputs.iter().map(|input| execute_stream(input.clone(), context.clone()));
+        let inputs = self.inputs.iter().map(|input| match self.is_by_partition {
+            true => input.execute(partition, context.clone()),
+            false => execute_stream(input.clone(), context.clone()),
+        });
         let inputs = inputs.collect::<Result<_>>()?;
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(partition, inputs))))
     }

@@ -60,7 +60,9 @@ fn append(vector: &mut Vector, cells: &Cells, rows: usize) {
             (vector.words[start + row as usize], vector.valid[start + row as usize]) = (word, true);
         }
     }
-    if cells.is_text() {
+    if cells.is_text() && cells.texts.len() == 1 && cells.rows.len() == rows {
+        vector.words[start..].fill(vector.texts.push(cells.texts.get(0)));
+    } else if cells.is_text() {
         // Only the strings that are still in use are copied, each once.
         let mut copies = vec![None; cells.texts.len()];
         for &row in &cells.rows {

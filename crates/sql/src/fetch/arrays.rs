@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, BooleanArray, Float64Array, Int64Array, PrimitiveArray, RecordBatch, RecordBatchOptions,
-    StringBuilder, StructArray, TimestampNanosecondArray,
+    StringArray, StructArray, TimestampNanosecondArray,
 };
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::{
     ArrowPrimitiveType, Float64Type, Int64Type, SchemaRef, TimestampNanosecondType, UInt64Type,
 };
@@ -100,15 +100,30 @@ fn values(vector: &Vector, rows: Range<usize>) -> ArrayRef {
             let flags = BooleanBuffer::collect_bool(words.len(), |row| words[row] != 0);
             Arc::new(BooleanArray::new(flags, nulls(vector, rows)))
         }
-        ColumnKind::Tag | ColumnKind::String => {
-            let typical = vector.texts.data.len().div_ceil(vector.texts.len().max(1));
-            let mut texts = StringBuilder::with_capacity(rows.len(), rows.len() * typical);
-            rows.for_each(|row| {
-                texts.append_option(vector.valid[row].then(|| vector.texts.get(vector.words[row])))
-            });
-            Arc::new(texts.finish())
-        }
+        ColumnKind::Tag | ColumnKind::String => texts(vector, rows),
     }
+}
+
+/// A tag is the same for all the rows of a series, so each run is written by doubling it.
+fn texts(vector: &Vector, rows: Range<usize>) -> ArrayRef {
+    let typical = vector.texts.data.len().div_ceil(vector.texts.len().max(1));
+    let (mut offsets, mut data) =
+        (Vec::with_capacity(rows.len() + 1), Vec::with_capacity(rows.len() * typical));
+    offsets.push(0);
+    let mut row = rows.start;
+    for valid in vector.valid[rows.clone()].chunk_by(bool::eq) {
+        for run in vector.words[row..row + valid.len()].chunk_by(u64::eq) {
+            let (text, start) = (if valid[0] { vector.texts.get(run[0]) } else { "" }, data.len());
+            offsets.extend((1..run.len() + 1).map(|copies| (start + copies * text.len()) as i32));
+            data.extend_from_slice(text.as_bytes());
+            let end = start + run.len() * text.len();
+            while data.len() < end {
+                data.extend_from_within(start..data.len().min(start + end - data.len()));
+            }
+        }
+        row += valid.len();
+    }
+    Arc::new(StringArray::new(OffsetBuffer::new(offsets.into()), data.into(), nulls(vector, rows)))
 }
 
 fn words<T: ArrowPrimitiveType>(vector: &Vector, rows: Range<usize>) -> ArrayRef {
@@ -121,5 +136,8 @@ fn buffer<T: arrow::datatypes::ArrowNativeType>(vector: &Vector, rows: Range<usi
 
 fn nulls(vector: &Vector, rows: Range<usize>) -> Option<NullBuffer> {
     let valid = &vector.valid[rows];
-    valid.contains(&false).then(|| BooleanBuffer::collect_bool(valid.len(), |row| valid[row]).into())
+    valid
+        .iter()
+        .fold(false, |so_far, valid| so_far | !valid)
+        .then(|| BooleanBuffer::collect_bool(valid.len(), |row| valid[row]).into())
 }

@@ -9,6 +9,7 @@ mod partial;
 mod parts;
 mod physical;
 mod plain;
+mod runs;
 mod scans;
 mod spill;
 
@@ -101,7 +102,7 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
 /// Readies a plan for running.
 pub(crate) async fn physical(plan: LogicalPlan, session: &Arc<Session>) -> Result<Physical> {
     let plan = if session.route == Route::Unassisted { plan } else { parts::divide(plan, session).await? };
-    Ok(Physical::new(&plan, session).await?)
+    Ok(Physical::new(&plan, false, session).await?)
 }
 
 /// Grafana sends a width of zero when zoomed far in. DataFusion objects only once there is a row to bin.

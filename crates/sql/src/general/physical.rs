@@ -15,9 +15,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use windlass_catalog::TableSchema;
 
-use super::joins;
 use super::parts::PartsNode;
 use super::scans::ScanNode;
+use super::{joins, runs};
 use crate::answer::Batches;
 use crate::fetch::Fetch;
 use crate::gapfill::GapFill;
@@ -39,7 +39,8 @@ struct PlannedScan {
 }
 
 impl Physical {
-    pub async fn new(plan: &LogicalPlan, session: &Arc<Session>) -> Result<Self> {
+    /// `fits` says that all the rows that `plan` reads can be held at once.
+    pub async fn new(plan: &LogicalPlan, fits: bool, session: &Arc<Session>) -> Result<Self> {
         let ours = Arc::new(OurNodes {
             session: session.clone(),
             scans: Mutex::default(),
@@ -49,7 +50,7 @@ impl Physical {
         let plan = planner.create_physical_plan(plan, &session.engine.state).await?;
         let plan = match session.route {
             Route::Unassisted => plan,
-            _ => joins::defer(plan, session)?,
+            _ => joins::defer(runs::exploit(plan, fits)?, session)?,
         };
         let plan = guard_operators(plan)?;
         let (scans, tables) =

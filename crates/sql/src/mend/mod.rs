@@ -7,6 +7,7 @@
 mod comparisons;
 mod integers;
 mod kernel;
+mod moving;
 mod operators;
 mod percentile;
 mod sets;
@@ -82,6 +83,15 @@ pub(crate) fn finish(plan: LogicalPlan) -> Result<LogicalPlan> {
         })
     };
     Ok(upwards(plan, &mut { mend })?.data)
+}
+
+/// For a finished plan whose rows can all be held at once.
+pub(crate) fn over_whole_partitions(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mend = &mut |node| match node {
+        LogicalPlan::Window(_) => apply(node, &[moving::as_one_loop]),
+        _ => Ok(Transformed::no(node)),
+    };
+    Ok(upwards(plan, mend)?.data)
 }
 
 /// As [`analyse`], for an expression without columns.

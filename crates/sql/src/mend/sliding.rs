@@ -84,13 +84,17 @@ pub(super) fn without_subtraction(expr: &Expr, schema: &DFSchema) -> Result<Opti
     let of_floats = params.args.iter().all(|value| type_of(value, schema) == DataType::Float64);
     let accumulate: Accumulate = match name {
         _ if params.distinct => return Ok(None),
-        _ if of_floats && (matches!(name, "sum" | "avg") || finisher(name).is_some()) => without_states,
+        _ if of_floats && has_plain_totals(name) => without_states,
         _ if ["bool_", "bit_", "regr_", "selector_"].iter().any(|it| name.starts_with(it)) => of_states,
         _ => return Ok(None),
     };
     let mut call = call.clone();
     call.fun = WindowFunctionDefinition::AggregateUDF(Arc::new(Wrapped(function.clone(), accumulate).into()));
     Ok(Some(Expr::WindowFunction(call)))
+}
+
+pub(super) fn has_plain_totals(name: &str) -> bool {
+    matches!(name, "sum" | "avg") || finisher(name).is_some()
 }
 
 fn without_states(
@@ -100,8 +104,8 @@ fn without_states(
 ) -> Result<Box<dyn Accumulator>> {
     match finisher(function.name()) {
         _ if !slides => function.accumulator(args),
-        Some(finish) => Ok(Queue::boxed(OfMoments(finish))),
-        None => Ok(Queue::boxed(OfSums { averages: function.name() == "avg" })),
+        Some(finish) => Ok(Box::new(Queue::new(OfMoments(finish)))),
+        None => Ok(Box::new(Queue::new(OfSums { averages: function.name() == "avg" }))),
     }
 }
 
@@ -115,7 +119,7 @@ fn of_states(
     }
     let (function, schema, name) = (function.clone(), args.schema.clone(), args.name.to_owned());
     let (exprs, fields, returns) = (args.exprs.to_vec(), args.expr_fields.to_vec(), args.return_field);
-    Ok(Queue::boxed(OfStates(Box::new(move || {
+    Ok(Box::new(Queue::new(OfStates(Box::new(move || {
         function.accumulator(AccumulatorArgs {
             return_field: returns.clone(),
             schema: &schema,
@@ -127,11 +131,11 @@ fn of_states(
             exprs: &exprs,
             expr_fields: &fields,
         })
-    }))))
+    })))))
 }
 
 /// An aggregate whose totals can be merged.
-trait Totals: Send + Sync + 'static {
+pub(super) trait Totals: Send + Sync + 'static {
     type Total: Clone + Send + Sync;
 
     fn of_row(&self, columns: &[ArrayRef], row: usize) -> Result<Self::Total>;
@@ -155,8 +159,8 @@ fn float_at(column: &ArrayRef, row: usize) -> Option<f64> {
     values.is_valid(row).then(|| values.value(row))
 }
 
-struct OfSums {
-    averages: bool,
+pub(super) struct OfSums {
+    pub averages: bool,
 }
 
 impl Totals for OfSums {
@@ -177,7 +181,7 @@ impl Totals for OfSums {
     }
 }
 
-struct OfMoments(Finish);
+pub(super) struct OfMoments(pub Finish);
 
 impl Totals for OfMoments {
     type Total = Moments;
@@ -230,7 +234,7 @@ impl Totals for OfStates {
     }
 }
 
-struct Queue<T: Totals> {
+pub(super) struct Queue<T: Totals> {
     totals: T,
     /// The oldest row is last.
     older: Vec<T::Total>,
@@ -240,8 +244,28 @@ struct Queue<T: Totals> {
 }
 
 impl<T: Totals> Queue<T> {
-    fn boxed(totals: T) -> Box<dyn Accumulator> {
-        Box::new(Self { totals, older: Vec::new(), newer: Vec::new(), all_newer: None })
+    pub fn new(totals: T) -> Self {
+        Self { totals, older: Vec::new(), newer: Vec::new(), all_newer: None }
+    }
+
+    #[inline]
+    pub fn push(&mut self, columns: &[ArrayRef], row: usize) -> Result<()> {
+        let row = self.totals.of_row(columns, row)?;
+        self.all_newer = self.totals.merge_any(self.all_newer.as_ref(), Some(&row))?;
+        self.newer.push(row);
+        Ok(())
+    }
+
+    #[inline]
+    pub fn pop(&mut self) -> Result<()> {
+        if self.older.is_empty() {
+            self.all_newer = None;
+            while let Some(row) = self.newer.pop() {
+                self.older.extend(self.totals.merge_any(Some(&row), self.older.last())?);
+            }
+        }
+        self.older.pop();
+        Ok(())
     }
 }
 
@@ -253,25 +277,11 @@ impl<T: Totals> Debug for Queue<T> {
 
 impl<T: Totals> Accumulator for Queue<T> {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
-        for row in 0..columns[0].len() {
-            let row = self.totals.of_row(columns, row)?;
-            self.all_newer = self.totals.merge_any(self.all_newer.as_ref(), Some(&row))?;
-            self.newer.push(row);
-        }
-        Ok(())
+        (0..columns[0].len()).try_for_each(|row| self.push(columns, row))
     }
 
     fn retract_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
-        for _ in 0..columns[0].len() {
-            if self.older.is_empty() {
-                self.all_newer = None;
-                while let Some(row) = self.newer.pop() {
-                    self.older.extend(self.totals.merge_any(Some(&row), self.older.last())?);
-                }
-            }
-            self.older.pop();
-        }
-        Ok(())
+        (0..columns[0].len()).try_for_each(|_| self.pop())
     }
 
     fn supports_retract_batch(&self) -> bool {

@@ -7,10 +7,10 @@ use windlass_sql::{Limits, Route};
 use crate::fake::Database;
 
 /// Some series have no `id`, some devices have two series, and some are in one table only.
-fn lines(devices: u32) -> String {
+fn lines(devices: u32, steps: u32) -> String {
     let mut random = StdRng::seed_from_u64(3);
     let mut lines = String::new();
-    for (table, device, step) in (0..devices * 24).map(|n| (n % 2, n / 2 % devices, n / 2 / devices)) {
+    for (table, device, step) in (0..2 * devices * steps).map(|n| (n % 2, n / 2 / steps, n / 2 % steps)) {
         let id = if device % 7 == 0 {
             format!(",phase=p{device}")
         } else {
@@ -35,6 +35,11 @@ async fn parts_together_give_the_whole_answer() {
     let mut queries = [
         "SELECT id, time, n, v - lag(v) OVER (PARTITION BY id ORDER BY time, n) FROM t0",
         "SELECT n, time, sum(v) OVER (PARTITION BY id), sum(v) OVER (PARTITION BY site) FROM t0",
+        "SELECT n, time, lead(v) OVER w, avg(v) OVER (w ROWS 2 PRECEDING) FROM t0 WINDOW w AS (PARTITION BY site, n ORDER BY time)",
+        "SELECT n, time, sum(v) OVER (w ROWS BETWEEN 2 FOLLOWING AND UNBOUNDED FOLLOWING), \
+         round(stddev(v) OVER (w ROWS BETWEEN 5 PRECEDING AND 1 PRECEDING), 9) FROM t0 WINDOW w AS (PARTITION BY id, n ORDER BY time)",
+        "SELECT n, time, rank() OVER (PARTITION BY site ORDER BY time), rank() OVER (PARTITION BY site ORDER BY time DESC) FROM t0",
+        "SELECT id, sum(n) FROM (SELECT id, date_bin('20 seconds', time), count(*) AS n FROM t0 GROUP BY 1, 2) GROUP BY id",
         "SELECT n, rank() OVER (PARTITION BY time ORDER BY v) FROM t0",
         "SELECT n, time, sum(v) OVER (ORDER BY time, n) FROM t0 WHERE v * n > 9",
         "SELECT id, median(v), count(DISTINCT v), sum(v * n) FROM t0 GROUP BY id",
@@ -63,8 +68,8 @@ async fn parts_together_give_the_whole_answer() {
         }
     }
     let limits = Limits { values_for_parts: 1, ..Limits::default() };
-    for (devices, queries) in [(30, &queries[..]), (9000, &queries[..1])] {
-        let database = Database::with_limits(&lines(devices), limits);
+    for (devices, steps, queries) in [(16, 40, &queries[..]), (9000, 2, &queries[..1])] {
+        let database = Database::with_limits(&lines(devices, steps), limits);
         for sql in queries {
             let is_divided = database.rows(&format!("EXPLAIN {sql}")).await.concat().contains("Parts");
             assert!(is_divided || sql.contains("> (SELECT"), "{sql}");
@@ -76,7 +81,7 @@ async fn parts_together_give_the_whole_answer() {
 
 #[tokio::test]
 async fn a_field_that_arrives_meanwhile_does_not_fail_a_query_in_parts() {
-    let database = Database::with_limits(&lines(30), Limits { values_for_parts: 1, ..Limits::default() });
+    let database = Database::with_limits(&lines(30, 12), Limits { values_for_parts: 1, ..Limits::default() });
     let sql = "SELECT id, median(v) FROM t0 GROUP BY id";
     let before = sorted(&database, Route::Best, sql).await;
     for line in ["t0,id=d1,site=s2 other=1 0", "t0,id=d1,site=s2,tag=x other=1 0"] {

@@ -6,7 +6,7 @@ use datafusion::common::JoinType;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use windlass_base::{ColumnId, ColumnKind};
-use windlass_scan::Output;
+use windlass_scan::{Output, TimeBucket, TimeRange};
 
 use crate::fetch::Fetch;
 use crate::general::scans::ScanNode;
@@ -18,6 +18,8 @@ pub(super) const AGGREGATED_BYTES: u64 = 1;
 /// The same for one that keeps its values, and for a sort or a join, which copies them several times.
 const COLLECTED_BYTES: u64 = 8;
 const SORTED_BYTES: u64 = 32;
+/// A dashboard asks for fewer, and is not worth sizing up.
+const MANY_BUCKETS: u64 = 2048;
 /// A union of more tables than this has enough scans side by side already.
 const MAX_SCANS: usize = 16;
 
@@ -46,10 +48,21 @@ fn any_node(plan: &LogicalPlan, test: &dyn Fn(&LogicalPlan) -> bool) -> bool {
     test(plan) || plan.inputs().into_iter().any(|input| any_node(input, test))
 }
 
-pub(super) fn reads_rows(plan: &LogicalPlan) -> bool {
+/// Whether it reads rows, or does more with the many buckets of many groups.
+pub(super) fn may_read_much(plan: &LogicalPlan) -> bool {
     any_node(plan, &|node| {
-        scan_of(node).is_some_and(|scan| matches!(scan.fetch.scan.output, Output::Rows(_)))
+        scan_of(node).is_some_and(|ScanNode { fetch, .. }| match &fetch.scan.output {
+            Output::Rows(_) => true,
+            Output::Aggregate { group_by, bucket: Some(bucket), .. } => {
+                !group_by.is_empty() && buckets_in(fetch.scan.time, *bucket) >= MANY_BUCKETS
+            }
+            _ => false,
+        })
     })
+}
+
+pub(super) fn buckets_in(time: TimeRange, bucket: TimeBucket) -> u64 {
+    (time.max.abs_diff(time.min) / bucket.width.unsigned_abs()).saturating_add(1)
 }
 
 /// Whether it does more than hand rows on, which one thread does as fast as a client takes them.

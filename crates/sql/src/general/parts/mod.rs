@@ -57,7 +57,7 @@ pub(super) async fn divide(plan: LogicalPlan, session: &Session) -> Result<Logic
 
 fn visit(plan: LogicalPlan, above: Above, session: &Session) -> BoxFuture<'_, Result<LogicalPlan>> {
     let visiting = async move {
-        if matches!(plan, LogicalPlan::RecursiveQuery(_)) || !keys::reads_rows(&plan) {
+        if matches!(plan, LogicalPlan::RecursiveQuery(_)) || !keys::may_read_much(&plan) {
             return Ok(plan);
         }
         let is_worth_it = above.has_work || !above.may_stop_early && keys::holds_or_filters(&plan);
@@ -123,5 +123,15 @@ fn cut(
     let fitting = if way.streams { threads } else { (room / largest.max(1)).max(1) };
     let threads_used = threads.min(fitting).min(shares.len() as u64) as usize;
     let is_even = largest * threads <= 2 * spread.values();
-    (Parts { plan: plan.clone(), way, shares, threads: threads_used, as_one_stream: above.has_join }, is_even)
+    (
+        Parts {
+            plan: plan.clone(),
+            way,
+            shares,
+            threads: threads_used,
+            fits: largest <= room,
+            as_one_stream: above.has_join,
+        },
+        is_even,
+    )
 }

@@ -19,7 +19,7 @@ use crate::fetch::Fetch;
 use crate::general::Physical;
 use crate::general::physical::execute;
 use crate::general::scans::ScanNode;
-use crate::mend::upwards;
+use crate::mend::{over_whole_partitions, upwards};
 use crate::operator::{Batches, Operator};
 use crate::session::Session;
 
@@ -30,6 +30,8 @@ pub(in crate::general) struct Parts {
     pub(super) way: Way,
     pub(super) shares: Vec<Share>,
     pub(super) threads: usize,
+    /// Whether each thread can hold a whole part.
+    pub(super) fits: bool,
     /// Or else each thread's rows are a partition.
     pub(super) as_one_stream: bool,
 }
@@ -59,7 +61,9 @@ impl Parts {
     }
 
     async fn start(self: Arc<Self>, part: usize, session: Arc<Session>) -> Result<Batches> {
-        let physical = Physical::new(&self.restricted(&self.shares[part])?, &session).await?;
+        let plan = self.restricted(&self.shares[part])?;
+        let plan = if self.fits { over_whole_partitions(plan)? } else { plan };
+        let physical = Physical::new(&plan, self.fits, &session).await?;
         let schema = self.plan.schema().inner().clone();
         // A physical plan may know more about NULLs than the logical one did.
         let as_planned = move |batch: Result<RecordBatch>| {

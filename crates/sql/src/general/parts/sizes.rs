@@ -11,7 +11,7 @@ use windlass_scan::{
     Aggregate, Column, Comparison, Datum, Literal, Output, Predicate, Scan, Test, TimeRange,
 };
 
-use super::keys::{Key, Way};
+use super::keys::{Key, Way, buckets_in};
 use crate::Result;
 use crate::fetch::Fetch;
 use crate::session::Session;
@@ -52,15 +52,19 @@ impl Spread {
         for (mut frames, (fetch, _)) in
             try_join_all(counts.collect::<Vec<_>>()).await?.into_iter().zip(&way.scans)
         {
-            // What owners aggregate does not come here as rows.
-            let width =
-                if let Output::Rows(columns) = &fetch.scan.output { columns.len() as u64 + 1 } else { 0 };
+            let width = fetch.picks.len() as u64 + 1;
             while let Some(frame) = frames.try_next().await? {
                 let [tag @ .., rows, first, last] = &frame.vectors[..] else { continue };
                 for row in 0..frame.len() {
-                    let values = rows.words[row] * width;
-                    time =
-                        time.union(TimeRange { min: first.words[row] as i64, max: last.words[row] as i64 });
+                    let span = TimeRange { min: first.words[row] as i64, max: last.words[row] as i64 };
+                    let values = width
+                        * match fetch.scan.output {
+                            Output::Aggregate { bucket, .. } => {
+                                rows.words[row].min(bucket.map_or(1, |bucket| buckets_in(span, bucket)))
+                            }
+                            _ => rows.words[row],
+                        };
+                    time = time.union(span);
                     total += values;
                     if let [tag] = tag {
                         let value =
