@@ -69,6 +69,17 @@ impl Leaders {
         }
     }
 
+    /// As [`Self::push`], and leaves `frame` empty. The latest row of one series is so never copied.
+    pub fn take_from(&mut self, frame: &mut Frame) {
+        if self.limit == 1 && frame.len() == 1 && self.admits(self.key_of(frame, 0)) {
+            std::mem::swap(&mut self.rows, frame);
+            self.full = true;
+        } else {
+            self.push(frame);
+        }
+        frame.clear();
+    }
+
     /// At most `limit` rows, in order.
     pub fn finish(mut self) -> Frame {
         if self.rows.len() > 1 {

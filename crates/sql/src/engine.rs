@@ -12,6 +12,7 @@ use windlass_base::Env;
 use windlass_base::metrics::Counter;
 use windlass_quota::Quota;
 
+use crate::direct::Quick;
 use crate::general::Spills;
 use crate::parse::{Parsed, Tokens};
 use crate::pool::Pool;
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     pub pool: Pool,
     pub spills: Mutex<Spills>,
     pub direct_queries: Counter,
+    pub quick_queries: Counter,
     pub general_queries: Counter,
     pub limits: Limits,
     tenants: Tenants,
@@ -69,6 +71,9 @@ impl Engine {
             pool: Pool::default(),
             spills: Mutex::default(),
             direct_queries: env.metrics().counter("sql_direct_queries", "SQL queries that were one scan"),
+            quick_queries: env
+                .metrics()
+                .counter("sql_quick_queries", "Those of them that needed no syntax tree"),
             general_queries: env.metrics().counter("sql_general_queries", "SQL queries that needed a plan"),
             limits,
             tenants: Tenants::new(limits.memory_bytes),
@@ -101,9 +106,9 @@ impl Engine {
     pub async fn query(&self, source: &dyn Source, request: Request) -> Result<Answer> {
         let admitted = self.admit(source, request)?;
         let (request, pool) = (&admitted.request, &self.shared.pool);
-        let start =
-            |parsed: Arc<Parsed>, view| Query { parsed, session: self.session(&admitted, view) }.run();
-        let work = async {
+        let in_full = || async {
+            let start =
+                |parsed: Arc<Parsed>, view| Query { parsed, session: self.session(&admitted, view) }.run();
             let Some(parsed) = parse_if_small(request, &self.shared.state)? else {
                 let session = self.session(&admitted, source.open(&request.database).await?);
                 return pool.run(&admitted, Box::pin(async { large(session, true)?.0.run().await })).await;
@@ -113,6 +118,15 @@ impl Engine {
                 return Box::pin(start(parsed, source.open(&request.database).await?)).await;
             }
             source.read(&request.database, &|view| Box::pin(start(parsed.clone(), view))).await
+        };
+        let work = async {
+            match (self.route == Route::Best).then(|| Quick::read(&request.sql)).flatten() {
+                Some(quick) => {
+                    let attempt = |view| run_quickly(&quick, self.session(&admitted, view));
+                    source.read(&request.database, &|view| Box::pin(attempt(view))).await
+                }
+                None => Box::pin(in_full()).await,
+            }
         };
         let wanted = Wanted(admitted.memory.clone());
         let mut answer = admitted.within_limits(work).await?;
@@ -157,6 +171,19 @@ impl Engine {
             was_overtaken: false.into(),
         })
     }
+}
+
+/// Parses the query in full after all if it does not suit its table, or that has just changed.
+async fn run_quickly(quick: &Quick<'_>, session: Arc<Session>) -> Result<Answer> {
+    let table = session.view.table(&quick.table).await?;
+    if let Some(direct) = table.and_then(|table| quick.bind(&table, session.admitted.constants))
+        && let Some(answer) = session.start_direct(direct).await?
+    {
+        session.engine.quick_queries.inc();
+        return Ok(answer);
+    }
+    // Its tree is shallow, so it may be made on this thread.
+    Box::pin(async { large(session, true)?.0.run().await }).await
 }
 
 /// Held for a query's caller. Once it is dropped, steps that do not yield end too.

@@ -28,6 +28,8 @@ pub enum Route {
     /// Direct if possible, and otherwise general.
     #[default]
     Best,
+    /// The same, but always through the general parser.
+    Parsed,
     /// DataFusion's planner, with push-down.
     General,
     /// DataFusion alone, over every row of each table.
@@ -64,13 +66,8 @@ impl Query {
                 };
                 return engine.pool.run(&entry, Box::pin(self.run_general(starting))).await;
             };
-            let scans =
-                try_join_all(direct.fetches().map(|fetch| self.session.view.scan(&fetch.scan))).await?;
-            if let Some(mut scans) = scans.into_iter().collect::<Option<Vec<_>>>() {
-                engine.direct_queries.inc();
-                let frames =
-                    if scans.len() == 1 { scans.remove(0) } else { stream::select_all(scans).boxed() };
-                return self.run_direct(direct, frames).await;
+            if let Some(answer) = self.session.start_direct(direct).await? {
+                return Ok(answer);
             }
         }
         Err(unsettled())
@@ -78,7 +75,9 @@ impl Query {
 
     pub async fn bind(&self) -> Result<Option<Direct>> {
         let (Parsed { statement, survey }, session) = (&*self.parsed, &self.session);
-        let Some(query) = Simple::of(statement).filter(|_| session.route == Route::Best) else {
+        let Some(query) =
+            Simple::of(statement).filter(|_| matches!(session.route, Route::Best | Route::Parsed))
+        else {
             return Ok(None);
         };
         if (query.tables.len() - 1) * session.admitted.request.sql.len() > MAX_REBOUND_BYTES {
@@ -89,37 +88,13 @@ impl Query {
         Ok(tables.and_then(|tables| direct::bind(&query, survey, &tables, &Names::new(session))))
     }
 
-    /// Handing a result to other threads costs more than finishing a small one, so this looks at the size first.
-    async fn run_direct(&self, mut direct: Direct, mut frames: Frames) -> Result<Answer> {
-        let (mut head, mut bytes) = (Vec::new(), 0);
-        let is_small = loop {
-            let Some(frame) = frames.try_next().await? else { break true };
-            bytes += frame.bytes();
-            head.push(Ok(frame));
-            if bytes > INLINE_FRAME_BYTES {
-                break false;
-            }
-        };
-        let (schemas, head, session) = (direct.schemas(), stream::iter(head), self.session.clone());
-        let (schema, tables) =
-            (schemas.0.clone(), direct.fetches().map(|fetch| fetch.table.clone()).collect());
-        let batches = if is_small {
-            let batches = direct.run(schemas, head.boxed(), session).try_collect();
-            let batches: Vec<_> = self.session.admitted.memory.future(batches).await??;
-            stream::iter(batches).map(Ok).boxed()
-        } else {
-            self.on_pool(direct.run(schemas, head.chain(frames).boxed(), session))
-        };
-        Ok(self.answer(schema, batches, tables))
-    }
-
     /// Keeps `starting` until the first row.
     async fn run_general(mut self, mut starting: Option<OwnedSemaphorePermit>) -> Result<Answer> {
         if let Statement::Explain { statement, analyze, .. } = &self.parsed.statement {
             let analyze = *analyze;
             self.parsed = Parsed::new(Statement::clone(statement))?;
             let report = explain::report(&self, analyze).await?;
-            return Ok(self.answer(report.schema(), stream::iter([Ok(report)]).boxed(), Vec::new()));
+            return Ok(self.session.answer(report.schema(), stream::iter([Ok(report)]).boxed(), Vec::new()));
         }
         let (physical, batches) = self.start_general().await?;
         let plain = Plain::new(&physical.plan.schema());
@@ -128,7 +103,7 @@ impl Query {
             drop(starting.take());
             future::ready(plain.convert(&batch))
         });
-        Ok(self.answer(schema, self.on_pool(batches.boxed()), physical.tables))
+        Ok(self.session.answer(schema, self.session.on_pool(batches.boxed()), physical.tables))
     }
 
     pub async fn plan_general(&self) -> Result<Physical> {
@@ -148,18 +123,62 @@ impl Query {
         }
         Err(unsettled())
     }
+}
+
+impl Session {
+    /// `None` if the query must be bound again.
+    pub async fn start_direct(self: &Arc<Self>, direct: Direct) -> Result<Option<Answer>> {
+        let frames = if direct.others.is_empty() {
+            self.view.scan(&direct.fetch.scan).await?
+        } else {
+            let scans = try_join_all(direct.fetches().map(|fetch| self.view.scan(&fetch.scan))).await?;
+            scans.into_iter().collect::<Option<Vec<_>>>().map(|scans| stream::select_all(scans).boxed())
+        };
+        let Some(frames) = frames else { return Ok(None) };
+        self.engine.direct_queries.inc();
+        self.run_direct(direct, frames).await.map(Some)
+    }
+
+    /// Handing a result to other threads costs more than finishing a small one, so this looks at the size first.
+    async fn run_direct(self: &Arc<Self>, mut direct: Direct, mut frames: Frames) -> Result<Answer> {
+        let (mut head, mut bytes) = (Vec::new(), 0);
+        let is_small = loop {
+            let Some(frame) = frames.try_next().await? else { break true };
+            bytes += frame.bytes();
+            head.push(Ok(frame));
+            if bytes > INLINE_FRAME_BYTES {
+                break false;
+            }
+        };
+        let (schemas, head, session) = (direct.schemas(), stream::iter(head), self.clone());
+        let (schema, tables) =
+            (schemas.0.clone(), direct.fetches().map(|fetch| fetch.table.clone()).collect());
+        let batches = if is_small {
+            let batches = direct.run(schemas, head.boxed(), session).try_collect();
+            let batches: Vec<_> = self.admitted.memory.future(batches).await??;
+            stream::iter(batches).map(Ok).boxed()
+        } else {
+            self.on_pool(direct.run(schemas, head.chain(frames).boxed(), session))
+        };
+        Ok(self.answer(schema, batches, tables))
+    }
 
     /// The query counts as running, and keeps its snapshots, until its last batch is computed.
-    fn on_pool(&self, batches: Batches) -> Batches {
-        let (Session { engine, admitted, .. }, session) = (&*self.session, self.session.clone());
+    fn on_pool(self: &Arc<Self>, batches: Batches) -> Batches {
+        let (Session { engine, admitted, .. }, session) = (&**self, self.clone());
         let batches = batches.inspect(move |_| {
             let _running = &session;
         });
         engine.pool.stream(admitted, batches.boxed())
     }
 
-    fn answer(&self, schema: SchemaRef, batches: Batches, tables: Vec<Arc<TableSchema>>) -> Answer {
-        let Session { engine, admitted, .. } = &*self.session;
+    fn answer(
+        self: &Arc<Self>,
+        schema: SchemaRef,
+        batches: Batches,
+        tables: Vec<Arc<TableSchema>>,
+    ) -> Answer {
+        let Session { engine, admitted, .. } = &**self;
         Answer { schema, batches, tables, memory: admitted.memory.clone(), env: engine.env.clone() }
     }
 }

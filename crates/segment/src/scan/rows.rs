@@ -125,8 +125,7 @@ impl Sink for TopSink {
         admitted.iter().take(self.limit).for_each(|&row| keep[row as usize] = true);
         view.retain(&keep);
         self.rows.take(view)?;
-        self.leaders.push(&self.rows.frame);
-        self.rows.frame.clear();
+        self.leaders.take_from(&mut self.rows.frame);
         Ok(())
     }
 

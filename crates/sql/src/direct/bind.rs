@@ -23,7 +23,7 @@ use super::shape::{Simple, Union, number};
 use crate::fetch::{Fetch, mixes_rows};
 use crate::general::Names;
 use crate::parse::{Survey, fold_case};
-use crate::push::{Constants, Order, Pick, Pusher, Stored, Wanted};
+use crate::push::{Constants, Pick, Pusher, Stored, Wanted};
 use crate::table::{all_columns, named_schema};
 
 /// Constants are evaluated on the thread that also serves writes, and other functions can take any time.
@@ -94,24 +94,8 @@ fn bind_table(
     };
     let order: Vec<_> =
         query.order_by.iter().map(|key| binder.sort_key(key, &mut columns)).collect::<Option<_>>()?;
-    let mut fetch = Fetch::new(table.clone(), scan, columns.wanted, columns.picks);
-    if let (Some(&(index, SortOptions { descending, nulls_first })), Some(limit)) =
-        (order.first(), query.limit)
-    {
-        fetch.first_rows(
-            Order { by: fetch.picks[index], descending, nulls_first },
-            order.len(),
-            query.skip + limit,
-        );
-    }
-    Some(Direct {
-        fetch,
-        others: Vec::new(),
-        names: columns.names,
-        order,
-        skip: query.skip,
-        limit: query.limit,
-    })
+    let fetch = Fetch::new(table.clone(), scan, columns.wanted, columns.picks);
+    Some(Direct::new(fetch, columns.names, order, query.skip, query.limit))
 }
 
 struct Binder<'a> {

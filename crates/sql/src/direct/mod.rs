@@ -13,6 +13,7 @@
 //! An aggregate may also read a `UNION ALL` of the same columns of several tables. That is one scan of each.
 
 mod bind;
+mod quick;
 mod shape;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use arrow::compute::{SortColumn, SortOptions, concat_batches, lexsort_to_indices
 use arrow::datatypes::{Field, Schema, SchemaRef, TimestampNanosecondType};
 pub(crate) use bind::bind;
 use futures::{StreamExt, TryStreamExt, future, stream};
+pub(crate) use quick::Quick;
 pub(crate) use shape::Simple;
 use windlass_scan::Output;
 
@@ -30,6 +32,7 @@ use crate::Result;
 use crate::answer::Batches;
 use crate::fetch::Fetch;
 use crate::mend::comparable;
+use crate::push::Order;
 use crate::session::Session;
 
 /// Sorted rows are sent in batches of this many.
@@ -50,6 +53,24 @@ pub(crate) struct Direct {
 }
 
 impl Direct {
+    fn new(
+        mut fetch: Fetch,
+        names: Vec<String>,
+        order: Vec<(usize, SortOptions)>,
+        skip: usize,
+        limit: Option<usize>,
+    ) -> Self {
+        if let (Some(&(index, SortOptions { descending, nulls_first })), Some(limit)) = (order.first(), limit)
+        {
+            fetch.first_rows(
+                Order { by: fetch.picks[index], descending, nulls_first },
+                order.len(),
+                skip + limit,
+            );
+        }
+        Self { fetch, others: Vec::new(), names, order, skip, limit }
+    }
+
     pub fn fetches(&self) -> impl Iterator<Item = &Fetch> {
         std::iter::once(&self.fetch).chain(&self.others)
     }

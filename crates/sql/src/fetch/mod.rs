@@ -99,13 +99,7 @@ impl Fetch {
     /// Merges partial results, asking again for a top list that may have left out a tie.
     async fn complete(mut self, mut frames: Frames, session: Arc<Session>) -> Result<Frames> {
         loop {
-            let mut merger = Merger::new(&self.scan.output);
-            while let Some(frame) = frames.try_next().await? {
-                crate::guard::claim(frame.bytes())?;
-                merger.push(&frame).map_err(|invalid| Error::Internal(invalid.to_string()))?;
-                crate::pool::give_way().await;
-            }
-            let mut merged = merger.finish();
+            let mut merged = merge(frames, &self.scan.output).await?;
             if self.extra_tags > 0 {
                 merged = ties::merge_series(merged, &mut self.scan.output, self.extra_tags);
             }
@@ -133,6 +127,33 @@ impl Fetch {
             return Ok(stream::iter([Ok(merged)]).boxed());
         }
     }
+}
+
+/// Most scans have one shard and one frame, in which each group is already whole.
+async fn merge(mut frames: Frames, output: &Output) -> Result<Frame> {
+    let (first, second) = match frames.try_next().await? {
+        Some(first) => (Some(first), frames.try_next().await?),
+        None => (None, None),
+    };
+    let is_whole = |only: &Frame| {
+        let is_cut = |top: &Top| only.len() <= top.limit.min(1) as usize;
+        only.vectors.iter().map(|vector| vector.kind).eq(output.kinds())
+            && if let Output::Top(top) = output { is_cut(top) } else { true }
+    };
+    let mut frames = match (first, second) {
+        (Some(only), None) if is_whole(&only) => return Ok(only),
+        (first, None) => stream::iter(first.map(Ok)).left_stream(),
+        (first, Some(second)) => stream::iter(first.into_iter().chain([second]).map(Ok).collect::<Vec<_>>())
+            .chain(frames)
+            .right_stream(),
+    };
+    let mut merger = Merger::new(output);
+    while let Some(frame) = frames.try_next().await? {
+        crate::guard::claim(frame.bytes())?;
+        merger.push(&frame).map_err(|invalid| Error::Internal(invalid.to_string()))?;
+        crate::pool::give_way().await;
+    }
+    Ok(merger.finish())
 }
 
 /// Whether the list is full, and ends in a row that ties with the last of the first `limit`.

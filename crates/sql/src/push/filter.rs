@@ -24,7 +24,12 @@ pub(crate) fn time_range(term: &Expr, name: &str, constants: Constants) -> Optio
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_time(right) => (op.swap()?, left),
         _ => return None,
     };
-    let (at, all) = (constants.time(bound)?, TimeRange::ALL);
+    times_that_pass(op, constants.time(bound)?)
+}
+
+/// Those for which `time op at` holds, if they are one range.
+pub(crate) fn times_that_pass(op: Operator, at: i64) -> Option<TimeRange> {
+    let all = TimeRange::ALL;
     Some(match op {
         Operator::Eq => TimeRange::at(at),
         Operator::GtEq => TimeRange { min: at, ..all },
@@ -110,14 +115,22 @@ impl Pusher<'_> {
     }
 
     fn compare(&self, column: &Expr, op: Operator, value: &Expr, negated: bool) -> Option<Predicate> {
-        let comparison = comparison(op, negated)?;
+        let op = comparison(op, false).and(if negated { op.negate() } else { Some(op) })?;
         let (column, cast) = (self.column(without_float_cast(column))?, matches!(column, Expr::Cast(_)));
-        match self.constants.value(value)? {
+        let value = self.constants.value(value)?;
+        let is_as_written =
+            !cast || column.kind == ColumnKind::Float || matches!(value, ScalarValue::Float64(_));
+        is_as_written.then(|| Self::test(column, op, &value))?
+    }
+
+    /// `column op value`.
+    pub fn test(column: Column, op: Operator, value: &ScalarValue) -> Option<Predicate> {
+        let comparison = comparison(op, false)?;
+        match *value {
             ScalarValue::Float64(Some(float)) if column.is_number() && column.kind != ColumnKind::Float => {
                 integer_against_float(column, comparison, float)
             }
-            _ if cast && column.kind != ColumnKind::Float => None,
-            value => Some(Predicate::Test(column, Test::Compare(comparison, literal(column.kind, &value)?))),
+            _ => Some(Predicate::Test(column, Test::Compare(comparison, literal(column.kind, value)?))),
         }
     }
 }

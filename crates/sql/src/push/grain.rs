@@ -11,8 +11,8 @@ use super::{Pusher, Stored};
 use crate::functions::Buckets;
 
 pub(crate) const SECOND: i64 = 1_000_000_000;
-pub(super) const MINUTE: i64 = 60 * SECOND;
-pub(super) const HOUR: i64 = 60 * MINUTE;
+pub(crate) const MINUTE: i64 = 60 * SECOND;
+pub(crate) const HOUR: i64 = 60 * MINUTE;
 pub(crate) const DAY: i64 = 24 * HOUR;
 /// Since 2012, every zone's offsets and clock changes have fallen on quarters of an hour.
 const QUARTER_HOUR: i64 = 15 * MINUTE;

@@ -12,8 +12,8 @@ mod output;
 
 pub(crate) use constant::Constants;
 use datafusion::logical_expr::Expr;
-pub(crate) use filter::time_range;
-pub(crate) use grain::{DAY, SECOND};
+pub(crate) use filter::{time_range, times_that_pass};
+pub(crate) use grain::{DAY, HOUR, MINUTE, SECOND};
 pub(crate) use output::{MAX_TOP_ROWS, Order, Pick, Wanted};
 use parking_lot::Mutex;
 use windlass_catalog::TableSchema;
@@ -42,11 +42,15 @@ impl Pusher<'_> {
     pub fn stored(&self, expr: &Expr) -> Option<Stored> {
         match expr {
             Expr::Alias(alias) => self.stored(&alias.expr),
-            Expr::Column(column) if column.name == TIME => Some(Stored::Time),
-            Expr::Column(column) => {
-                self.table.column(&column.name).map(|c| Stored::Column(Column { id: c.id, kind: c.kind }))
-            }
+            Expr::Column(column) => self.named(&column.name),
             _ => None,
+        }
+    }
+
+    pub fn named(&self, name: &str) -> Option<Stored> {
+        match name {
+            TIME => Some(Stored::Time),
+            _ => self.table.column(name).map(|it| Stored::Column(Column { id: it.id, kind: it.kind })),
         }
     }
 

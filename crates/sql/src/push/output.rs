@@ -78,6 +78,10 @@ impl<'a> Wanted<'a> {
         Self { pusher, output: Output::Rows(Vec::new()) }
     }
 
+    pub fn grouped(pusher: Pusher<'a>, group_by: Vec<ColumnId>, bucket: Option<TimeBucket>) -> Self {
+        Self { pusher, output: Output::Aggregate { group_by, bucket, aggregates: Vec::new() } }
+    }
+
     /// One row for each value of `keys`, which must be tags and at most one time bucket.
     pub fn groups(pusher: Pusher<'a>, keys: &[Expr]) -> Option<Self> {
         let (mut group_by, mut bucket) = (Vec::new(), None);
@@ -89,7 +93,7 @@ impl<'a> Wanted<'a> {
                 None => return None,
             }
         }
-        Some(Self { pusher, output: Output::Aggregate { group_by, bucket, aggregates: Vec::new() } })
+        Some(Self::grouped(pusher, group_by, bucket))
     }
 
     /// Groups within which each of `exprs` has one value, for rows in `range`.
@@ -112,7 +116,7 @@ impl<'a> Wanted<'a> {
             }
         }
         let bucket = (width > 0).then_some(TimeBucket { width, origin: 0 });
-        Some(Self { pusher, output: Output::Aggregate { group_by, bucket, aggregates: Vec::new() } })
+        Some(Self::grouped(pusher, group_by, bucket))
     }
 
     /// What stands for a bare column in those groups: its own value, or for time the start of the bucket.
@@ -126,7 +130,7 @@ impl<'a> Wanted<'a> {
     /// One row for each series, to which [`Self::end_row`] adds its first or last values.
     pub fn series(pusher: Pusher<'a>) -> Self {
         let group_by = pusher.table.columns().filter(|c| c.kind == ColumnKind::Tag).map(|c| c.id).collect();
-        Self { pusher, output: Output::Aggregate { group_by, bucket: None, aggregates: Vec::new() } }
+        Self::grouped(pusher, group_by, None)
     }
 
     /// Adds a column or, if there are groups, a key or an aggregate.
@@ -145,7 +149,7 @@ impl<'a> Wanted<'a> {
         }
     }
 
-    fn add_stored(&mut self, stored: Stored) -> Option<Pick> {
+    pub fn add_stored(&mut self, stored: Stored) -> Option<Pick> {
         let Output::Rows(columns) = &mut self.output else { return None };
         Some(match stored {
             Stored::Time => Pick::Time,
@@ -231,6 +235,10 @@ impl<'a> Wanted<'a> {
             }
             None => return None,
         };
+        self.summary_of(name, column, as_float)
+    }
+
+    pub fn summary_of(&mut self, name: &str, column: Column, as_float: bool) -> Option<Pick> {
         let mut state = |function| self.state(Aggregate::Of(function, column));
         match name {
             "avg" if column.is_number() => {
@@ -269,7 +277,7 @@ impl<'a> Wanted<'a> {
     }
 
     /// Adds an aggregate unless it is there already, and returns the position of its first vector.
-    fn state(&mut self, aggregate: Aggregate) -> Option<usize> {
+    pub fn state(&mut self, aggregate: Aggregate) -> Option<usize> {
         let Output::Aggregate { group_by, aggregates, .. } = &mut self.output else { return None };
         let index = position_or_push(aggregates, aggregate);
         Some(group_by.len() + aggregates[..index].iter().map(Aggregate::vectors).sum::<usize>())

@@ -6,6 +6,7 @@ mod formats;
 mod limits;
 mod parts;
 mod push_down;
+mod quick;
 mod routes;
 mod schema;
 mod time_series;
