@@ -187,7 +187,10 @@ fn a_scan_with_formulas_and_moments_has_these_bytes() {
         ..Scan::rows(TableId(7), Vec::new())
     };
     let bytes = encoded(&scan, Scan::encode);
-    assert_eq!(hex::encode(&bytes), "PIN");
+    assert_eq!(
+        hex::encode(&bytes),
+        "070000000000000000000000000000000000030111010000000000000040000501020000050102010005010202000501020300050102040005010205020602070208020902000001040501ffffffff0f01"
+    );
     assert_eq!(decoded(&bytes, Scan::decode).as_ref(), Ok(&scan));
     scan.formulas[0].0.remove(0);
     assert!(scan.validate().is_err());

@@ -1,5 +1,7 @@
 //! Queries that run in parts, or in files, give the answers of those that do not.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use windlass_sql::{Limits, Route};
@@ -71,10 +73,15 @@ async fn parts_together_give_the_whole_answer() {
     for (devices, steps, queries) in [(16, 40, &queries[..]), (9000, 2, &queries[..1])] {
         let database = Database::with_limits(&lines(devices, steps), limits);
         for sql in queries {
+            // Owners that know formulas would answer some of these without sending rows.
+            database.state.is_mixed.store(true, SeqCst);
             let is_divided = database.rows(&format!("EXPLAIN {sql}")).await.concat().contains("Parts");
             assert!(is_divided || sql.contains("> (SELECT"), "{sql}");
             let whole = sorted(&database, Route::Unassisted, sql).await;
-            assert_eq!(sorted(&database, Route::Best, sql).await, whole, "{sql}");
+            for is_mixed in [true, false] {
+                database.state.is_mixed.store(is_mixed, SeqCst);
+                assert_eq!(sorted(&database, Route::Best, sql).await, whole, "{sql}");
+            }
         }
     }
 }

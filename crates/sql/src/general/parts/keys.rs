@@ -14,7 +14,7 @@ use crate::mend::unaliased;
 use crate::push::Pick;
 
 /// What an aggregate with a small state is taken to hold for each value that it reads, when groups are many.
-pub(super) const AGGREGATED_BYTES: u64 = 1;
+const AGGREGATED_BYTES: u64 = 1;
 /// The same for one that keeps its values, and for a sort or a join, which copies them several times.
 const COLLECTED_BYTES: u64 = 8;
 const SORTED_BYTES: u64 = 32;
@@ -33,8 +33,15 @@ pub(super) enum Key {
 #[derive(Clone, Debug)]
 pub(super) struct Way {
     pub scans: Vec<(Arc<Fetch>, Key)>,
-    /// Whether the plan holds no rows.
-    pub streams: bool,
+    /// For each scan, the bytes that the plan holds for each value that it reads.
+    pub held_bytes: Vec<u64>,
+}
+
+impl Way {
+    /// Whether the plan would be refused, and not spill, if a part did not fit.
+    pub fn holds_rows(&self) -> bool {
+        self.held_bytes.iter().any(|&bytes| bytes > AGGREGATED_BYTES)
+    }
 }
 
 type Scans = Vec<(Arc<Fetch>, Key)>;
@@ -46,6 +53,12 @@ pub(super) fn scan_of(plan: &LogicalPlan) -> Option<&ScanNode> {
 
 fn any_node(plan: &LogicalPlan, test: &dyn Fn(&LogicalPlan) -> bool) -> bool {
     test(plan) || plan.inputs().into_iter().any(|input| any_node(input, test))
+}
+
+pub(super) fn reads_rows(plan: &LogicalPlan) -> bool {
+    any_node(plan, &|node| {
+        scan_of(node).is_some_and(|scan| matches!(scan.fetch.scan.output, Output::Rows(_)))
+    })
 }
 
 /// Whether it reads rows, or does more with the many buckets of many groups.
@@ -73,19 +86,26 @@ pub(super) fn holds_or_filters(plan: &LogicalPlan) -> bool {
     })
 }
 
-pub(super) fn bytes_per_value(plan: &LogicalPlan) -> u64 {
+/// What `plan` holds for each value that `fetch` reads, if that is one of its scans.
+fn bytes_per_value(plan: &LogicalPlan, fetch: &Arc<Fetch>) -> Option<u64> {
+    if let Some(scan) = scan_of(plan) {
+        return Arc::ptr_eq(&scan.fetch, fetch).then_some(AGGREGATED_BYTES);
+    }
+    let inputs = plan.inputs();
+    let (side, below) =
+        (0usize..).zip(&inputs).find_map(|(side, input)| Some((side, bytes_per_value(input, fetch)?)))?;
     let collects = |call: &Expr| match unaliased(call) {
         Expr::AggregateFunction(call) => call.params.distinct || crate::functions::collects(call.func.name()),
         _ => false,
     };
     let own = match plan {
+        // It holds the smaller side, and rows stream past what owners have aggregated.
+        LogicalPlan::Join(_) if reads_rows(inputs[side]) && !reads_rows(inputs[1 - side]) => AGGREGATED_BYTES,
         LogicalPlan::Window(_) | LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => SORTED_BYTES,
         LogicalPlan::Aggregate(aggregate) if aggregate.aggr_expr.iter().any(collects) => COLLECTED_BYTES,
-        // Without aggregates it finds distinct values.
-        LogicalPlan::Aggregate(aggregate) if aggregate.aggr_expr.is_empty() => COLLECTED_BYTES,
         _ => AGGREGATED_BYTES,
     };
-    plan.inputs().into_iter().map(bytes_per_value).fold(own, u64::max)
+    Some(own.max(below))
 }
 
 /// The most promising first.
@@ -97,8 +117,8 @@ pub(super) fn ways_to_divide(plan: &LogicalPlan) -> Vec<Way> {
     if any_node(plan, &has_subquery) {
         return Vec::new();
     }
-    let streamed = streamed_scans(plan);
-    let ways: Vec<Scans> = match (plan, &streamed) {
+
+    let ways: Vec<Scans> = match (plan, streamed_scans(plan)) {
         (_, Some(scans)) => {
             let by_time = scans.iter().map(|fetch| (fetch.clone(), Key::Time)).collect();
             // Series are stored in order of their first tag, so each part then reads its own pages.
@@ -122,7 +142,8 @@ pub(super) fn ways_to_divide(plan: &LogicalPlan) -> Vec<Way> {
     let is_of_one_kind =
         |scans: &Scans| scans.iter().all(|it| (it.1 == Key::Time) == (scans[0].1 == Key::Time));
     let ways = ways.into_iter().filter(|scans| scans.len() <= MAX_SCANS && is_of_one_kind(scans));
-    let mut ways: Vec<_> = ways.map(|scans| Way { scans, streams: streamed.is_some() }).collect();
+    let held = |scans: &Scans| scans.iter().filter_map(|(fetch, _)| bytes_per_value(plan, fetch)).collect();
+    let mut ways: Vec<_> = ways.map(|scans| Way { held_bytes: held(&scans), scans }).collect();
     ways.sort_by_key(|way| way.scans[0].1 == Key::Time);
     ways
 }

@@ -64,8 +64,8 @@ fn visit(plan: LogicalPlan, above: Above, session: &Session) -> BoxFuture<'_, Re
         let ways = if is_worth_it { keys::ways_to_divide(&plan) } else { Vec::new() };
         let mut best: Option<Parts> = None;
         for way in ways.into_iter().take(MAX_TRIES) {
-            let Some(spread) = Spread::of(&way, session).await? else { continue };
-            if spread.values() < session.engine.limits.values_for_parts {
+            let Some((spread, values)) = Spread::of(&way, session).await? else { continue };
+            if values < session.engine.limits.values_for_parts {
                 return Ok(plan);
             }
             let (parts, is_even) = cut(&plan, way, &spread, above, session);
@@ -73,8 +73,8 @@ fn visit(plan: LogicalPlan, above: Above, session: &Session) -> BoxFuture<'_, Re
                 best = Some(parts);
                 break;
             }
-            // Uneven parts still bound memory. Where that is not at stake, dividing further down does better.
-            if keys::bytes_per_value(&plan) > keys::AGGREGATED_BYTES {
+            // Uneven parts still bound memory. Where that is not at stake, dividing the rows below does better.
+            if parts.way.holds_rows() || !keys::reads_rows(&plan) {
                 best = best.into_iter().chain([parts]).max_by_key(|parts| parts.shares.len());
             }
         }
@@ -117,12 +117,12 @@ fn cut(
     let memory = session.engine.limits.query_memory_bytes;
     let threads = session.threads().min(memory / THREAD_BYTES).max(1) as u64;
     // Half is left for the rest of the plan.
-    let room = memory as u64 / 2 / keys::bytes_per_value(plan);
+    let room = memory as u64 / 2;
     let (shares, largest) =
-        spread.shares((spread.values() / (threads * PARTS_PER_THREAD)).min(room / threads));
-    let fitting = if way.streams { threads } else { (room / largest.max(1)).max(1) };
+        spread.shares((spread.bytes() / (threads * PARTS_PER_THREAD)).min(room / threads));
+    let fitting = if way.holds_rows() { (room / largest.max(1)).max(1) } else { threads };
     let threads_used = threads.min(fitting).min(shares.len() as u64) as usize;
-    let is_even = largest * threads <= 2 * spread.values();
+    let is_even = largest * threads <= 2 * spread.bytes();
     (
         Parts {
             plan: plan.clone(),

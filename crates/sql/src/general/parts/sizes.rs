@@ -23,7 +23,7 @@ const MAX_PARTS: u64 = 4096;
 /// A longer list of a tag's values is sent as a range, which owners must test every series against.
 const MAX_LISTED: usize = 256;
 
-/// How many values the scans read.
+/// The bytes that the plan would hold of what the scans read.
 pub(super) enum Spread {
     /// For each value of a tag, NULL first.
     Tags(BTreeMap<Option<String>, u64>),
@@ -42,16 +42,15 @@ pub(super) enum Share {
 }
 
 impl Spread {
-    /// `None` if the key has too many values.
-    pub async fn of(way: &Way, session: &Session) -> Result<Option<Self>> {
-        let (mut tags, mut time, mut total) = (BTreeMap::new(), TimeRange::EMPTY, 0);
+    /// Also gives how many values they read. `None` if the key has too many.
+    pub async fn of(way: &Way, session: &Session) -> Result<Option<(Self, u64)>> {
+        let (mut tags, mut time, mut total, mut read) = (BTreeMap::new(), TimeRange::EMPTY, 0, 0);
         let counts = way
             .scans
             .iter()
             .map(|(fetch, key)| async { session.scan_alike(&fetch.table, &counting(fetch, *key)).await });
-        for (mut frames, (fetch, _)) in
-            try_join_all(counts.collect::<Vec<_>>()).await?.into_iter().zip(&way.scans)
-        {
+        let counts = try_join_all(counts.collect::<Vec<_>>()).await?;
+        for ((mut frames, (fetch, _)), bytes) in counts.into_iter().zip(&way.scans).zip(&way.held_bytes) {
             let width = fetch.picks.len() as u64 + 1;
             while let Some(frame) = frames.try_next().await? {
                 let [tag @ .., rows, first, last] = &frame.vectors[..] else { continue };
@@ -65,11 +64,11 @@ impl Spread {
                             _ => rows.words[row],
                         };
                     time = time.union(span);
-                    total += values;
+                    (total, read) = (total + values * bytes, read + values);
                     if let [tag] = tag {
                         let value =
                             if let Datum::Text(text) = tag.get(row) { Some(text.to_owned()) } else { None };
-                        *tags.entry(value).or_insert(0) += values;
+                        *tags.entry(value).or_insert(0) += values * bytes;
                     }
                 }
                 if tags.len() > MAX_KEYS {
@@ -77,34 +76,34 @@ impl Spread {
                 }
             }
         }
-        Ok(Some(if way.scans[0].1 == Key::Time { Self::Time(time, total) } else { Self::Tags(tags) }))
+        Ok(Some((if way.scans[0].1 == Key::Time { Self::Time(time, total) } else { Self::Tags(tags) }, read)))
     }
 
-    pub fn values(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         match self {
             Self::Tags(tags) => tags.values().sum(),
-            Self::Time(_, values) => *values,
+            Self::Time(_, bytes) => *bytes,
         }
     }
 
-    /// Shares of about `wanted` values that hold every row that was counted, and the size of the largest.
+    /// Shares of about `wanted` bytes that hold every row that was counted, and the size of the largest.
     pub fn shares(&self, wanted: u64) -> (Vec<Share>, u64) {
-        let wanted = wanted.max(self.values().div_ceil(MAX_PARTS)).max(1);
+        let wanted = wanted.max(self.bytes().div_ceil(MAX_PARTS)).max(1);
         let tags = match self {
             Self::Tags(tags) => tags,
-            Self::Time(TimeRange { min, max }, values) => {
+            Self::Time(TimeRange { min, max }, bytes) => {
                 let span = u128::from(max.abs_diff(*min)) + 1;
-                let count = u128::from(values.div_ceil(wanted)).clamp(1, span);
+                let count = u128::from(bytes.div_ceil(wanted)).clamp(1, span);
                 let start = |part: u128| i128::from(*min) + (span * part / count) as i128;
                 let share = |part| TimeRange { min: start(part) as i64, max: (start(part + 1) - 1) as i64 };
-                return ((0..count).map(share).map(Share::Time).collect(), values / count as u64);
+                return ((0..count).map(share).map(Share::Time).collect(), bytes / count as u64);
             }
         };
         let (mut shares, mut largest, mut listed, mut size) = (Vec::new(), 0, Vec::new(), 0);
         let mut left = tags.iter().peekable();
-        while let Some((tag, values)) = left.next() {
+        while let Some((tag, bytes)) = left.next() {
             listed.extend(tag.clone());
-            size += values;
+            size += bytes;
             if tag.is_some() && left.peek().is_some_and(|(_, next)| size + **next / 2 <= wanted) {
                 continue;
             }

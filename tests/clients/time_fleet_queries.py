@@ -1,0 +1,232 @@
+"""Times fleet-wide queries on Windlass, DuckDB and ClickHouse (PyPI's chdb) in turn, and compares their answers.
+
+    WINDLASS_BINARY=target/release/windlass python tests/clients/time_fleet_queries.py --rows 4000000
+
+Each engine has the same rows in its own storage. A time is the best of a few runs, with the result fetched as Arrow or Parquet.
+"""
+
+from __future__ import annotations
+
+import argparse
+import io
+import math
+import os
+import re
+import statistics
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+from chdb import session
+from local_cluster import START_NS, Cluster, started
+
+DB = "fleet"
+DEVICES = 1000
+STEP_S = 10
+FIELDS = ["kw", "wind", "rpm", "pitch", "volts", "amps", "oil", "air", "yaw", "hz"]
+LINES_PER_WRITE = 20_000
+FIRST_HOUR = "time >= '2025-03-01 00:00:00' AND time < '2025-03-01 01:00:00'"
+EIGHT = ", ".join(f"'d{n * 97:04}'" for n in range(8))
+BY_DEVICE = "PARTITION BY id ORDER BY time"
+# `bin(N)` is a bucket of N seconds. Other differences are written «Windlass¦DuckDB¦ClickHouse».
+QUERIES = {
+    "servers": {
+        "one device by the minute": f"SELECT bin(60) AS t, max(kw) FROM t WHERE id = 'd0042' AND {FIRST_HOUR} GROUP BY 1 ORDER BY 1",
+        "eight devices, five fields": f"SELECT bin(60) AS t, max(kw), max(wind), max(rpm), max(oil), max(air) FROM t WHERE id IN ({EIGHT}) GROUP BY 1 ORDER BY 1",
+        "each device by the hour": "SELECT id, bin(3600) AS t, avg(kw), avg(wind), avg(rpm) FROM t GROUP BY 1, 2 ORDER BY 1, 2",
+        "readings over a threshold": "SELECT id, time, kw, wind FROM t WHERE wind > 24.98 ORDER BY 1, 2",
+        "last reading of each": "SELECT id, «last_value(kw ORDER BY time)¦arg_max(kw, time)¦argMax(kw, time)» FROM t GROUP BY 1 ORDER BY 1",
+    },
+    "trucks": {
+        "devices that idle": "SELECT id, avg(rpm) FROM t WHERE site = 's03' GROUP BY 1 HAVING avg(rpm) < 15 ORDER BY 1",
+        "busy stretches": "SELECT id, count(*) FROM (SELECT id, bin(600) AS t FROM t GROUP BY 1, 2 HAVING avg(wind) > 12.00001) AS s GROUP BY 1 ORDER BY 1",
+        "means by site and model": "SELECT site, model, avg(kw), avg(oil) FROM t WHERE rpm > 1 GROUP BY 1, 2 ORDER BY 1, 2",
+        "changes between stretches": "SELECT count(*) FROM (SELECT w, lag(w, 1, 0.0) OVER (PARTITION BY id ORDER BY t) AS p "
+        "FROM (SELECT id, bin(600) AS t, max(wind) AS w FROM t GROUP BY 1, 2) AS a) AS b WHERE w > p",
+    },
+    "analyst": {
+        "power curve": "SELECT floor(wind) AS w, avg(kw), count(*) FROM t GROUP BY 1 ORDER BY 1",
+        "deviation by device": "SELECT id, «stddev¦stddev¦stddevSamp»(kw) FROM t GROUP BY 1 ORDER BY 1",
+        "percentile by device": "SELECT id, «quantile_cont(kw, 0.95)¦quantile_cont(kw, 0.95)¦quantileExactInclusive(0.95)(kw)» FROM t GROUP BY 1 ORDER BY 1",
+        "distinct values by site": "SELECT site, count(DISTINCT pitch) FROM t GROUP BY 1 ORDER BY 1",
+        "product by site": "SELECT site, sum(volts * amps) FROM t GROUP BY 1 ORDER BY 1",
+        "product by the hour": "SELECT bin(3600) AS t, avg(volts * amps) FROM t GROUP BY 1 ORDER BY 1",
+        "correlation": "SELECT corr(wind, kw) FROM t",
+        "one field over another": "SELECT model, count(*) FROM t WHERE oil > air * 2 GROUP BY 1 ORDER BY 1",
+        "largest step": f"SELECT id, max(step) FROM (SELECT id, kw - lag(kw, 1, 0.0) OVER ({BY_DEVICE}) AS step FROM t) AS s GROUP BY 1 ORDER BY 1",
+        "moving average": f"SELECT max(m) FROM (SELECT avg(kw) OVER ({BY_DEVICE} ROWS 59 PRECEDING) AS m FROM t) AS s",
+        "above its own mean": "SELECT t.id, count(*) FROM t JOIN (SELECT id, avg(kw) AS m FROM t GROUP BY 1) AS a ON t.id = a.id WHERE kw > m * 1.5 GROUP BY 1 ORDER BY 1",
+        "against the site's weather": "SELECT a.site, avg(a.wind - b.w) FROM t AS a JOIN (SELECT site, time, max(wind) AS w FROM t GROUP BY 1, 2) AS b "
+        "ON a.site = b.site AND a.time = b.time GROUP BY 1 ORDER BY 1",
+    },
+}
+BUCKETS = [
+    r"date_bin(interval '\1 seconds', time)",
+    r"time_bucket(interval '\1 seconds', time)",
+    r"toDateTime64(toStartOfInterval(time, interval \1 second), 0, 'UTC')",
+]
+ENGINES = ["Windlass", "DuckDB", "ClickHouse"]
+
+
+def spelled(sql: str, engine: int) -> str:
+    sql = re.sub("«(.*?)¦(.*?)¦(.*?)»", lambda forms: forms[engine + 1], sql)
+    return re.sub(r"\bbin\((\d+)\)", BUCKETS[engine], sql)
+
+
+def make_rows(duck: Any, rows: int) -> None:
+    values = [
+        f"(hash(n, {index}) % {scale * 100}) / 100 AS {name}"
+        for index, (name, scale) in enumerate(
+            zip(FIELDS, [3000, 25, 30, 90, 700, 900, 80, 40, 360, 50], strict=True)
+        )
+    ]
+    duck.execute(
+        f"CREATE TABLE t AS SELECT printf('d%04d', n % {DEVICES}) AS id, printf('s%02d', n % {DEVICES} % 20) AS site, "
+        f"printf('m%d', n % {DEVICES} % 3) AS model, make_timestamp({START_NS // 1000} + n // {DEVICES} * {STEP_S * 10**6}) AS time, "
+        f"{', '.join(values)} FROM range({rows}) AS r(n) ORDER BY id, time"
+    )
+
+
+def load(cluster: Cluster, duck: Any) -> None:
+    fields = " || ".join(
+        f"'{',' if n else ' '}{name}=' || {name}" for n, name in enumerate(FIELDS)
+    )
+    line = f"'t,id=' || id || ',site=' || site || ',model=' || model || {fields} || ' ' || epoch_ns(time)"
+    lines = duck.execute(f"SELECT {line} FROM t ORDER BY time, id")
+    with ThreadPoolExecutor(2) as writers:
+        while bodies := [
+            body
+            for _ in range(8)
+            if (body := "\n".join(row[0] for row in lines.fetchmany(LINES_PER_WRITE)))
+        ]:
+            list(writers.map(partial(cluster.write, DB), bodies))
+    cluster.on_every_node("/api/node/flush")
+    cluster.on_every_node("/api/node/compact")
+
+
+def ask_windlass(cluster: Cluster, sql: str) -> Any:
+    reply = cluster.sql(DB, sql, "parquet")
+    return (
+        pq.read_table(io.BytesIO(reply.body), use_threads=False)
+        if reply.status == 200
+        else reply.body
+    )
+
+
+def is_same(ours: Any, theirs: Any) -> bool:
+    def same(one: Any, other: Any) -> bool:
+        if isinstance(one, float):
+            return math.isclose(one, other, rel_tol=1e-9, abs_tol=1e-9)
+        return bool(
+            one
+            == (other.replace(tzinfo=None) if isinstance(other, datetime) else other)
+        )
+
+    columns = zip(ours.columns, theirs.columns, strict=True)
+    return len(ours) == len(theirs) and all(
+        all(map(same, a.to_pylist(), b.to_pylist())) for a, b in columns
+    )
+
+
+def cpu_seconds(pids: list[int]) -> float:
+    stats = (
+        Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids
+    )
+    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf(
+        "SC_CLK_TCK"
+    )
+
+
+def timed(
+    ask: Callable[[], Any], pids: list[int], runs: int
+) -> tuple[float, float, Any]:
+    """The best time, the mean CPU time, and the answer."""
+    answer, times, cpu = ask(), [], cpu_seconds(pids)
+    for _ in range(runs):
+        began = time.perf_counter()
+        ask()
+        times.append(time.perf_counter() - began)
+    return min(times), (cpu_seconds(pids) - cpu) / runs, answer
+
+
+def compare(engines: list[tuple[Callable[[str], Any], list[int]]], runs: int) -> int:
+    """Prints a table, and returns how many queries were refused or answered differently."""
+    print(
+        f"| Query | {' | '.join(f'{name}, ms (CPU)' for name in ENGINES)} | Over the best |\n|---|---|---|---|---|"
+    )
+    means, failed = [], 0
+    for group, queries in QUERIES.items():
+        ratios = []
+        for name, sql in queries.items():
+            results = [
+                timed(partial(ask, spelled(sql, n)), pids, runs)
+                for n, (ask, pids) in enumerate(engines)
+            ]
+            (ours, _, answer), *peers = results
+            if not isinstance(answer, pa.Table) or not all(
+                is_same(answer, peer[2]) for peer in peers
+            ):
+                failed += 1
+                print(
+                    f"| {name} | {'DIFFERS' if isinstance(answer, pa.Table) else answer[:120]!r} |"
+                )
+                continue
+            ratios.append(ours / min(peer[0] for peer in peers))
+            cells = " | ".join(
+                f"{wall * 1e3:.1f} ({cpu * 1e3:.0f})" for wall, cpu, _ in results
+            )
+            print(f"| {name} | {cells} | {ratios[-1]:.2f} |", flush=True)
+        means.append(statistics.geometric_mean(ratios))
+        print(f"| **{group}** | | | | **{means[-1]:.2f}** |")
+    print(
+        f"geometric mean of the groups: {statistics.geometric_mean(means):.2f}; refused or different: {failed}"
+    )
+    return failed
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--rows", type=int, default=32_000_000, help=f"of {len(FIELDS)} points each"
+    )
+    parser.add_argument("--nodes", type=int, default=1)
+    parser.add_argument("--runs", type=int, default=3)
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder, started(nodes=args.nodes) as cluster:
+        duck = duckdb.connect(
+            f"{folder}/duck",
+            config={"autoinstall_known_extensions": False, "memory_limit": "4GB"},
+        )
+        make_rows(duck, args.rows)
+        load(cluster, duck)
+        duck.execute(f"CHECKPOINT; COPY t TO '{folder}/t.parquet'")
+        house = session.Session(f"{folder}/house")
+        columns = ", ".join(f"{name} Float64" for name in FIELDS)
+        tags = ", ".join(
+            f"{name} LowCardinality(String)" for name in ("id", "site", "model")
+        )
+        house.query(
+            f"CREATE TABLE t ({tags}, time DateTime64(6, 'UTC'), {columns}) ENGINE = MergeTree ORDER BY (id, time)"
+        )
+        house.query(f"INSERT INTO t SELECT * FROM file('{folder}/t.parquet')")
+        house.query("OPTIMIZE TABLE t FINAL")
+        engines: list[tuple[Callable[[str], Any], list[int]]] = [
+            (partial(ask_windlass, cluster), [node["pid"] for node in cluster.nodes]),
+            (lambda sql: duck.sql(sql).to_arrow_table(), [os.getpid()]),
+            (lambda sql: house.query(sql, "ArrowTable"), [os.getpid()]),
+        ]
+        failed = compare(engines, args.runs)
+        house.close()
+    raise SystemExit(failed > 0)
+
+
+if __name__ == "__main__":
+    main()
