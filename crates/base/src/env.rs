@@ -23,6 +23,10 @@ pub trait Host: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs CPU-heavy work where it cannot delay acknowledgements.
     fn compute(&self, job: Job);
+    /// The same, on threads that give way to all others.
+    fn compute_behind(&self, job: Job) {
+        self.compute(job);
+    }
     /// How many jobs [`Self::compute`] runs at once.
     fn parallelism(&self) -> usize {
         1
@@ -113,12 +117,26 @@ impl Env {
 
     /// Runs CPU-heavy work on the low-priority pool. Work whose caller has gone before it starts is skipped.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.compute_with(|host, job| host.compute(job), work).await
+    }
+
+    /// As [`Self::compute`], for work that could fill every core. A thread that wakes does not wait for it.
+    pub async fn compute_behind<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.compute_with(|host, job| host.compute_behind(job), work).await
+    }
+
+    async fn compute_with<T: Send + 'static>(
+        &self,
+        pool: fn(&dyn Host, Job),
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let (sender, result) = oneshot::channel();
-        self.0.host.compute(Box::new(move || {
+        let job = move || {
             if !sender.is_closed() {
                 let _ = sender.send(work());
             }
-        }));
+        };
+        pool(&*self.0.host, Box::new(job));
         result.await.expect("a host runs every job that is still awaited")
     }
 

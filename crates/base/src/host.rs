@@ -18,13 +18,18 @@ use rand::{RngExt, SeedableRng};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::Instant;
 
-use crate::threads::{Threads, lower_priority};
+use crate::threads::{LOW_PRIORITY, Threads, lower_priority_by};
+
 use crate::{Host, Job};
+
+/// Beside busy threads this much lower, one that wakes waits a tenth as long as beside those of low priority.
+const LOWEST_PRIORITY: i32 = 19;
 
 /// The real clock, randomness and threads.
 pub struct SystemHost {
     tasks: Arc<Threads>,
-    compute: Option<Runtime>,
+    /// For [`Host::compute`], and for [`Host::compute_behind`].
+    pools: Vec<Runtime>,
     parallelism: usize,
     demand: Mutex<demand::Demand>,
 }
@@ -33,13 +38,20 @@ impl SystemHost {
     pub(crate) fn new(threads: usize) -> Self {
         // Two at least, so that one long compaction on a one-core machine does not hold up every scan.
         let parallelism = std::thread::available_parallelism().map_or(1, usize::from).max(2);
-        let compute = Builder::new_current_thread()
-            .max_blocking_threads(parallelism)
-            .thread_name("compute")
-            .on_thread_start(lower_priority)
-            .build()
-            .expect("a runtime without drivers needs no resources");
-        Self { tasks: Threads::new(threads), compute: Some(compute), parallelism, demand: Mutex::default() }
+        let pool = |(name, niceness): (&str, i32)| {
+            Builder::new_current_thread()
+                .max_blocking_threads(parallelism)
+                .thread_name(name)
+                .on_thread_start(move || lower_priority_by(niceness))
+                .build()
+                .expect("a runtime without drivers needs no resources")
+        };
+        let pools = [("compute", LOW_PRIORITY), ("behind", LOWEST_PRIORITY)].map(pool).into();
+        Self { tasks: Threads::new(threads), pools, parallelism, demand: Mutex::default() }
+    }
+
+    fn run_on(&self, pool: usize, job: Job) {
+        self.pools[pool].spawn_blocking(|| catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|_| halt()));
     }
 }
 
@@ -65,8 +77,11 @@ impl Host for SystemHost {
     }
 
     fn compute(&self, job: Job) {
-        let pool = self.compute.as_ref().expect("the pool lives until the host is dropped");
-        pool.spawn_blocking(|| catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|_| halt()));
+        self.run_on(0, job);
+    }
+
+    fn compute_behind(&self, job: Job) {
+        self.run_on(1, job);
     }
 
     fn parallelism(&self) -> usize {
@@ -81,9 +96,7 @@ impl Host for SystemHost {
 impl Drop for SystemHost {
     fn drop(&mut self) {
         // A plain drop would block, which a task may not do.
-        if let Some(pool) = self.compute.take() {
-            pool.shutdown_background();
-        }
+        self.pools.drain(..).for_each(Runtime::shutdown_background);
     }
 }
 

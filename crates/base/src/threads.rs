@@ -26,7 +26,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use self::load::Load;
 
 /// How much less the kernel favours long work than the threads that acknowledge writes.
-const LOW_PRIORITY: i32 = 5;
+pub(crate) const LOW_PRIORITY: i32 = 5;
 
 thread_local! {
     /// Set while a task is polled. It is alive while that task holds an [`Aside`].
@@ -64,10 +64,14 @@ pub async fn step_aside() -> Aside {
 }
 
 /// Call this at the start of a thread whose work can wait.
-pub(crate) fn lower_priority() {
+fn lower_priority() {
+    lower_priority_by(LOW_PRIORITY);
+}
+
+pub(crate) fn lower_priority_by(niceness: i32) {
     // Counted from the main thread's, since a thread may be started by one that is already low.
     let base = getpriority_process(Some(getpid())).unwrap_or(0);
-    let _ = setpriority_process(None, base + LOW_PRIORITY);
+    let _ = setpriority_process(None, base + niceness);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,7 +3,6 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use windlass_base::{ClusterId, Env, Hasher, Sequence, TableId, Turns};
@@ -213,7 +212,12 @@ impl Engine {
         if !heavy {
             return work();
         }
-        let turn = OptionFuture::from(self.turns.as_ref().map(|(turns, tenant)| turns.take(*tenant))).await;
-        self.env.compute(move || (work(), turn).0).await
+        let Some((turns, tenant)) = &self.turns else { return self.env.compute(work).await };
+        if let Some(turn) = turns.try_take(*tenant) {
+            return self.env.compute(move || (work(), turn).0).await;
+        }
+        // Its database has more work than there are threads, which must not slow the others' requests.
+        let turn = turns.take(*tenant).await;
+        self.env.compute_behind(move || (work(), turn).0).await
     }
 }

@@ -26,7 +26,7 @@ use crate::{Error, Result};
 
 /// Nicer than flushing and scanning, which writes and short queries wait for.
 #[cfg(target_os = "linux")]
-const NICENESS: i32 = 10;
+const NICENESS: i32 = 15;
 /// Room to plan the deepest query that the parser admits. Pages that are not touched cost nothing.
 const STACK_BYTES: usize = 64 << 20;
 /// More threads than this would only compete for the same owners' scans.

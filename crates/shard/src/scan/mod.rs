@@ -73,16 +73,30 @@ struct Cursor {
     pages: tokio::sync::Mutex<Pages>,
 }
 
+/// A reply, as its cursor needs to know it.
+struct Encoded {
+    bytes: Bytes,
+    is_page: bool,
+    is_last: bool,
+}
+
+impl From<Reply> for Encoded {
+    fn from(reply: Reply) -> Self {
+        let is_last = !matches!(reply, Reply::Working | Reply::Page(Page { last: false, .. }));
+        Self { bytes: reply.encode(), is_page: matches!(reply, Reply::Page(_)), is_last }
+    }
+}
+
 /// The end of a cursor that its task holds.
 #[derive(Clone)]
 struct Outlet {
-    replies: mpsc::Sender<Reply>,
+    replies: mpsc::Sender<Encoded>,
     /// The asker has come for the page after one that it was given.
     pulled: Arc<Notify>,
 }
 
 struct Pages {
-    replies: mpsc::Receiver<Reply>,
+    replies: mpsc::Receiver<Encoded>,
     /// The number and bytes of the last reply, in case it was lost.
     last: Option<(u64, Bytes)>,
     /// Whether any reply so far was a page.
@@ -185,9 +199,9 @@ pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
     reply.encode()
 }
 
-async fn first_reply(owner: &Owner, id: CursorId, only: Option<Reply>) -> Bytes {
+async fn first_reply(owner: &Owner, id: CursorId, only: Option<Encoded>) -> Bytes {
     match only {
-        Some(reply) => reply.encode(),
+        Some(reply) => reply.bytes,
         None => turn_to(owner, id, 0).await,
     }
 }
@@ -206,14 +220,14 @@ async fn turn_to(owner: &Owner, id: CursorId, number: u64) -> Bytes {
     if pages.given {
         cursor.pulled.notify_one();
     }
-    let reply = timeout(HEARTBEAT, pages.replies.recv()).await.unwrap_or(Some(Reply::Working));
-    let reply = reply.unwrap_or(Reply::Gone);
-    pages.given |= matches!(reply, Reply::Page(_));
-    let bytes = reply.encode();
+    let reply =
+        timeout(HEARTBEAT, pages.replies.recv()).await.unwrap_or_else(|_| Some(Reply::Working.into()));
+    let Encoded { bytes, is_page, is_last } = reply.unwrap_or_else(|| Reply::Gone.into());
+    pages.given |= is_page;
     pages.last = Some((number, bytes.clone()));
     // Keeping a finished cursor for a resend would cost every small scan a second message. One that
     // took several pages is worth it, and its asker closes it.
-    if number == 0 && !matches!(reply, Reply::Working | Reply::Page(Page { last: false, .. })) {
+    if number == 0 && is_last {
         owner.scans.close(id);
     }
     bytes
@@ -229,7 +243,7 @@ fn start<F>(
     asker: Incarnation,
     shard: Option<ShardId>,
     produce: impl FnOnce(Arc<Owner>, Outlet) -> F,
-) -> Option<Reply>
+) -> Option<Encoded>
 where
     F: Future<Output = Result<(), Reply>> + Send + 'static,
 {
@@ -242,7 +256,8 @@ where
     let mut producing = Box::pin(produce(owner.clone(), outlet));
     if let Some(outcome) = producing.as_mut().now_or_never() {
         // The channel holds one page, so a scan that has ended sent no more. An error voids it.
-        return Some(outcome.err().or_else(|| replies.try_recv().ok()).unwrap_or(Reply::Gone));
+        let only = outcome.err().map(Encoded::from).or_else(|| replies.try_recv().ok());
+        return only.or_else(|| Some(Reply::Gone.into()));
     }
     let mut cursors = owner.scans.cursors.lock();
     if cursors.contains_key(&id) {
@@ -251,15 +266,15 @@ where
     let database = shard.and_then(|shard| Some(owner.log.current().shard(shard)?.database));
     let own = || cursors.values().filter(|cursor| cursor.database == database).count();
     if cursors.len() >= 2 * MAX_CURSORS || cursors.len() >= MAX_CURSORS && own() >= FEW_CURSORS {
-        return Some(Reply::Busy);
+        return Some(Reply::Busy.into());
     }
     if owner.scans.closed_early.lock().contains(&id) {
-        return Some(Reply::Gone);
+        return Some(Reply::Gone.into());
     }
     let env = owner.env.child();
     env.spawn(async move {
         if let Err(reply) = producing.await {
-            let _ = sender.send(reply).await;
+            let _ = sender.send(reply.into()).await;
         }
     });
     let pages = tokio::sync::Mutex::new(Pages { replies, last: None, given: false });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{DatabaseId, Epoch, Sequence, ShardId, TableId};
+use windlass_base::{DatabaseId, Env, Epoch, Sequence, ShardId, TableId};
 use windlass_catalog::Catalog;
 use windlass_gather::message::{Help, Open, Page, QueryId, Reply};
 use windlass_scan::{Frame, Scan, TimeRange};
@@ -26,6 +26,9 @@ use windlass_manifest::Part;
 const PATIENCE: Duration = Duration::from_secs(4);
 /// How far the time by which a scan hides expired rows may lag, to save it a read of the catalog's tail.
 const EXPIRY_LAG: Duration = Duration::from_millis(250);
+
+/// A larger frame is encoded on a compute thread. This much takes about a tenth of a millisecond.
+const INLINE_PAGE_BYTES: usize = 256 << 10;
 
 /// A scan and what it reads.
 #[derive(Clone)]
@@ -68,6 +71,7 @@ enum Start {
 
 /// Sends the pages of one run.
 struct Pager<'a> {
+    env: &'a Env,
     outlet: &'a Outlet,
     run: u64,
     stamp: Sequence,
@@ -102,7 +106,7 @@ pub(super) async fn open(
     };
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
     run.learn_time(owner).await?;
-    let mut pager = Pager { outlet, run: owner.env.random(), stamp };
+    let mut pager = Pager { env: &owner.env, outlet, run: owner.env.random(), stamp };
     let helpers = share::helpers(owner, &run);
     let mut running = run.clone().start(owner);
     let turn_to_share = async {
@@ -163,7 +167,9 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
     owner.clock.outdate();
     run.learn_time(owner).await?;
     let mut running = run.start(owner);
-    Pager { outlet, run: owner.env.random(), stamp: Sequence(0) }.finish(running.next().await?, running).await
+    Pager { env: &owner.env, outlet, run: owner.env.random(), stamp: Sequence(0) }
+        .finish(running.next().await?, running)
+        .await
 }
 
 pub(super) async fn purge(owner: &Arc<Owner>, id: (ShardId, Epoch), sequence: Sequence) -> Result<(), Reply> {
@@ -369,10 +375,9 @@ impl Pager<'_> {
 
     /// Waits while the asker is a page behind. If the cursor is closed, this task is about to be dropped.
     async fn page(&self, frame: Option<Frame>, last: bool) {
-        let _ = self
-            .outlet
-            .replies
-            .send(Reply::Page(Page { run: self.run, stamp: self.stamp, frame, last }))
-            .await;
+        let is_large = frame.as_ref().is_some_and(|frame| frame.bytes() > INLINE_PAGE_BYTES);
+        let page = Reply::Page(Page { run: self.run, stamp: self.stamp, frame, last });
+        let page = if is_large { self.env.compute(|| page.into()).await } else { page.into() };
+        let _ = self.outlet.replies.send(page).await;
     }
 }
