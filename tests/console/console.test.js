@@ -1,73 +1,19 @@
-// Drives the console of `windlass up --demo` in headless Chromium.
-//
-// WINDLASS_BINARY names the binary, CHROMIUM the browser, and SCREENSHOTS a folder to save pictures in.
+// The console on a healthy cluster.
 
 import assert from 'node:assert/strict';
-import { execFileSync, spawn } from 'node:child_process';
-import { once } from 'node:events';
-import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
-import { tmpdir } from 'node:os';
-import { join } from 'node:path';
-import { createInterface } from 'node:readline';
-import { after, before, test } from 'node:test';
-import { fileURLToPath } from 'node:url';
-import { chromium } from 'playwright-core';
+import { readFileSync } from 'node:fs';
+import { test } from 'node:test';
+import { cluster, explore, named, page, post, problems, runSql, screenshot, url, write } from './fixture.js';
 
-const BINARY = process.env.WINDLASS_BINARY ?? fileURLToPath(new URL('../../target/debug/windlass', import.meta.url));
-const PORT = process.env.WINDLASS_TEST_PORT ?? '15050';
 const MARKUP = '<img/src=x/onerror=document.title="owned"><b>bold</b>';
 
-const dir = mkdtempSync(join(tmpdir(), 'windlass-console-'));
-const problems = [];
-let up, cluster, url, browser, page;
-
-async function write(database, body) {
-  for (;;) {
-    const headers = { Authorization: `Bearer ${cluster.token}` };
-    const answer = await fetch(`${url}/api/v3/write_lp?db=${database}`, { method: 'POST', headers, body });
-    if (answer.status < 503) return assert.equal(answer.status, 204, await answer.text());
-  }
-}
-
-async function screenshot(name) {
-  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
-}
-
-async function runSql(database, sql) {
-  await page.selectOption('#database', database);
-  await page.fill('#sql', sql);
-  await page.press('#sql', 'Control+Enter');
-  await page.waitForSelector('#run:text-is("Run")');
-}
-
-async function explore() {
-  await page.goto(`${url}/#explore`);
-  await page.reload();
-  await page.waitForSelector('#tree .database');
-}
-
-before(async () => {
-  up = spawn(BINARY, ['up', '--demo', '--dir', dir, '--port', PORT], { stdio: ['ignore', 'pipe', 'inherit'] });
-  for await (const line of createInterface(up.stdout)) if (line.startsWith('ready')) break;
-  cluster = JSON.parse(readFileSync(join(dir, 'cluster.json')));
-  url = cluster.processes.find(({ role }) => role === 'node').url;
-  const executablePath = process.env.CHROMIUM ?? execFileSync('sh', ['-c', 'command -v chromium']).toString().trim();
-  browser = await chromium.launch({ executablePath });
-  page = await browser.newPage({ viewport: { width: 1360, height: 820 }, colorScheme: 'dark' });
-  page.setDefaultTimeout(120_000);
-  page.on('pageerror', (error) => problems.push(error.message));
-  page.on('console', (message) => message.text().includes('Content Security Policy') && problems.push(message.text()));
-  page.on('request', (request) => new URL(request.url()).hostname === '127.0.0.1' || problems.push(request.url()));
-});
-
-after(async () => {
-  await browser?.close();
-  if (up.kill()) await once(up, 'exit');
-  rmSync(dir, { recursive: true });
-});
+const texts = (selector) => page.locator(selector).allTextContents();
 
 test('a wrong token is refused, and the link that `up` prints signs in', async () => {
   await page.goto(url);
+  await page.fill('#token', `“${cluster.token}”`);
+  await page.press('#token', 'Enter');
+  await page.waitForSelector('#sign-in-error:has-text("the character “")');
   await page.fill('#token', 'not-the-token');
   await page.press('#token', 'Enter');
   await page.waitForSelector('#sign-in-error:has-text("not valid")');
@@ -110,6 +56,72 @@ test('errors are shown, big integers keep their digits, and a huge result is cut
   assert.match(await page.textContent('#query-note'), /^First 20,000 rows/);
 });
 
+test('a result keeps every column as it is, and its download is what is on the screen', async () => {
+  await runSql('windfarm', `SELECT a.n, b.n, NULL AS "2026", 'NaN'::double AS "2025", '=1+1' AS f, random() AS r FROM (SELECT 1 AS n) a, (SELECT 2 AS n) b`);
+  assert.deepEqual(await texts('#result th'), ['n', 'n', '2026', '2025', 'f', 'r']);
+  const cells = await texts('#result td');
+  assert.deepEqual(cells.slice(0, 5), ['1', '2', 'NULL', 'NaN', '=1+1']);
+  const [download] = await Promise.all([page.waitForEvent('download'), page.click('#download')]);
+  assert.equal(readFileSync(await download.path(), 'utf8'), `\ufeffn,n,2026,2025,f,r\n1,2,,NaN,'=1+1,${cells[5]}\n`);
+});
+
+test('a query that fails part-way says why', async () => {
+  await write('long', Array.from({ length: 19_000 }, (_, n) => `t n=${n}i,s="${'x'.repeat(100)}" ${n + 1}`).join('\n'));
+  await page.waitForSelector('#tree .database:has-text("long")');
+  await runSql('long', 'SELECT s, 1 / (n - 18999) FROM t');
+  assert.match(await page.textContent('#query-error'), /zero/i);
+});
+
+test('typed SQL outlives a click and a reload, and a search finds columns', async () => {
+  await explore();
+  await page.fill('#sql', 'SELECT unfinished');
+  await page.fill('#search', 'wtur_w');
+  await page.click('#tree .table:has-text("turbine") ~ .column:has-text("WTUR_W")');
+  await page.click('#tree .table:has-text("turbine")');
+  await page.waitForSelector('#tree .table[aria-expanded="true"]');
+  await explore();
+  assert.equal(await page.inputValue('#sql'), 'SELECT unfinished');
+  await page.selectOption('#history', '0');
+  assert.match(await page.inputValue('#sql'), /18999/);
+});
+
+test('many devices, sparse fields and large counters make a readable chart', async () => {
+  const line = (n) => `meter,id=M${n % 24} ${n % 48 < 24 ? 'wh' : 'other'}=${1e9 + n} ${1_740_787_200 + n * 10}`;
+  await write('long', Array.from({ length: 480 }, (_, n) => line(n)).join('\n'));
+  await runSql('long', 'SELECT time, id, wh FROM meter');
+  assert.equal(await page.locator('#result-chart path.line[d*="L"]').count(), 24);
+  const labels = await texts('#result-chart text[text-anchor="end"]');
+  assert.ok(labels.length > 2 && new Set(labels).size === labels.length, labels.join(' '));
+  await screenshot('many-series');
+  await page.click('#result-chart .legend button:text-is("None")');
+  await page.click('#result-chart .legend button:has-text("M23")');
+  assert.equal(await page.locator('#result-chart path.line').count(), 1);
+});
+
+test('the activity page has the busiest database, and kills a running query', async () => {
+  const slow = post('api/v3/query_sql', JSON.stringify({ db: 'long', q: 'SELECT max(a.n + b.n + c.n) FROM t a, t b, t c' }));
+  await page.click('nav [href="#activity"]');
+  await page.waitForSelector('#usage tr:has-text("windfarm")');
+  await page.waitForSelector('#queries tr:has-text("FROM t a")');
+  await screenshot('activity');
+  await page.click('#queries tr:has-text("FROM t a") button');
+  assert.match(await (await slow).text(), /kill/i);
+});
+
+test('the next user gets nothing of the last one', async () => {
+  const permissions = [{ resource_type: 'db', resource_names: ['windfarm'], actions: ['read'] }];
+  const { token } = await (await post('api/v3/configure/token', JSON.stringify({ token_name: 'narrow', permissions }))).json();
+  await page.click('#sign-out');
+  await page.fill('#token', token);
+  await page.press('#token', 'Enter');
+  await page.click('nav [href="#explore"]');
+  await page.waitForSelector('#tree .database');
+  const left = await page.content() + await page.inputValue('#sql') + await page.evaluate(() => JSON.stringify({ ...sessionStorage, ...localStorage }));
+  assert.doesNotMatch(left, /meter|M23|"long"|>long</);
+  await page.goto(`${url}/#token=${cluster.token}`);
+  await page.waitForSelector('#store td');
+});
+
 test('markup in names and values stays text', async () => {
   const key = MARKUP.replaceAll('=', '\\=');
   await write('markup', [1, 2].map((time) => `${MARKUP},t${key}=${key} ${key}=${time} ${time}`).join('\n'));
@@ -130,21 +142,26 @@ test('80,000 tables can be searched and scrolled with few elements', async () =>
   }
   await explore();
   await page.fill('#search', 'device');
-  await page.waitForSelector('#tree-note:text-is("80,000 tables found")');
+  await page.waitForSelector('#tree-note:has-text("80,000 tables found")');
   await page.locator('#tree').evaluate((tree) => { tree.scrollTop = tree.scrollHeight; });
   await page.waitForSelector('#tree .table:has-text("device_9_999")');
   assert.ok(await page.locator('#tree button').count() < 100);
   await page.fill('#search', 'site17 _1234');
-  await page.waitForSelector('#tree-note:text-is("1 table found")');
+  await page.waitForSelector('#tree-note:text-matches("^1 table found")');
 });
 
 test('a killed node is shown as evicted', async () => {
   await page.goto(`${url}/#cluster`);
-  process.kill(cluster.processes.find(({ name }) => name === 'node3').pid, 'SIGKILL');
+  process.kill(named('node3').pid, 'SIGKILL');
   await page.waitForSelector('#nodes tr:has-text("node3") .badge:text-is("evicted")');
   await page.setViewportSize({ width: 420, height: 900 });
   await page.emulateMedia({ colorScheme: 'light' });
   await screenshot('phone');
+  await explore();
+  await runSql('windfarm', 'SELECT time, "WTUR_W" FROM turbine LIMIT 50');
+  const { x, width } = await page.locator('#run').boundingBox();
+  assert.ok(x + width <= 420 && await page.evaluate(() => document.documentElement.scrollWidth) <= 420);
+  await screenshot('phone-explore');
 });
 
 test('no script failed, and nothing was fetched from elsewhere', () => assert.deepEqual(problems, []));

@@ -34,6 +34,7 @@ pub(crate) struct State {
 /// A database node. Clones are cheap.
 #[derive(Clone)]
 pub struct Node {
+    bucket: Bucket,
     state: watch::Sender<State>,
 }
 
@@ -41,8 +42,12 @@ impl Node {
     /// Joins the cluster in the background, and again after each eviction, until `env` is cancelled.
     pub fn start(env: &Env, bucket: Bucket, network: Arc<dyn Network>, config: NodeConfig) -> Self {
         let state = watch::Sender::new(State::default());
-        env.spawn(Lifecycle::new(env.clone(), bucket, network, config, state.clone()).run());
-        Self { state }
+        env.spawn(Lifecycle::new(env.clone(), bucket.clone(), network, config, state.clone()).run());
+        Self { bucket, state }
+    }
+
+    pub fn bucket(&self) -> &Bucket {
+        &self.bucket
     }
 
     /// The current incarnation, unless the node is between two.

@@ -1,24 +1,40 @@
 // Requests to the nodes. The token lasts as long as the tab.
 
 const KEY = 'windlass-token';
+const PROBE_TIMEOUT_MS = 1500;
 
 export const token = {
   get: () => sessionStorage.getItem(KEY),
   set: (value) => sessionStorage.setItem(KEY, value),
 };
 
+/** The node that is asked: the one that served the page, unless that has stopped answering. */
+export let via = { url: '.' };
+
 /** Resolves to the response, or rejects with the node's own reason and its `status`. */
-export async function request(url, options = {}) {
-  const response = await fetch(url, { ...options, headers: { Authorization: `Bearer ${token.get()}` } });
+export async function request(path, options = {}, node = via) {
+  const response = await fetch(`${node.url}/${path}`, { ...options, headers: { Authorization: `Bearer ${token.get()}` } });
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
   throw Object.assign(new Error(body.error ?? `the node answered ${response.status}`), { status: response.status });
 }
 
-export async function get(url, params = {}, timeout = 30_000) {
-  const response = await request(`${url}?${new URLSearchParams(params)}`, { signal: AbortSignal.timeout(timeout) });
+export async function get(path, params = {}, timeout = 30_000, node = via) {
+  const response = await request(`${path}?${new URLSearchParams(params)}`, { signal: AbortSignal.timeout(timeout) }, node);
   return response.json();
 }
 
-export const query = (db, q, format, signal) =>
-  request('api/v3/query_sql', { method: 'POST', body: JSON.stringify({ db, q, format }), signal });
+/** Goes on through whichever other node answers first. The token never leaves TLS for that. */
+export async function failOver(nodes) {
+  const others = [{ url: '.' }, ...nodes.filter(({ url }) => location.protocol === 'http:' || url.startsWith('https:'))];
+  const asks = others.filter(({ url }) => url !== via.url).map(async (node) => [node, await get('api/cluster', {}, PROBE_TIMEOUT_MS, node)]);
+  const [node, cluster] = await Promise.any(asks);
+  via = node;
+  return cluster;
+}
+
+/** Runs SQL, and gives `{columns, rows, sheet, more}`. A row is a list of texts and nulls; `sheet` is the same as a file. */
+export async function query(db, q, signal) {
+  const response = await request('api/console/query', { method: 'POST', body: JSON.stringify({ db, q }), signal });
+  return response.json();
+}

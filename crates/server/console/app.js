@@ -1,29 +1,31 @@
 // Signing in, moving between the pages, and the once-a-second refresh.
 
-import { get, token } from './api.js';
+import * as activity from './activity.js';
+import { failOver, get, token, via } from './api.js';
 import * as clusterPage from './cluster.js';
 import { $ } from './dom.js';
 import { plural } from './format.js';
 import * as schema from './schema.js';
+import * as traffic from './traffic.js';
 
+const PAGES = ['cluster', 'activity', 'explore'];
+const REASON_KEY = 'windlass-reason';
 const REFRESH_MS = 1000;
-const TIMEOUT_MS = 5000;
+const TIMEOUT_MS = 3000;
 
-const page = () => (location.hash === '#explore' ? 'explore' : 'cluster');
+const page = () => PAGES.find((name) => location.hash === `#${name}`) ?? PAGES[0];
 
 function route() {
   // The link that `up` prints. A fragment is never sent to a server; this keeps it out of the address bar too.
   const linked = new URLSearchParams(location.hash.slice(1)).get('token');
   if (linked) {
-    const other = token.get() !== null && token.get() !== linked;
-    token.set(linked);
     history.replaceState(null, '', '#cluster');
-    if (other) return location.reload();
+    return signIn(linked);
   }
   const signedIn = token.get() !== null;
   $('sign-in').hidden = signedIn;
   $('sign-out').hidden = $('pulse').hidden = document.querySelector('nav').hidden = !signedIn;
-  for (const name of ['cluster', 'explore']) {
+  for (const name of PAGES) {
     $(`${name}-view`).hidden = !signedIn || name !== page();
     document.querySelector(`nav [href="#${name}"]`).setAttribute('aria-current', name === page());
   }
@@ -32,10 +34,23 @@ function route() {
   refresh();
 }
 
-function signOut(reason = '') {
+function signIn(given) {
+  const odd = /[^\x20-\x7e]/u.exec(given)?.[0];
+  if (odd) {
+    $('sign-in-error').textContent = `A token cannot hold the character ${odd}. Copy it again, without any quotes around it.`;
+  } else if (token.get() === null || token.get() === given) {
+    token.set(given);
+  } else {
+    return startAfresh(() => token.set(given));
+  }
+  route();
+}
+
+/** Only a new page is sure to hold nothing of the last user's. */
+function startAfresh(prepare = () => {}) {
+  document.body.hidden = true;
   sessionStorage.clear();
-  sessionStorage.setItem('windlass-reason', reason);
-  // Only a new page is sure to hold nothing of the last user's.
+  prepare();
   location.reload();
 }
 
@@ -43,31 +58,57 @@ function pulse(text, tone) {
   Object.assign($('pulse'), { textContent: text, className: `badge ${tone}` });
 }
 
-let refreshing = false;
+function showHealth({ nodes, absent, stale }) {
+  const all = nodes.length + absent.length;
+  const active = nodes.filter((node) => node.state === 'active' && !traffic.hasFallenSilent(node.name)).length;
+  const through = via.name ? `, seen through ${via.name}` : '';
+  if (stale) pulse('The store is not answering', 'bad');
+  else if (active === all) pulse(`${plural(all, 'node')} active${through}`, '');
+  else pulse(`${active} of ${all} nodes active${through}`, 'warn');
+}
 
+let refreshing = false;
+let known;
+
+async function view() {
+  try {
+    return await get('api/cluster', {}, TIMEOUT_MS);
+  } catch (error) {
+    if (error.status < 500 || !known) throw error;
+    return failOver(known.nodes).catch(() => Promise.reject(error));
+  }
+}
+
+/** It goes on while the tab is hidden, because a node's figures end with its process. */
 async function refresh() {
-  if (refreshing || token.get() === null || document.hidden) return;
+  if (refreshing || token.get() === null) return;
   refreshing = true;
   try {
-    const cluster = await get('api/cluster', {}, TIMEOUT_MS);
-    const [active, all] = [cluster.nodes.filter((node) => node.state === 'active').length, cluster.nodes.length + cluster.absent.length];
-    pulse(active === all ? `${plural(all, 'node')} active` : `${active} of ${all} nodes active`, active === all ? '' : 'warn');
-    if (page() === 'cluster') await clusterPage.show(cluster);
+    known = await view();
+    clusterPage.follow(known);
+    await traffic.refresh(known.nodes);
+    showHealth(known);
+    document.body.classList.remove('outdated');
+    if (!document.hidden) ({ cluster: clusterPage.show, activity: activity.show, explore: schema.follow })[page()](known);
   } catch (error) {
-    if (error.status === 401) signOut('That token is not valid for this cluster.');
-    else pulse(error.status ? error.message : 'This node is not answering', 'bad');
+    if (error.status === 401) return startAfresh(() => sessionStorage.setItem(REASON_KEY, 'That token is not valid for this cluster.'));
+    pulse(error.status ? error.message : 'No node is answering', 'bad');
+    document.body.classList.add('outdated');
+    if (known) clusterPage.showUnknown(known);
   }
   refreshing = false;
 }
 
 $('sign-in').addEventListener('submit', (event) => {
   event.preventDefault();
-  token.set($('token').value.trim());
+  signIn($('token').value.trim());
   $('token').value = '';
-  route();
 });
-$('sign-out').addEventListener('click', () => signOut());
+$('sign-out').addEventListener('click', () => startAfresh());
 addEventListener('hashchange', route);
-$('sign-in-error').textContent = sessionStorage.getItem('windlass-reason') ?? '';
+// The browser may bring back a page whole, from before its user signed out.
+addEventListener('pageshow', (event) => event.persisted && location.reload());
+$('sign-in-error').textContent = sessionStorage.getItem(REASON_KEY) ?? '';
+sessionStorage.removeItem(REASON_KEY);
 setInterval(refresh, REFRESH_MS);
 route();

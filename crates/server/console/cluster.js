@@ -1,14 +1,17 @@
 // The cluster page: traffic, nodes and the state of an upgrade.
 
 import { Chart } from './chart.js';
-import { $, html, seriesColor, swatch } from './dom.js';
+import { $, html, numberCell as cell, seriesColor, swatch } from './dom.js';
 import * as format from './format.js';
+import * as store from './store.js';
 import * as traffic from './traffic.js';
 
 const CHART_STEP_SECONDS = 3;
 const MIN_CHART_SECONDS = 60;
 const RATE_SECONDS = 10;
 const MINUTE = 60;
+/** Restarts that are further apart than this are not counted as one roll. */
+const ROLL_PAUSE_MS = 120_000;
 
 const charts = {
   points: new Chart($('chart-points'), { format: format.count, fromZero: true, empty: 'Measuring…' }),
@@ -16,18 +19,25 @@ const charts = {
   queries: new Chart($('chart-queries'), { format: format.millis, fromZero: true, empty: 'No queries yet' }),
 };
 
-export async function show(cluster) {
-  await traffic.refresh(cluster.nodes);
+export function show(cluster) {
   const now = traffic.now();
+  store.show();
   showFigures(cluster, now);
   showCharts(now);
   showNodes(cluster, now);
   showUpgrade(cluster);
 }
 
+/** When no node answers, nothing is known of any. */
+export function showUnknown(cluster) {
+  for (const node of traffic.nodes.values()) node.reachable = false;
+  showNodes({ ...cluster, nodes: cluster.nodes.map((node) => ({ ...node, state: 'unknown' })) }, traffic.now());
+}
+
 function showFigures(cluster, now) {
   const [[recent], [minute]] = [traffic.windows(now, RATE_SECONDS, 1), traffic.windows(now, MINUTE, 1)];
-  $('figure-points').textContent = format.count(recent.points / RATE_SECONDS);
+  const whole = traffic.windows(now, 1, RATE_SECONDS).filter(({ time }) => traffic.isComplete(time / 1000 - 1, time / 1000));
+  $('figure-points').textContent = format.count(whole.reduce((sum, { points }) => sum + points, 0) / whole.length);
   $('figure-write').textContent = format.millis(traffic.percentile(minute.writes, 0.99));
   $('figure-queries').textContent = format.count(traffic.requests(recent.queries) / RATE_SECONDS);
   $('figure-query-note').textContent = `a second; p99 ${format.millis(traffic.percentile(minute.queries, 0.99))}`;
@@ -42,10 +52,11 @@ function showCharts(now) {
   // Traffic began part-way through the first busy step, so its rate would mislead.
   const known = (step) => firstBusy < 0 || step.time > all[firstBusy].time;
   const series = (name, value) => ({ name, points: steps.map((step) => [step.time, known(step) ? value(step) : NaN]) });
-  const complete = (step) => step.time - CHART_STEP_SECONDS * 1000 > traffic.completeSince;
-  const rate = (name, wanted) => series(name, (step) => (complete(step) === wanted ? step.points / CHART_STEP_SECONDS : NaN));
-  const partial = rate('without nodes that restarted since', false);
-  charts.points.show([rate('all nodes', true), ...(partial.points.some(([, value]) => value > 0) ? [partial] : [])]);
+  // A step that lacks some node's figures would show a dip that did not happen, so the line passes over it.
+  const { name, points } = series('all nodes', (step) => step.points / CHART_STEP_SECONDS);
+  const isComplete = ([time]) => traffic.isComplete(time / 1000 - CHART_STEP_SECONDS, time / 1000);
+  const isInside = ([time]) => time > points.find(isComplete)?.[0] && time < points.findLast(isComplete)[0];
+  charts.points.show([{ name, points: points.filter((point) => isComplete(point) || !isInside(point)).map((point) => (isComplete(point) ? point : [point[0], NaN])) }]);
   for (const kind of ['writes', 'queries']) {
     charts[kind].show([50, 99].map((rank) => series(`p${rank}`, (step) => traffic.percentile(step[kind], rank / 100))));
   }
@@ -54,15 +65,15 @@ function showCharts(now) {
 const byName = (a, b) => a.name.localeCompare(b.name, 'en', { numeric: true });
 
 function showNodes(cluster, now) {
-  const cell = (text) => html('td', { class: 'number' }, text);
   const row = (node) => {
     const reports = node.url && traffic.nodes.get(node.name);
     const over = (seconds) => traffic.windows(now, seconds, 1, [reports])[0];
     const live = reports?.reachable;
-    const tone = { active: '', draining: 'warn' }[node.state] ?? 'bad';
+    const state = node.state === 'active' && traffic.hasFallenSilent(node.name) ? 'down' : node.state;
+    const tone = { active: '', draining: 'warn', left: 'warn' }[state] ?? 'bad';
     return html('tr', {},
       html('td', { title: node.url }, node.name, node.name === cluster.coordinator && html('span', { class: 'badge plain' }, 'coordinator')),
-      html('td', {}, html('span', { class: `badge ${tone}` }, node.state)),
+      html('td', {}, html('span', { class: `badge ${tone}` }, state)),
       html('td', {}, node.version),
       cell(node.level),
       cell(format.number(node.shards)),
@@ -72,14 +83,42 @@ function showNodes(cluster, now) {
       cell(format.duration(now - Date.parse(node.joined_at) / 1000)));
   };
   $('nodes').replaceChildren(...[...cluster.nodes, ...cluster.absent].sort(byName).map(row));
-  const silent = cluster.nodes.filter((node) => !traffic.nodes.get(node.name).reachable).length;
-  const { failures } = traffic.windows(now, MINUTE, 1)[0];
-  $('nodes-note').textContent = silent
-    ? `This browser cannot reach ${format.plural(silent, 'node')}, whose traffic is left out`
-    : `${format.plural(failures, 'failed request')} in the last minute`;
+  const silent = cluster.nodes.filter((node) => !traffic.nodes.get(node.name)?.reachable).length;
+  const { failures, refusals, refusedLines } = traffic.windows(now, MINUTE, 1)[0];
+  const refused = `${format.plural(refusals, 'write')} refused${refusedLines ? ` (${format.plural(refusedLines, 'line')})` : ''}`;
+  const unseen = silent ? `. This browser cannot reach ${format.plural(silent, 'node')}, whose traffic is left out` : '';
+  $('nodes-note').textContent = `Last minute: ${format.plural(failures, 'failed request')}, ${refused}${unseen}`;
+  $('nodes-note').classList.toggle('error', failures + refusals > 0);
 }
 
-function showUpgrade({ nodes, committed_level: committed, held, upgrade }) {
+/** The nodes that have been seen to stop or to come back, and when the last one was. */
+const roll = { names: new Set(), incarnations: new Map(), at: -Infinity };
+
+/** A roll leaves no record of itself, so this follows the members. It must see every view, on any page. */
+export function follow({ nodes, absent }) {
+  if (performance.now() - roll.at > ROLL_PAUSE_MS) roll.names.clear();
+  const hasRestarted = ({ name, incarnation }) => roll.names.has(name) && incarnation > roll.incarnations.get(name);
+  for (const node of [...nodes, ...absent].filter((each) => isAway(each) || hasRestarted(each))) {
+    roll.names.add(node.name);
+    roll.at = performance.now();
+  }
+  for (const { name, incarnation } of nodes) roll.incarnations.set(name, incarnation);
+}
+
+const isAway = ({ state }) => state === 'draining' || state === 'left';
+
+/** `versions` are the members by release, newest first. */
+function progress({ nodes, absent, upgrade }, versions) {
+  const all = [...nodes, ...absent];
+  const upgraded = new Set(all.map(({ version }) => version)).size > 1 ? versions[0][1].map(({ name }) => name) : [];
+  const count = `${new Set([...roll.names, ...upgraded]).size} of ${all.length}`;
+  const away = all.filter(isAway).map(({ name }) => name);
+  const lines = away.length ? [`Restarting ${count}: ${away.join(', ')}.`] : roll.names.size ? [`Restarted ${count}.`] : [];
+  return lines.length && upgrade.outlook === 'current' ? lines : [...lines, upgrade.summary];
+}
+
+function showUpgrade(cluster) {
+  const { nodes, committed_level: committed, held, upgrade } = cluster;
   const newestFirst = nodes.toSorted((a, b) => b.level - a.level || b.version.localeCompare(a.version, 'en', { numeric: true }));
   const versions = [...Map.groupBy(newestFirst, (node) => node.version)];
   const fact = (name, value) => [html('dt', {}, name), html('dd', {}, value)];
@@ -95,6 +134,6 @@ function showUpgrade({ nodes, committed_level: committed, held, upgrade }) {
       fact('Rises', held ? 'on hold' : 'automatically'),
       pending && fact('Rollback', 'still possible'),
       pending && fact('Unlocks', upgrade.unlocks.join(', ') || 'nothing named')),
-    html('p', { class: 'note' }, upgrade.summary),
+    ...progress(cluster, versions).map((line) => html('p', { class: 'note' }, line)),
   );
 }

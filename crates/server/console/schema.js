@@ -1,71 +1,121 @@
 // The schema browser. Only the rows in view exist as elements, so 80,000 tables scroll as lightly as ten.
 
-import { get } from './api.js';
-import { $, html } from './dom.js';
+import { get, query } from './api.js';
+import { $, html, oneAtATime } from './dom.js';
 import { plural } from './format.js';
 import * as sql from './sql.js';
 
 const ROW_HEIGHT = 28;
 const SPARE_ROWS = 10;
+/** The least time between two reloads that follow changes of the catalog. */
+const FOLLOW_MS = 3000;
+/** Searching columns loads every table's schema, so it covers no more tables than this until Enter is pressed. */
+const UNASKED_TABLES = 2000;
+const MAX_FOUND_COLUMNS = 500;
+const TYPING_MS = 250;
+/** For more lists of tables than this, one request brings them all. */
+const FEW_LISTS = 4;
 
 /** Each is `{name, count, open, tables}`. A table is `{name, open, columns}`. Lists load when first needed. */
 let databases = [];
 let rows = [];
-let everything;
+let loaded = { at: 0 };
+/** The search for columns: `{names: database → table → names, count, unsearched, stop}`. */
+let found;
 
 const reporting = (action) => (...values) => action(...values).catch((error) => { $('tree-note').textContent = error.message; });
+const words = () => $('search').value.toLowerCase().split(/\s+/).filter(Boolean);
 
-export const load = reporting(async () => {
+/** What is open stays open. */
+export const load = oneAtATime(reporting(async () => {
   const listed = await get('api/v3/configure/database');
   const known = new Map(databases.map((database) => [database.name, database]));
-  databases = listed.map(({ 'iox::database': name, tables: count, retention_period }) =>
-    (known.get(name)?.count === count ? known.get(name) : { name, count, retention_period, open: known.get(name)?.open ?? listed.length === 1 }));
-  everything = undefined;
+  databases = listed.map(({ 'iox::database': name, tables: count, retention_period }) => {
+    const database = known.get(name) ?? { name, open: listed.length === 1 };
+    return Object.assign(database, { count, retention_period, isStale: database.isStale || database.count !== count || database.open });
+  });
   sql.offer(databases.map(({ name }) => name));
-  await Promise.all(databases.filter((database) => database.open).map(loadTables));
-  await search();
-});
-
-const asTables = (listed) => listed.map(({ table }) => ({ name: table }));
-
-async function loadTables(database) {
-  database.tables ??= asTables(await get('api/v3/configure/table', { db: database.name }));
-}
-
-/** A search covers every name, which one request brings. */
-async function loadEverything() {
-  const listed = Map.groupBy(await get('api/v3/configure/table'), ({ db }) => db);
-  for (const database of databases) database.tables ??= asTables(listed.get(database.name) ?? []);
-}
-
-const search = reporting(async () => {
-  if ($('search').value.trim()) {
-    await (everything ??= loadEverything()).catch((error) => {
-      everything = undefined;
-      throw error;
-    });
-  }
+  await loadTables(databases.filter((database) => database.open || words().length));
+  const open = databases.flatMap((database) => (database.tables ?? []).filter((table) => table.open).map((table) => [database, table]));
+  await Promise.allSettled(open.map(([database, table]) => describe(database, table)));
   arrange();
+}));
+
+export function follow({ sequence }) {
+  if (sequence === loaded.sequence || performance.now() - loaded.at < FOLLOW_MS) return;
+  loaded = { sequence, at: performance.now() };
+  load();
+}
+
+async function loadTables(wanted) {
+  const stale = wanted.filter((database) => database.isStale);
+  const requests = stale.length > FEW_LISTS ? [{}] : stale.map(({ name }) => ({ db: name }));
+  const listed = Map.groupBy((await Promise.all(requests.map((params) => get('api/v3/configure/table', params)))).flat(), ({ db }) => db);
+  for (const database of stale) {
+    const known = new Map((database.tables ?? []).map((table) => [table.name, table]));
+    database.tables = (listed.get(database.name) ?? []).map(({ table: name }) => known.get(name) ?? { name });
+    database.isStale = false;
+  }
+}
+
+async function describe(database, table) {
+  const [described] = await get('api/v3/configure/table', { db: database.name, table: table.name });
+  Object.assign(table, described);
+}
+
+const loadAll = oneAtATime(() => loadTables(databases));
+
+const search = reporting(async (everywhere) => {
+  found?.stop.abort();
+  const mine = found = { names: new Map(), count: 0, unsearched: 0, stop: new AbortController() };
+  if (words().length) await loadAll();
+  arrange();
+  await new Promise((resolve) => { setTimeout(resolve, everywhere ? 0 : TYPING_MS); });
+  const isChosen = ({ name }) => name === $('database').value;
+  let room = everywhere ? Infinity : UNASKED_TABLES;
+  for (const database of databases.toSorted((a, b) => isChosen(b) - isChosen(a) || a.count - b.count)) {
+    if (found !== mine || !words().length) return;
+    if (mine.count < MAX_FOUND_COLUMNS && (room -= database.count) >= 0) await searchColumns(database, mine);
+    else mine.unsearched += database.count;
+  }
+  if (found === mine) arrange();
 });
 
-/** Flattens the open and matching parts of the tree into rows. Every word must match database or table. */
+/** Finds the columns whose names hold a word, if the other words are in their names or their tables'. */
+async function searchColumns(database, into) {
+  const unmet = words().filter((word) => !database.name.toLowerCase().includes(word));
+  const holds = (text) => (word) => `strpos(lower(${text}), '${word.replaceAll("'", "''")}') > 0`;
+  const tests = [unmet.map(holds('column_name')).join(' OR '), ...unmet.map(holds("table_name || ' ' || column_name"))];
+  const text = `SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'iox' AND (${tests.join(') AND (')}) LIMIT ${MAX_FOUND_COLUMNS}`;
+  const result = unmet.length ? await query(database.name, text, into.stop.signal).catch((error) => (into.stop.signal.aborted ? undefined : Promise.reject(error))) : undefined;
+  if (!result?.rows.length) return;
+  into.names.set(database.name, Map.groupBy(result.rows, ([table]) => table));
+  into.count += result.rows.length;
+  arrange();
+}
+
+/** Flattens the open and matching parts of the tree into rows. Every word must match database, table or column. */
 function arrange() {
-  const words = $('search').value.toLowerCase().split(/\s+/).filter(Boolean);
+  const wanted = words();
   let matches = 0;
   rows = [];
   for (const database of databases) {
-    const unmet = words.filter((word) => !database.name.toLowerCase().includes(word));
-    const tables = (database.tables ?? []).filter((table) => unmet.every((word) => (table.lower ??= table.name.toLowerCase()).includes(word)));
+    const unmet = wanted.filter((word) => !database.name.toLowerCase().includes(word));
+    const columns = (table) => found?.names.get(database.name)?.get(table.name)?.map(([, name]) => ({ name })) ?? [];
+    const isNamed = (table) => unmet.every((word) => (table.lower ??= table.name.toLowerCase()).includes(word));
+    const tables = (database.tables ?? []).filter((table) => isNamed(table) || columns(table).length);
     if (unmet.length && !tables.length) continue;
     const open = database.open || unmet.length > 0;
-    matches += words.length ? tables.length : database.count;
+    matches += wanted.length ? tables.length : database.count;
     rows.push({ database, open });
     for (const table of open ? tables : []) {
       rows.push({ database, table });
-      for (const column of table.open ? table.columns : []) rows.push({ database, table, column });
+      for (const column of table.open ? table.columns : columns(table)) rows.push({ database, table, column });
     }
   }
-  $('tree-note').textContent = databases.length ? `${plural(matches, 'table')}${words.length ? ' found' : ''}` : 'No database yet. The first write creates one.';
+  const more = !found?.unsearched ? '' : found.count < MAX_FOUND_COLUMNS ? '. Enter searches all columns' : ', and maybe more';
+  const note = `${plural(matches, 'table')}${found?.count ? ` and ${plural(found.count, 'column')}` : ''}${wanted.length ? ' found' : ''}${more}`;
+  $('tree-note').textContent = databases.length ? note : 'No database yet. The first write creates one.';
   $('tree-rows').style.height = `${rows.length * ROW_HEIGHT}px`;
   draw();
 }
@@ -91,15 +141,16 @@ function element(row, index) {
 
 const choose = reporting(async ({ database, table, column }) => {
   if (column) {
-    sql.suggest(database.name, table, column);
+    if (!column.type) await describe(database, table);
+    sql.suggest(database.name, table, table.columns.find(({ name }) => name === column.name) ?? column);
   } else if (!table) {
-    await loadTables(database);
+    await loadTables([database]);
     database.open = !database.open;
   } else if (table.open) {
     table.open = false;
   } else {
-    const [described] = await get('api/v3/configure/table', { db: database.name, table: table.name });
-    Object.assign(table, described, { open: true });
+    await describe(database, table);
+    table.open = true;
     sql.suggest(database.name, table);
   }
   arrange();
@@ -107,7 +158,8 @@ const choose = reporting(async ({ database, table, column }) => {
 
 $('search').addEventListener('input', () => {
   $('tree').scrollTop = 0;
-  search();
+  search(false);
 });
+$('search').addEventListener('keydown', (event) => event.key === 'Enter' && search(true));
 $('tree').addEventListener('scroll', draw);
 new ResizeObserver(draw).observe($('tree'));

@@ -1,40 +1,57 @@
-// The SQL box, its table and its chart.
+// The SQL box, its history, and its result as a table and a chart.
 
-import { query } from './api.js';
+import { query, request } from './api.js';
 import { Chart } from './chart.js';
 import { $, html } from './dom.js';
 import * as format from './format.js';
 
-/** Reading stops here, which cancels the query on the node. */
-const MAX_ROWS = 20_000;
 const MAX_TABLE_CELLS = 10_000;
-const MAX_SERIES = 8;
-const TIMESTAMP = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)?$/;
+const MAX_SERIES = 200;
+const MAX_HISTORY = 50;
 const NUMERIC_TYPES = ['float64', 'int64', 'uint64'];
+const KEY = 'windlass-sql';
 
-const chart = new Chart($('result-chart'), { format: format.number });
+const chart = new Chart($('result-chart'), { choosable: true });
+/** It outlives a reload, and not the tab or its user's signing out. */
+const kept = JSON.parse(sessionStorage.getItem(KEY)) ?? { text: '', history: [] };
 let running;
 let shown;
 
-/** A number with its digits as sent: JavaScript would round a 64-bit integer. */
-class Digits {
-  constructor(value, text) { Object.assign(this, { value, text }); }
-  toJSON() { return this.value; }
+function keep() {
+  Object.assign(kept, { text: $('sql').value, db: $('database').value || kept.db });
+  try {
+    sessionStorage.setItem(KEY, JSON.stringify(kept));
+  } catch {
+    $('query-note').textContent = 'This text is too long to keep across a reload';
+  }
 }
 
-const parseRow = (line) => JSON.parse(line, (_, value, context) =>
-  (typeof value === 'number' ? new Digits(value, context?.source ?? String(value)) : value));
+function showHistory() {
+  const entry = ({ db, text }, index) => html('option', { value: index }, `${db}: ${text.replaceAll(/\s+/g, ' ').slice(0, 90)}`);
+  $('history').replaceChildren(html('option', { value: '' }, 'History'), ...kept.history.map(entry));
+  $('history').hidden = !kept.history.length;
+}
+
+function remember() {
+  const [db, text] = [$('database').value, $('sql').value];
+  if (text.trim()) kept.history = [{ db, text }, ...kept.history.filter((old) => old.text !== text || old.db !== db)].slice(0, MAX_HISTORY);
+  keep();
+  showHistory();
+}
 
 export function offer(names) {
-  const chosen = $('database').value;
+  const chosen = $('database').value || kept.db;
+  if (names.join('\n') === [...$('database').options].map(({ value }) => value).join('\n')) return;
   $('database').replaceChildren(...names.map((name) => html('option', { value: name }, name)));
   if (names.includes(chosen)) $('database').value = chosen;
 }
 
 const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
 
-/** Runs a first query for a table, or for one of its columns. */
+/** Runs a first query for a table, or for one of its columns, unless that would replace what somebody is typing. */
 export function suggest(database, table, column) {
+  const typed = $('sql').value;
+  if (typed.trim() && !kept.history.some(({ text }) => text === typed)) return;
   const from = `FROM ${quoted(table.name)}`;
   const name = column && quoted(column.name);
   $('database').value = database;
@@ -48,86 +65,77 @@ export function suggest(database, table, column) {
   run();
 }
 
-async function readRows(response) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  const rows = [];
-  for (let rest = ''; ;) {
-    const { value, done } = await reader.read();
-    if (done) return { rows, whole: true };
-    const lines = (rest + value).split('\n');
-    rest = lines.pop();
-    for (const line of lines) {
-      if (rows.length === MAX_ROWS) return reader.cancel().then(() => ({ rows, whole: false }));
-      rows.push(parseRow(line));
-    }
-  }
-}
-
 async function run() {
   running?.abort();
+  remember();
   const [mine, started, db, text] = [running = new AbortController(), performance.now(), $('database').value, $('sql').value];
   $('run').textContent = 'Cancel';
   $('query-note').textContent = 'Running…';
   try {
-    const { rows, whole } = await readRows(await query(db, text, 'jsonl', mine.signal));
-    const summary = `${whole ? '' : 'First '}${format.plural(rows.length, 'row')} in ${format.millis(performance.now() - started)}`;
-    shown = { db, text };
-    present(rows, [summary]);
+    const result = await query(db, text, mine.signal);
+    const summary = `${result.more ? 'First ' : ''}${format.plural(result.rows.length, 'row')} in ${format.millis(performance.now() - started)}`;
+    shown = { db, text, sheet: result.sheet };
+    present(result, [summary]);
   } catch (error) {
-    if (running === mine) present([], mine.signal.aborted ? ['Cancelled'] : [], mine.signal.aborted ? '' : error.message);
+    if (running === mine) present({}, mine.signal.aborted ? ['Cancelled'] : [], mine.signal.aborted ? '' : cause(error));
   }
   if (running === mine) [running, $('run').textContent] = [undefined, 'Run'];
 }
 
-function present(rows, notes, error = '') {
-  const columns = [...new Set(rows.flatMap(Object.keys))];
+const cause = (error) => (error.status ? error.message : 'The node stopped answering before the result was complete.');
+
+function present({ columns = [], rows = [], more = false }, notes, error = '') {
   const listed = rows.slice(0, Math.ceil(MAX_TABLE_CELLS / Math.max(columns.length, 10)));
-  const series = toSeries(rows, columns);
+  const { series, count } = toSeries(rows, columns);
   if (listed.length < rows.length) notes.push(`${format.number(listed.length)} listed`);
-  if (series.length > MAX_SERIES) notes.push(`${MAX_SERIES} of ${format.number(series.length)} series drawn`);
+  if (count > series.length) notes.push(`${series.length} of ${format.number(count)} series offered`);
   $('query-note').textContent = notes.join('; ');
-  $('query-error').textContent = error;
-  $('query-error').hidden = !error;
+  showError(error);
   $('result').hidden = $('download').hidden = !rows.length;
+  $('download-all').hidden = !more;
   $('result').replaceChildren(toTable(listed, columns));
   $('result-chart-card').hidden = !series.length;
-  chart.show(series.slice(0, MAX_SERIES));
+  chart.show(series);
 }
 
-const sample = (rows, column) => rows.find((row) => Object.hasOwn(row, column))?.[column];
+const showError = (text) => Object.assign($('query-error'), { textContent: text, hidden: !text });
 
 function toTable(rows, columns) {
-  const classes = columns.map((column) => (sample(rows, column) instanceof Digits ? 'number' : undefined));
-  const text = (value) => (value instanceof Digits ? value.text : typeof value === 'string' ? value : JSON.stringify(value));
-  const cell = (row, column, index) => (Object.hasOwn(row, column)
-    ? html('td', { class: classes[index] }, text(row[column]))
-    : html('td', { class: `null ${classes[index] ?? ''}` }, 'NULL'));
+  const align = (index) => (columns[index].kind === 'number' ? 'number' : '');
+  const cell = (text, index) => html('td', { class: `${align(index)} ${text === null ? 'null' : ''}` }, text ?? 'NULL');
   return html('table', {},
-    html('thead', {}, html('tr', {}, columns.map((column, index) => html('th', { class: classes[index] }, column)))),
-    html('tbody', {}, rows.map((row) => html('tr', {}, columns.map((column, index) => cell(row, column, index))))));
+    html('thead', {}, html('tr', {}, columns.map(({ name }, index) => html('th', { class: align(index) }, name)))),
+    html('tbody', {}, rows.map((row) => html('tr', {}, row.map(cell)))));
 }
 
 /** One series for each numeric column and each combination of the text columns, if there is a time column. */
 function toSeries(rows, columns) {
-  const holds = (test) => columns.filter((column) => test(sample(rows, column)));
-  const times = holds((value) => typeof value === 'string' && TIMESTAMP.test(value));
-  const time = times.includes('time') ? 'time' : times[0];
-  if (!time) return [];
-  const values = holds((value) => value instanceof Digits);
-  const labels = holds((value) => typeof value === 'string').filter((column) => !times.includes(column));
-  const instant = (text) => Date.parse(TIMESTAMP.exec(text)[2] ? text : `${text}Z`);
-  const groups = Map.groupBy(rows.filter((row) => TIMESTAMP.test(row[time])), (row) => labels.map((label) => row[label]).join(' '));
-  if (![...groups.values()].some((group) => group.length > 1)) return [];
-  return values.flatMap((column) => [...groups].map(([label, group]) => ({
-    name: values.length > 1 || !label ? `${label} ${column}`.trim() : label,
-    points: group.map((row) => [instant(row[time]), row[column]?.value]).sort(([a], [b]) => a - b),
-  })));
+  const of = (wanted) => [...columns.keys()].filter((index) => columns[index].kind === wanted);
+  const [times, values, labels] = ['time', 'number', 'text'].map(of);
+  const time = times.find((index) => columns[index].name === 'time') ?? times[0];
+  const instant = (text) => Date.parse(/(Z|[+-]\d\d:\d\d)$/.test(text) ? text : `${text}Z`);
+  const groups = Map.groupBy(rows.filter((row) => Number.isFinite(instant(row[time]))), (row) => JSON.stringify(labels.map((label) => row[label])));
+  if (![...groups.values()].some((group) => group.length > 1)) return { series: [], count: 0 };
+  const ordered = [...groups].sort(([a], [b]) => a.localeCompare(b, 'en', { numeric: true }));
+  const all = values.flatMap((value) => ordered.filter(([, group]) => group.some((row) => row[value] !== null)).map((group) => [value, group]));
+  const series = all.slice(0, MAX_SERIES).map(([value, [key, group]]) => {
+    const label = JSON.parse(key).filter((part) => part !== null).join(' ');
+    // A row without this field is no gap in it.
+    const points = group.filter((row) => row[value] !== null).map((row) => [instant(row[time]), Number(row[value])]);
+    return { name: values.length > 1 || !label ? `${label} ${columns[value].name}`.trim() : label, points: points.sort(([a], [b]) => a - b) };
+  });
+  return { series, count: all.length };
 }
 
-async function download() {
-  const url = URL.createObjectURL(await (await query(shown.db, shown.text, 'csv')).blob());
+function save(blob) {
+  const url = URL.createObjectURL(blob);
   html('a', { href: url, download: 'result.csv' }).click();
   URL.revokeObjectURL(url);
+}
+
+async function downloadAll() {
+  const body = JSON.stringify({ db: shown.db, q: shown.text, format: 'spreadsheet' });
+  save(await (await request('api/v3/query_sql', { method: 'POST', body }, { url: '.' })).blob());
 }
 
 $('query').addEventListener('submit', (event) => {
@@ -138,4 +146,15 @@ $('query').addEventListener('submit', (event) => {
 $('sql').addEventListener('keydown', (event) => {
   if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) run();
 });
-$('download').addEventListener('click', () => download().catch((error) => present([], [], error.message)));
+$('sql').addEventListener('input', keep);
+$('database').addEventListener('change', keep);
+$('history').addEventListener('change', () => {
+  const { db, text } = kept.history[$('history').value];
+  remember();
+  [$('database').value, $('sql').value] = [db, text];
+  keep();
+});
+$('download').addEventListener('click', () => save(new Blob([shown.sheet], { type: 'text/csv' })));
+$('download-all').addEventListener('click', () => downloadAll().catch((error) => showError(cause(error))));
+$('sql').value = kept.text;
+showHistory();

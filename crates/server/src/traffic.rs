@@ -29,6 +29,9 @@ pub(crate) struct Second {
     points: u64,
     /// Answers of 500 and above.
     failures: u32,
+    /// Writes that got an answer from 400 to 499, and the lines that those listed.
+    refused_writes: u32,
+    refused_lines: u64,
     /// Requests by latency bucket: bucket N took at most 2^(N/4) microseconds.
     writes: BTreeMap<u8, u32>,
     queries: BTreeMap<u8, u32>,
@@ -40,8 +43,11 @@ pub(crate) struct Traffic {
     pub refused_tokens: Counter,
     write_seconds: Histogram,
     query_seconds: Histogram,
-    /// The receiver's total, and how much of it is already counted in `recent`.
+    /// The receiver's totals, and how much of each is already counted in `recent`.
     points: (Counter, AtomicU64),
+    refused_lines: (Counter, AtomicU64),
+    /// When this process began, in milliseconds since 1970.
+    pub started: i64,
     recent: Mutex<VecDeque<Second>>,
 }
 
@@ -76,6 +82,11 @@ impl Traffic {
             query_seconds: metrics
                 .seconds("http_query_seconds", "Time from a query's headers to its first rows"),
             points: (metrics.counter("points_written", "Field values acknowledged to clients"), 0.into()),
+            refused_lines: (
+                metrics.counter("write_refused_lines", "Lines refused as malformed or mistyped"),
+                0.into(),
+            ),
+            started: env.wall_nanos() / 1_000_000,
             recent: Mutex::default(),
         }
     }
@@ -99,8 +110,13 @@ impl Traffic {
             recent.push_back(Second { second: now, ..Second::default() });
         }
         let second = recent.back_mut().expect("one was just added");
-        let total = self.points.0.get();
-        second.points += total - self.points.1.swap(total, Relaxed);
+        let news = |(total, counted): &(Counter, AtomicU64)| {
+            let total = total.get();
+            total - counted.swap(total, Relaxed)
+        };
+        second.points += news(&self.points);
+        second.refused_lines += news(&self.refused_lines);
+        second.refused_writes += u32::from(kind == Kind::Write && status.is_client_error());
         second.failures += u32::from(status.is_server_error());
         let latencies = if kind == Kind::Write { &mut second.writes } else { &mut second.queries };
         *latencies.entry(bucket).or_default() += 1;

@@ -44,7 +44,7 @@ pub enum Body {
 impl Answer {
     /// Encodes the rows. An error that comes early, as nearly all do, is returned here.
     pub async fn encode(self, format: Format) -> Result<Body> {
-        let start = (Some(Encoder::new(format, self.schema)?), self.batches, self.env, self.memory.clone());
+        let start = (Some(Encoder::new(format, &self)?), self.batches, self.env, self.memory.clone());
         let mut chunks = Box::pin(stream::try_unfold(start, async |(encoder, mut batches, env, memory)| {
             let Some(mut encoder) = encoder else { return Ok(None) };
             let (encoder, chunk) = match batches.try_next().await? {

@@ -46,10 +46,14 @@ fn router(server: Arc<Server>) -> Router {
     let for_any_token = configure::listings()
         .route("/api/v3/query_influxql", get(query::influxql).post(query::influxql))
         .route("/query", get(legacy::query).post(legacy::query))
+        .route("/api/console/query", post(console::query))
+        .route("/api/traffic", get(observe::traffic))
         .route("/api/cluster", get(cluster::view))
         .route("/metrics", get(observe::metrics));
     let for_the_operator = configure::changes()
         .route("/api/upgrade/{action}", post(upgrade::act))
+        .route("/api/console/activity", get(console::activity))
+        .route("/api/console/store", get(console::store))
         .route("/api/queries", get(queries::list))
         .route("/api/queries/{id}", axum::routing::delete(queries::kill))
         .route("/api/node/flush", post(cluster::flush))
@@ -58,13 +62,13 @@ fn router(server: Arc<Server>) -> Router {
         .route("/health", get(observe::health))
         .route("/ready", get(observe::ready))
         .route("/ping", get(observe::ping).post(observe::ping))
-        // These two check the token themselves, because they must word the refusal for a browser or for gRPC.
-        .route("/api/traffic", observe::traffic())
+        // It checks the token itself, because it must word the refusal for gRPC.
         .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))
         .merge(for_any_token.route_layer(guard(Need::AnyToken)))
         .merge(for_the_operator.route_layer(guard(Need::Operator)))
         .fallback(unknown_path)
         .method_not_allowed_fallback(unknown_method)
+        .layer(axum::middleware::from_fn(console::allow_other_origins))
         .with_state(server)
 }
 

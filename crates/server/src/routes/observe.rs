@@ -1,14 +1,11 @@
 //! Probes and measurements.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, get};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use serde::Deserialize;
@@ -17,10 +14,9 @@ use windlass_base::metrics::Gauge;
 use windlass_catalog::SUPPORTED_LEVEL;
 
 use super::Shared;
-use super::input::parameters;
-use crate::access::{Caller, Confirm};
+use super::input::Parameters;
 use crate::error::{ApiError, ApiResult};
-use crate::{Server, process};
+use crate::process;
 
 pub(super) async fn health(State(server): Shared, headers: HeaderMap) -> Response {
     // Clients of InfluxDB 2 ask for JSON, and report a failure unless they can read this.
@@ -89,28 +85,20 @@ pub(super) async fn metrics(State(server): Shared) -> Response {
     ([(header::CONTENT_TYPE, content_type)], metrics.render()).into_response()
 }
 
-/// The console, served by any one node, asks every node. Allowing all origins gives nothing away, because
-/// browsers do not add the token by themselves.
-pub(super) fn traffic() -> MethodRouter<Arc<Server>> {
-    let cors = || {
-        [
-            (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
-            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization"),
-            (header::ACCESS_CONTROL_MAX_AGE, "600"),
-        ]
-    };
-    get(async move |State(server): Shared, head: Parts| (cors(), recent_traffic(&server, &head).await))
-        .options(async move || (StatusCode::NO_CONTENT, cors()))
+#[derive(Deserialize)]
+pub(super) struct Since {
+    #[serde(default)]
+    since: i64,
 }
 
-async fn recent_traffic(server: &Server, head: &Parts) -> ApiResult<Json<Value>> {
-    #[derive(Deserialize)]
-    struct Since {
-        #[serde(default)]
-        since: i64,
-    }
-    Caller::identify(server, head, Confirm::Now).await?;
-    let now = server.traffic.now();
-    let seconds = server.traffic.seconds(parameters::<Since>(&head.uri)?.since..now);
-    Ok(Json(json!({"now": now, "resident_bytes": process::resident_bytes(), "seconds": seconds})))
+/// The console, served by any one node, asks every node for this.
+pub(super) async fn traffic(
+    State(server): Shared,
+    Parameters(Since { since }): Parameters<Since>,
+) -> Json<Value> {
+    let (now, started) = (server.traffic.now(), server.traffic.started);
+    let seconds = server.traffic.seconds(since..now);
+    Json(
+        json!({"now": now, "started": started, "resident_bytes": process::resident_bytes(), "seconds": seconds}),
+    )
 }

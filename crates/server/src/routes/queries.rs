@@ -8,7 +8,7 @@ use super::Shared;
 use crate::Server;
 use crate::error::{ApiError, ApiResult};
 
-async fn ask(server: &Server, ask: Ask) -> ApiResult<Report> {
+pub(super) async fn ask(server: &Server, ask: Ask) -> ApiResult<Report> {
     Ok(Report::of_all(server.session().await?.reader.ask_every_node(ask.encode()).await))
 }
 

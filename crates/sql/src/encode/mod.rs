@@ -1,6 +1,7 @@
 //! Result formats. Each turns Arrow batches into bytes as they arrive, so memory does not follow the size
 //! of the result.
 
+mod lines;
 mod text;
 mod time;
 
@@ -18,8 +19,9 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 
+use self::lines::Lines;
 use self::text::{Csv, Table};
-use crate::{Error, Result};
+use crate::{Answer, Error, Result};
 
 /// A Parquet row group is written out once it holds this much.
 const ROW_GROUP_BYTES: usize = 16 << 20;
@@ -38,6 +40,7 @@ pub enum Format {
     /// CSV for opening in a spreadsheet: it is marked as UTF-8, and text that begins like a formula stays text.
     Spreadsheet,
     Parquet,
+    LineProtocol,
     /// A table for people to read.
     Pretty,
 }
@@ -50,7 +53,7 @@ impl Format {
             Self::Csv => "text/csv",
             Self::Spreadsheet => "text/csv; charset=utf-8",
             Self::Parquet => "application/vnd.apache.parquet",
-            Self::Pretty => "text/plain; charset=utf-8",
+            Self::LineProtocol | Self::Pretty => "text/plain; charset=utf-8",
         }
     }
 }
@@ -65,9 +68,10 @@ impl FromStr for Format {
             "csv" => Ok(Self::Csv),
             "spreadsheet" => Ok(Self::Spreadsheet),
             "parquet" => Ok(Self::Parquet),
+            "lp" => Ok(Self::LineProtocol),
             "pretty" | "table" => Ok(Self::Pretty),
             _ => Err(Error::Invalid(format!(
-                "unknown format {name:?}: use json, jsonl, csv, spreadsheet, parquet or pretty"
+                "unknown format {name:?}: use json, jsonl, csv, spreadsheet, parquet, lp or pretty"
             ))),
         }
     }
@@ -85,6 +89,7 @@ enum State {
     /// With the header, until that has been sent.
     Csv(Csv, String),
     Parquet(Box<ArrowWriter<Vec<u8>>>),
+    Lines(Lines),
     Pretty {
         waiting: Table,
         started: bool,
@@ -92,7 +97,8 @@ enum State {
 }
 
 impl Encoder {
-    pub fn new(format: Format, schema: SchemaRef) -> Result<Self> {
+    pub fn new(format: Format, answer: &Answer) -> Result<Self> {
+        let schema = answer.schema.clone();
         let json = || json::WriterBuilder::new().with_encoder_factory(Arc::new(time::JsonTimes));
         let state = match format {
             Format::Json => State::Json(json().build::<_, JsonArray>(Vec::new())),
@@ -101,6 +107,7 @@ impl Encoder {
                 let csv = Csv { for_spreadsheet: format == Format::Spreadsheet };
                 State::Csv(csv, csv.header(&schema))
             }
+            Format::LineProtocol => State::Lines(Lines::new(answer)?),
             Format::Pretty => State::Pretty { waiting: Table::new(&schema), started: false },
             Format::Parquet => {
                 let options =
@@ -137,6 +144,11 @@ impl Encoder {
                 }
                 take(writer.inner_mut())
             }
+            State::Lines(lines) => {
+                let mut out = Vec::new();
+                lines.rows(batch, &mut out)?;
+                out
+            }
             State::Pretty { waiting, started } => {
                 waiting.push(batch)?;
                 if waiting.bytes() < TABLE_BYTES {
@@ -159,7 +171,7 @@ impl Encoder {
             State::Csv(_, header) => header.into(),
             State::Parquet(writer) => writer.into_inner()?,
             State::Pretty { waiting, started } if !started || waiting.rows() > 0 => waiting.print(),
-            State::JsonLines(_) | State::Pretty { .. } => Vec::new(),
+            State::JsonLines(_) | State::Lines(_) | State::Pretty { .. } => Vec::new(),
         };
         Ok(rest.into())
     }

@@ -1,0 +1,120 @@
+//! Rows as line protocol, which can be written to Windlass or InfluxDB again.
+
+use std::io::Write;
+
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, TimestampNanosecondType};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use windlass_base::ColumnKind;
+use windlass_line::spell::{self, Unspellable};
+
+use crate::table::TIME;
+use crate::{Answer, Error, Result};
+
+/// A column of this name gives each row's table, as in the results of InfluxQL.
+const MEASUREMENT: &str = "iox::measurement";
+
+pub(crate) struct Lines {
+    /// The one table that the query read, or else the column that names each row's.
+    table: std::result::Result<String, usize>,
+    time: usize,
+    tags: Vec<usize>,
+    /// With each one's name and `=`, as a line has them.
+    fields: Vec<(usize, Vec<u8>)>,
+}
+
+impl From<Unspellable> for Error {
+    fn from(error: Unspellable) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+impl Lines {
+    /// A column is a tag if it has the name of one. The others are fields.
+    pub fn new(answer: &Answer) -> Result<Self> {
+        let columns = answer.schema.fields();
+        let find = |name, fits: fn(&DataType) -> bool| {
+            columns.find(name).filter(|(_, it)| fits(it.data_type())).map(|(index, _)| index)
+        };
+        let time = find(TIME, |kind| matches!(kind, DataType::Timestamp(..)));
+        let time =
+            time.ok_or_else(|| Error::Invalid("the format lp needs a column of times called time".into()))?;
+        let table = match (find(MEASUREMENT, |kind| *kind == DataType::Utf8), &answer.tables[..]) {
+            (Some(column), _) => Err(column),
+            (None, [first, others @ ..]) if others.iter().all(|other| other.name == first.name) => {
+                Ok(first.name.to_string())
+            }
+            _ => {
+                return Err(Error::Invalid(format!(
+                    "the format lp needs a query of one table, or its name in a column \"{MEASUREMENT}\""
+                )));
+            }
+        };
+        let (mut tags, mut fields) = (Vec::new(), Vec::new());
+        for (index, column) in
+            columns.iter().enumerate().filter(|&(index, _)| index != time && table != Err(index))
+        {
+            if answer.kind_of(column) == Some(ColumnKind::Tag) {
+                tags.push(index);
+            } else {
+                let mut name = Vec::new();
+                spell::name(column.name(), &mut name)?;
+                fields.push((index, [&name[..], b"="].concat()));
+            }
+        }
+        if fields.is_empty() {
+            Err(Error::Invalid("the format lp needs a field".into()))
+        } else {
+            Ok(Self { table, time, tags, fields })
+        }
+    }
+
+    /// A row whose fields are all NULL gives no line.
+    pub fn rows(&self, batch: &RecordBatch, out: &mut Vec<u8>) -> Result<()> {
+        let (options, mut cell) = (FormatOptions::new(), String::new());
+        let formatters =
+            self.fields.iter().map(|(index, _)| ArrayFormatter::try_new(batch.column(*index), &options));
+        let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
+        let nulls: Vec<_> = batch.columns().iter().map(|column| column.logical_nulls()).collect();
+        let times = batch.column(self.time).as_primitive::<TimestampNanosecondType>();
+        for row in 0..batch.num_rows() {
+            let has = |index: usize| nulls[index].as_ref().is_none_or(|nulls| nulls.is_valid(row));
+            let text = |index: usize| {
+                if has(index) { batch.column(index).as_string::<i32>().value(row) } else { "" }
+            };
+            if !self.fields.iter().any(|(index, _)| has(*index)) {
+                continue;
+            } else if !has(self.time) {
+                return Err(Error::Invalid("line protocol cannot hold a row whose time is NULL".into()));
+            }
+            spell::table(self.table.as_deref().unwrap_or_else(|&column| text(column)), out)?;
+            for &tag in self.tags.iter().filter(|&&tag| !text(tag).is_empty()) {
+                spell::tag(batch.schema_ref().field(tag).name(), text(tag), out)?;
+            }
+            let mut separator = b' ';
+            for ((index, name), formatter) in
+                self.fields.iter().zip(&formatters).filter(|((index, _), _)| has(*index))
+            {
+                out.push(std::mem::replace(&mut separator, b','));
+                out.extend_from_slice(name);
+                cell.clear();
+                formatter.value(row).write(&mut cell)?;
+                append(batch.column(*index).data_type(), &cell, out)?;
+            }
+            _ = writeln!(out, " {}", times.value(row));
+        }
+        Ok(())
+    }
+}
+
+fn append(kind: &DataType, text: &str, out: &mut Vec<u8>) -> Result<()> {
+    if kind.is_floating() && !text.ends_with(|last: char| last.is_ascii_digit()) {
+        return Err(Error::Invalid(format!("line protocol cannot hold the number {text}")));
+    } else if kind.is_numeric() || *kind == DataType::Boolean {
+        out.extend_from_slice(text.as_bytes());
+        out.extend(kind.is_integer().then_some(if kind.is_signed_integer() { b'i' } else { b'u' }));
+    } else {
+        spell::string(text, out);
+    }
+    Ok(())
+}
