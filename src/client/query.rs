@@ -11,7 +11,7 @@ use serde_json::{Map, Value, json};
 
 use super::{Client, Connection, shell};
 
-pub const FORMATS: [&str; 5] = ["pretty", "json", "jsonl", "csv", "parquet"];
+pub const FORMATS: [&str; 7] = ["pretty", "json", "jsonl", "csv", "parquet", "spreadsheet", "lp"];
 
 #[derive(clap::Args)]
 pub struct Args {

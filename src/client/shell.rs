@@ -99,7 +99,7 @@ async fn execute(session: &mut Session, statement: &str) -> Result<()> {
         ("d", "") => table::list(&session.client, session.database()?).await?,
         ("d", name) => table::show(&session.client, session.database()?, name.trim_matches('"')).await?,
         ("format", format) if FORMATS.contains(&format) => session.format = format.into(),
-        ("format", _) => bail!("the formats are pretty, json, jsonl and csv"),
+        ("format", _) => bail!("the formats are {}", FORMATS.join(", ")),
         ("?" | "h" | "help", _) => println!("{HELP}"),
         _ => bail!("unknown command {statement}\n{HELP}"),
     }

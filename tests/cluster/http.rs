@@ -88,7 +88,7 @@ async fn each_write_endpoint_words_a_refusal_as_its_clients_expect() {
     );
     cluster.sql(0, "strict", "SELECT 1").await.expect(404);
 
-    for path in ["/write", "/api/v2/write?db=x", "/write?db=no%20spaces", "/write?db=x&precision=day"] {
+    for path in ["/write", "/api/v2/write?db=x", "/write?db=a/b/c", "/write?db=x&precision=day"] {
         cluster.post(0, path, "t v=1").await.expect(400);
     }
     cluster.write(0, "empty", "").await.expect(400);

@@ -53,3 +53,24 @@ async fn a_failed_query_keeps_the_earlier_file_and_failed_output_is_no_panic() {
     assert!(cut.starts_with("bad.lp:1: "), "{cut}");
     assert_eq!(cluster.count(0, "db", "good").await, 1);
 }
+
+#[tokio::test]
+async fn a_table_goes_out_and_comes_in_again_in_every_format() {
+    let cluster = Fixture::start(1, &[]).await;
+    let lines = "my\\ table,id=a\\,b f=1.0,i=-9007199254740993i,ok=true,s=\"x \\\"y\\\",\nz\" 1740787200000000001\n\
+                 my\\ table f=1e300 1740787201000000000\n";
+    cluster.command(&["write", "-d", "first"], lines.as_bytes()).await.ok();
+    let all = "SELECT * FROM \"my table\" ORDER BY time";
+    let table = ["--table", "my table", "--tags", "id", "--integers", "i"];
+    for (format, flags) in [("lp", &[][..]), ("csv", &table), ("parquet", &table)] {
+        let file = format!("out.{format}");
+        cluster.command(&["query", "-d", "first", "-o", &file, all], b"").await.ok();
+        cluster.command(&[&["write", "-d", format, &file], flags].concat(), b"").await.ok();
+        assert_eq!(cluster.command(&["query", "-d", format, "-f", "lp", all], b"").await.ok(), lines);
+    }
+    // The table now says which columns are tags and integers.
+    let more = b"time;id;i\n2025-03-02;c;7\n2025-03-03;c;seven\n";
+    let errors = cluster.command(&["write", "-d", "csv", "-t", "my table"], more).await.failed();
+    assert!(errors.starts_with("stdin:3: "), "{errors}");
+    assert_eq!(cluster.csv("csv", "SELECT i FROM \"my table\" WHERE id = 'c'").await, "i\n7\n");
+}

@@ -116,6 +116,14 @@ impl Formula {
                 (Operator::Matches | Operator::NotMatches, _) => {
                     return Err(invalid("=~ and !~ take a regular expression between slashes"));
                 }
+                // `id = "a"` is a slip for `id = 'a'`, and must not pass the rows that lack the tag.
+                (Operator::Equal, Expr::Column(other))
+                    if matches!(**left, Expr::Column(_))
+                        && *other.name != "_name"
+                        && matches!(inner(right)?, Self::Constant(_)) =>
+                {
+                    Self::Binary(inner(left)?.into(), *operator, Self::Constant(Value::Null).into())
+                }
                 (Operator::Divide, _) if is_condition => {
                     Self::Binary(inner(left)?.into(), Operator::Quotient, inner(right)?.into())
                 }

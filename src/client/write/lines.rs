@@ -9,7 +9,7 @@ use windlass_line::{MAX_LINE_BYTES, MAX_STRING_BYTES, Precision, skip_line, skip
 use super::export::Export;
 use super::input::{Input, blocks};
 use super::rewrite::Rewriter;
-use super::{Args, CHUNK_BYTES, Chunk, Step, Steps};
+use super::{Args, CHUNK_BYTES, Chunk, Numbers, Step, Steps};
 
 /// A quote that is still open after this much text is a stray one: the longest string, with every character escaped.
 const LOOKAHEAD_BYTES: usize = 2 * MAX_STRING_BYTES + 16;
@@ -154,7 +154,13 @@ impl<'a> Cutter<'a> {
         let is_exact = self.export.has_begun() && self.args.precision() == Precision::Auto;
         let precision = if is_exact { "ns".into() } else { self.args.precision.clone() };
         let database = self.export.database(self.args)?;
-        (self.steps)(Step::Write(Chunk { database, precision, text: text.into(), first_line, lines }))
+        (self.steps)(Step::Write(Chunk {
+            database,
+            precision,
+            text: text.into(),
+            numbers: Numbers::From(first_line),
+            lines,
+        }))
     }
 }
 
@@ -190,7 +196,7 @@ mod tests {
     fn texts(text: &str, target_bytes: usize) -> Result<Vec<(String, u64, u64)>> {
         let chunks = chunks_of(&["--db=d"], Box::new(Cursor::new(text.to_owned())), target_bytes)?;
         let show =
-            |chunk: &Chunk| (String::from_utf8_lossy(&chunk.text).into(), chunk.first_line, chunk.lines);
+            |chunk: &Chunk| (String::from_utf8_lossy(&chunk.text).into(), chunk.numbers.of(0), chunk.lines);
         Ok(chunks.iter().map(show).collect())
     }
 

@@ -8,12 +8,13 @@ mod input;
 mod lines;
 mod rewrite;
 mod send;
+mod table;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
@@ -39,9 +40,12 @@ pub struct Args {
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     floats: Vec<String>,
 
-    /// Files of line protocol, gzipped or not; - is standard input
+    /// Files of line protocol or, with --table, CSV or Parquet. Text may be gzipped; - is standard input
     #[arg(default_value = "-")]
     files: Vec<PathBuf>,
+
+    #[command(flatten)]
+    table: table::Options,
 
     #[command(flatten)]
     connection: Connection,
@@ -69,6 +73,32 @@ enum Step {
         name: String,
         default_policy: String,
     },
+    /// Report a row that cannot be sent.
+    Refuse {
+        line: u64,
+        reason: String,
+        text: String,
+    },
+    /// Say what became of something that is not an error.
+    Note(String),
+}
+
+/// Where in the input the lines of a chunk are.
+enum Numbers {
+    From(u64),
+    Each(Vec<u64>),
+}
+
+impl Numbers {
+    /// Of the line with this many before it in the chunk, which may be the one after its last.
+    fn of(&self, index: u64) -> u64 {
+        match self {
+            Self::From(first) => first + index,
+            Self::Each(lines) => {
+                lines.get(index as usize).copied().unwrap_or(lines.last().map_or(1, |last| last + 1))
+            }
+        }
+    }
 }
 
 /// The body of one request.
@@ -76,8 +106,7 @@ struct Chunk {
     database: String,
     precision: String,
     text: Bytes,
-    /// The number in the input of its first line.
-    first_line: u64,
+    numbers: Numbers,
     /// Its lines of data, not counting comments and blank lines.
     lines: u64,
 }
@@ -90,12 +119,16 @@ pub async fn run(args: Args) -> Result<()> {
     let mut load = Load::new(args.connection.open()?);
     for path in &args.files {
         let name = if path == "-" { "stdin".into() } else { path.display().to_string() };
+        let known = match &args.table.table {
+            Some(table) => load.columns(args.database()?, table).await?,
+            None => table::Known::new(),
+        };
         let progress = ProgressBar::no_length();
         let (sender, steps) = mpsc::channel(1);
         let (args, path, bar) = (args.clone(), path.clone(), progress.clone());
         let reader = std::thread::spawn(move || {
             let mut send = |step| sender.blocking_send(Ok(step)).ok().context("the load has stopped");
-            if let Err(error) = read(&args, &path, &bar, &mut send) {
+            if let Err(error) = read(&args, &known, &path, &bar, &mut send) {
                 _ = sender.blocking_send(Err(error));
             }
         });
@@ -107,7 +140,13 @@ pub async fn run(args: Args) -> Result<()> {
     load.finish(started.elapsed())
 }
 
-fn read(args: &Args, path: &Path, progress: &ProgressBar, steps: Steps) -> Result<()> {
+fn read(args: &Args, known: &table::Known, path: &Path, progress: &ProgressBar, steps: Steps) -> Result<()> {
+    if args.table.table.is_some() {
+        return table::read(args, known, path, progress, steps);
+    }
+    let name = path.to_string_lossy().to_lowercase();
+    let is_table = [".csv", ".csv.gz", ".tsv", ".parquet"].iter().any(|extension| name.ends_with(extension));
+    ensure!(!is_table, "to load CSV or Parquet, pass --table, and --time and --tags for its columns");
     if args.precision() == Precision::Auto && input::can_be_read_twice(path) {
         lines::check_units(args, input::open(path, progress)?)?;
     }

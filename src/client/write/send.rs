@@ -9,8 +9,10 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use reqwest::{Method, StatusCode};
 use serde_json::Value;
 use tokio::sync::mpsc::Receiver;
+use windlass_base::ColumnKind;
 
 use super::lines::newlines;
+use super::table::Known;
 use super::{Chunk, Step};
 use crate::client::{Client, reason};
 
@@ -51,11 +53,18 @@ impl Load {
                 Step::Write(chunk) => {
                     let refusal = self.send(&chunk).await.map_err(stopped)?;
                     bar.suspend(|| self.report(name, &chunk, &refusal));
-                    next_line = chunk.first_line + newlines(&chunk.text);
+                    next_line = chunk.numbers.of(newlines(&chunk.text));
                     self.lines += chunk.lines;
                     self.bytes += chunk.text.len() as u64;
                     self.databases.insert(chunk.database);
                 }
+                Step::Refuse { line, reason, text } => {
+                    (self.lines, self.refused) = (self.lines + 1, self.refused + 1);
+                    if self.printed < MAX_PRINTED_ERRORS {
+                        bar.suspend(|| self.print(name, line, &reason, &text));
+                    }
+                }
+                Step::Note(note) => bar.suspend(|| warn(format_args!("{name}: {}", visible(&note)))),
                 Step::CreateDatabase { name, default_policy } => {
                     if let Err(error) = self.create_database(&name, &default_policy).await {
                         bar.suspend(|| {
@@ -82,6 +91,33 @@ impl Load {
         let refused = HumanCount(self.refused);
         ensure!(self.refused == 0, "refused lines: {refused}, of which {} are shown{advice}", self.printed);
         Ok(())
+    }
+
+    /// None if the table is yet to be made, or if the token may only write.
+    pub async fn columns(&self, database: &str, table: &str) -> Result<Known> {
+        let request = self
+            .client
+            .request(Method::GET, "/api/v3/configure/table")
+            .query(&[("db", database), ("table", table)]);
+        let response = request.send().await.map_err(|error| self.client.unreachable(error))?;
+        let described: Value = match response.status() {
+            StatusCode::OK => response.json().await?,
+            StatusCode::NOT_FOUND | StatusCode::FORBIDDEN => Value::Null,
+            _ => bail!("{}", reason(response).await.0),
+        };
+        let column = |column: &Value| {
+            let kind = match column["type"].as_str()? {
+                "tag" => ColumnKind::Tag,
+                "float64" => ColumnKind::Float,
+                "int64" => ColumnKind::Integer,
+                "uint64" => ColumnKind::Unsigned,
+                "bool" => ColumnKind::Boolean,
+                "utf8" => ColumnKind::String,
+                _ => return None,
+            };
+            Some((column["name"].as_str()?.to_owned(), kind))
+        };
+        Ok(described[0]["columns"].as_array().into_iter().flatten().filter_map(column).collect())
     }
 
     async fn create_database(&self, name: &str, policy: &str) -> Result<()> {
@@ -122,7 +158,7 @@ impl Load {
         let listed = refusal["data"].as_array().map_or(&[][..], Vec::as_slice);
         self.refused += refusal["refused_lines"].as_u64().unwrap_or(listed.len() as u64);
         for line in listed {
-            let number = chunk.first_line + line["line_number"].as_u64().unwrap_or(1) - 1;
+            let number = chunk.numbers.of(line["line_number"].as_u64().unwrap_or(1) - 1);
             let [message, text] =
                 ["error_message", "original_line"].map(|key| line[key].as_str().unwrap_or(""));
             self.has_mixed_numbers |= message.contains("integer") && message.contains("float");

@@ -1,0 +1,28 @@
+# Loading files: refuse before saving, and account for everything
+
+## Lines without timestamps
+
+Six readings piped into `windlass write` became one row: they were held until the end of the input, and a request has one clock reading.
+Sending within 0.2 s mends a slow sensor, but a loop at 10 Hz still loses every second reading.
+
+| Option | Result |
+|---|---|
+| Start a new request whenever a series repeats | It loses nothing, but a file of a million such lines takes a million requests |
+| Stamp each line in the command, a nanosecond later if its series repeats | Chosen. It also makes every resend safe, so the command no longer stops after a 504. It uses the client's clock, as Telegraf does |
+
+A pause in a pipe does not show that a line has ended, since a string may hold a newline. The lexer now says whether more text could move
+the end of a line. A time-out on an open quote was rejected: on a slow link it would turn the inside of a string into lines.
+
+## Ambiguous files
+
+`01/02/2025` and `1.234` can each be read two ways, and a wrong guess is silent and hard to undo. A fixed sample does not settle them: at one
+row a second, the first day after the 12th can be a million rows down. So the file is surveyed until some row settles each question, and only then
+sent. A clean file ends the survey after 100,000 cells. A pipe is copied to a temporary file to allow that. Line protocol with `--precision auto` gets the
+same treatment, since its first chunk could otherwise be saved in the wrong unit before a later line gave that away.
+
+A column is numbers if half of its cells are. With "all of them", one `Bad` from a SCADA historian would fix the field as text for good.
+
+## One path for CSV and Parquet
+
+Parquet's cells are printed and go through the same conversion as CSV's. Converting its arrays directly would save printing and checking each number, but
+would need a second copy of the rules for zones, types and reports. Both end as line protocol, so the server needs nothing new and a node of 0.3.0 takes them.

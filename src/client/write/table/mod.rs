@@ -1,0 +1,139 @@
+//! CSV and Parquet files, as lines of one table.
+//!
+//! A file is read twice: until it is clear how it spells dates and numbers, and then to be sent. So one that is
+//! ambiguous is refused before anything of it is saved.
+
+mod columns;
+mod convert;
+mod csv;
+mod number;
+mod parquet;
+#[cfg(test)]
+mod tests;
+mod time;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use ::csv::StringRecord;
+use anyhow::Result;
+use chrono_tz::Tz;
+use encoding_rs::Encoding;
+use indicatif::ProgressBar;
+use windlass_base::ColumnKind;
+
+use self::columns::Survey;
+use self::convert::Converter;
+use self::number::Decimal;
+use self::time::DateOrder;
+use super::{Args, Steps, input};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "CSV and Parquet")]
+#[group(id = "table_options")]
+pub struct Options {
+    /// The table that the rows go to. With it, the files are CSV or Parquet
+    #[arg(long, short)]
+    pub table: Option<String>,
+
+    /// The column of times, or one of dates and one of times as DATE,TIME
+    #[arg(long, value_name = "COLUMN", default_value = "time", requires = "table")]
+    time: String,
+
+    /// The columns that say which device a row is of
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "table")]
+    tags: Vec<String>,
+
+    /// Columns that are saved as integers. Numbers are floats unless the table has them as something else
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "table")]
+    integers: Vec<String>,
+
+    /// Columns that are saved as text, whatever they hold
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "table")]
+    strings: Vec<String>,
+
+    /// The zone of times that give none, such as Europe/Oslo
+    #[arg(long, default_value = "UTC", requires = "table")]
+    zone: Tz,
+
+    /// Whether 01/02/2025 has the day or the month first [default: as the file shows]
+    #[arg(long, requires = "table")]
+    date_order: Option<DateOrder>,
+
+    /// What comes before the fraction of a number [default: as the file shows]
+    #[arg(long, requires = "table")]
+    decimal: Option<Decimal>,
+
+    /// Of a CSV file that is not UTF-8 and has no byte-order mark, such as windows-1252
+    #[arg(long, value_parser = encoding, requires = "table")]
+    encoding: Option<&'static Encoding>,
+}
+
+fn encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label(label.as_bytes()).ok_or("expected a name such as windows-1252 or utf-16le")
+}
+
+/// The kinds of the columns that the table has already.
+pub type Known = BTreeMap<String, ColumnKind>;
+
+struct Header {
+    names: Vec<String>,
+    /// The kinds that the file itself gives its columns, where it does.
+    kinds: Vec<Option<ColumnKind>>,
+    /// What `1.234` means, if the form of the file settles that.
+    usual_decimal: Option<Decimal>,
+    /// Blanks around a cell are not part of it.
+    is_padded: bool,
+    /// How many lines that are not empty come before it.
+    preamble: usize,
+}
+
+/// Takes a row and its line, or the reason that it cannot be read.
+type Visitor<'a> = &'a mut dyn FnMut(u64, &StringRecord, Option<&str>) -> Result<ControlFlow<()>>;
+
+trait Sheet {
+    fn header(&self) -> &Header;
+
+    /// Reads the rows, from the first.
+    fn rows(&self, progress: &ProgressBar, visit: Visitor) -> Result<()>;
+}
+
+pub fn read(args: &Args, known: &Known, path: &Path, progress: &ProgressBar, steps: Steps) -> Result<()> {
+    if !input::can_be_read_twice(path) {
+        let mut copy = tempfile::NamedTempFile::new()?;
+        std::io::copy(&mut input::open(path, progress)?, &mut copy)?;
+        return read(args, known, copy.path(), progress, steps);
+    }
+    let mut start = Vec::new();
+    File::open(path)?.take(parquet::MAGIC.len() as u64).read_to_end(&mut start)?;
+    let sheet: Box<dyn Sheet> = match start == parquet::MAGIC {
+        true => Box::new(parquet::Parquet::open(path)?),
+        false => Box::new(csv::Csv::open(path, &args.table)?),
+    };
+    let mut survey = Survey::new(args, known, sheet.header())?;
+    sheet.rows(progress, &mut |line, cells, problem| {
+        Ok(if problem.is_none() { survey.add(line, cells) } else { ControlFlow::Continue(()) })
+    })?;
+    let mut converter = Converter::new(args, survey.finish()?, steps)?;
+    sheet.rows(progress, &mut |line, cells, problem| {
+        converter.add(line, cells, problem).map(ControlFlow::Continue)
+    })?;
+    converter.finish()
+}
+
+impl Header {
+    /// The column of this name or, failing that, the one that differs from it only in case.
+    fn position(names: &[String], name: &str) -> Option<usize> {
+        let like = |other: &String| other.to_lowercase() == name.trim().to_lowercase();
+        names.iter().position(|other| other == name).or_else(|| names.iter().position(like))
+    }
+
+    /// The one or two columns that `--time` names.
+    fn time_columns(names: &[String], flag: &str) -> Option<Vec<usize>> {
+        let each = || flag.split(',').map(|name| Self::position(names, name)).collect();
+        Self::position(names, flag).map(|only| vec![only]).or_else(each)
+    }
+}

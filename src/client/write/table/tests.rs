@@ -1,0 +1,106 @@
+use clap::Parser;
+
+use super::*;
+use crate::client::write::Step;
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    args: Args,
+}
+
+const CLEAN: &str = "t,id=WT\\ 1 Power\\ [kW]=1234.5,state=\"run\",ok=t 1741825800000000000\nt,id=WT2 Power\\ [kW]=-0.25 1741825800000000000\n";
+
+/// The lines that would be sent, and then each refusal.
+fn load(file: impl AsRef<[u8]>, flags: &[&str]) -> Result<String> {
+    let args = Command::parse_from([&["write", "--db=d", "--table=t", "--tags=id"], flags].concat()).args;
+    let (copy, mut sent, mut refused) = (tempfile::NamedTempFile::new()?, String::new(), String::new());
+    std::fs::write(&copy, file)?;
+    read(
+        &args,
+        &[("n".into(), ColumnKind::Integer)].into(),
+        copy.path(),
+        &ProgressBar::hidden(),
+        &mut |step| {
+            match step {
+                Step::Write(chunk) => sent += str::from_utf8(&chunk.text)?,
+                Step::Refuse { line, reason, .. } => refused += &format!("{line}: {reason}\n"),
+                _ => {}
+            }
+            Ok(())
+        },
+    )?;
+    Ok(sent + &refused)
+}
+
+#[test]
+fn an_export_as_people_save_it_gives_the_rows_of_a_clean_one() {
+    let clean = "time,id,Power [kW],state,ok\n2025-03-13T00:30:00Z,WT 1,1234.5,run,true\n2025-03-13T00:30:00Z,WT2,-0.25,,\n";
+    let saved = "\u{feff}Export \"North\r\n# Time;of export\r\n\r\nTime;id;Power [kW];state;ok;\r\n;;;;;\r\n\
+                 13.03.2025 01:30;WT 1;1.234,5;\"run\";TRUE;\r\n# shift change\r\n13.03.2025 01:30:00; WT2 ;−0,25;;n/a;";
+    let american = "time\tid\tPower [kW]\tstate\tok\r3/13/25 12:30 AM\tWT 1\t1,234.5\trun\tTrue\r1741825800\tWT2\t-0.25\t\t\r";
+    let utf16: Vec<_> = format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(load(clean, &[]).unwrap(), CLEAN);
+    assert_eq!(load(saved, &["--zone=Europe/Oslo"]).unwrap(), CLEAN);
+    assert_eq!(load(american, &[]).unwrap(), CLEAN);
+    assert_eq!(load(utf16, &[]).unwrap(), CLEAN);
+    let latin = b"Date,Clock,id,\xb0C\n13 Mar 2025,02:30+02,a,1\n";
+    assert!(load(latin, &["--time=Date,Clock"]).unwrap_err().to_string().contains("--encoding"));
+    assert_eq!(
+        load(latin, &["--time=Date,Clock", "--encoding=windows-1252"]).unwrap(),
+        "t,id=a °C=1 1741825800000000000\n"
+    );
+}
+
+#[test]
+fn what_is_ambiguous_is_refused_with_its_flag_unless_any_row_settles_it() {
+    let dates = format!("time,id,v\n{}", "01/02/2025,a,1\n".repeat(50_000));
+    let refusal = load(&dates, &[]).unwrap_err().to_string();
+    assert!(refusal.starts_with("line 2: ") && refusal.contains("--date-order"), "{refusal}");
+    assert!(load(&dates, &["--date-order=dmy"]).unwrap().starts_with("t,id=a v=1 1738368000000000000\n"));
+    assert!(
+        load(format!("{dates}01/13/2025,a,1"), &[]).unwrap().starts_with("t,id=a v=1 1735776000000000000\n")
+    );
+
+    let numbers = format!("time;id;v\n{}2025-01-01;a;1.234\n", "2025-01-01;a;7\n".repeat(50_000));
+    assert!(load(&numbers, &[]).unwrap_err().to_string().contains("--decimal"));
+    assert!(load(format!("{numbers}2025-01-01;a;1,5"), &[]).unwrap().contains("v=1234 "));
+    assert!(load(numbers.replace(';', ","), &[]).unwrap().contains("v=1.234 "));
+}
+
+#[test]
+fn bad_rows_are_reported_by_line() {
+    let file = "time,id,v,n,s\r\n\r\n2025-01-01,a,1,2.0,\"x\r\ny\"\r\n2025-01-01,b,Bad,,\r\n45658,c,1,,\r\n2025-01-01,d,1,2.5,\r\n\
+                2025-01-01,e,1\r\n2025-01-01,f,9007199254740993,,\r\n2025-01-01,g,1,,\"open\r\n2025-01-01,h,1,,\r\n";
+    let loaded = load(file, &[]).unwrap();
+    let (sent, refused) = loaded.split_once("000\n").unwrap();
+    assert_eq!(sent, "t,id=a v=1,n=2i,s=\"x\r\ny\" 1735689600000000");
+    let expected = [
+        (5, "not a number"),
+        (6, "--precision"),
+        (7, "whole"),
+        (8, "3 cells"),
+        (9, "--integers"),
+        (10, "never closed"),
+    ];
+    assert_eq!(refused.lines().count(), expected.len(), "{refused}");
+    for (refusal, (line, cause)) in refused.lines().zip(expected) {
+        assert!(refusal.starts_with(&format!("{line}: ")) && refusal.contains(cause), "{refusal}");
+    }
+}
+
+#[test]
+fn an_hour_that_clocks_repeat_keeps_both_passes_in_either_order() {
+    let rows = ["01:30,a,1", "02:00,a,2", "02:30,a,3", "02:00,a,4", "02:30,a,5", "03:00,a,6"]
+        .map(|row| format!("2025-10-26 {row}\n"));
+    for file in [rows.concat(), rows.iter().rev().cloned().collect()] {
+        let loaded = load(format!("time,id,v\n{file}2025-03-30 02:30,a,0"), &["--zone=Europe/Oslo"]).unwrap();
+        for step in 0..6 {
+            assert!(
+                loaded.contains(&format!("v={} {}000000000\n", step + 1, 1_761_435_000 + 1800 * step)),
+                "{loaded}"
+            );
+        }
+        assert!(loaded.ends_with("8: clocks in Europe/Oslo skipped this time\n"));
+    }
+}

@@ -1,0 +1,173 @@
+//! Times as people and spreadsheets write them.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use chrono::format::{Item, Parsed, StrftimeItems, parse_and_remainder};
+use chrono::{DateTime, Datelike, MappedLocalTime, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, TimeZone};
+use chrono_tz::Tz;
+use windlass_line::Precision;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum DateOrder {
+    /// Day, month, year
+    Dmy,
+    /// Month, day, year
+    Mdy,
+}
+
+#[rustfmt::skip]
+const DATES: [&str; 10] = [
+    "%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d %B %Y", "%d-%B-%Y", "%d-%B-%y", "%B %d, %Y", "%B %d %Y", "%a, %d %B %Y", "%A, %B %d, %Y",
+];
+const DAY_FIRST: [&str; 6] = ["%d/%m/%Y", "%d.%m.%Y", "%d-%m-%Y", "%d/%m/%y", "%d.%m.%y", "%d-%m-%y"];
+const MONTH_FIRST: [&str; 6] = ["%m/%d/%Y", "%m.%d.%Y", "%m-%d-%Y", "%m/%d/%y", "%m.%d.%y", "%m-%d-%y"];
+const TIMES: [&str; 8] =
+    ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S%.f %p", "%I:%M %p", "%H:%M:%S,%3f", "%H.%M.%S", "%H.%M", "%H%M%S%.f"];
+/// A count since 1970 whose unit is guessed must fall from 1990 to 2100. A spreadsheet's count of days does not.
+const LIKELY: Range<i64> = 631_152_000_000_000_000..4_102_444_800_000_000_000;
+
+type Forms = Vec<Vec<Item<'static>>>;
+
+fn forms(texts: &[&'static str]) -> Forms {
+    texts.iter().map(|text| StrftimeItems::new(text).collect()).collect()
+}
+
+static TIME_FORMS: LazyLock<Forms> = LazyLock::new(|| forms(&TIMES));
+static OFFSET_FORMS: LazyLock<Forms> = LazyLock::new(|| forms(&["%#z"]));
+
+/// The readings of the start of `text`, each with what follows it.
+fn readings<'a>(forms: &Forms, text: &'a str) -> impl Iterator<Item = (Parsed, &'a str)> {
+    forms.iter().filter_map(move |form| {
+        let mut parsed = Parsed::new();
+        parse_and_remainder(&mut parsed, text, form.iter()).ok().map(|rest| (parsed, rest))
+    })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Written {
+    /// In nanoseconds since 1970.
+    Instant(i64),
+    Local(NaiveDateTime),
+}
+
+pub struct Reader {
+    dates: Forms,
+    precision: Precision,
+    /// The last date, as it was written and as it was read.
+    last: (String, NaiveDate),
+}
+
+impl Reader {
+    pub fn new(order: DateOrder, precision: Precision) -> Self {
+        let ordered = if order == DateOrder::Dmy { DAY_FIRST } else { MONTH_FIRST };
+        Self {
+            dates: forms(&[&DATES[..], &ordered].concat()),
+            precision,
+            last: (String::new(), NaiveDate::MIN),
+        }
+    }
+
+    pub fn read(&mut self, text: &str) -> Option<Written> {
+        let is_compact_date =
+            self.precision == Precision::Auto && matches!(text.find('T').unwrap_or(text.len()), 8 | 14);
+        let Some((date, rest)) = self.date(text).or_else(|| compact_date(text).filter(|_| is_compact_date))
+        else {
+            return self.count(text).map(Written::Instant);
+        };
+        let clock = rest.trim_start_matches([' ', 'T', ',', '_']);
+        // A day's last reading is often dated 24:00.
+        let (clock, days) = match clock {
+            "" => return Some(Written::Local(date.into())),
+            "24:00" | "24:00:00" => ("00:00", 1),
+            other => (other, 0),
+        };
+        readings(&TIME_FORMS, clock).find_map(|(parsed, zone)| {
+            let time: NaiveTime = parsed.to_naive_time().ok()?;
+            let local = date.and_time(time) + TimeDelta::days(days);
+            let offset = match zone.trim().trim_start_matches("UTC").trim_start_matches("GMT") {
+                "" if zone.is_empty() => return Some(Written::Local(local)),
+                "" | "Z" => 0,
+                offset => readings(&OFFSET_FORMS, offset).find(|(_, rest)| rest.is_empty())?.0.offset()?,
+            };
+            (local - TimeDelta::seconds(offset.into())).and_utc().timestamp_nanos_opt().map(Written::Instant)
+        })
+    }
+
+    fn date<'a>(&mut self, text: &'a str) -> Option<(NaiveDate, &'a str)> {
+        let ends_date = |rest: &str| !rest.starts_with(|next: char| next.is_ascii_digit());
+        if let Some(rest) =
+            text.strip_prefix(&self.last.0).filter(|rest| !self.last.0.is_empty() && ends_date(rest))
+        {
+            return Some((self.last.1, rest));
+        }
+        let mut dates = readings(&self.dates, text)
+            .filter_map(|(parsed, rest)| Some((parsed.to_naive_date().ok()?, rest)));
+        // A year of two digits must not pass for one of four.
+        let (date, rest) = dates.find(|(date, rest)| date.year() >= 1000 && ends_date(rest))?;
+        self.last = (text[..text.len() - rest.len()].into(), date);
+        Some((date, rest))
+    }
+
+    /// A number of some unit since 1970, which may have a fraction.
+    fn count(&self, text: &str) -> Option<i64> {
+        let (whole, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
+        let count: i64 = whole.parse().ok()?;
+        let (unit, scale) = (self.precision.unit(count), 10i128.checked_pow(fraction.len() as u32)?);
+        let part = if fraction.is_empty() {
+            0
+        } else {
+            i128::from(fraction.parse::<u64>().ok()?) * i128::from(unit) / scale
+        };
+        let nanos = count.checked_mul(unit)?.checked_add(if whole.starts_with('-') {
+            -part as i64
+        } else {
+            part as i64
+        })?;
+        (self.precision != Precision::Auto || LIKELY.contains(&nanos)).then_some(nanos)
+    }
+}
+
+/// `20250301`, which `T` or six more digits may follow.
+fn compact_date(text: &str) -> Option<(NaiveDate, &str)> {
+    let date = NaiveDate::parse_from_str(text.get(..8)?, "%Y%m%d").ok()?;
+    (1900..2100).contains(&date.year()).then(|| (date, &text[8..]))
+}
+
+/// Turns local times into instants.
+pub struct Zone {
+    zone: Tz,
+    /// Whether the file has its newest rows first.
+    descending: bool,
+    /// For each series in an hour that clocks repeat: its last time, and whether that was in the second pass.
+    repeating: HashMap<Vec<u8>, (NaiveDateTime, bool)>,
+}
+
+impl Zone {
+    pub fn new(zone: Tz, descending: bool) -> Self {
+        Self { zone, descending, repeating: HashMap::new() }
+    }
+
+    /// In an hour that is repeated, a series' rows belong to the second pass from where their times step back.
+    pub fn instant(&mut self, time: Written, series: &[u8]) -> Result<i64, String> {
+        let local = match time {
+            Written::Instant(nanos) => return Ok(nanos),
+            Written::Local(local) => local,
+        };
+        let instant: DateTime<Tz> = match self.zone.from_local_datetime(&local) {
+            MappedLocalTime::Single(only) => only,
+            MappedLocalTime::None => return Err(format!("clocks in {} skipped this time", self.zone)),
+            MappedLocalTime::Ambiguous(early, late) => {
+                let last =
+                    self.repeating.get(series).filter(|(last, _)| (local - *last).abs() < TimeDelta::days(1));
+                let is_second = last.is_some_and(|&(last, was)| {
+                    was || if self.descending { local >= last } else { local <= last }
+                });
+                self.repeating.insert(series.into(), (local, is_second));
+                if is_second == self.descending { early } else { late }
+            }
+        };
+        instant.timestamp_nanos_opt().ok_or_else(|| "the time is outside the years 1678 to 2261".into())
+    }
+}
