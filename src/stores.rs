@@ -61,13 +61,13 @@ pub async fn run(args: Args) -> Result<()> {
             let bucket = store.connect()?;
             order(&bucket, &format!("{}{index}", orders::RETIRE)).await?;
             eprintln!("Process {index} is handing its data over. That goes on if this command is stopped.");
-            while !orders::shows_retired(&status(&bucket).await?, index) {
+            while !orders::shows_retired(&read(&bucket, orders::STATUS).await?, index) {
                 tokio::time::sleep(LOOK_EVERY).await;
             }
             bucket
         }
     };
-    let text = status(&bucket).await?;
+    let text = read(&bucket, orders::STATUS).await?;
     let (table, remarks) = text.split_once("\n\n").unwrap_or((&text, ""));
     let rows: Vec<Vec<String>> =
         table.lines().map(|row| row.split('\t').map(String::from).collect()).collect();
@@ -76,13 +76,14 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn order(bucket: &Bucket, key: &str) -> Result<()> {
-    // Any other store would take the order for an object to keep.
-    status(bucket).await?;
+    // Any other store has no such key, and would take the order for an object to keep.
+    let objection = read(bucket, key).await?;
+    ensure!(objection.is_empty(), objection);
     Ok(bucket.put(key, Bytes::new()).await?)
 }
 
-async fn status(bucket: &Bucket) -> Result<String> {
-    let found = bucket.get(orders::STATUS).await?;
+async fn read(bucket: &Bucket, key: &str) -> Result<String> {
+    let found = bucket.get(key).await?;
     let found =
         found.context("this is not `windlass store`, or the process that answered is 0.3.0 or older")?;
     Ok(String::from_utf8_lossy(&found.body).into_owned())

@@ -251,8 +251,16 @@ fn moving_samples() -> Vec<(&'static str, Vec<u8>)> {
         Outcome::Seating(seating.clone()),
     ];
     let (held, caught_up) = (groups.clone(), vec![GroupId(2)]);
-    let profile =
-        Profile { zone: Some("z".into()), used: 1, free: 2, min_free: 3, seating: 4, held, caught_up };
+    let profile = Profile {
+        zone: Some("z".into()),
+        used: 1,
+        free: 2,
+        min_free: 3,
+        seating: 4,
+        held,
+        caught_up,
+        held_up: vec![GroupId(1)],
+    };
     let size = Size { slices: [(1u8, 2u64)].into_iter().collect(), recent: 3 };
     let replies = outcomes.map(Reply::Outcome).into_iter().chain([
         Reply::Refused(Refusal::Moving),

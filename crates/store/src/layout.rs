@@ -42,7 +42,7 @@ codec!(struct GroupId { 0 });
 
 impl GroupId {
     /// Holds the keys under [`ROOT_PREFIX`], and what the store knows of itself.
-    pub const CATALOG: Self = Self(0);
+    pub const ROOT: Self = Self(0);
 
     pub fn led_by(slot: Slot) -> Self {
         Self(slot.0 + 1)
@@ -95,7 +95,7 @@ impl Layout {
     }
 
     pub fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
-        [GroupId::CATALOG].into_iter().chain(self.slots().map(GroupId::led_by))
+        [GroupId::ROOT].into_iter().chain(self.slots().map(GroupId::led_by))
     }
 
     /// A group's replicas, its usual leader first. Empty if the group is not in this layout.

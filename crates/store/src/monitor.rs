@@ -96,11 +96,13 @@ pub async fn run(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
 
         let live =
             |group: &Arc<Group>| group.storage.applied.lock().chunks.live_bytes().values().sum::<u64>();
-        let (used, whole) = (groups.iter().map(live).sum(), groups.iter().filter(|it| it.is_caught_up()));
-        peers.report_profile(|it| {
-            (it.used, it.free, it.caught_up) = (used, free, whole.map(|it| it.id).collect())
-        });
-        if let Some(root) = router.groups.get(GroupId::CATALOG) {
+        let ids =
+            |is_one: fn(&Group) -> bool| groups.iter().filter(|it| is_one(it)).map(|it| it.id).collect();
+        let (whole, held_up) = (ids(Group::is_caught_up), ids(|group| group.trouble().is_some()));
+        let used = groups.iter().map(live).sum();
+        peers
+            .report_profile(|it| (it.used, it.free, it.caught_up, it.held_up) = (used, free, whole, held_up));
+        if let Some(root) = router.groups.get(GroupId::ROOT) {
             let State { level, seating, .. } = root.storage.applied.lock().state.clone();
             peers.follow_root(level, &seating);
         }

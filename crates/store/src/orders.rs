@@ -7,10 +7,11 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 
 use crate::LEVEL;
-use crate::command::{Command, Operation, Outcome, Query};
+use crate::command::{Command, Operation, Outcome, Query, Refusal};
 use crate::layout::{GroupId, Slot};
 use crate::roster::Roster;
 use crate::router::Router;
+use crate::seating::Seating;
 
 /// Keys under this folder are not stored.
 pub const FOLDER: &str = ".store/";
@@ -28,38 +29,57 @@ const RETIRED: &str = "retired";
 
 /// Carries out the order that a put to `key` stands for. Each can be repeated.
 pub(crate) async fn obey(router: &Router, key: &str) -> anyhow::Result<()> {
+    let Some(command) = prepare(router, key).await? else { return Ok(()) };
+    let outcome = router.execute(GroupId::ROOT, Operation::Write(command.clone().into())).await?;
+    ensure!(outcome == Outcome::Done, "another change came in between; try again");
+    match command {
+        Command::Seat(seating) => router.peers.follow_root(router.peers.level(), &seating),
+        _ => router.peers.follow_root(LEVEL, &Seating::default()),
+    }
+    Ok(())
+}
+
+/// What a get of `key` gives: the status, or why that order would be refused, or nothing if it would not.
+pub(crate) async fn read(router: &Router, key: &str) -> Result<String, Refusal> {
+    if key == STATUS {
+        return Ok(status(router));
+    }
+    match prepare(router, key).await {
+        Ok(_) => Ok(String::new()),
+        Err(error) => error.downcast::<Refusal>().map_or_else(|objection| Ok(objection.to_string()), Err),
+    }
+}
+
+/// The entry that an order needs in the root group's log, unless it has been carried out already.
+async fn prepare(router: &Router, key: &str) -> anyhow::Result<Option<Command>> {
     match key.strip_prefix(RETIRE) {
         Some(index) => {
             retire(router, Slot(index.parse().context("a process is named by its --index")?)).await
         }
-        None if key == RAISE => raise(router).await,
+        None if key == RAISE => raise(router).map(Some),
         None => bail!("{FOLDER} is reserved for orders to the store"),
     }
 }
 
-async fn raise(router: &Router) -> anyhow::Result<()> {
+fn raise(router: &Router) -> anyhow::Result<Command> {
     let roster = router.peers.roster();
     for slot in roster.serving().filter(|_| roster.level < LEVEL) {
         let level = router.peers.health(slot).with_context(|| format!("store process {slot} is down"))?.level;
         ensure!(level >= LEVEL, "store process {slot} runs a binary of level {level}; upgrade it first");
     }
-    router.execute(GroupId::CATALOG, Operation::Write(Command::raise(LEVEL).into())).await?;
-    router.peers.follow_root(LEVEL, &roster.seating);
-    Ok(())
+    Ok(Command::raise(LEVEL))
 }
 
-async fn retire(router: &Router, slot: Slot) -> anyhow::Result<()> {
+async fn retire(router: &Router, slot: Slot) -> anyhow::Result<Option<Command>> {
     let peers = &router.peers;
     ensure!(peers.level() > 1, "the store is at level 1; run `windlass stores raise` first");
-    if let Outcome::Seating(seating) =
-        router.execute(GroupId::CATALOG, Operation::Read(Query::Seating)).await?
-    {
+    if let Outcome::Seating(seating) = router.execute(GroupId::ROOT, Operation::Read(Query::Seating)).await? {
         peers.follow_root(peers.level(), &seating);
     }
     let Roster { layout, seating, .. } = peers.roster();
     ensure!(layout.slots().any(|it| it == slot), "the store has no process {slot}");
     if seating.leaving.contains(&slot) {
-        return Ok(());
+        return Ok(None);
     }
     let staying: Vec<Slot> =
         layout.slots().filter(|it| *it != slot && !seating.leaving.contains(it)).collect();
@@ -73,12 +93,7 @@ async fn retire(router: &Router, slot: Slot) -> anyhow::Result<()> {
         count_zones(&staying) == count_zones(&[&staying[..], &[slot]].concat()),
         "that would leave fewer than three zones; add a process in the same zone first"
     );
-    let next = seating.then(|next| next.leaving.push(slot));
-    let outcome =
-        router.execute(GroupId::CATALOG, Operation::Write(Command::Seat(next.clone()).into())).await?;
-    ensure!(outcome == Outcome::Done, "another change came in between; try again");
-    peers.follow_root(peers.level(), &next);
-    Ok(())
+    Ok(Some(Command::Seat(seating.then(|next| next.leaving.push(slot)))))
 }
 
 /// Whether a [`STATUS`] says that the process with this index can be switched off.
@@ -89,7 +104,7 @@ pub fn shows_retired(status: &str, index: u16) -> bool {
 }
 
 /// One line for each process, with tabs between the columns, and then remarks.
-pub(crate) fn status(router: &Router) -> String {
+fn status(router: &Router) -> String {
     let (peers, roster) = (&router.peers, router.peers.roster());
     let mut text = String::from("INDEX\tADDRESS\tZONE\tLEVEL\tSTATE\tGROUPS\tUSED\tFREE\n");
     for (slot, member) in roster.layout.slots().zip(&roster.members) {
@@ -98,6 +113,7 @@ pub(crate) fn status(router: &Router) -> String {
             _ if roster.seating.is_retired(&roster.layout, slot) => RETIRED,
             _ if roster.seating.leaving.contains(&slot) => "retiring",
             None => "down",
+            Some(_) if profile.as_ref().is_some_and(|it| !it.held_up.is_empty()) => "needs operator",
             Some(health) if !health.caught_up => "catching up",
             Some(health) if health.low_on_space => "full",
             Some(_) if peers.is_ready(slot) => "ready",

@@ -40,7 +40,7 @@ impl Router {
             groups,
             snapshots: Snapshots::default(),
             routes: Mutex::default(),
-            root_route: Arc::new(Route { version: 0, groups: vec![GroupId::CATALOG] }),
+            root_route: Arc::new(Route { version: 0, groups: vec![GroupId::ROOT] }),
             leaders: Mutex::default(),
         }
     }
@@ -138,7 +138,11 @@ impl Router {
 
     /// Whether this process should get traffic.
     pub fn is_ready(&self) -> bool {
-        let in_touch = |group: &Arc<Group>| self.peers.reach_majority(&group.replicas());
+        let in_touch = |group: &Arc<Group>| {
+            let replicas = group.replicas();
+            2 * replicas.iter().filter(|slot| self.peers.takes_part(**slot, group.id)).count()
+                > replicas.len()
+        };
         let is_well = !self.peers.is_stopping() && self.peers.disk() != Disk::Hung;
         let caught_up = self.peers.health(self.peers.me).is_some_and(|health| health.caught_up);
         is_well

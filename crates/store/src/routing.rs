@@ -59,7 +59,7 @@ impl Router {
             1 => Query::Directory { directory: directory.clone() },
             _ => Query::Route { directory: directory.clone() },
         };
-        let route = Arc::new(match self.execute(GroupId::CATALOG, Operation::Read(query)).await? {
+        let route = Arc::new(match self.execute(GroupId::ROOT, Operation::Read(query)).await? {
             Outcome::Placed(group) => Route { version: 0, groups: vec![group] },
             Outcome::Route(route) => route,
             Outcome::Missing => return Ok(None),
@@ -94,7 +94,7 @@ impl Router {
             true => Command::Map(MapStep::Spread { directory, candidates }),
             false => Command::Place { directory, candidates },
         };
-        self.execute(GroupId::CATALOG, Operation::Write(command.into())).await?;
+        self.execute(GroupId::ROOT, Operation::Write(command.into())).await?;
         self.route(key).await?.ok_or(Refusal::Moving)
     }
 
@@ -208,12 +208,12 @@ impl Router {
             return Ok(route.map_or((0, Vec::new()), |route| (route.version, route.groups_of(u128::MAX))));
         }
         let query = if self.peers.level() == 1 { Query::Groups } else { Query::Everywhere };
-        let (version, mut groups) = match self.execute(GroupId::CATALOG, Operation::Read(query)).await? {
+        let (version, mut groups) = match self.execute(GroupId::ROOT, Operation::Read(query)).await? {
             Outcome::Groups(groups) => (0, groups),
             Outcome::Route(Route { version, groups }) => (version, groups),
             _ => return Err(Refusal::Unknown),
         };
-        groups.extend(ROOT_PREFIX.starts_with(prefix).then_some(GroupId::CATALOG));
+        groups.extend(ROOT_PREFIX.starts_with(prefix).then_some(GroupId::ROOT));
         Ok((version, groups))
     }
 }

@@ -147,7 +147,7 @@ impl Seating {
 
     /// The root group holds little, and is not counted.
     fn seats(&self, layout: &Layout, slot: Slot) -> usize {
-        self.groups_on(layout, slot).into_iter().filter(|group| *group != GroupId::CATALOG).count()
+        self.groups_on(layout, slot).into_iter().filter(|group| *group != GroupId::ROOT).count()
     }
 }
 

@@ -61,7 +61,7 @@ impl Snapshot {
             return Err(Refusal::Moving);
         }
         // A ring may have been added that this process has yet to hear of.
-        match states[&GroupId::CATALOG].query(&Query::Groups) {
+        match states[&GroupId::ROOT].query(&Query::Groups) {
             Outcome::Groups(used) if used.iter().all(|group| states.contains_key(group)) => Ok(Self(states)),
             _ => Err(Refusal::Unknown),
         }

@@ -16,11 +16,13 @@ use windlass_blob::s3::directory;
 use self::plan::{Disk, Holding, Survey};
 use self::sizes::Sizes;
 use crate::command::{Command, Operation, Outcome, Refusal};
+use crate::group::storage::blocking;
 use crate::layout::{GroupId, Slot};
 use crate::peer::message::{Ask, Reply};
 use crate::roster::Roster;
 use crate::router::Router;
 use crate::seating::Zones;
+use crate::state::State;
 use crate::state::routes::{Map, Part};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -66,29 +68,37 @@ impl Balancer {
     /// Returns whether there may be more to do at once.
     async fn step(&mut self) -> Result<bool, Refusal> {
         let router = self.router.clone();
-        let root =
-            router.groups.get(GroupId::CATALOG).filter(|root| root.leads() && router.peers.level() > 1);
+        let root = router.groups.get(GroupId::ROOT).filter(|root| root.leads() && router.peers.level() > 1);
         let Some(root) = root.filter(|_| !router.peers.is_stopping()) else { return Ok(false) };
-        let map = root.storage.applied.lock().state.map.clone();
-        if let Some(moving) = &map.moving {
-            return transfer::conclude(&router, moving.id, false).await.map(|_| true);
+        let State { map, level, .. } = root.storage.applied.lock().state.clone();
+        if level < router.peers.level() {
+            // The store was founded at this level. With that in the log, it outlives the loss of every roster.
+            let raise = Operation::Write(Command::raise(router.peers.level()).into());
+            return router.execute(GroupId::ROOT, raise).await.map(|_| true);
         }
         if self.reseat().await? {
             return Ok(true);
+        }
+        if let Some(moving) = &map.moving {
+            return transfer::conclude(&router, moving.id, false).await.map(|_| true);
         }
         let began = Instant::now();
         if began < self.count_at {
             return Ok(false);
         }
         let survey = self.survey(map).await;
-        self.count_at = began + COUNT_EVERY.max(REST_PER_COUNT * began.elapsed());
         self.failed.retain(|(at, _)| at.elapsed() < REST_AFTER_FAILURE);
-        let resting: Vec<&Part> = self.failed.iter().map(|(_, part)| part).collect();
+        let resting: Vec<Part> = self.failed.iter().map(|(_, part)| part.clone()).collect();
         // A backup keeps deleted space in use, so a move would only add to it.
-        let is_due = (self.is_evening || survey.is_uneven()) && !router.peers.keep_deleted();
-        let evening = is_due.then(|| survey.evening(&resting)).flatten();
+        let (was_evening, may_even) = (self.is_evening, !router.peers.keep_deleted());
+        let (rescue, evening, survey) = blocking(move || {
+            let is_due = may_even && (was_evening || survey.is_uneven());
+            (survey.rescue(&resting), is_due.then(|| survey.evening(&resting)).flatten(), survey)
+        })
+        .await;
+        self.count_at = began + COUNT_EVERY.max(REST_PER_COUNT * began.elapsed());
         self.is_evening = evening.is_some();
-        let Some((part, to)) = survey.rescue(&resting).or(evening) else {
+        let Some((part, to)) = rescue.or(evening) else {
             return self.remove_empty(&survey).await.map(|()| false);
         };
         self.count_at = Instant::now();
@@ -108,7 +118,9 @@ impl Balancer {
         let zones = peers.zones();
         let fit = |group: GroupId, from: Slot| -> Zones {
             let is_fit = |slot: Slot| {
-                peers.can_lead(slot) && current(slot).is_some_and(|it| !it.held.contains(&group))
+                peers.is_ready(slot)
+                    && peers.can_lead(slot)
+                    && current(slot).is_some_and(|it| !it.held.contains(&group))
             };
             // The two replicas that stay must both be whole, since for a while they are the only ones.
             let is_whole = |slot: &Slot| current(*slot).is_some_and(|it| it.caught_up.contains(&group));
@@ -126,7 +138,7 @@ impl Balancer {
             tracing::info!(group = %change.group, "process {} takes the place of process {}", change.to, change.from);
         }
         let seat = Operation::Write(Command::Seat(next.clone()).into());
-        let is_done = self.router.execute(GroupId::CATALOG, seat).await? == Outcome::Done;
+        let is_done = self.router.execute(GroupId::ROOT, seat).await? == Outcome::Done;
         if is_done {
             peers.follow_root(roster.level, &next);
         }
@@ -157,9 +169,10 @@ impl Balancer {
     }
 
     async fn sizes(&self, group: GroupId) -> Option<Sizes> {
-        let reply = match self.router.groups.get(group) {
-            Some(group) if group.is_caught_up() => group.tell(Ask::Sizes).await,
-            _ => self.router.peers.ask(self.router.leader(group)?, group, Ask::Sizes).await?,
+        // A follower may not have heard of the last move yet.
+        let reply = match self.router.leader(group)? {
+            leader if leader == self.router.peers.me => self.router.groups.get(group)?.tell(Ask::Sizes).await,
+            leader => self.router.peers.ask(leader, group, Ask::Sizes).await?,
         };
         if let Reply::Sizes(sizes) = reply { Some(sizes) } else { None }
     }

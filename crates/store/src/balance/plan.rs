@@ -47,7 +47,7 @@ type Fills = BTreeMap<Slot, (f64, f64)>;
 
 impl Survey {
     /// A move off a disk that is nearly full, so that puts to those keys go on. The smallest comes first.
-    pub fn rescue(&self, resting: &[&Part]) -> Option<(Part, GroupId)> {
+    pub fn rescue(&self, resting: &[Part]) -> Option<(Part, GroupId)> {
         let is_tight =
             |slot: &Slot| self.disks.get(slot).is_some_and(|it| it.free < it.min_free.saturating_mul(TIGHT));
         let tight = self.data_groups().filter(|(_, group)| group.replicas.iter().any(is_tight));
@@ -79,8 +79,8 @@ impl Survey {
         fills.values().any(|(fill, _)| (fill - load / capacity).abs() > UNEVEN_SHARE * load / capacity)
     }
 
-    /// The move that evens the disks out most, if any is worth making.
-    pub fn evening(&self, resting: &[&Part]) -> Option<(Part, GroupId)> {
+    /// A move that evens the disks out, if any is worth making.
+    pub fn evening(&self, resting: &[Part]) -> Option<(Part, GroupId)> {
         let fills = self.fills();
         let mean_load =
             fills.values().map(|(fill, capacity)| fill * capacity).sum::<f64>() / fills.len() as f64;
@@ -96,7 +96,13 @@ impl Survey {
                 let surplus = loads[from].saturating_sub(loads[to]) as f64;
                 let evens_groups = surplus / 2.0 >= worth;
                 let bytes = if evens_groups { bytes.min(surplus / 2.0) } else { bytes };
-                pairs.push(((evens_groups, gain), surplus, bytes as u64, *from, *to));
+                pairs.push((
+                    (evens_groups, if evens_groups { surplus } else { gain }),
+                    gain,
+                    bytes as u64,
+                    *from,
+                    *to,
+                ));
             }
         }
         pairs.sort_by(|a, b| (b.0, b.1).partial_cmp(&(a.0, a.1)).expect("capacities are positive"));
@@ -111,11 +117,11 @@ impl Survey {
     }
 
     fn data_groups(&self) -> impl Iterator<Item = (&GroupId, &Holding)> {
-        self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG)
+        self.groups.iter().filter(|(id, _)| **id != GroupId::ROOT)
     }
 
     /// The slices of a directory that are on `group` and are not resting.
-    fn movable(&self, directory: &str, group: GroupId, resting: &[&Part]) -> Vec<usize> {
+    fn movable(&self, directory: &str, group: GroupId, resting: &[Part]) -> Vec<usize> {
         let Some(route) = self.map.route(directory, 0) else { return Vec::new() };
         let rests = |slice: usize| resting.iter().any(|it| it.directory == directory && it.has_slice(slice));
         (0..SLICES).filter(|slice| route.group_of_slice(*slice) == group && !rests(*slice)).collect()
@@ -171,4 +177,88 @@ fn choose_slices(slices: Vec<usize>, size: &Size, ideal: u64) -> Option<(u64, u1
     empty.retain(|slice| *slice > 0 && taken > 1);
     empty.truncate((empty.len() as f64 * bytes as f64 / size.lasting().max(1) as f64) as usize);
     (taken != 0).then(|| (bytes, empty.into_iter().fold(taken, |all, slice| all | 1 << slice)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::Layout;
+    use crate::state::routes::MapStep;
+
+    const GIB: u64 = 1 << 30;
+
+    /// A store with disks of these sizes, in which group 1 holds one directory with 1 GiB in each nested slice.
+    struct Model {
+        layout: Layout,
+        sizes: Vec<u64>,
+        map: Map,
+    }
+
+    impl Model {
+        fn new(peers: &str, sizes: &[u64]) -> Self {
+            let mut map = Map::default();
+            map.apply(&MapStep::Spread { directory: "a/b/".into(), candidates: vec![GroupId(1)] }, 1);
+            Self { layout: Layout::parse(peers).unwrap().0, sizes: sizes.to_vec(), map }
+        }
+
+        fn slices_on(&self, group: GroupId) -> Vec<u8> {
+            let route = self.map.route("a/b/", 0).unwrap();
+            (1..SLICES as u8).filter(|slice| route.group_of_slice(*slice as usize) == group).collect()
+        }
+
+        fn load(&self, slot: Slot) -> u64 {
+            let held = self.layout.groups().filter(|group| self.layout.replicas(*group).contains(&slot));
+            held.map(|group| self.slices_on(group).len() as u64).sum()
+        }
+
+        fn survey(&self) -> Survey {
+            let disk =
+                |slot: Slot| Disk { free: (self.sizes[slot.index()] - self.load(slot)) * GIB, min_free: 0 };
+            let holding = |group| {
+                let size = Size {
+                    slices: self.slices_on(group).into_iter().map(|it| (it, GIB)).collect(),
+                    recent: 0,
+                };
+                let sizes = [("a/b/".to_owned(), size)].into_iter().collect();
+                Holding { replicas: self.layout.replicas(group), sizes, is_open: true }
+            };
+            Survey {
+                map: self.map.clone(),
+                disks: self.layout.slots().map(|slot| (slot, disk(slot))).collect(),
+                groups: self.layout.groups().map(|group| (group, holding(group))).collect(),
+            }
+        }
+
+        /// Makes moves until none is left, and returns how many slices moved.
+        fn settle(&mut self) -> u32 {
+            let mut moved = 0;
+            while let Some((part, to)) = self.survey().evening(&[]) {
+                moved += part.slices.count_ones();
+                let id = u64::from(moved);
+                let (begin, decide) =
+                    (MapStep::Begin { part, to: Some(to) }, MapStep::Decide { id, is_done: true });
+                [begin, decide, MapStep::Forget { id }]
+                    .iter()
+                    .for_each(|step| drop(self.map.apply(step, id)));
+            }
+            moved
+        }
+    }
+
+    #[test]
+    fn nine_disks_become_even_with_no_slice_moved_twice_and_every_group_used() {
+        let mut model = Model::new("a:1,b:1,c:1,d:1,e:1,f:1,g:1,h:1,i:1", &[1000; 9]);
+        let moved = model.settle();
+        assert!(moved <= 127 && !model.survey().is_uneven(), "{moved}");
+        let shares: Vec<usize> = model.layout.groups().skip(1).map(|it| model.slices_on(it).len()).collect();
+        assert!(shares.iter().all(|share| (7..=21).contains(share)), "{shares:?}");
+    }
+
+    #[test]
+    fn larger_disks_take_more_and_three_disks_move_nothing() {
+        let mut model = Model::new("a:1,b:1,c:1+d:1,e:1,f:1", &[200, 200, 200, 600, 600, 600]);
+        model.settle();
+        assert!((30..=36).contains(&model.load(Slot(0))), "{}", model.load(Slot(0)));
+        assert_eq!(Model::new("a:1,b:1,c:1", &[200, 400, 900]).settle(), 0);
+    }
 }

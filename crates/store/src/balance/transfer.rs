@@ -86,7 +86,7 @@ pub async fn conclude(router: &Router, id: u64, is_done: bool) -> Result<bool, R
 }
 
 async fn ask_root(router: &Router, step: MapStep) -> Result<Outcome, Refusal> {
-    router.execute(GroupId::CATALOG, Operation::Write(Command::Map(step).into())).await
+    router.execute(GroupId::ROOT, Operation::Write(Command::Map(step).into())).await
 }
 
 struct Transfer<'a> {

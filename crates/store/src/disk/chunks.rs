@@ -101,6 +101,10 @@ impl Chunks {
         self.wanted.contains_key(&id) && self.lost.insert(id)
     }
 
+    pub fn is_lost(&self, id: ChunkId) -> bool {
+        self.lost.contains(&id)
+    }
+
     pub fn lost_count(&self) -> usize {
         self.lost.len()
     }

@@ -10,7 +10,7 @@ use s3s::dto::{ETagCondition, GetObjectInput, GetObjectOutput, StreamingBlob};
 use s3s::{Body, S3Error, S3ErrorCode, S3Result, s3_error};
 
 use super::s3::{etag, modified, open_snapshot, parse_etag};
-use crate::command::{ChunkId, Object};
+use crate::command::{Chunk, ChunkId, Object};
 use crate::layout::GroupId;
 use crate::metrics::METRICS;
 use crate::peer::Unfetched;
@@ -75,6 +75,15 @@ pub async fn get(router: &Arc<Router>, input: GetObjectInput) -> S3Result<GetObj
     let size = object.meta.size;
     let range = input.range.map_or(Ok(0..size), |range| range.check(size))?;
     let mut pieces = pieces(&object, &range).into_iter();
+    // A whole chunk that is known to be lost would break the response off, which looks like an outage.
+    let is_whole = |id: ChunkId, len: usize| object.chunks.contains(&Chunk { id, len: len as u32 });
+    if let Some(replica) = router.groups.get(group)
+        && let Some((id, range)) =
+            pieces.clone().skip(1).find(|(id, range)| replica.is_lost(*id) && is_whole(*id, range.len()))
+        && let Err(why) = router.read(group, id, range).await
+    {
+        return Err(unreadable(router, &input.key, &object, why).await);
+    }
     // The first piece is read before the status is sent, so that most failures get a proper error.
     let first = match pieces.next() {
         Some((chunk, range)) => router.read(group, chunk, range).await,

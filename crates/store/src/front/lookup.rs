@@ -46,7 +46,7 @@ impl Lookups {
 
     /// Answers a request to open a channel.
     pub fn open(&self, request: Request<Incoming>) -> (Response<Body>, Option<Opening>) {
-        if self.router.groups.get(GroupId::CATALOG).is_none() {
+        if self.router.groups.get(GroupId::ROOT).is_none() {
             return (
                 status::text(StatusCode::MISDIRECTED_REQUEST, "the catalog is elsewhere\n".into()),
                 None,
@@ -57,7 +57,7 @@ impl Lookups {
 
     /// Answers the frames on a channel until it closes.
     pub async fn serve(&self, opening: Opening) -> io::Result<()> {
-        let catalog = self.router.groups.get(GroupId::CATALOG).ok_or(io::ErrorKind::NotFound)?;
+        let catalog = self.router.groups.get(GroupId::ROOT).ok_or(io::ErrorKind::NotFound)?;
         let (stream, challenge) = opening.complete().await?;
         let mut frames = wire::frames(stream);
         let proof = timeout(OPENING_TIMEOUT, frames.next()).await?.transpose()?.unwrap_or_default();

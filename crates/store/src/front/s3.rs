@@ -149,8 +149,8 @@ impl S3 for Api {
             }
             return Ok(made_up(self.router.snapshots.take(&self.router).await?));
         }
-        if request.input.key == orders::STATUS {
-            return Ok(made_up(orders::status(&self.router)));
+        if request.input.key.starts_with(orders::FOLDER) {
+            return Ok(made_up(orders::read(&self.router, &request.input.key).await?));
         }
         download::get(&self.router, request.input).await.map(S3Response::new)
     }

@@ -1,9 +1,12 @@
 //! The pages that need no signature. None of them shows a key or its contents.
 
+use std::sync::Arc;
+
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Response, StatusCode};
 use s3s::Body;
 
+use crate::group::Group;
 use crate::metrics::METRICS;
 use crate::peer::Disk;
 use crate::router::Router;
@@ -42,8 +45,10 @@ fn why_not_ready(router: &Router) -> String {
     if let Some(trouble) = router.groups.all().iter().find_map(|group| group.trouble()) {
         return format!("in {trouble}\n");
     }
-    let replicas = router.groups.all().into_iter().flat_map(|group| group.replicas().to_vec());
-    let down: std::collections::BTreeSet<_> = replicas.filter(|slot| !peers.is_up(*slot)).collect();
+    let absent = |group: Arc<Group>| {
+        group.replicas().iter().copied().filter(|slot| !peers.takes_part(*slot, group.id)).collect::<Vec<_>>()
+    };
+    let down: std::collections::BTreeSet<_> = router.groups.all().into_iter().flat_map(absent).collect();
     let down: Vec<String> = down.into_iter().filter_map(|slot| peers.address(slot)).collect();
     if down.is_empty() { "catching up\n".into() } else { format!("waiting for {}\n", down.join(", ")) }
 }

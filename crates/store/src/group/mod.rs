@@ -197,6 +197,11 @@ impl Group {
         self.caught_up.load(Ordering::Relaxed)
     }
 
+    /// Whether, at the last try, no replica had this chunk intact.
+    pub fn is_lost(&self, id: ChunkId) -> bool {
+        self.storage.applied.lock().chunks.is_lost(id)
+    }
+
     /// Reads part of a chunk from this replica, or failing that from the others.
     pub async fn read(&self, id: ChunkId, range: Range<usize>) -> Result<Bytes, Unfetched> {
         let read = |range: Range<usize>| async move {

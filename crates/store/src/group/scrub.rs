@@ -16,6 +16,8 @@ use crate::disk::sealed;
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 const TICK: Duration = Duration::from_millis(100);
 const STEP_BYTES: usize = 512 << 10;
+/// Steps are larger in a group that would otherwise take longer than this.
+const LONGEST_PASS: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Counted for each chunk beside its length, so that tiny chunks are paced too.
 const CHUNK_COST: usize = 8 << 10;
 
@@ -45,12 +47,14 @@ impl Storage {
 
     async fn read_every_chunk(self: &Arc<Self>) {
         let mut from = ChunkId::default();
+        let live: u64 = self.applied.lock().chunks.live_bytes().values().sum();
+        let step_bytes = STEP_BYTES.max((live as f64 * TICK.div_duration_f64(LONGEST_PASS)) as usize);
         loop {
             sleep(TICK).await;
             let step = {
                 let applied = self.applied.lock();
                 let extents = applied.chunks.extents().range(from..);
-                batch(extents.map(|(id, extent)| Chunk { id: *id, len: extent.len }), STEP_BYTES, CHUNK_COST)
+                batch(extents.map(|(id, extent)| Chunk { id: *id, len: extent.len }), step_bytes, CHUNK_COST)
             };
             let Some(last) = step.last() else { return };
             from = ChunkId(last.id.0 + 1);

@@ -157,6 +157,11 @@ impl Peers {
         self.health(slot).is_some()
     }
 
+    /// Whether a process is up, and does not wait for an operator before it takes part in `group`.
+    pub fn takes_part(&self, slot: Slot, group: GroupId) -> bool {
+        self.is_up(slot) && !self.profiles.lock().get(&slot).is_some_and(|it| it.held_up.contains(&group))
+    }
+
     pub fn is_ready(&self, slot: Slot) -> bool {
         self.health(slot).is_some_and(|health| health.caught_up && !health.draining)
     }

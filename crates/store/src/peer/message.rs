@@ -41,8 +41,10 @@ pub struct Profile {
     /// The groups that it has files of, and those that it has a seat in and has caught up with.
     pub held: Vec<GroupId>,
     pub caught_up: Vec<GroupId>,
+    /// The groups that it cannot start without an operator.
+    pub held_up: Vec<GroupId>,
 }
-codec!(struct Profile { zone, used, free, min_free, seating, held, caught_up });
+codec!(struct Profile { zone, used, free, min_free, seating, held, caught_up, held_up });
 
 #[derive(Debug)]
 pub enum Request {

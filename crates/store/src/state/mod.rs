@@ -4,6 +4,8 @@
 
 mod encoding;
 pub mod gate;
+#[cfg(test)]
+mod races;
 pub mod routes;
 
 use std::ops::Bound;

@@ -160,7 +160,7 @@ impl Map {
         Some(group)
     }
 
-    pub(super) fn apply(&mut self, step: &MapStep, index: u64) -> Outcome {
+    pub fn apply(&mut self, step: &MapStep, index: u64) -> Outcome {
         match step {
             MapStep::Spread { directory, candidates } => {
                 if !self.homes.contains_key(directory)

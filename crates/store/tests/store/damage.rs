@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 use windlass_blob::{Backend, BackendError};
 
 use crate::cluster::{Cluster, copy_folder, eventually, files};
-use crate::noise;
+use crate::{check_samples, noise, put_samples, sample};
 
 /// Longer than a replica waits before it frees the files that seem to hold nothing.
 const TIME_TO_FREE: Duration = Duration::from_millis(2500);
@@ -215,7 +215,10 @@ async fn both_copies_of_each_checkpoint() {
 
 #[tokio::test]
 async fn both_copies_of_the_roster() {
-    Scene::new(3).await.try_each(|name| name.starts_with("roster"), |_| 3).await;
+    let mut scene = Scene::new(3).await;
+    scene.try_each(|name| name.starts_with("roster"), |_| 3).await;
+    scene.cluster.start_all().await;
+    eventually("the level is back", async || scene.cluster.metric(1, "committed_level").await == 2.0).await;
 }
 
 #[tokio::test]
@@ -268,6 +271,38 @@ async fn a_body_that_is_damaged_on_every_disk_costs_only_its_object() {
 }
 
 #[tokio::test]
+async fn on_a_lone_process_a_damaged_body_is_an_error_and_the_rest_is_served() {
+    let mut cluster = Cluster::running(1).await;
+    put_samples(&cluster.bucket(), 1..12).await;
+    let is_marked = async || cluster.metric(0, "marked").await == cluster.metric(0, "applied").await;
+    eventually("the entries are marked", is_marked).await;
+    cluster.kill(0).await;
+    let (key, body) = sample(1);
+    Scene::flip_near(&cluster.processes[0].dir, &body, 7);
+    cluster.start_all().await;
+    let error = cluster.bucket().get(&key).await.unwrap_err().to_string();
+    assert!(error.contains(&format!("no replica has an intact copy of {key}")), "{error}");
+    check_samples(&cluster.bucket(), 2..12).await;
+}
+
+#[tokio::test]
+async fn a_large_object_with_one_bad_block_is_named_as_damaged_and_its_other_blocks_are_served() {
+    let mut cluster = Cluster::running(3).await;
+    let (bucket, body) = (cluster.bucket(), noise(1, 5 << 20));
+    bucket.put("catalog/large", body.clone()).await.unwrap();
+    cluster.at_rest().await;
+    cluster.kill_all().await;
+    cluster.processes.iter().for_each(|it| Scene::flip_near(&it.dir, &body[3 << 20..][..32], 0));
+    cluster.start_all().await;
+    let error = bucket.get("catalog/large").await.unwrap_err().to_string();
+    assert!(error.contains("no replica has an intact copy of catalog/large"), "{error}");
+    let after = (3 << 20) + (16 << 10);
+    assert!(
+        bucket.get_range("catalog/large", after as u64..5 << 20).await.unwrap().unwrap() == body[after..]
+    );
+}
+
+#[tokio::test]
 async fn a_head_that_is_damaged_on_every_disk_stops_its_group_until_the_loss_is_accepted() {
     let mut scene = Scene::new(10).await;
     for dir in scene.pick_disks(3) {
@@ -301,6 +336,22 @@ async fn two_empty_disks_wait_for_the_real_ones_or_for_the_loss_to_be_accepted()
     empty.iter().for_each(|dir| fs::remove_dir_all(dir).unwrap());
     scene.accept_loss();
     assert_eq!(scene.refused_keys("accepted").await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_running_process_is_not_ready_beside_two_that_wait_for_their_disks() {
+    let mut cluster = Cluster::running(3).await;
+    put_samples(&cluster.bucket(), 1..5).await;
+    for at in [0, 1] {
+        cluster.kill(at).await;
+        fs::remove_dir_all(&cluster.processes[at].dir).unwrap();
+    }
+    [0, 1].into_iter().for_each(|at| cluster.start(at));
+    let waiting = Some((503, format!("waiting for {}, {}\n", cluster.address(0), cluster.address(1))));
+    let says_so = async || {
+        cluster.metric(2, "process_level").await == 6.0 && cluster.page(2, "/ready").await == waiting
+    };
+    eventually("it names the two", says_so).await;
 }
 
 #[tokio::test]

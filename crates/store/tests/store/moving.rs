@@ -158,7 +158,8 @@ async fn processes_are_retired_under_load_whether_alive_or_dead() {
 
     cluster.kill(2).await;
     retire(&cluster, 2).await;
-    assert!(order(&cluster, &format!("{}3", orders::RETIRE)).await.unwrap_err().contains("fewer than three"));
+    let objection = cluster.bucket().get(&format!("{}3", orders::RETIRE)).await.unwrap().unwrap().body;
+    assert!(objection.starts_with(b"that would leave fewer than three processes"), "{objection:?}");
     cluster.kill_all().await;
     for at in [1, 3, 4] {
         cluster.start(at);
