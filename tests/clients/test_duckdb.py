@@ -16,7 +16,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from local_cluster import TIMEOUT_S, Cluster
+from local_cluster import TIMEOUT_S, Cluster, started
 from random_sql import FIELDS, TAGS, Generator
 
 SEEDS = int(os.environ.get("WINDLASS_SEEDS", "1"))
@@ -52,18 +52,21 @@ def same(ours: Any, theirs: Any) -> bool:
     return bool(ours == theirs)
 
 
+def check(cluster: Cluster, db: str, sql: str, theirs: list[Any], stage: str) -> None:
+    reply = cluster.sql(db, sql, "parquet")
+    assert reply.status == 200, f"{stage}: {sql}: {reply.body!r}"
+    columns = pq.read_table(io.BytesIO(reply.body)).columns
+    ours = list(zip(*(column.to_pylist() for column in columns), strict=True))
+    assert len(ours) == len(theirs), f"{stage}: {sql}"
+    for got, expected in zip(ours, theirs, strict=True):
+        assert all(map(same, got, expected)), f"{stage}: {sql}: {got} != {expected}"
+
+
 def compare(cluster: Cluster, db: str, generator: Generator, stage: str) -> None:
     duck = oracle(generator)
     for _ in range(QUERIES):
         sql, duck_sql = generator.query()
-        reply = cluster.sql(db, sql, "parquet")
-        assert reply.status == 200, f"{stage}: {sql}: {reply.body!r}"
-        columns = pq.read_table(io.BytesIO(reply.body)).columns
-        ours = list(zip(*(column.to_pylist() for column in columns), strict=True))
-        theirs = duck.execute(duck_sql).fetchall()
-        assert len(ours) == len(theirs), f"{stage}: {sql}"
-        for got, expected in zip(ours, theirs, strict=True):
-            assert all(map(same, got, expected)), f"{stage}: {sql}: {got} != {expected}"
+        check(cluster, db, sql, duck.execute(duck_sql).fetchall(), stage)
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))
@@ -107,3 +110,31 @@ def test_answers_match_duckdb(cluster: Cluster, db: str, seed: int) -> None:
     cluster.on_every_node("/api/node/flush")
     cluster.on_every_node("/api/node/compact")
     compare(cluster, db, generator, "compacted after deletes")
+
+
+# Each reads enough rows to run in parts. The last two sort and group more than a small node's query can hold.
+LARGE = [
+    "SELECT id, max(v - p) FROM (SELECT id, v, lag(v) OVER (PARTITION BY id ORDER BY time) AS p FROM t) GROUP BY 1 ORDER BY 1",
+    "SELECT sum(m) FROM (SELECT avg(v) OVER (PARTITION BY id ORDER BY time ROWS 9 PRECEDING) AS m FROM t)",
+    "SELECT site, median(v), count(DISTINCT n), stddev(v), corr(v, n) FROM t GROUP BY 1 ORDER BY 1",
+    "SELECT a.site, sum(a.v * b.n) FROM t a JOIN t b ON a.id = b.id AND a.time = b.time GROUP BY 1 ORDER BY 1",
+    "SELECT floor(v / 100), count(*) FROM t GROUP BY 1 ORDER BY 1",
+    "SELECT sum(r % 7 * n) FROM (SELECT n, row_number() OVER (ORDER BY v, id, time) AS r FROM t)",
+    "SELECT count(*), max(c) FROM (SELECT v, n, count(*) AS c FROM t GROUP BY 1, 2)",
+]
+
+
+def test_answers_in_parts_and_in_files_match_duckdb() -> None:
+    duck = duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 1})
+    duck.execute(
+        "CREATE TABLE t AS SELECT 'd' || i % 200 AS id, 's' || i % 5 AS site, make_timestamp(i // 200 * 1000000) AS time, "
+        "(hash(i) % 100000 / 64)::DOUBLE AS v, (hash(i, 1) % 1000)::BIGINT AS n FROM range(800000) r(i)"
+    )
+    lines = duck.execute(
+        "SELECT format('t,id={},site={} v={},n={}i {}', id, site, v, n, epoch_ns(time)) FROM t"
+    )
+    with started("--memory", "512MiB", nodes=2) as cluster:
+        while some := lines.fetchmany(50_000):
+            cluster.write("db", "\n".join(line for (line,) in some))
+        for sql in LARGE:
+            check(cluster, "db", sql, duck.execute(sql).fetchall(), "large")

@@ -204,8 +204,11 @@ async fn unread_scans_are_bounded_and_keep_out_only_their_like() {
     let longer: Vec<_> = (0..100).flat_map(|device| (0..10_000).map(move |time| (device, time, 0))).collect();
     cluster.write(large, &longer).await;
     cluster.write(small, &[(1, 1, 1)]).await;
+    let other = cluster.table("other", &a).await;
+    cluster.write(other, &longer).await;
     let mut unread = Vec::new();
-    for _ in 0..4 {
+    // One database gets three of the four seats.
+    for _ in 0..3 {
         let query = cluster.reader().begin().await.unwrap();
         for _ in 0..2 {
             let mut frames = query.scan(large.database, scan(large)).await.unwrap();
@@ -215,9 +218,10 @@ async fn unread_scans_are_bounded_and_keep_out_only_their_like() {
     }
     assert!(matches!(cluster.try_read(large).await.unwrap(), Err(Error::Unavailable(_))));
     assert_eq!(cluster.read(small).await, [(1, 1, 1)]);
+    assert_eq!(cluster.read(other).await.len(), longer.len());
     let waiting = cluster.try_read(large);
     pass(1).await;
-    unread.truncate(6);
+    unread.truncate(4);
     assert_eq!(waiting.await.unwrap().unwrap().len(), longer.len());
 }
 
