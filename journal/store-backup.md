@@ -34,8 +34,18 @@ the segments and the catalog are the same in two listings, they did not change i
 goes with them. One listing of the WAL is not such a beginning: it can pass a slot just before that lands, and then show a later slot which counts on it.
 A second listing fills those holes. Copies are kept from one look to the next, so each look is short.
 
-It still needs a lull as long as two listings. A cluster whose catalog or manifests change several times a second has none, and the command then says so.
-Pins that every deleter honours would lift that, and release 0.3.0 honours none.
+That needs a lull as long as two listings, and 400 shards that flush once a minute leave none. Streams lift most of it, since a slot is deleted only after a
+floor in the catalog says so. While no floor or other event is committed, each database can be caught at a moment of its own, and the WAL listed after them all.
+Entries that only add tables and columns are let through, which is the one thing that the backup asks about a format.
+
+Floors come every few seconds, so a bucket whose listing takes much longer than that needs many looks, or a pause in writes. Pins that every deleter honours
+would lift that too, at the price of a new state in each of them.
+
+## One database
+
+Its objects hold database, table and shard IDs, which the running cluster has since given to others. Rewriting them would be a second writer of every format. Instead the command runs
+an ordinary node on the backup, with its writes kept in temporary files, and sends its rows to the cluster as line protocol. That is slower than copying
+segments, and it reads every format that a node does.
 
 ## Running it again
 

@@ -117,3 +117,52 @@ dead process quickly, and under overload each of them added work:
 | Running out of descriptors was taken for a failed disk | Clients get half of them, and opening a file waits |
 
 Failover from a killed or paused process stayed at 0.7 to 0.9 s. The causes were read from the symptoms, not isolated one by one.
+
+## A slot every 6 ms
+
+With streams, one writer puts about 100 kB every 5 to 8 ms, so there is nothing left to group: a put already has its own sync on two replicas, and a twelfth of one on the third.
+`cargo bench -p windlass-store -- slots` offers that. Run one after another, the same binary gave 1,180 to 1,810 µs a put, so these four ran at the same time on one 8-core
+machine, for six rounds. About 260 µs and 2.3 switches of each figure are the store's idle cost.
+
+| For each put | Store, µs | Client, µs | Switches in the store | Syncs | p50 / p99, ms |
+|---|---|---|---|---|---|
+| S3 over HTTP, to release 0.3.0 | 1,938 | 416 | 16.2 | 2.07 | 3.4 / 7.5 |
+| A write channel (chosen) | 1,641 | 193 | 16.3 | 2.07 | 2.9 / 6.8 |
+| That, with the third replica fed at once | 2,108 | 198 | 22.0 | 3.00 | 2.9 / 6.5 |
+| That, with the third replica late and no disk thread | 1,455 | 195 | 11.6 | 2.07 | 2.9 / 6.8 |
+
+**The channel** saves 22% of the whole. It is a pool of connections with one write at a time, so the caller's own task is what the socket wakes. One multiplexed connection would
+have needed a task in between, and would have put a slot behind a manifest.
+
+**The third replica** at once costs the store 28% more, for 5% at p99. What it really buys is that a stalled follower costs nothing. The late one is now hurried after twice the usual time of a write,
+where it was 20 ms, which gets most of that for free.
+
+**No disk thread** saves 11% of the store's part, though it removes 29% of the switches: the ones that remain are the disk's own waits, which cost more. It also lets one hung disk stop
+all of a process's groups and its greetings. Handing the runtime to a watchdog thread would mend that, and was judged not worth a few hundredths of a core. Both are in `experiments/store-rivals`.
+
+**Preparing the file** was the wrong guess. We expected an append's metadata to be most of a sync. `experiments/store-layout/syncs.py`, on ext4 without a journal:
+
+| File | CPU for a write and `fdatasync`, µs | With `RWF_DSYNC` |
+|---|---|---|
+| Appended | 264 | 227 |
+| Allocated first | 212 | 210 |
+| Zeros written ahead | 217 | 209 |
+| Recycled | 193 | 186 |
+
+Every form waits three times, for the data, the inode and the flush, since even an overwrite changes the file's time. Allocating the files showed no gain in the store itself, with a journal.
+
+What is left, by `perf`: the syncs 28%, the kernel's sockets and wake-ups 30%, and our own code 30%. The last is openraft's half-dozen tasks with cold caches, and has no peak; all
+copies and checksums are 4%. So the cost is still three times that of two bare syncs. Getting nearer takes a replication loop of our own.
+
+## A paused leader
+
+`cargo bench -p windlass-store -- pauses` stops each process for 2 s under that load. The slowest slot:
+
+| Change | Leader paused, ms |
+|---|---|
+| None: greetings time out after 0.7 s, and the client's probe after 0.75 s | 920 to 1,490 |
+| A follower looks at its leader when a request needs it, and a client leaves an endpoint that alone is silent | 517 |
+| One group's doubt makes all look, and a lookup that finds a new leader turns puts away from the old | 240 to 330 |
+
+The second row was two failovers in a row, the catalog's and then the stream's. Shortening the greeting's time-out would have been simpler, but readiness and placement hang on it, and short
+time-outs are what made the store collapse under a fleet. Looking only on demand costs an idle store nothing, and each quick verdict turns the quick way off for 3 s.

@@ -39,7 +39,7 @@ pub struct InTable {
 }
 
 /// Sends a change whose answer says nothing.
-async fn change(client: &Client, method: Method, path: &str, keys: Value) -> Result<()> {
+pub async fn change(client: &Client, method: Method, path: &str, keys: Value) -> Result<()> {
     order(client, method, path, keys).await.map(drop)
 }
 

@@ -20,6 +20,21 @@ pub struct Object {
     pub modified: i64,
 }
 
+impl Object {
+    /// What a get of `range` brings of a whole object.
+    pub fn cut_to(self, range: Option<Range<u64>>) -> Result<Self, BackendError> {
+        let Some(range) = range else { return Ok(self) };
+        let end = range.end.min(self.body.len() as u64);
+        if range.start >= end {
+            return Err(BackendError::Refused(format!(
+                "{range:?} is outside an object of {} bytes",
+                self.body.len()
+            )));
+        }
+        Ok(Self { body: self.body.slice(range.start as usize..end as usize), ..self })
+    }
+}
+
 /// One entry of a listing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listed {
@@ -44,6 +59,17 @@ pub enum Condition {
     Absent,
     /// Only if the key holds this version. MinIO also accepts an absent key, so never rely on that refusal.
     Holds(Version),
+}
+
+impl Condition {
+    /// Whether a put may replace a key that holds `current`.
+    pub fn holds_for(&self, current: Option<&Version>) -> bool {
+        match self {
+            Self::Always => true,
+            Self::Absent => current.is_none(),
+            Self::Holds(version) => current == Some(version),
+        }
+    }
 }
 
 /// Why one attempt failed.

@@ -33,26 +33,12 @@ impl Default for MemoryBackend {
 #[async_trait]
 impl Backend for MemoryBackend {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError> {
-        let mut object = self.objects.lock().get(key).cloned().ok_or(BackendError::NotFound)?;
-        if let Some(range) = range {
-            let end = range.end.min(object.body.len() as u64);
-            if range.start >= end {
-                return Err(BackendError::Refused(format!("{range:?} is outside {key}")));
-            }
-            object.body = object.body.slice(range.start as usize..end as usize);
-        }
-        Ok(object)
+        self.objects.lock().get(key).cloned().ok_or(BackendError::NotFound)?.cut_to(range)
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {
         let mut objects = self.objects.lock();
-        let current = objects.get(key).map(|object| &object.version);
-        let holds = match &condition {
-            Condition::Always => true,
-            Condition::Absent => current.is_none(),
-            Condition::Holds(version) => current == Some(version),
-        };
-        if !holds {
+        if !condition.holds_for(objects.get(key).map(|object| &object.version)) {
             return Err(BackendError::Precondition);
         }
         let version = Version(format!("{:x}", Hasher::default().hash_one(&body)).into());
@@ -70,15 +56,23 @@ impl Backend for MemoryBackend {
 
     async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError> {
         let objects = self.objects.lock();
-        let listed = objects
-            .range(directory.max(after.unwrap_or_default()).to_owned()..)
-            .take_while(|(key, _)| key.starts_with(directory))
-            .filter(|(key, _)| Some(key.as_str()) != after)
-            .map(|(key, object)| Listed {
-                key: key.clone(),
-                size: object.body.len() as u64,
-                version: object.version.clone(),
-            });
+        let listed = listed_in(&objects, directory, after).map(|(key, object)| Listed {
+            key: key.clone(),
+            size: object.body.len() as u64,
+            version: object.version.clone(),
+        });
         Ok(listed.collect())
     }
+}
+
+/// The entries of a map that [`Backend::list`] gives.
+pub fn listed_in<'a, T>(
+    entries: &'a BTreeMap<String, T>,
+    directory: &'a str,
+    after: Option<&'a str>,
+) -> impl Iterator<Item = (&'a String, &'a T)> {
+    entries
+        .range(directory.max(after.unwrap_or_default()).to_owned()..)
+        .take_while(move |(key, _)| key.starts_with(directory))
+        .filter(move |(key, _)| Some(key.as_str()) != after)
 }

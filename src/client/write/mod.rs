@@ -20,11 +20,11 @@ use indicatif::ProgressBar;
 use tokio::sync::mpsc;
 use windlass_line::Precision;
 
-use self::send::Load;
+pub use self::send::Load;
 use super::Connection;
 
 /// About the size of a request.
-const CHUNK_BYTES: usize = 4 << 20;
+pub const CHUNK_BYTES: usize = 4 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -66,7 +66,7 @@ impl Args {
 }
 
 /// What an input asks of the cluster next.
-enum Step {
+pub enum Step {
     Write(Chunk),
     /// Create a database whose default retention policy is not `autogen`.
     CreateDatabase {
@@ -84,7 +84,7 @@ enum Step {
 }
 
 /// Where in the input the lines of a chunk are.
-enum Numbers {
+pub enum Numbers {
     From(u64),
     Each(Vec<u64>),
 }
@@ -102,13 +102,13 @@ impl Numbers {
 }
 
 /// The body of one request.
-struct Chunk {
-    database: String,
-    precision: String,
-    text: Bytes,
-    numbers: Numbers,
+pub struct Chunk {
+    pub database: String,
+    pub precision: String,
+    pub text: Bytes,
+    pub numbers: Numbers,
     /// Its lines of data, not counting comments and blank lines.
-    lines: u64,
+    pub lines: u64,
 }
 
 /// Takes each step of an input, and fails once no more are wanted.

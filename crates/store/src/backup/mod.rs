@@ -9,6 +9,7 @@
 //! | `incoming/KEY` | A newer form of an object that the last finished backup still needs |
 
 mod index;
+mod look;
 mod place;
 mod restore;
 mod source;
@@ -29,7 +30,7 @@ use self::index::Index;
 use self::place::Files;
 pub use self::place::Place;
 pub use self::restore::restore;
-pub use self::take::backup;
+pub use self::take::{SchemaTest, backup};
 
 const INDEX: &str = "index2";
 const OLD_INDEX: &str = "index";

@@ -1,8 +1,4 @@
-//! Finding a set of objects that the bucket could have held had every node crashed at once.
-//!
-//! `windlass store` gives one as a snapshot. On S3 it is found by listing: the catalog, manifests and segments
-//! must be the same in two listings, and so did not change in between. The WAL never rests, but while those
-//! stand still it only grows, and any whole beginning of it will do.
+//! The bucket that is backed up: a snapshot of it if it is a `windlass store`, and otherwise itself.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +15,6 @@ use crate::snapshot;
 /// How long one endpoint is asked for a snapshot before the next is.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3);
 
-const WAL: &str = "wal/";
 /// Heartbeats and the like, of which any version will do.
 const HINTS: &str = "cluster/";
 
@@ -75,30 +70,10 @@ impl Source {
         self.list(HINTS).await.is_ok()
     }
 
-    async fn list(&self, directory: &str) -> Result<Listing> {
+    pub async fn list(&self, directory: &str) -> Result<Listing> {
         let listed = self.bucket.list(&format!("{}{directory}", self.root), None).await?.into_iter();
         let named = listed.map(|it| (it.key[self.root.len()..].to_owned(), it));
         Ok(named.filter(|(key, _)| !is_trial(key)).collect())
-    }
-
-    /// What the bucket holds, and whether that is as a crash could have left it.
-    pub async fn survey(&self) -> Result<(Listing, bool)> {
-        let mut first = self.list("").await?;
-        if self.is_snapshot() {
-            return Ok((first, true));
-        }
-        // A listing may pass a WAL object just before it lands, and then show a later one that counts on it.
-        let folder = |key: &str| key[..key.rfind('/').unwrap_or_default()].to_owned();
-        let ends: BTreeMap<String, String> = first.keys().map(|key| (folder(key), key.clone())).collect();
-        for (key, listed) in self.list(WAL).await? {
-            if ends.get(&folder(&key)).is_some_and(|end| key < *end) {
-                first.entry(key).or_insert(listed);
-            }
-        }
-        let second = self.list("").await?;
-        let must_rest = |(key, _): &(&String, &Listed)| !key.starts_with(WAL) && !is_hint(key);
-        let is_still = first.iter().filter(must_rest).eq(second.iter().filter(must_rest));
-        Ok((first, is_still))
     }
 
     /// Gives the snapshot's space back. It would lapse in a minute anyway.

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use windlass_blob::RESTORE_MARKER;
+use windlass_blob::{Listed, RESTORE_MARKER};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::index::{Entry, Index, stamp};
@@ -16,14 +17,18 @@ use super::{
     PARTIAL_INDEX, describe_failures, finished_index,
 };
 
-/// A bucket with no snapshots is surveyed this many times, this far apart, in search of a lull.
+/// A bucket with no snapshots is looked at this many times, this far apart.
 const MAX_ROUNDS: usize = 300;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 
 /// An entry of this log never changes, so two buckets that differ in one are of different histories.
-const CATALOG_LOG: &str = "catalog/log/";
+pub(super) const CATALOG_LOG: &str = "catalog/log/";
 
-struct Run {
+/// Says whether an entry of the catalog's log does nothing but add tables and columns.
+pub type SchemaTest = fn(Bytes) -> bool;
+
+pub(super) struct Run {
+    schema_test: SchemaTest,
     files: Files,
     /// The last finished backup, or nothing.
     last: Index,
@@ -42,10 +47,10 @@ enum Fetched {
 
 /// Copies what the backup lacks of the bucket, while the cluster runs, and then drops what the bucket no longer
 /// has. The result holds every point that was acknowledged before it began.
-pub async fn backup(args: &BackupArgs) -> Result<Copied> {
+pub async fn backup(args: &BackupArgs, schema_test: SchemaTest) -> Result<Copied> {
     let files = Files::new(&args.place)?;
     let _lock = files.lock()?;
-    let mut run = Run::resume(files, args).await?;
+    let mut run = Run::resume(files, args, schema_test).await?;
     let source = Source::open(&args.store).await?;
     let index = run.catch_up(&source).await;
     source.release().await;
@@ -68,7 +73,7 @@ pub async fn backup(args: &BackupArgs) -> Result<Copied> {
 }
 
 impl Run {
-    async fn resume(files: Files, args: &BackupArgs) -> Result<Self> {
+    async fn resume(files: Files, args: &BackupArgs, schema_test: SchemaTest) -> Result<Self> {
         let (last, partial) = (finished_index(&files).await?, files.read(PARTIAL_INDEX).await?);
         ensure!(
             last.is_some() || partial.is_some() || files.is_empty().await?,
@@ -78,6 +83,7 @@ impl Run {
         files.make_private();
         let partial = partial.and_then(|text| Index::decode(&text).ok()).unwrap_or_default();
         let mut run = Self {
+            schema_test,
             files,
             last: last.unwrap_or_default(),
             held: Index::default(),
@@ -102,17 +108,20 @@ impl Run {
     /// Copies until one whole state of the bucket is held, and returns its index.
     async fn catch_up(&mut self, source: &Source) -> Result<Index> {
         for _ in 0..MAX_ROUNDS {
-            let (listing, is_still) = source.survey().await?;
+            let listing = source.list("").await?;
             ensure!(!listing.contains_key(RESTORE_MARKER), "the bucket holds an unfinished restore");
             let has_log = |key: &String| key.starts_with(CATALOG_LOG);
             ensure!(
                 listing.keys().any(has_log) || !self.last.0.keys().any(has_log),
                 "the bucket holds no cluster, so the backup is left as it is"
             );
-            if let Some(index) = self.copy(source, &listing).await?.filter(|_| is_still) {
+            let index = self.copy(source, &listing).await?;
+            if source.is_snapshot() {
+                return index.context("the store's snapshot changed while it was read");
+            }
+            if let Some(index) = self.look(source, listing).await? {
                 return Ok(index);
             }
-            ensure!(!source.is_snapshot(), "the store's snapshot changed while it was read");
             tokio::time::sleep(BETWEEN_ROUNDS).await;
         }
         bail!(
@@ -121,14 +130,22 @@ impl Run {
         )
     }
 
+    /// Whether this very version of an object is held, or has been found unreadable.
+    pub(super) fn has_dealt_with(&self, key: &str, listed: &Listed) -> bool {
+        self.held.get(key).is_some_and(|it| it.stamp == stamp(&listed.version))
+            || self.failures.contains_key(key)
+    }
+
+    /// Asks this of an entry that has just been copied.
+    pub(super) async fn only_adds_schema(&self, key: &str) -> Result<bool> {
+        Ok(self.files.read(&format!("{OBJECTS}{key}")).await?.is_some_and(self.schema_test))
+    }
+
     /// Copies what is new in `listing`, and returns its index unless an object changed or went meanwhile.
-    async fn copy(&mut self, source: &Source, listing: &Listing) -> Result<Option<Index>> {
-        let is_held = |held: &Index, key: &String| {
-            held.get(key).is_some_and(|it| it.stamp == stamp(&listing[key].version))
-        };
+    pub(super) async fn copy(&mut self, source: &Source, listing: &Listing) -> Result<Option<Index>> {
         // The catalog comes first, since it shows whether this is the cluster that the backup is of.
         let (log, rest): (Vec<_>, Vec<_>) = (listing.keys())
-            .filter(|key| !is_held(&self.held, key) && !self.failures.contains_key(*key))
+            .filter(|key| !self.has_dealt_with(key, &listing[*key]))
             .partition(|key| key.starts_with(CATALOG_LOG));
         let (files, last, mut noted) = (&self.files, &self.last, Instant::now());
         let mut gone_hints = Vec::new();
@@ -157,7 +174,9 @@ impl Run {
             }
         }
         let line = |key: &String| match self.held.get(key) {
-            Some(entry) if is_hint(key) || is_held(&self.held, key) => Some((key.clone(), Some(entry))),
+            Some(entry) if is_hint(key) || entry.stamp == stamp(&listing[key].version) => {
+                Some((key.clone(), Some(entry)))
+            }
             _ => self.failures.contains_key(key).then(|| (key.clone(), None)),
         };
         let wanted = listing.keys().filter(|key| !gone_hints.contains(&key.as_str()));

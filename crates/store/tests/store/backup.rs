@@ -8,11 +8,15 @@ use std::path::Path;
 use tokio::net::{TcpListener, TcpStream};
 use windlass_blob::s3::S3Args;
 use windlass_blob::{Bucket, RESTORE_MARKER};
-use windlass_store::{Backup, BackupArgs, Place, backup, restore};
+use windlass_store::{Backup, BackupArgs, Copied, Place, restore};
 
 use crate::cluster::{Cluster, bucket_at, files};
 use crate::minio::Minio;
 use crate::{check_samples, put_samples};
+
+async fn backup(args: &BackupArgs) -> anyhow::Result<Copied> {
+    windlass_store::backup(args, |entry| entry == "a column").await
+}
 
 fn ends(folder: &Path, store: S3Args) -> BackupArgs {
     BackupArgs { place: Place::Folder(folder.to_owned()), store, accept_loss: false }
@@ -240,6 +244,61 @@ async fn without_snapshots_a_backup_of_a_running_writer_has_all_that_its_manifes
             for key in (flushed + 1..acknowledged).map(slot).chain([format!("shard/1/{flushed}")]) {
                 kept.read(&key).await.unwrap();
             }
+        }
+        done.set(true);
+    };
+    tokio::join!(write, back_up);
+}
+
+/// Here nothing ever stands still: each slot comes with a new column, and one of five databases flushes.
+#[tokio::test]
+async fn without_snapshots_a_backup_of_a_stream_has_every_slot_from_its_floor_and_manifests_above_that() {
+    const DATABASES: u64 = 5;
+    let mut cluster = Cluster::new(1);
+    cluster.processes[0].flags = vec!["--latency=1,1".into()];
+    cluster.start_all().await;
+    let (bucket, logged, done) = (cluster.bucket(), Cell::new(0), Cell::new(false));
+    let slot = |n: u64| format!("wal/s1/{n:09}");
+    let write = async {
+        for n in (0..).take_while(|_| !done.get()) {
+            let floor = (n % 50 == 49).then(|| n - DATABASES);
+            let entry = floor.map_or("a column".into(), |floor| floor.to_string());
+            bucket.put(&format!("catalog/log/{n:09}"), entry.into()).await.unwrap();
+            if let Some(floor) = floor {
+                bucket
+                    .delete_all(&(floor.saturating_sub(50)..floor).map(slot).collect::<Vec<_>>())
+                    .await
+                    .unwrap();
+            }
+            bucket.put(&slot(n), "rows".into()).await.unwrap();
+            let folder = format!("shard/{}", n % DATABASES);
+            bucket.put(&format!("{folder}/{n}"), "rows".into()).await.unwrap();
+            bucket.put(&format!("{folder}/manifest"), n.to_string().into()).await.unwrap();
+            bucket.delete(&format!("{folder}/{}", n.wrapping_sub(DATABASES))).await.unwrap();
+            logged.set(n + 1);
+        }
+    };
+    let take = ends(&cluster.root.path().join("backup"), cluster.args([0]));
+    let back_up = async {
+        for round in 1..=5 {
+            crate::cluster::eventually("more is logged", async || logged.get() > 30 * round).await;
+            let acknowledged = logged.get();
+            backup(&take).await.unwrap();
+            let kept = Backup::open(&take.place).await.unwrap();
+            let number =
+                async |key: &str| str::from_utf8(&kept.read(key).await.unwrap()).unwrap().parse::<u64>().ok();
+            let (mut floor, mut entries, mut end) = (0, 0, acknowledged);
+            for key in kept.keys().filter(|key| key.starts_with("catalog/")) {
+                (floor, entries) = (number(key).await.unwrap_or(floor), entries + 1);
+            }
+            for database in 0..DATABASES {
+                let flushed = number(&format!("shard/{database}/manifest")).await.unwrap();
+                assert!(flushed >= floor);
+                kept.read(&format!("shard/{database}/{flushed}")).await.unwrap();
+                end = end.max(flushed + 1);
+            }
+            assert!((floor..end).all(|n| kept.size_of(&slot(n)).is_some()));
+            assert_eq!(kept.size_of(&slot(entries)), None, "a slot is newer than the catalog");
         }
         done.set(true);
     };

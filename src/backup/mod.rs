@@ -1,13 +1,23 @@
 //! `windlass backup` and `windlass restore`.
 
+mod lines;
+mod one_database;
+mod sandbox;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use bytesize::ByteSize;
+use windlass_base::Reader;
 use windlass_blob::s3::S3Args;
+use windlass_catalog::records::{ADD_COLUMNS, CREATE_TABLE};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Entry, RawRecord};
 use windlass_store::{BackupArgs, Copied, Place};
 
 use crate::bucket::WhichBucket;
+use crate::client::Connection;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,8 +38,16 @@ pub struct RestoreArgs {
     /// Leave the bucket closed to nodes, so that a later restore has only to add what is new
     #[arg(long)]
     prepare: bool,
+    /// Bring only this database back, into a running cluster
+    #[arg(long, conflicts_with_all = ["prepare", "accept_loss"])]
+    db: Option<String>,
+    /// The name of the new database [default: the one it had]
+    #[arg(long = "as", value_name = "NAME", requires = "db")]
+    new_name: Option<String>,
     #[command(flatten)]
     ends: Args,
+    #[command(flatten)]
+    connection: Connection,
 }
 
 impl Args {
@@ -40,11 +58,24 @@ impl Args {
 }
 
 pub async fn backup(args: Args) -> Result<()> {
-    windlass_store::backup(&args.resolve()?).await.map(report)
+    windlass_store::backup(&args.resolve()?, only_adds_schema).await.map(report)
+}
+
+fn only_adds_schema(entry: Bytes) -> bool {
+    let Ok(entry) = Entry::decode(entry) else { return false };
+    let mut records = Reader::new(&entry.records);
+    std::iter::from_fn(|| (!records.is_empty()).then(|| RawRecord::take(&mut records)))
+        .all(|record| record.is_ok_and(|record| [CREATE_TABLE, ADD_COLUMNS].contains(&record.id)))
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
-    windlass_store::restore(&args.ends.resolve()?, args.prepare).await.map(report)
+    let Some(database) = args.db else {
+        return windlass_store::restore(&args.ends.resolve()?, args.prepare).await.map(report);
+    };
+    // The cluster's store is needed only to find an s3:// backup beside it.
+    let own = args.ends.bucket.store().unwrap_or_else(|_| S3Args::new(Vec::new(), "", ""));
+    let (place, name) = (place(&args.ends.place, &own)?, args.new_name.unwrap_or_else(|| database.clone()));
+    one_database::restore(&place, &database, name, args.connection.open()?).await
 }
 
 fn report(Copied { objects, bytes, unchanged }: Copied) {

@@ -1,0 +1,113 @@
+//! Finding, in a bucket that has no snapshots, a set of objects from which a cluster starts with nothing missing.
+//!
+//! The order is the catalog, each database's manifests and segments, the WAL, and the catalog again:
+//!
+//! - A database's folder must be the same in two listings, so that its manifests have all their segments.
+//! - The WAL is listed after that, so it reaches at least as far as any manifest.
+//! - The catalog is listed last, so it is at least as new as all the data. Since the first listing it may only have
+//!   gained tables and columns. Then it names no shard, no end of a generation and no floor that the rest lacks, and
+//!   no slot that a manifest still needs has been deleted.
+//!
+//! A node's own WAL, which came before streams, is deleted with no word in the catalog. Where there is one, no
+//! manifest may change until the WAL has been listed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use windlass_blob::s3::{CATALOG, directory};
+
+use super::CONCURRENT_COPIES;
+use super::index::Index;
+use super::source::{Listing, Source};
+use super::take::{CATALOG_LOG, Run};
+
+const SHARDS: &str = "shard/";
+const WAL: &str = "wal/";
+const STREAMS: &str = "wal/s";
+
+/// How often in one look a database that keeps changing is listed and copied.
+const TRIES_FOR_A_DATABASE: usize = 10;
+
+fn within<'a>(
+    listing: &'a Listing,
+    folder: &'a str,
+) -> impl Iterator<Item = (&'a String, &'a windlass_blob::Listed)> {
+    windlass_blob::listed_in(listing, folder, None)
+}
+
+/// Makes `listing` say of `folder` what `newer` does.
+fn replace(listing: &mut Listing, folder: &str, newer: &Listing) {
+    let old: Vec<String> = within(listing, folder).map(|(key, _)| key.clone()).collect();
+    old.iter().for_each(|key| drop(listing.remove(key)));
+    listing.extend(within(newer, folder).map(|(key, listed)| (key.clone(), listed.clone())));
+}
+
+fn has_only_streams(listing: &Listing) -> bool {
+    within(listing, WAL).next().is_some() && within(listing, WAL).all(|(key, _)| key.starts_with(STREAMS))
+}
+
+async fn list_each(source: &Source, folders: &BTreeSet<String>) -> Result<Listing> {
+    let listings =
+        stream::iter(folders).map(|folder| source.list(folder)).buffer_unordered(CONCURRENT_COPIES);
+    Ok(listings.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+/// A listing may pass a WAL object just before it lands, and then show a later one that counts on it. A second
+/// listing fills such holes.
+async fn list_wal(source: &Source) -> Result<Listing> {
+    let mut wal = source.list(WAL).await?;
+    let ends: BTreeMap<String, String> = wal.keys().map(|key| (directory(key).into(), key.clone())).collect();
+    let is_hole = |key: &String| ends.get(directory(key)).is_some_and(|end| key < end);
+    wal.extend(source.list(WAL).await?.into_iter().filter(|(key, _)| is_hole(key)));
+    Ok(wal)
+}
+
+impl Run {
+    /// Goes on from a listing of the whole bucket that has just been copied. `None` if too much changed meanwhile.
+    pub(super) async fn look(&mut self, source: &Source, mut state: Listing) -> Result<Option<Index>> {
+        let had_only_streams = has_only_streams(&state);
+        if !self.catch_databases(source, &mut state).await? {
+            return Ok(None);
+        }
+        replace(&mut state, WAL, &list_wal(source).await?);
+        let must_rest = !had_only_streams || !has_only_streams(&state);
+        if must_rest && !within(&state, SHARDS).eq(&source.list(SHARDS).await?) {
+            return Ok(None);
+        }
+        let catalog = source.list(CATALOG).await?;
+        let added: Vec<&String> = catalog.keys().filter(|key| !state.contains_key(*key)).collect();
+        if !within(&state, CATALOG).all(|(key, listed)| catalog.get(key) == Some(listed)) {
+            return Ok(None);
+        }
+        replace(&mut state, CATALOG, &catalog);
+        let index = self.copy(source, &state).await?;
+        for key in added {
+            if !key.starts_with(CATALOG_LOG) || !self.only_adds_schema(key).await? {
+                return Ok(None);
+            }
+        }
+        Ok(index)
+    }
+
+    /// Brings each database in `state` to a form that stood still for two listings, and is copied.
+    async fn catch_databases(&mut self, source: &Source, state: &mut Listing) -> Result<bool> {
+        let mut again = source.list(SHARDS).await?;
+        let keys = within(state, SHARDS).chain(&again).map(|(key, _)| key);
+        let mut restless: BTreeSet<String> = keys.map(|key| directory(key).into()).collect();
+        for _ in 0..TRIES_FOR_A_DATABASE {
+            restless.retain(|folder| {
+                !within(state, folder).eq(within(&again, folder))
+                    || !within(state, folder).all(|(key, listed)| self.has_dealt_with(key, listed))
+            });
+            if restless.is_empty() {
+                return Ok(true);
+            }
+            again.retain(|key, _| restless.contains(directory(key)));
+            restless.iter().for_each(|folder| replace(state, folder, &again));
+            self.copy(source, &again).await?;
+            again = list_each(source, &restless).await?;
+        }
+        Ok(false)
+    }
+}
