@@ -1,9 +1,13 @@
 //! Finding out whether a batch is replayed, when its owner was putting it as the shard moved.
 //!
 //! A WAL holds no batch IDs, but its owner has said that the put landed, and an index has each batch's checksum. The
-//! next owner's claim fixes which slots it replays. So a planned move seldom fails a write, and never saves it twice.
+//! next owner's claim fixes which slots it replays. Where that leaves a doubt, the heir is asked for the rows. So a
+//! planned move fails no write, and saves none twice.
+
+mod compare;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -23,39 +27,49 @@ const MAX_SLOTS_READ: usize = 256;
 
 /// The ranges whose next owners leave the batch out. `None` if that cannot be told. This has no time limit.
 pub(crate) async fn left_out(owner: &Owner, writer: Incarnation, batch: &Batch) -> Option<Vec<ShardRange>> {
-    let mut heirs = Vec::new();
-    // An heir may be split again before it has claimed.
-    loop {
-        let catalog = owner.log.current();
-        for heir in catalog.heirs_of(batch.shard) {
-            heirs.push(replayed_slots(owner, heir, batch).await?.map(|slots| (heir.range, slots)));
-        }
-        if heirs.iter().all(Option::is_some) {
-            break;
-        }
-        heirs.clear();
-        sleep(CLAIM_POLL).await;
+    let heirs = claimed_heirs(owner, batch).await?;
+    let first = heirs.iter().filter_map(|(_, slots)| Some(slots.as_ref()?.start)).min();
+    let slot = find_slot(owner, writer, batch, first.unwrap_or(Slot::FIRST)).await;
+    let mut left_out = Vec::new();
+    for (heir, slots) in heirs {
+        let is_replayed = match slots.zip(slot) {
+            Some((slots, slot)) if slot >= slots.end => false,
+            // The claim saw the last slot that it covers. An earlier one may have landed after the replay passed it.
+            Some((slots, slot)) if slots.end == slot.next() => true,
+            _ => compare::is_replayed(owner, &heir, batch, slot).await?,
+        };
+        left_out.extend((!is_replayed).then_some(heir.range));
     }
-    let heirs: Vec<_> = heirs.into_iter().flatten().collect();
-    let Some(first) = heirs.iter().map(|(_, slots)| slots.start).min() else { return Some(Vec::new()) };
-    let slots = Survey::new(owner.bucket.clone()).slots(writer, first).await.ok()?;
+    Some(left_out)
+}
+
+/// Waits for the heirs' claims. Each comes with the slots of the batch's tenure that it replays, unless it has flushed.
+async fn claimed_heirs(owner: &Owner, batch: &Batch) -> Option<Vec<(Arc<Shard>, Option<Range<Slot>>)>> {
+    // An heir may be split again before it has claimed.
+    'catalogs: loop {
+        let (catalog, mut heirs) = (owner.log.current(), Vec::new());
+        for heir in catalog.heirs_of(batch.shard) {
+            let stored = owner.manifests(heir.database).read(heir.id).await.ok()?;
+            let Some(manifest) = stored.map(|it| it.manifest).filter(|it| it.claimed > Some(batch.epoch))
+            else {
+                sleep(CLAIM_POLL).await;
+                continue 'catalogs;
+            };
+            let log = manifest.logs.iter().find(|log| (log.shard, log.epoch) == (batch.shard, batch.epoch));
+            heirs.push((heir.clone(), log.and_then(|log| Some(log.from..log.until?))));
+        }
+        return Some(heirs);
+    }
+}
+
+async fn find_slot(owner: &Owner, writer: Incarnation, batch: &Batch, from: Slot) -> Option<Slot> {
+    let slots = Survey::new(owner.bucket.clone()).slots(writer, from).await.ok()?;
     // From the newest on: of two batches with the same bytes, one that is left out must not pass for saved.
     for &(slot, _) in slots.iter().rev().take(MAX_SLOTS_READ) {
-        let index =
-            read_index(owner, Identity { cluster: owner.cluster, incarnation: writer, slot }).await.ok()?;
-        if index.iter().any(|entry| entry.is_of(batch)) {
-            // The claim saw the last slot that it covers. An earlier one may have landed after the replay passed it.
-            let is_sure = |slots: &Range<Slot>| !slots.contains(&slot) || slots.end == slot.next();
-            let left_out = heirs.iter().filter(|(_, slots)| !slots.contains(&slot)).map(|&(range, _)| range);
-            return heirs.iter().all(|(_, slots)| is_sure(slots)).then(|| left_out.collect());
+        let id = Identity { cluster: owner.cluster, incarnation: writer, slot };
+        if read_index(owner, id).await.ok()?.iter().any(|entry| entry.is_of(batch)) {
+            return Some(slot);
         }
     }
     None
-}
-
-/// The slots of the batch's tenure that an heir replays, once it has claimed. `None` if it no longer says.
-async fn replayed_slots(owner: &Owner, heir: &Shard, batch: &Batch) -> Option<Option<Range<Slot>>> {
-    let Some(stored) = owner.manifests(heir.database).read(heir.id).await.ok()? else { return Some(None) };
-    let log = stored.manifest.logs.iter().find(|log| (log.shard, log.epoch) == (batch.shard, batch.epoch))?;
-    Some(log.until.map(|until| log.from..until))
 }
