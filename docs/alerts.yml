@@ -63,6 +63,12 @@ groups:
         annotations:
           summary: A store process is down; restart no other until it is back
 
+      - alert: WindlassObjectDamaged
+        expr: windlass_damaged_objects > 0
+        for: 1m
+        annotations:
+          summary: "A shard of {{ $labels.instance }} lacks an object; run windlass verify"
+
       - alert: WindlassStoreDiskFilling
         expr: windlass_store_free_bytes < 5e9
         annotations:

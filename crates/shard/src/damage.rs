@@ -14,7 +14,13 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use tokio::time::sleep;
 
+use windlass_base::{HashSet, ShardId};
+use windlass_manifest::FileId;
+use windlass_segment::RangeReader;
+
+use crate::cache::StoredSegment;
 use crate::owner::Owner;
+use crate::sweep;
 use crate::tenure::Tenure;
 
 /// How often a missing or damaged object is looked at again.
@@ -70,6 +76,30 @@ pub(crate) async fn watch(owner: Arc<Owner>) {
             }
         }
     }
+}
+
+/// Writes again, from memory and from the cache, a shard's manifest and those of its segments that are gone.
+pub(crate) async fn look_for_losses(owner: Arc<Owner>, tenure: Arc<Tenure>) {
+    let segments = tenure.segments();
+    let mut writers: Vec<_> = segments.iter().map(|segment| segment.part.shard).collect();
+    writers.sort_unstable();
+    writers.dedup();
+    for writer in writers {
+        if let Ok(stored) = sweep::list(&owner, tenure.shard.database, writer).await {
+            lacks_any(&segments, writer, &stored).await;
+        }
+    }
+    drop(segments);
+    look_again(owner, tenure, true).await;
+}
+
+/// Examines those of `segments` that `writer` wrote and that are not among the `stored`. The handles must be older than
+/// that listing. They keep their segments from being deleted, so one that is not there was lost.
+pub(crate) async fn lacks_any(segments: &[Arc<StoredSegment>], writer: ShardId, stored: &[FileId]) -> bool {
+    let stored: HashSet<_> = stored.iter().collect();
+    let written = segments.iter().filter(|segment| segment.part.shard == writer);
+    written.filter(|segment| !stored.contains(&segment.part.file())).for_each(|segment| segment.suspect());
+    StoredSegment::examine_suspects(segments).await.is_some()
 }
 
 async fn look_again(owner: Arc<Owner>, tenure: Arc<Tenure>, is_loud: bool) {

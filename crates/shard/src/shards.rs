@@ -123,8 +123,11 @@ impl Shards {
         self.flush_tenures(tenures, spread).await;
     }
 
-    /// [`Self::flush`] for every shard, all at once.
+    /// [`Self::flush`] for every shard, all at once. It also sets each looking for objects that the store has lost.
     pub async fn flush_all(&self) {
+        for tenure in self.tenures() {
+            tenure.env.clone().spawn(damage::look_for_losses(self.0.clone(), tenure));
+        }
         self.flush_tenures(self.tenures(), Duration::ZERO).await;
     }
 

@@ -15,13 +15,12 @@ use std::time::Duration;
 use tokio::time::sleep;
 use windlass_base::{DatabaseId, HashSet, ShardId};
 use windlass_catalog::Shard;
-use windlass_segment::RangeReader;
 
-use crate::Error;
 use crate::cache::StoredSegment;
 use crate::layout::{FileId, shard_directory};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
+use crate::{Error, damage};
 use windlass_base::insist;
 use windlass_manifest::Part;
 
@@ -55,12 +54,8 @@ pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     sleep(owner.config.deletion_delay + owner.env.jitter(owner.config.flush_interval)).await;
     let before = tenure.segments();
     let stored = insist(&owner.env, "list segments", || list(&owner, shard.database, shard.id)).await;
-    // These handles keep their segments from being deleted, so one that is not there was lost. The manifest may then
-    // be an old copy, and what it does not list may be all that is left of those rows.
-    let found: HashSet<_> = stored.iter().collect();
-    let own = before.iter().filter(|segment| segment.part.shard == shard.id);
-    own.filter(|segment| !found.contains(&segment.part.file())).for_each(|segment| segment.suspect());
-    if StoredSegment::examine_suspects(&before).await.is_some() {
+    // The manifest may then be an old copy, and what it does not list may be all that is left of those rows.
+    if damage::lacks_any(&before, shard.id, &stored).await {
         return;
     }
     drop(before);
@@ -105,7 +100,7 @@ async fn released(owner: &Owner, database: DatabaseId, ancestor: ShardId) -> Res
     Ok(files)
 }
 
-async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, Error> {
+pub(crate) async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, Error> {
     let listed = owner.bucket.list(&shard_directory(database, shard), None).await?;
     Ok(listed.iter().filter_map(|listed| FileId::parse(&listed.key)).collect())
 }

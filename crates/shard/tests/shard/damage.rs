@@ -188,6 +188,11 @@ async fn a_lost_segment_is_written_again_from_the_cache() {
     cluster.lose(&key).await;
     cluster.hand(table, &a).await;
     pass(200).await;
+    for key in [key, cluster.manifest_key(table)] {
+        cluster.lose(&key).await;
+    }
+    a.shards.flush_all().await;
+    settle().await;
     cluster.hand(table, &b).await;
     assert_eq!(cluster.read(table).await, fleet(1, 1));
 }
