@@ -82,7 +82,8 @@ pub struct Traffic {
     seed: u64,
     /// Numbers the requests, which makes their names and random draws distinct.
     requests: AtomicU64,
-    open_writes: Semaphore,
+    /// For writes that are raced and for the others, so that a flood of the first does not queue the second here.
+    open_writes: [Semaphore; 2],
     tally: Mutex<Tally>,
 }
 
@@ -97,7 +98,7 @@ impl Traffic {
             seed,
             requests,
             tally,
-            open_writes: Semaphore::new(MAX_OPEN_WRITES),
+            open_writes: [0; 2].map(|_| Semaphore::new(MAX_OPEN_WRITES)),
         })
     }
 
@@ -229,7 +230,9 @@ impl Traffic {
         for (index, name) in fields.enumerate() {
             let _ = write!(line, "{}{name}={value}", if index == 0 { ' ' } else { ',' });
         }
-        let _open = timeout(MAX_QUEUED, self.open_writes.acquire()).await.map_err(|_| None)?;
+        let _open = timeout(MAX_QUEUED, self.open_writes[usize::from(node.is_some())].acquire())
+            .await
+            .map_err(|_| None)?;
         let (body, database, mut status) = (Body::plain(line), self.estate.database(table), None);
         let (attempts, pause) =
             self.race.map_or((MAX_ATTEMPTS, RESEND_AFTER), |_| (RACERS_ATTEMPTS, RETRY_AFTER));
