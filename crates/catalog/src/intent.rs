@@ -8,7 +8,8 @@ use windlass_base::{
 };
 
 use crate::{
-    Catalog, ColumnSet, Handoff, NodeInfo, Position, Record, RowFilter, Scope, Shortening, Token, TokenHash,
+    Catalog, ColumnSet, Deed, Handoff, NodeInfo, Position, Record, RowFilter, Scope, Shortening, Terms,
+    Token, TokenHash,
 };
 
 /// Changes that are granted together, in order, in one log entry, or refused together.
@@ -186,8 +187,14 @@ pub enum Change {
         until: i64,
         now: i64,
     },
-    /// Adds a token whose name is not in use.
+    /// Adds a token whose name is not in use. [`Token::creation`] picks between this and the next.
     CreateToken(Token),
+    CreateTokenWithTerms {
+        token: Token,
+        terms: Terms,
+    },
+    /// Notes who asked for the other changes of this intent.
+    Record(Deed),
     RevokeToken {
         hash: TokenHash,
     },

@@ -41,6 +41,8 @@ wire_enum!(Change {
     27 => Purge { scope, until },
     28 => Shorten { database, table, shortening },
     29 => CarryOutShortening { database, table, until, now },
+    30 => CreateTokenWithTerms { token, terms },
+    31 => Record(deed),
     40 => SwitchToStream { shard, expected },
     41 => EndGeneration { stream, generation, end, sealed, writer, handoffs },
     42 => RaiseFloor { stream, generation, floor },
@@ -96,6 +98,8 @@ impl Change {
             | Self::CloseStream { .. } => Some(STREAM_V1),
             Self::Reshard { .. } => Some(RESHARD),
             Self::DropFields { .. } => Some(DROP_FIELDS),
+            Self::CreateTokenWithTerms { .. } => Some(TOKEN_V2),
+            Self::Record(_) => Some(DEED),
             Self::Hide { .. }
             | Self::Unhide { .. }
             | Self::Purge { .. }

@@ -11,6 +11,7 @@
 //! This crate does no I/O and has no clock or randomness. `windlass-log` stores and moves its bytes.
 
 mod attachments;
+mod audit;
 pub mod checkpoint;
 mod database;
 mod draft;
@@ -37,6 +38,7 @@ mod whole;
 pub mod wire;
 
 pub use attachments::Attachments;
+pub use audit::{Deed, MAX_DEEDS};
 pub use database::Database;
 pub use draft::{Draft, Limits, Loaded, Verdict};
 pub use entry::{Author, Entry, ReplayError};
@@ -56,6 +58,6 @@ pub use schema::{Column, TableSchema};
 pub use shard::{Manifested, Position, Shard, ShardRange};
 pub use state::Catalog;
 pub use stream::{Destination, Generation, Handoff, Route, Stream};
-pub use token::{Grant, MAX_TOKENS, Token, TokenHash};
+pub use token::{Grant, MAX_TOKENS, Terms, Token, TokenHash};
 pub use undo::{Hidden, MAX_UNDOABLE, MAX_UNDOABLE_FIELDS, Shortening};
 pub use whole::WholeCatalog;

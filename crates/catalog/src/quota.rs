@@ -23,6 +23,12 @@ impl Quota {
         Change::Attach(Record { id: DATABASE_LIMIT, skip_safe: false, tombstone, scope, key, body })
     }
 
+    /// What a record from [`Self::set`] says, for people.
+    pub fn describe(record: &Record) -> String {
+        let limit = u64::decode(&record.body).map_or("any number of".into(), |limit| limit.to_string());
+        format!("{limit} {}", record.key.escape_ascii())
+    }
+
     fn key(self) -> &'static [u8] {
         match self {
             Self::Columns => b"columns",

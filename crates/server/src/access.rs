@@ -27,6 +27,7 @@ const NOT_VALID: &str = "the token is not valid for this cluster";
 #[derive(Clone)]
 pub(crate) enum Caller {
     Operator,
+    /// Any token that the catalog knows, an operator's named one included.
     Scoped(Arc<Token>),
 }
 
@@ -63,7 +64,10 @@ impl Caller {
             Some(token) if confirm == Confirm::WhenReading => Some(token),
             _ => server.fresh().await?.1.token(&hash),
         };
-        token.map(|token| Self::Scoped(token.into())).ok_or_else(|| refuse(NOT_VALID))
+        match token.ok_or_else(|| refuse(NOT_VALID))? {
+            token if token.has_expired(server.env.wall_nanos()) => Err(refuse("the token has expired")),
+            token => Ok(Self::Scoped(token.into())),
+        }
     }
 
     pub fn may_read(&self, database: &str) -> bool {
@@ -79,7 +83,7 @@ impl Caller {
     }
 
     pub fn check_operator(&self) -> ApiResult<()> {
-        self.check(|_| false, format_args!("do this: it takes the operator's token"))
+        self.check(|token| token.terms.operator, format_args!("do this: it takes the operator's token"))
     }
 
     fn check(&self, allowed: impl FnOnce(&Token) -> bool, action: std::fmt::Arguments) -> ApiResult<()> {
@@ -165,14 +169,16 @@ fn may_still_read(session: &Session, token: &Token, database: &str) -> bool {
     session.log.current().token(&token.hash).is_some_and(|now| now.may_read(database))
 }
 
-/// Ends the queries of tokens that have been revoked or narrowed since they began.
+/// Ends the queries of tokens that have expired or been revoked or narrowed since they began.
 pub(crate) async fn end_revoked_queries(server: &Server) -> std::convert::Infallible {
     const INTERVAL: Duration = Duration::from_millis(250);
     loop {
         tokio::time::sleep(INTERVAL).await;
         if let Some(session) = server.node.session() {
             // Asked for each query in turn, so that the catalog is no older than that query's token.
-            server.engine.end_unless(|token, database| may_still_read(&session, token, database));
+            server.engine.end_unless(|token, database| {
+                !token.has_expired(server.env.wall_nanos()) && may_still_read(&session, token, database)
+            });
         }
     }
 }

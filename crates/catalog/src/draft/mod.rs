@@ -17,7 +17,7 @@ use crate::records::{self, Numbered, record_type};
 use crate::wire::Wire;
 use crate::{
     Author, Catalog, Change, Departure, Directory, Entry, Intent, Part, PartState, RawRecord, Refusal, Scope,
-    TableSchema,
+    TableSchema, Token,
 };
 
 /// Bounds on what may be created. They bind the coordinator of the moment, and never a replay.
@@ -184,6 +184,12 @@ impl<'a> Draft<'a> {
                 self.carry_out_shortening(database, table, until, now)
             }
             Change::CreateToken(ref token) => self.create_token(token),
+            Change::CreateTokenWithTerms { ref token, ref terms } => {
+                self.create_token(&Token { terms: terms.clone(), ..token.clone() })
+            }
+            Change::Record(ref deed) => {
+                self.catalog.records_of_deed(deed).iter().try_for_each(|record| self.attach(&record.as_raw()))
+            }
             Change::RevokeToken { ref hash } => self.revoke_token(hash),
             Change::SwitchToStream { shard, expected } => self.switch_to_stream(shard, expected),
             Change::EndGeneration { stream, generation, end, sealed, writer, ref handoffs } => {

@@ -140,7 +140,7 @@ impl Draft<'_> {
             .iter()
             .filter_map(|grant| grant.database.as_deref())
             .try_for_each(|name| self.catalog.check_new_database(name))?;
-        if !token.grants.iter().any(|grant| grant.read || grant.write) {
+        if !token.terms.operator && !token.grants.iter().any(|grant| grant.read || grant.write) {
             return Err(Refusal::Invalid("a token must allow reading or writing some database".into()).into());
         }
         let rival = self.catalog.tokens().find(|other| other.name == token.name || other.hash == token.hash);
@@ -149,11 +149,11 @@ impl Draft<'_> {
             Some(other) => return Err(Refusal::Exists(format!("token '{}'", other.name)).into()),
             None => within(self.catalog.tokens().count() + 1, MAX_TOKENS, || "tokens in a cluster".into())?,
         }
-        self.attach(&Token::record(&token.hash, Some(token)).as_raw())
+        self.attach(&token.record().as_raw())
     }
 
     pub(super) fn revoke_token(&mut self, hash: &TokenHash) -> Step {
-        self.catalog.token(hash).map_or(Ok(()), |_| self.attach(&Token::record(hash, None).as_raw()))
+        self.catalog.token_as_listed(hash).map_or(Ok(()), |token| self.attach(&token.revocation().as_raw()))
     }
 
     /// Takes a database's name out of every token, unless it is already dropped, and returns the grants.
@@ -163,7 +163,7 @@ impl Draft<'_> {
         for mut token in self.catalog.tokens().filter(|token| token.names(&name)).collect::<Vec<_>>() {
             let grants = token.grants.extract_if(.., |grant| grant.database.as_deref() == Some(&name));
             taken.extend(grants.map(|grant| (token.hash, grant)));
-            self.attach(&Token::record(&token.hash, Some(&token)).as_raw())?;
+            self.attach(&token.record().as_raw())?;
         }
         Ok(taken)
     }

@@ -7,7 +7,7 @@ use super::{Draft, Step};
 use crate::names::{check_column_name, check_writable};
 use crate::records::{Hide, Purge, Unhide};
 use crate::undo::Belongings;
-use crate::{Grant, Hidden, Refusal, Scope, Shortening, Token};
+use crate::{Grant, Hidden, Refusal, Scope, Shortening};
 
 impl Draft<'_> {
     pub(super) fn hide(&mut self, scope: Scope, until: i64, keep_tokens: bool) -> Step {
@@ -55,11 +55,11 @@ impl Draft<'_> {
         self.write(scope, &Unhide { name, kind });
         match belongings {
             Belongings::Database { grants } => grants.into_iter().try_for_each(|(hash, grant)| {
-                let Some(mut token) = self.catalog.token(&hash) else { return Ok(()) };
+                let Some(mut token) = self.catalog.token_as_listed(&hash) else { return Ok(()) };
                 let grant = Grant { database: Some(name.into()), ..grant };
                 token.grants.retain(|other| *other != grant);
                 token.grants.push(grant);
-                self.attach(&Token::record(&hash, Some(&token)).as_raw())
+                self.attach(&token.record().as_raw())
             }),
             Belongings::Table => Ok(()),
             Belongings::Field { notes, .. } => notes.iter().try_for_each(|note| self.attach(&note.as_raw())),

@@ -126,7 +126,9 @@ registry! {
     49 UNHIDE          Event(Unhide<'_>)       "undoing a drop";
     50 PURGE           Event(Purge)            "making a drop final";
     51 HIDE            Event(Hide)             "a drop that can be undone";
-    52 STREAM_V1       Format                  "write streams";
+    52 TOKEN_V2        Setting                 "an operator's token, or one that expires";
+    53 DEED            Setting                 "the audit trail";
+    54 STREAM_V1       Format                  "write streams";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

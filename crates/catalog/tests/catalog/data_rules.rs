@@ -47,7 +47,7 @@ fn retention(table: Option<TableId>, retention: Option<Duration>) -> Change {
 
 fn token(name: &str, hash: u8) -> Token {
     let grants = vec![Grant { database: Some("db".into()), read: false, write: true }];
-    Token { name: name.into(), hash: [hash; 32], grants, created_at: 0 }
+    Token { name: name.into(), hash: [hash; 32], grants, created_at: 0, terms: Default::default() }
 }
 
 fn each_gated_change() -> [Change; 6] {
@@ -190,4 +190,30 @@ fn what_has_expired_stays_expired_when_retention_is_lengthened() {
     assert_eq!(set(Some(T), None), [vec![95], vec![90]]);
     assert_eq!(set(None, Some(1)), [vec![95], vec![90]]);
     assert_eq!(set(None, None), [vec![99, 95], vec![99]]);
+}
+
+#[test]
+fn a_token_with_terms_of_a_later_release_is_refused_yet_can_be_listed_and_revoked() {
+    let level = windlass_catalog::SUPPORTED_LEVEL;
+    let mut model = Model::new(level, &[("a", level)]);
+    let mut later = token("later", 1);
+    later.terms.unknown.push((9, "only on Sundays".into()));
+    model.commit(later.clone().creation()).unwrap();
+    assert_eq!(
+        (model.catalog.token(&later.hash), model.catalog.tokens().next()),
+        (None, Some(later.clone()))
+    );
+    model.commit(Change::RevokeToken { hash: later.hash }).unwrap();
+    assert_eq!(model.catalog.tokens().count(), 0);
+}
+
+#[test]
+fn the_latest_deeds_are_held_in_order_and_each_once() {
+    use windlass_catalog::{Deed, MAX_DEEDS, SUPPORTED_LEVEL};
+    let mut model = Model::new(SUPPORTED_LEVEL, &[("a", SUPPORTED_LEVEL)]);
+    let nonces = (0..MAX_DEEDS as u64 + 5).rev();
+    for nonce in nonces.clone().flat_map(|nonce| [nonce, nonce]) {
+        model.commit(Change::Record(Deed { nonce, ..Deed::default() })).unwrap();
+    }
+    assert!(model.catalog.deeds().map(|deed| deed.nonce).eq(nonces.skip(5)));
 }

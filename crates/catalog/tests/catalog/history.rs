@@ -9,8 +9,8 @@ use windlass_base::{
 };
 use windlass_catalog::Manifested;
 use windlass_catalog::{
-    Blocker, Change, Destination, Gate, Grant, Handoff, NodeInfo, Note, Position, Quota, Record, RecordId,
-    Refusal, RowFilter, SUPPORTED_LEVEL, Scope, Shortening, Token,
+    Blocker, Change, Deed, Destination, Gate, Grant, Handoff, NodeInfo, Note, Position, Quota, Record,
+    RecordId, Refusal, RowFilter, SUPPORTED_LEVEL, Scope, Shortening, Terms, Token,
 };
 
 use crate::model::{Model, ensure};
@@ -117,7 +117,13 @@ fn release_0_2_0() -> History {
             Grant { database: wind, read: false, write: true },
             Grant { database: all, read: true, write: false },
         ];
-        Change::CreateToken(Token { name: name.into(), hash: [hash; 32], grants, created_at: 9 })
+        Change::CreateToken(Token {
+            name: name.into(),
+            hash: [hash; 32],
+            grants,
+            created_at: 9,
+            terms: Terms::default(),
+        })
     };
     let changes = vec![
         ensure(
@@ -203,7 +209,27 @@ fn release_0_4_0() -> History {
     }
     commit(&mut model, Change::EnsureDatabase { name: "tide".into() });
     let grants = ["tide", "wind"].map(|name| Grant { database: Some(name.into()), read: true, write: false });
-    let token = Token { name: "t".into(), hash: [1; 32], grants: grants.into(), created_at: 9 };
+    let token = Token {
+        name: "t".into(),
+        hash: [1; 32],
+        grants: grants.into(),
+        created_at: 9,
+        terms: Terms::default(),
+    };
+    let terms = Terms { operator: true, expires_at: Some(10), unknown: vec![(7, "later".into())] };
+    commit(&mut model, Token { name: "o".into(), hash: [2; 32], terms, ..token.clone() }.creation());
+    let [token_name, address, action, db, detail] = ["o", "a:1", "drop", "wind", "d"].map(String::from);
+    let deed = Deed {
+        nonce: 1,
+        time: 2,
+        token: token_name,
+        address,
+        action,
+        database: db,
+        table: "t".into(),
+        detail,
+    };
+    commit(&mut model, Change::Record(deed));
     commit(&mut model, Change::CreateToken(token));
     commit(&mut model, ensure("wind", "mast", &[("height", ColumnKind::Float)]));
     let (field, mast) = (Scope::Column(database, table, ColumnId(3)), Scope::Table(database, TableId(2)));

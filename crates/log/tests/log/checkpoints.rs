@@ -10,7 +10,7 @@ use windlass_base::{ColumnId, ColumnKind, Env, Sequence};
 use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{
     BASE_LEVEL, Change, Grant, Intent, Quota, Record, RecordId, RowFilter, SUPPORTED_LEVEL, Scope,
-    Shortening, Token,
+    Shortening, Terms, Token,
 };
 use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key, read_root, run_of_pack};
 use windlass_log::{Log, LogConfig, audit};
@@ -108,7 +108,8 @@ async fn random_change(env: &Env, log: &Log) -> Change {
         }
         33 => {
             let grants = vec![Grant { database: Some(name("db", 3)), read: true, write: false }];
-            Change::CreateToken(Token { name: name("token", 3), hash, grants, created_at: 0 })
+            let terms = Terms { operator: pick(2) == 0, ..Terms::default() };
+            Token { name: name("token", 3), hash, grants, created_at: 0, terms }.creation()
         }
         34 => Change::RevokeToken { hash },
         39..=40 => {

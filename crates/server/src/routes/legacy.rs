@@ -14,6 +14,7 @@ use windlass_influxql::{Failure, Host, InfluxQl, Outcome, Parameters};
 use windlass_ingest::{Outcome as Written, Precision, WriteOptions};
 
 use super::Shared;
+use super::audit::on_behalf_of;
 use super::configure::retention::{self, Period};
 use super::configure::undo::destroy;
 use super::input::{parameters, small_body};
@@ -123,11 +124,14 @@ impl Host for Reading {
     }
 
     async fn commit(&self, change: Change) -> Outcome<()> {
-        Ok(destroy(&self.server, &*self.server.session().await?, vec![change], false).await.map(drop)?)
+        let session = self.server.session().await?;
+        let work = destroy(&self.server, &session, vec![change], false);
+        Ok(on_behalf_of(&self.server, &self.caller, self.address, work).await.map(drop)?)
     }
 
     async fn set_retention(&self, database: &str, period: Duration) -> Outcome<()> {
-        Ok(retention::set(&self.server, database, None, Some(Period(period)), false).await.map(drop)?)
+        let work = retention::set(&self.server, database, None, Some(Period(period)), false);
+        Ok(on_behalf_of(&self.server, &self.caller, self.address, work).await.map(drop)?)
     }
 
     async fn write_target(&self, database: &str, policy: Option<&str>) -> Outcome<String> {

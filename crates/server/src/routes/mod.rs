@@ -1,5 +1,6 @@
 //! Which path does what.
 
+mod audit;
 mod cluster;
 mod configure;
 mod console;
@@ -78,8 +79,9 @@ async fn admit(State((server, need)): State<(Arc<Server>, Need)>, request: Reque
     if need == Need::Operator {
         caller.check_operator()?;
     }
-    head.extensions.insert(caller);
-    Ok(next.run(Request::from_parts(head, body)).await)
+    head.extensions.insert(caller.clone());
+    let address = head.extensions.get().copied();
+    Ok(audit::on_behalf_of(&server, &caller, address, next.run(Request::from_parts(head, body))).await)
 }
 
 async fn unknown_path(State(server): Shared, request: Request) -> ApiError {
@@ -102,7 +104,9 @@ async fn commit(session: &Session, intent: impl Into<Intent>) -> ApiResult<Arc<C
     let unknown = |cause: &dyn std::fmt::Display| {
         ApiError::unknown_outcome(format!("the change may or may not have been made: {cause}"))
     };
-    match timeout(CATALOG_PATIENCE, session.log.commit(intent.into())).await {
+    let intent = intent.into();
+    let signed = async { session.log.commit(audit::sign(&session.log, intent).await).await };
+    match timeout(CATALOG_PATIENCE, signed).await {
         Ok(Ok(catalog)) => Ok(catalog),
         Ok(Err(CommitError::Refused(refusal))) => Err(match refusal {
             Refusal::Invalid(_) | Refusal::Limit(_) => ApiError::invalid(refusal),

@@ -1,4 +1,4 @@
-//! The `system` schema: the cluster's nodes and usage, and this database's shards, segments and running queries.
+//! The `system` schema: the cluster's nodes, usage and audit trail, and this database's shards, segments and running queries.
 
 use std::sync::Arc;
 
@@ -9,9 +9,9 @@ use windlass_catalog::{Position, Shard};
 use super::{Asked, Definition, Rows, all_at_once};
 use crate::session::Session;
 use crate::table::TIME_TYPE;
-use crate::{Ask, Report};
+use crate::{Ask, Error, Report};
 
-pub(super) static TABLES: [Definition; 5] = [
+pub(super) static TABLES: [Definition; 6] = [
     Definition {
         schema: "system",
         name: "nodes",
@@ -81,6 +81,20 @@ pub(super) static TABLES: [Definition; 5] = [
             ("silent_nodes", Utf8),
         ],
         rows: usage,
+    },
+    Definition {
+        schema: "system",
+        name: "audit",
+        columns: &[
+            ("time", TIME_TYPE),
+            ("token", Utf8),
+            ("address", Utf8),
+            ("action", Utf8),
+            ("database", Utf8),
+            ("table_name", Utf8),
+            ("detail", Utf8),
+        ],
+        rows: audit,
     },
 ];
 
@@ -195,6 +209,23 @@ fn usage(session: Arc<Session>, _: &Asked) -> Rows {
                 usage.written_bytes_per_second.into(),
                 silent.as_deref().into(),
             ]
+        });
+        Ok(rows.collect())
+    })
+}
+
+/// The latest administrative changes of the whole cluster, oldest first.
+fn audit(session: Arc<Session>, _: &Asked) -> Rows {
+    all_at_once(async move {
+        if let Some(token) = session.admitted.origin.token.as_ref().filter(|token| !token.terms.operator) {
+            return Err(Error::Denied(format!("the token {} may not read system.audit", token.name)));
+        }
+        let text = |text: String| ScalarValue::Utf8((!text.is_empty()).then_some(text));
+        let catalog = session.view.catalog();
+        let rows = catalog.deeds().map(|deed| {
+            let token = if deed.token.is_empty() { "(operator)".into() } else { deed.token };
+            let texts = [token, deed.address, deed.action, deed.database, deed.table, deed.detail];
+            [time(deed.time)].into_iter().chain(texts.map(text)).collect()
         });
         Ok(rows.collect())
     })

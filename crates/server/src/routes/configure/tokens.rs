@@ -1,13 +1,13 @@
-//! Creating, listing and revoking scoped tokens.
+//! Creating, listing and revoking tokens.
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use windlass_catalog::{Change, Grant, Token};
+use windlass_catalog::{Change, Grant, Terms, Token};
 
-use crate::access;
+use crate::access::{self, Caller};
 use crate::error::{ApiError, ApiResult};
 use crate::routes::cluster::timestamp;
 use crate::routes::input::{Document, Parameters};
@@ -19,7 +19,11 @@ const EVERY_DATABASE: &str = "*";
 #[serde(deny_unknown_fields)]
 pub(super) struct NewToken {
     token_name: String,
+    #[serde(default)]
     permissions: Vec<Permission>,
+    #[serde(default)]
+    operator: bool,
+    expiry_secs: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -68,19 +72,36 @@ fn describe(token: &Token) -> Value {
         json!({"resource_type": "db", "resource_names": [grant.database.as_deref().unwrap_or(EVERY_DATABASE)], "actions": actions})
     };
     let permissions: Vec<_> = token.grants.iter().map(permission).collect();
-    json!({"name": token.name, "permissions": permissions, "created_at": timestamp(token.created_at)})
+    json!({
+        "name": token.name,
+        "permissions": permissions,
+        "operator": token.terms.operator,
+        "created_at": timestamp(token.created_at),
+        "expiry": token.terms.expires_at.map(timestamp),
+    })
 }
 
 /// This answer is the only place where the token itself ever appears.
 pub(super) async fn create(
     State(server): Shared,
+    Extension(caller): Extension<Caller>,
     Document(new): Document<NewToken>,
 ) -> ApiResult<(StatusCode, Json<Value>)> {
     let (secret, hash) = access::mint();
     let grants = new.permissions.into_iter().flat_map(Permission::grants).collect();
-    let token = Token { name: new.token_name, hash, grants, created_at: server.env.wall_nanos() };
+    let created_at = server.env.wall_nanos();
+    let expires_at =
+        new.expiry_secs.map(|seconds| created_at.saturating_add(i64::from(seconds) * 1_000_000_000));
+    if let Caller::Scoped(maker) = &caller
+        && maker.terms.expires_at.is_some_and(|end| expires_at.is_none_or(|at| at > end))
+    {
+        let message = format!("the token {} expires, so it cannot make one that lasts longer", maker.name);
+        return Err(ApiError::new(StatusCode::FORBIDDEN, message));
+    }
+    let terms = Terms { operator: new.operator, expires_at, ..Terms::default() };
+    let token = Token { name: new.token_name, hash, grants, created_at, terms };
     let mut described = describe(&token);
-    commit(&*server.session().await?, Change::CreateToken(token)).await?;
+    commit(&*server.session().await?, token.creation()).await?;
     described["token"] = secret.into();
     Ok((StatusCode::CREATED, Json(described)))
 }

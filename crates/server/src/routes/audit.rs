@@ -1,0 +1,166 @@
+//! Noting who asked for each change to the catalog, in the same commit as the change.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use windlass_base::{ColumnId, DatabaseId, TableId};
+use windlass_catalog::records::{DATABASE_LIMIT, DEED, DEFAULT_POLICY};
+use windlass_catalog::{Catalog, Change, Deed, Intent, Quota, Scope, Token};
+use windlass_log::Log;
+
+use super::cluster::timestamp;
+use super::configure::retention::Period;
+use crate::Server;
+use crate::access::Caller;
+
+/// Every node holds the latest deeds, so each text in one is cut to about this.
+const MAX_TEXT_BYTES: usize = 256;
+
+tokio::task_local! {
+    /// A deed with only its author filled in.
+    static AUTHOR: Deed;
+}
+
+/// Runs `work`, and puts down to `caller` the changes that it commits.
+pub(super) async fn on_behalf_of<T>(
+    server: &Server,
+    caller: &Caller,
+    address: Option<SocketAddr>,
+    work: impl Future<Output = T>,
+) -> T {
+    let token = if let Caller::Scoped(token) = caller { token.name.clone() } else { String::new() };
+    let address = address.map(|address| address.to_string()).unwrap_or_default();
+    AUTHOR.scope(Deed { time: server.env.wall_nanos(), token, address, ..Deed::default() }, work).await
+}
+
+/// Adds its deed to an intent, if the level allows.
+pub(super) async fn sign(log: &Log, mut intent: Intent) -> Intent {
+    let catalog = log.current();
+    let Some(mut deed) = AUTHOR.try_with(Deed::clone).ok().filter(|_| catalog.level() >= DEED.level()) else {
+        return intent;
+    };
+    for change in &intent.changes {
+        let Described { action, scope, detail } = describe(change, &catalog);
+        let [database, table, column] = match change {
+            Change::EnsureDatabase { name } => [name.clone(), String::new(), String::new()],
+            Change::EnsureTable { database, table, .. } => [database.clone(), table.clone(), String::new()],
+            _ => names(log, &catalog, scope).await,
+        };
+        let texts = [
+            (&mut deed.action, action.into()),
+            (&mut deed.database, database),
+            (&mut deed.table, table),
+            (&mut deed.detail, format!("{column} {detail}").trim().into()),
+        ];
+        texts.into_iter().for_each(|(list, text)| add_once(list, text));
+    }
+    intent.changes.push(Change::Record(Deed { nonce: rand::random(), ..deed }));
+    intent
+}
+
+fn add_once(list: &mut String, text: String) {
+    if text.is_empty() || list.ends_with('…') || list.split(", ").any(|listed| listed == text) {
+        return;
+    }
+    *list = if list.is_empty() { text } else { format!("{list}, {text}") };
+    if list.len() > MAX_TEXT_BYTES {
+        *list = format!("{}…", &list[..list.floor_char_boundary(MAX_TEXT_BYTES)]);
+    }
+}
+
+/// The names of a scope's database, table and column, or those that they had if they are dropped.
+async fn names(log: &Log, catalog: &Catalog, scope: Scope) -> [String; 3] {
+    let dropped = |scope| catalog.hidden(scope).map(|hidden| hidden.name.to_string());
+    let database = |id| dropped(Scope::Database(id)).or_else(|| Some(catalog.database(id)?.name.to_string()));
+    let schema = match scope.table() {
+        Some((database, table)) => log.table_by_id(database, table).await.ok().flatten(),
+        None => None,
+    };
+    let column =
+        |id: ColumnId| dropped(scope).or_else(|| Some(schema.as_ref()?.column_by_id(id)?.name.into()));
+    [
+        scope.database().and_then(database),
+        schema.as_ref().map(|it| it.name.to_string()),
+        scope.column().and_then(column),
+    ]
+    .map(Option::unwrap_or_default)
+}
+
+struct Described {
+    action: &'static str,
+    scope: Scope,
+    detail: String,
+}
+
+fn describe(change: &Change, catalog: &Catalog) -> Described {
+    let within = |database: DatabaseId, table: Option<TableId>| {
+        table.map_or(Scope::Database(database), |table| Scope::Table(database, table))
+    };
+    let by_kind = |scope: Scope, [database, table, field]: [&'static str; 3]| match scope {
+        Scope::Column(..) => field,
+        Scope::Table(..) => table,
+        Scope::Database(_) | Scope::Cluster => database,
+    };
+    let dropped = |scope, detail: String| {
+        (by_kind(scope, ["drop database", "drop table", "drop field"]), scope, detail)
+    };
+    let retain = |database, table: Option<TableId>, period: Option<Duration>, how: &str| {
+        let unset = if table.is_some() { "inherit" } else { "forever" };
+        let period = period.map_or(unset.into(), |period| Period(period).to_string());
+        ("set retention", within(database, table), period + how)
+    };
+    let created = |token: &Token| ("create token", Scope::Cluster, token.name.clone());
+    const FINAL: &str = "(final)";
+    let (action, scope, detail) = match *change {
+        Change::EnsureDatabase { .. } => ("create database", Scope::Cluster, String::new()),
+        Change::EnsureTable { .. } => ("create table", Scope::Cluster, String::new()),
+        Change::Hide { scope, .. } => dropped(scope, String::new()),
+        Change::Purge { scope, .. } => dropped(scope, FINAL.into()),
+        Change::DropDatabase { database } | Change::DropDatabaseAndGrants { database } => {
+            dropped(Scope::Database(database), FINAL.into())
+        }
+        Change::DropTable { database, table } => dropped(Scope::Table(database, table), FINAL.into()),
+        Change::DropField { database, table, column } => {
+            dropped(Scope::Column(database, table, column), FINAL.into())
+        }
+        Change::DropFields { database, table, ref columns } => {
+            ("drop field", Scope::Table(database, table), format!("{} fields {FINAL}", columns.len()))
+        }
+        Change::Unhide { scope, ref name } => {
+            (by_kind(scope, ["undrop database", "undrop table", "undrop field"]), scope, format!("as {name}"))
+        }
+        Change::RenameField { database, table, column, ref name } => {
+            ("rename field", Scope::Column(database, table, column), format!("to {name}"))
+        }
+        Change::SetRetention { database, table, retention, .. } => retain(database, table, retention, ""),
+        Change::Shorten { database, table, shortening } => {
+            retain(database, table, shortening.retention, " (can be undone)")
+        }
+        Change::DeleteRows { database, table, ref rows, .. } => {
+            let from = (rows.first > i64::MIN).then(|| format!("from {}", timestamp(rows.first)));
+            let to = (rows.last < i64::MAX).then(|| format!("to {}", timestamp(rows.last)));
+            let tags = rows.tags.iter().map(|(_, value)| format!("tagged {value}"));
+            let words: Vec<_> = from.into_iter().chain(to).chain(tags).collect();
+            ("delete rows", Scope::Table(database, table), words.join(" "))
+        }
+        Change::CreateToken(ref token) | Change::CreateTokenWithTerms { ref token, .. } => created(token),
+        Change::RevokeToken { ref hash } => (
+            "revoke token",
+            Scope::Cluster,
+            catalog.token_as_listed(hash).map(|it| it.name).unwrap_or_default(),
+        ),
+        Change::Attach(ref record) if record.id == DATABASE_LIMIT => {
+            ("limit", record.scope, Quota::describe(record))
+        }
+        Change::Attach(ref record) if record.id == DEFAULT_POLICY => {
+            ("set default policy", record.scope, String::new())
+        }
+        Change::Attach(ref record) if record.skip_safe => ("describe", record.scope, String::new()),
+        Change::Hold => ("hold upgrade", Scope::Cluster, String::new()),
+        Change::Resume => ("resume upgrade", Scope::Cluster, String::new()),
+        Change::Raise { level, .. } => ("finalize upgrade", Scope::Cluster, format!("level {level}")),
+        Change::Forget { ref name } => ("forget node", Scope::Cluster, name.clone()),
+        _ => ("other", Scope::Cluster, format!("{change:?}")),
+    };
+    Described { action, scope, detail }
+}
