@@ -17,6 +17,8 @@ pub struct LogConfig {
     pub cache_bytes: usize,
     /// The coordinator writes a checkpoint after this many entries, or sooner if they are large.
     pub checkpoint_entries: usize,
+    /// At least this many entries before the checkpoint's are left unpacked, for nodes that are starting.
+    pub unpacked_entries: u64,
     /// In a cluster of more members than this, relays read the tail for the rest, and keepers the checkpoint.
     pub direct_readers: usize,
     /// Up to this many members use their share of a nearby store before they ask a relay, which then takes
@@ -33,6 +35,7 @@ impl Default for LogConfig {
             limits: Limits::default(),
             cache_bytes: 256 << 20,
             checkpoint_entries: 128,
+            unpacked_entries: 128,
             direct_readers: 8,
             nearby_readers: 256,
         }

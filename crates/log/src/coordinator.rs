@@ -252,7 +252,7 @@ impl Committer<'_> {
     /// Puts an entry, and applies whichever entry won. Returns whether it was this one.
     async fn put(&mut self, base: &Catalog, entry: Entry) -> Result<bool, LogError> {
         let (replica, began) = (self.replica, Instant::now());
-        let anchor = replica.anchor();
+        let (were_kept, anchor) = (replica.keys_are_kept(), replica.anchor());
         if anchor.sequence != base.sequence() {
             return Ok(false);
         }
@@ -261,6 +261,10 @@ impl Committer<'_> {
         let create = async { Ok(replica.bucket.create(&key, entry.object.clone()).await?) };
         // A put into an emptied bucket wins too.
         let (created, ()) = futures::try_join!(create, replica.check_anchor(anchor))?;
+        if !replica.may_believe(base.sequence(), were_kept).await? {
+            replica.fresh().await?;
+            return Ok(false);
+        }
         if let Created::Lost(rival) = created {
             match decode_entry(entry.sequence, rival.body) {
                 Ok(rival) => replica.accept(rival)?,

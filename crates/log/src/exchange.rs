@@ -80,7 +80,9 @@ impl Replica {
             Reply::Outcomes { outcomes, news } if lane == Lane::Wishes => Some((outcomes, news)),
             Reply::Busy => return Err(self.shed()),
             Reply::Again(news) => self.learn(news).await.map(|_| None)?,
-            Reply::Outcomes { .. } | Reply::Gone => self.doubt(&route).await.map(|()| None)?,
+            Reply::Outcomes { .. } | Reply::Promised { .. } | Reply::Gone => {
+                self.doubt(&route).await.map(|()| None)?
+            }
         };
         if let Some((outcomes, news)) = judged.filter(|(outcomes, _): &(Vec<_>, _)| outcomes.len() == count) {
             self.learn(news).await?;

@@ -17,7 +17,9 @@ use windlass_peer::{Network, Service};
 use crate::message::{News, Reply, Request};
 use crate::outbox::{BATCH_INTENTS, Lane};
 use crate::replica::Replica;
-use crate::{CommitError, Halt, LogConfig, LogError, checkpoint, coordinator, open, outbox, repair, tail};
+use crate::{
+    CommitError, Halt, LogConfig, LogError, checkpoint, coordinator, history, open, outbox, repair, tail,
+};
 
 /// How long a member may take to say how far its log goes. A join does not depend on the answer.
 const COMPARISON_PATIENCE: Duration = Duration::from_millis(250);
@@ -50,6 +52,7 @@ impl Log {
         replica.spawn(coordinator::commit_batches(replica.clone()));
         replica.spawn(checkpoint::keep_tail_short(replica.clone()));
         replica.spawn(repair::repair_checkpoints(replica.clone()));
+        replica.spawn(history::pack_old_entries(replica.clone()));
         replica.spawn(repair::scrub(replica.clone()));
         Ok(Self(replica))
     }
@@ -221,9 +224,7 @@ impl Log {
     /// fails because the first succeeded.
     pub async fn commit(&self, intent: impl Into<Intent>) -> Result<Arc<Catalog>, CommitError> {
         let intent = intent.into();
-        let me = self.0.me();
-        let leaving =
-            intent.changes.iter().any(|c| matches!(*c, Change::Leave { member } if Some(member) == me));
+        let leaving = self.0.is_own_leave(&intent);
         match self.commit_all(vec![intent]).await {
             Ok(mut verdicts) => verdicts.pop().expect("one verdict for one intent")?,
             Err(LogError::Halted(Halt::Departed(Departure::Left))) if leaving => {}
@@ -234,6 +235,9 @@ impl Log {
 
     /// Has intents judged in order, each on its own. On return [`Self::current`] shows those granted.
     pub async fn commit_all(&self, intents: Vec<Intent>) -> Result<Vec<Result<(), Refusal>>, LogError> {
+        if intents.iter().any(|intent| self.0.is_own_leave(intent)) {
+            self.0.is_leaving.store(true, SeqCst);
+        }
         // Nothing above the level is sent, since an older coordinator could not even read it.
         let mut catalog = self.0.live()?;
         if intents.iter().any(|intent| intent.check_level(&catalog).is_err()) {
@@ -302,12 +306,20 @@ impl Log {
 }
 
 impl Replica {
+    fn is_own_leave(&self, intent: &Intent) -> bool {
+        intent
+            .changes
+            .iter()
+            .any(|change| matches!(*change, Change::Leave { member } if Some(member) == self.me()))
+    }
+
     pub(crate) async fn answer(&self, request: Request) -> Reply {
         match request {
             Request::Commit(batch) => return self.take_batch(batch, None).await,
             Request::Grant { header, wishes } => return self.take_wishes(header, wishes).await,
             Request::Gather { have, wishes } => return self.gather(have, wishes).await,
             Request::Fetch { have, through } => return self.hand_out(have, through).await,
+            Request::Promise { kept } => return self.promise(kept).await,
             Request::Push { entry, through } => self.pushed(entry, through).await,
             Request::Repair(damage) => self.repair_for_peer(damage).await,
         }

@@ -1,7 +1,7 @@
 //! The catalog log on object storage, and one node's view of it.
 //!
-//! Entry N is a create-only object that is never deleted, so the store's conditional put is the only
-//! arbiter and a missing N+1 always means that N is the tail. Everything else here is about speed:
+//! Entry N is a create-only object, so the store's conditional put is the only arbiter and a missing N+1
+//! means that N is the tail. `history` keeps that true once old keys are freed. Everything else here is about speed:
 //!
 //! | Module | Job |
 //! |---|---|
@@ -27,6 +27,7 @@ mod coordinator;
 mod error;
 mod exchange;
 mod handle;
+mod history;
 mod inbox;
 mod message;
 mod open;

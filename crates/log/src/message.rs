@@ -32,6 +32,10 @@ pub(crate) enum Request {
         have: Sequence,
         through: Sequence,
     },
+    /// The keys of the entries before `kept` are about to be freed. Sent from the level of `PACKED_LOG`.
+    Promise {
+        kept: Sequence,
+    },
 }
 
 /// An encoded intent. Gatherers compare and pass on its bytes, and one that cannot be read is refused alone.
@@ -109,15 +113,24 @@ pub(crate) enum Role {
 #[derive(Debug, PartialEq)]
 pub(crate) enum Reply {
     /// For each intent, why it was refused, if it was.
-    Judged { refusals: Vec<Option<Refusal>>, news: News },
+    Judged {
+        refusals: Vec<Option<Refusal>>,
+        news: News,
+    },
     /// Catch up, and send it again to whoever should have it then.
     Again(News),
     /// That incarnation is not here.
     Gone,
     /// For wishes, in place of `Judged`.
-    Outcomes { outcomes: Vec<Outcome>, news: News },
+    Outcomes {
+        outcomes: Vec<Outcome>,
+        news: News,
+    },
     /// The wishes were turned away, and should not be sent again at once.
     Busy,
+    Promised {
+        member: Incarnation,
+    },
 }
 
 /// How far one node's log goes, and the entries that another lacks. [`crate::Log::learn`] takes it in.
@@ -137,6 +150,7 @@ wire_enum!(Request {
     4 => Gather { have, wishes },
     5 => Grant { header, wishes },
     6 => Fetch { have, through },
+    7 => Promise { kept },
 });
 wire_struct!(Ask { seen, intent });
 wire_enum!(Outcome { 0 => Granted, 1 => Refused(refusal), 2 => Outdated });
@@ -149,6 +163,7 @@ wire_enum!(Reply {
     3 => Gone,
     4 => Outcomes { outcomes, news },
     5 => Busy,
+    6 => Promised { member },
 });
 wire_struct!(News { sequence, entries });
 
@@ -200,6 +215,8 @@ mod tests {
         let outcomes = vec![Outcome::Granted, Outcome::Refused(Refusal::Held), Outcome::Outdated];
         pinned(Reply::Outcomes { outcomes, news: news() }, &[4, 3, 0, 1, 10, 2, 0xac, 2, 1, 1, b'e']);
         pinned(Reply::Busy, &[5]);
+        pinned(Request::Promise { kept: Sequence(1) }, &[7, 1]);
+        pinned(Reply::Promised { member: Incarnation(2) }, &[6, 2]);
         pinned(Request::Fetch { have: Sequence(1), through: Sequence(2) }, &[6, 1, 2]);
         pinned(Some(news()), &[1, 0xac, 2, 1, 1, b'e']);
     }

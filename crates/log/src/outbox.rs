@@ -33,6 +33,8 @@ const MAX_BATCHES_IN_FLIGHT: usize = 12;
 /// A busy node sends this many batches in the time that one takes, or more if they would be too far apart.
 const BATCHES_PER_LATENCY: u32 = 4;
 const MAX_SPACING: Duration = Duration::from_millis(25);
+/// Keeps the batches of wishes that reach the coordinator to about 1,500 a second, however large the cluster is.
+const SPACING_PER_GATHERER: Duration = Duration::from_micros(700);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lane {
@@ -94,7 +96,9 @@ pub(crate) async fn send_batches(replica: Arc<Replica>, lane: Lane) {
                 calls.push(call);
             }
         }
-        let spacing = (*queue.latency.lock() / BATCHES_PER_LATENCY).min(MAX_SPACING);
+        let gatherers = if lane == Lane::Wishes { replica.current().members().len().isqrt() } else { 0 };
+        let least = SPACING_PER_GATHERER * gatherers as u32;
+        let spacing = (*queue.latency.lock() / BATCHES_PER_LATENCY).max(least).min(MAX_SPACING);
         next_send = Instant::now() + if count < full { spacing } else { Duration::ZERO };
         let sender = replica.clone();
         replica.env.spawn(async move {

@@ -1,6 +1,6 @@
 //! One node's copy of the catalog: entries go in, in order, and snapshots come out.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use windlass_base::{Env, Incarnation, Sequence};
 use windlass_blob::Bucket;
 use windlass_catalog::checkpoint::Root;
 use windlass_catalog::records::PEER_V2;
-use windlass_catalog::{Catalog, Departure, Entry};
+use windlass_catalog::{Catalog, Departure, Entry, Member, RosterEntry};
 use windlass_peer::Network;
 
 use crate::blocks::Blocks;
@@ -51,6 +51,10 @@ pub(crate) struct Replica {
     pub me: OnceLock<Incarnation>,
     /// Set once its join has been seen in its own bucket too.
     pub has_joined: AtomicBool,
+    /// Set before it asks to leave, after which no key is kept for it.
+    pub is_leaving: AtomicBool,
+    /// The keys of the entries before this one may be freed.
+    pub promised: AtomicU64,
     pub repairs: Repairs,
     pub schemas: Mutex<Schemas>,
     pub blocks: Blocks,
@@ -81,6 +85,8 @@ struct Applied {
     recent: Recent,
     /// When a member last joined or departed, by this node's own monotonic and wall clocks.
     members_changed_at: (Instant, i64),
+    /// No member was evicted or replaced after this entry.
+    last_member_lost_at: Sequence,
     /// When we last applied an entry that the coordinator put.
     coordinated_at: Option<Instant>,
 }
@@ -106,6 +112,8 @@ impl Replica {
             name: OnceLock::new(),
             me: OnceLock::new(),
             has_joined: AtomicBool::new(false),
+            is_leaving: AtomicBool::new(false),
+            promised: AtomicU64::new(0),
             repairs: Repairs::new(env),
             schemas: Mutex::new(Schemas::new(root, config.cache_bytes)),
             blocks: Blocks::new(config.cache_bytes / BLOCK_SHARE),
@@ -127,10 +135,11 @@ impl Replica {
             every_entry: watch::Sender::new(catalog.clone()),
             topology: watch::Sender::new(catalog.clone()),
             halt: watch::Sender::default(),
-            current: ArcSwap::new(catalog),
+            current: ArcSwap::new(catalog.clone()),
             applied: Mutex::new(Applied {
                 recent,
                 members_changed_at: (Instant::now(), env.wall_nanos()),
+                last_member_lost_at: catalog.sequence(),
                 coordinated_at: None,
             }),
             sequence_gauge: env.metrics().gauge("catalog_sequence", "The last catalog entry applied"),
@@ -175,6 +184,14 @@ impl Replica {
         let roll = |it: &Catalog| (it.members().len(), it.members().next_back().map(|last| last.incarnation));
         if after.topology_sequence() == after.sequence() && roll(&before) != roll(&after) {
             state.members_changed_at = (Instant::now(), self.env.wall_nanos());
+            let has_left = |member: &Member| {
+                let is_it = |it: &&RosterEntry| it.incarnation == member.incarnation;
+                after.roster().find(is_it).is_some_and(|it| it.departure == Some(Departure::Left))
+            };
+            if before.members().any(|member| after.member(member.incarnation).is_none() && !has_left(member))
+            {
+                state.last_member_lost_at = after.sequence();
+            }
         }
         // One that has just lost the role may have fallen silent.
         if let Some(former) = before.coordinator().filter(|&former| Some(former) != after.coordinator()) {
@@ -220,6 +237,10 @@ impl Replica {
 
     pub fn members_changed_at(&self) -> (Instant, i64) {
         self.applied.lock().members_changed_at
+    }
+
+    pub fn last_member_lost_at(&self) -> Sequence {
+        self.applied.lock().last_member_lost_at
     }
 
     pub fn is_coordinator(&self) -> bool {

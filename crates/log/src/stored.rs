@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use windlass_base::{ClusterId, Level, Sequence};
 use windlass_blob::{Bucket, Object, RESTORE_MARKER, Version};
 use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
 use windlass_catalog::{Entry, ReplayError};
 
+pub use crate::history::history_key;
+use crate::history::{is_packed, read_packed, stretch_of};
 use crate::{Halt, LogError};
 
 /// Everything the catalog stores is under this.
@@ -36,7 +38,7 @@ pub fn run_of_pack(key: &str) -> Option<RunId> {
     Some(RunId { generation, nonce: u64::from_str_radix(fields.next()?, 16).ok()? })
 }
 
-/// Reads an entry, or finds that the log is not that long.
+/// Reads an entry's own key. If that may have been freed, only [`read_entries`] can be believed.
 pub async fn read_entry(bucket: &Bucket, sequence: Sequence) -> Result<Option<Entry>, LogError> {
     let Some(object) = bucket.get(&entry_key(sequence)).await? else { return Ok(None) };
     Ok(Some(decode_entry(sequence, object.body)?))
@@ -56,10 +58,44 @@ pub fn read_entries(
     first: Sequence,
     window: usize,
 ) -> impl Stream<Item = Result<Entry, LogError>> + Send {
-    let reads =
-        stream::iter(first.0..).map(|sequence| read_entry(bucket, Sequence(sequence))).buffered(window);
-    // The end drops the reads past it. Left unpolled, they would keep their places among the bucket's connections.
-    stream::unfold(reads, |mut reads| async { Some((reads.next().await?.transpose()?, reads)) })
+    // Where to go on, and whether the stretch before was packed.
+    let stretches = stream::try_unfold(Some((first, false)), move |next| async move {
+        let Some((first, expect_pack)) = next else { return Ok::<_, LogError>(None) };
+        let (entries, packed) = read_stretch(bucket, first, expect_pack, window).await?;
+        let end = *stretch_of(first).end();
+        let is_whole = entries.last().is_some_and(|last| last.as_ref().is_ok_and(|it| it.sequence.0 == end));
+        Ok(Some((stream::iter(entries), is_whole.then_some((Sequence(end + 1), packed)))))
+    });
+    stretches.try_flatten()
+}
+
+/// The entries from `first` to the end of its stretch, the tail or the first that cannot be read, and whether they
+/// are from a pack.
+async fn read_stretch(
+    bucket: &Bucket,
+    first: Sequence,
+    expect_pack: bool,
+    window: usize,
+) -> Result<(Vec<Result<Entry, LogError>>, bool), LogError> {
+    let packed = async || {
+        let entries = read_packed(bucket, first).await?;
+        Ok::<_, LogError>(entries.map(|entries| (entries.into_iter().map(Ok).collect(), true)))
+    };
+    if expect_pack && let Some(packed) = packed().await? {
+        return Ok(packed);
+    }
+    let sequences = (first.0..=*stretch_of(first).end()).map(Sequence);
+    let mut reads = stream::iter(sequences).map(|sequence| read_entry(bucket, sequence)).buffered(window);
+    let mut entries = Vec::<Result<_, _>>::new();
+    while entries.last().is_none_or(Result::is_ok)
+        && let Some(entry) = reads.next().await.and_then(Result::transpose)
+    {
+        entries.push(entry);
+    }
+    // Left unpolled, the reads past the end would keep their places among the bucket's connections.
+    drop(reads);
+    // Last, since a key that was freed meanwhile says nothing, and may even have been filled again.
+    Ok(packed().await?.unwrap_or((entries, false)))
 }
 
 /// Runs `replay`, which reads on from `start` and says where the log ended, and fails if it ended only
@@ -74,7 +110,11 @@ pub async fn replay_whole(
     // The log may have grown since the replay ended, so look once more.
     match highest {
         Some(highest) if highest.key == RESTORE_MARKER => Err(unfinished_restore().into()),
-        Some(highest) if highest.key > entry_key(end) && read_entry(bucket, end.next()).await?.is_none() => {
+        Some(highest)
+            if highest.key > entry_key(end)
+                && read_entry(bucket, end.next()).await?.is_none()
+                && !is_packed(bucket, end.next()).await? =>
+        {
             Err(Halt::Damaged(format!("entry {} is missing, yet {} exists", end.next(), highest.key)).into())
         }
         _ => Ok(()),

@@ -59,6 +59,8 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
 fn choose_settings(sim: &Sim) {
     let (world, config) = (&sim.world, &mut *sim.config.lock());
     config.log.checkpoint_entries = world.pick(&[3, 10, 128]);
+    // The checks read every entry under its own key.
+    config.log.unpacked_entries = u64::MAX;
     config.log.cache_bytes = world.pick(&[1, 1 << 20]);
     config.log.direct_readers = world.pick(&[1, 8]);
     config.log.nearby_readers = config.log.direct_readers;

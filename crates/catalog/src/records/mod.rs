@@ -128,7 +128,8 @@ registry! {
     51 HIDE            Event(Hide)             "a drop that can be undone";
     52 TOKEN_V2        Setting                 "an operator's token, or one that expires";
     53 DEED            Setting                 "the audit trail";
-    54 STREAM_V1       Format                  "write streams";
+    54 PACKED_LOG      Format                  "packing the catalog's old entries";
+    55 STREAM_V1       Format                  "write streams";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

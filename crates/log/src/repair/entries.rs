@@ -10,6 +10,7 @@ use windlass_catalog::{Catalog, Entry};
 use windlass_peer::Network;
 
 use super::{Damage, ask};
+use crate::history::read_packed;
 use crate::replica::Replica;
 use crate::stored::{entry_key, read_entry};
 use crate::{Halt, LogError};
@@ -40,6 +41,10 @@ impl Replica {
     /// A bucket that lacks two entries in a row was emptied or put back to an earlier state, and has lost data
     /// too. One that lacks a joiner's newest entry is a copy of the cluster's.
     pub async fn restore_anchor(&self, anchor: &Entry) -> Result<(), LogError> {
+        // Its key may merely have been freed.
+        if read_packed(&self.bucket, anchor.sequence).await?.is_some_and(|packed| packed[0] == *anchor) {
+            return Ok(());
+        }
         let before = read_entry(&self.bucket, Sequence(anchor.sequence.0 - 1)).await;
         if let Err(error @ LogError::Unavailable(_)) = before {
             return Err(error);

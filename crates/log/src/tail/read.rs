@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use futures::{StreamExt, TryStreamExt};
 use windlass_base::{SEAL_HEADER_BYTES, Sequence};
 use windlass_catalog::Entry;
 use windlass_catalog::wire::Wire;
@@ -16,7 +16,7 @@ use crate::LogError;
 use crate::message::{News, Reply, Request};
 use crate::replica::Replica;
 use crate::share::{Permit, peers_first};
-use crate::stored::{entry_key, read_entry};
+use crate::stored::{entry_key, read_entries, read_entry};
 
 /// The most entries that a node which is behind asks for at once.
 const MAX_WINDOW: u64 = 16;
@@ -79,10 +79,28 @@ impl Replica {
     ///
     /// If a get takes longer than a commit, asking for one at a time would never get there. So each round asks
     /// for as many as the log gained in the last, and a few more.
-    async fn find_tail(&self, mut permit: Permit<'_>, rounds: u64) -> Result<bool, LogError> {
+    async fn find_tail(&self, permit: Permit<'_>, rounds: u64) -> Result<bool, LogError> {
         self.tail.from_store.inc();
         self.tail.has_looked.store(true, SeqCst);
+        let (were_kept, anchor) = (self.keys_are_kept(), self.anchor());
+        let from = anchor.sequence;
+        if were_kept {
+            let found = self.read_keys(permit, anchor, rounds).await?;
+            if self.keys_are_kept() && from.0 >= self.promised.load(SeqCst) {
+                return Ok(found);
+            }
+        }
         let anchor = self.anchor();
+        let entries = read_entries(&self.bucket, anchor.sequence.next(), MAX_WINDOW as usize);
+        let rest = entries.try_for_each(|entry| std::future::ready(self.accept(entry)));
+        match futures::try_join!(rest, self.check_anchor(anchor)) {
+            Ok(_) => Ok(true),
+            Err(error) => Err(self.survive_next_entry(error).await),
+        }
+    }
+
+    /// [`Self::find_tail`] by the entries' own keys alone.
+    async fn read_keys(&self, mut permit: Permit<'_>, anchor: Entry, rounds: u64) -> Result<bool, LogError> {
         let mut from = anchor.sequence;
         let both = futures::try_join!(read_entry(&self.bucket, from.next()), self.check_anchor(anchor));
         if !self.take(both.map(|(entry, ())| entry)).await? {
@@ -108,6 +126,8 @@ impl Replica {
     /// Applies the entry that was read, and returns whether there was one.
     async fn take(&self, read: Result<Option<Entry>, LogError>) -> Result<bool, LogError> {
         match read {
+            // It began to leave meanwhile, so this key may have been freed and filled again.
+            Ok(Some(_)) if !self.keys_are_kept() => Ok(false),
             Ok(entry) => entry.map_or(Ok(false), |entry| self.accept(entry).map(|()| true)),
             Err(error) => Err(self.survive_next_entry(error).await),
         }

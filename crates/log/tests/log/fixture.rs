@@ -47,6 +47,21 @@ impl Store {
         self.objects.list(directory, None).await.unwrap().into_iter().map(|listed| listed.key).collect()
     }
 
+    pub async fn objects_of(&self, directory: &str) -> Vec<(String, Bytes)> {
+        let mut objects = Vec::new();
+        for key in self.keys(directory).await {
+            objects.push((key.clone(), self.objects.get(&key, None).await.unwrap().body));
+        }
+        objects
+    }
+
+    pub async fn replace_all(&self, objects: Vec<(String, Bytes)>) {
+        self.delete_all("").await;
+        for (key, body) in objects {
+            self.objects.put(&key, body, Condition::Always).await.unwrap();
+        }
+    }
+
     pub async fn delete_all(&self, directory: &str) {
         for key in self.keys(directory).await {
             self.objects.delete(&key).await.unwrap();

@@ -6,6 +6,7 @@ mod damage;
 mod fixture;
 mod levels;
 mod overload;
+mod packing;
 mod reads;
 mod stored;
 mod storms;

@@ -11,18 +11,18 @@ use futures::StreamExt;
 use tokio::sync::Semaphore;
 use windlass_base::{Env, Sequence};
 use windlass_blob::{Backend, BackendError, Bucket, Condition, Listed, Object, Version};
-use windlass_log::stored::{entry_key, read_entries};
+use windlass_log::stored::{entry_key, history_key, read_entries};
 
 const CONNECTIONS: usize = 8;
 
-/// An empty store with few connections, which answers only for entry 1.
+/// An empty store with few connections, which answers only for entry 1 and its pack.
 struct Narrow(Semaphore);
 
 #[async_trait]
 impl Backend for Narrow {
     async fn get(&self, key: &str, _: Option<Range<u64>>) -> Result<Object, BackendError> {
         let _connection = self.0.acquire().await;
-        if key != entry_key(Sequence(1)) {
+        if key != entry_key(Sequence(1)) && key != history_key(Sequence(1)) {
             pending::<()>().await;
         }
         tokio::time::sleep(Duration::from_millis(15)).await;

@@ -1,0 +1,24 @@
+# Packing the catalog's log
+
+Every commit was an object for ever: 1.7 million a day at 20 entries a second, each a key in the bundled store's memory. Packing them is easy.
+Freeing their keys is not, because the log rests on "no entry N+1 means that N is the tail". A node that stalls at N and wakes after N+1 was
+freed takes N for the tail, or wins the put of N+1. S3 cannot prevent either.
+
+| Design | Cost of each read of the tail | Verdict |
+|---|---|---|
+| Free keys only after a long delay | None | Rests on a bound on pauses |
+| A boundary object, read after each get or put (`models/tail.pml`) | A second round trip, before every slot and every query: 15 ms on S3 | Safe, but on the critical path |
+| The boundary read beside the get | None | `tail.pml NO_BOUNDARY_LAST` believes a stale tail |
+| Members promise first, and an evicted node's entries are kept (`models/packing.pml`) | None for a member | Chosen |
+
+The chosen design uses what the catalog already knows, which is who may act. A member can be asked. One that cannot be asked is evicted in
+time, and then needs only one thing from the log, its own eviction. So the entries up to that keep their keys. Everybody else is off the critical
+path, and can afford the second round trip. The pack itself is their boundary, since its key follows from the entry's number.
+
+The model has 4.2 million states and no violation, and 15,000 with a node of 0.3.0. Taking out any of its six rules gives a counterexample. The least obvious
+is that a node must stop relying on its keys *before* it asks to leave: a departure at its own wish keeps no entries, and it may stall with
+a read in flight.
+
+What it costs: each crash leaves the entries that were unpacked at the time, 256 to 384 and up to 20 s more, as objects for good. A new coordinator
+does not know of crashes before the checkpoint that it started from, and treats that entry as one. The seeded simulation does not pack, since its
+checks read every entry by its key; `crates/log/tests/log/packing.rs` stalls nodes instead.
