@@ -39,3 +39,27 @@ late". Merging the late set with newer ones could then put the result in front o
 by reasoning about rewriting a single part for row deletes. The property test had missed it, since its data never reached
 8 MiB, and the planner's test had only sets of one part. The planner now treats parts that are listed apart as separate
 sets; its test, given such lists, failed before the change; and the property test shrinks the threshold.
+
+**Uneven flushes that overlap never merged.** The week above had no late rows, so small sets could pass large ones and find
+each other. With one device ten minutes late, every set shares time with its neighbours, and nothing may pass. A gateway that
+adds a large batch to every fifth flush then leaves runs of four small sets, too few to merge, and any sixteen in a row hold
+three large ones, which is seldom threefold growth. Three days of that, in `planning.rs`:
+
+| Sixteen sets merge at | Most sets, a large flush every 5; every 6 | Rewrites | The uneven week: most sets, rewrites |
+|---|---|---|---|
+| 3 times the largest, as twelve do | 3,086 | 0.4 | 28, 4.1 |
+| 2 times | 32; 129 | 5.1; 4.3 | 24, 4.8 |
+| **1.5 times** | 20; 20 | 6.2; 6.5 | 23, 5.5 |
+
+Twice looked sufficient on the reported case, and failed on the next period tried: sixteen sets then hold two large ones. The
+steady week does not pay (19 sets, 4.7 rewrites), because it never gathers sixteen.
+
+**One huge series beside small ones.** A merge holds a whole series twice, so its size was limited to 64 MiB for each series in the
+largest set. Twenty small series of another table lifted that to the full 512 MiB, and a node with `--memory 512MiB` peaked at
+1,275 MiB. The limit is now on an estimate of the largest series: what a segment has beyond the usual 16 MiB, which can only be
+its last series, or 32 times its mean. Dividing a series among segments would be exact, but a set is read as one run of
+keys, and that is a change of format.
+
+**A shuffled backfill was quadratic.** When every chunk of a series spans all its time, each stretch of 4,096 rows decoded the times
+of every chunk before it. A stretch now ends only when it has added as much as it carried over, so 1,000 such chunks
+are decoded under 3,000 times and not 100,000.

@@ -18,3 +18,8 @@ segment. If the cut-off then moves back, the old value shows. It can move back i
 
 **A dropped field must not read as NULL.** A query planned just before the drop would have got the column with every value
 missing, which is true of no moment. The owner reports the table's last erasure as the snapshot's stamp, so the query plans again.
+
+**The expired share is read from chunks.** It was estimated from the segment's root, with rows taken to lie evenly over its bulk. Seven
+devices whose clocks were 20 years ahead stretched that bulk, so a segment that was 88% expired counted as 0.1%, and was kept. A table's
+index has the time and weight of each chunk. It is read only once the bulk has begun to expire: late rows make nearly every
+segment straddle the cut-off, and reading all their indexes each hour would empty the cache.

@@ -110,14 +110,15 @@ impl Engine {
         Some(self.erase.as_ref().map_or(newest, |erase| erase.sequence)).filter(|&stamp| stamp >= newest)
     }
 
-    /// What compacting `segment` would remove. Reads only its root.
+    /// What compacting `segment` would remove. Reads its root, and the indexes of tables that are expiring.
     pub async fn waste(&self, segment: &Segment, keep: &Keep) -> Result<Waste, SegmentError> {
-        Ok(Waste::of(
-            &segment.summary,
-            &*self.root(segment).await?,
-            &segment.narrow(keep),
-            self.erase.as_ref(),
-        ))
+        let (root, keep) = (self.root(segment).await?, segment.narrow(keep));
+        let (mut waste, expiring) = Waste::of(&segment.summary, &root, &keep, self.erase.as_ref());
+        for table in expiring {
+            let index = self.index(segment, table.table, TimeRange::ALL).await?;
+            waste.expired_bytes += index.map_or(0, |index| table.expired_bytes(&index.chunks));
+        }
+        Ok(waste)
     }
 
     /// Writes `memtables`, which are oldest first, as one set of segments.

@@ -13,7 +13,7 @@ use windlass_base::{ColumnId, Sequence, TableId};
 use windlass_batch::SeriesKey;
 use windlass_scan::TimeRange;
 
-use crate::format::Root;
+use crate::format::{Chunk, Root};
 use crate::{Keep, Summary};
 
 /// The erasures of one catalog.
@@ -123,8 +123,14 @@ impl Holes {
 }
 
 impl Waste {
-    pub(crate) fn of(summary: &Summary, root: &Root, keep: &Keep, erase: Option<&Erase>) -> Self {
-        let mut waste = Self { all: true, ..Self::default() };
+    /// Also returns the tables that have expired in part, whose share only their chunks can tell.
+    pub(crate) fn of(
+        summary: &Summary,
+        root: &Root,
+        keep: &Keep,
+        erase: Option<&Erase>,
+    ) -> (Self, Vec<Expiring>) {
+        let (mut waste, mut expiring) = (Self { all: true, ..Self::default() }, Vec::new());
         for entry in &root.tables {
             let (time, bytes) = (entry.time, entry.index.end - entry.pages.start);
             let erasures = Erasures::of(erase, entry.table, time, summary.stamp);
@@ -137,14 +143,32 @@ impl Waste {
             waste.all &= erasures.deletes.iter().any(deletes_all);
             waste.masked |= erasures.deletes.iter().any(|delete| delete.time.overlaps(left));
             waste.masked |= erasures.dropped_columns.iter().any(|dropped| dropped.1 > summary.stamp);
-            // Rows are taken to lie evenly over the bulk; a few late ones expire long before it does.
+            // A few late rows expire long before the bulk does, and are not worth reading an index for.
             let dense = Some(time.intersect(summary.bulk)).filter(|dense| !dense.is_empty()).unwrap_or(time);
-            if erasures.keep_from > time.min {
-                let expired = erasures.keep_from.max(dense.min).abs_diff(dense.min) as f64;
-                let share = (expired / (dense.max.abs_diff(dense.min) as f64 + 1.0)).min(1.0);
-                waste.expired_bytes += ((bytes as f64 * share) as u64).max(1);
+            waste.expired_bytes += u64::from(erasures.keep_from > time.min);
+            if erasures.keep_from > dense.min {
+                expiring.push(Expiring { table: entry.table, keep_from: erasures.keep_from, bytes });
             }
         }
-        waste
+        (waste, expiring)
+    }
+}
+
+/// A table of a segment, some of whose rows have expired.
+pub(crate) struct Expiring {
+    pub table: TableId,
+    keep_from: i64,
+    bytes: u64,
+}
+
+impl Expiring {
+    /// Rows are taken to lie evenly over each of the table's `chunks`.
+    pub fn expired_bytes(&self, chunks: &[Chunk]) -> u64 {
+        let expired = |&Chunk { time, weight, .. }: &Chunk| {
+            let gone = self.keep_from.max(time.min).abs_diff(time.min) as f64;
+            f64::from(weight) * (gone / (time.max.abs_diff(time.min) as f64 + 1.0)).min(1.0)
+        };
+        let all: f64 = chunks.iter().map(|chunk| f64::from(chunk.weight)).sum();
+        (self.bytes as f64 * chunks.iter().map(expired).sum::<f64>() / all) as u64
     }
 }

@@ -48,10 +48,11 @@ pub fn for_each_stretch<P: Copy + Ord, E>(
 ) -> Result<(), E> {
     // `pieces[..active]` are those of the stretch being gathered.
     let (mut start, mut active, mut weight) = (i64::MIN, 0, 0);
-    let mut latest_start = i64::MIN;
+    // A piece is decoded once for each stretch that it reaches into, so a stretch must add as much as it carries over.
+    let (mut latest_start, mut carried) = (i64::MIN, 0);
     for index in 0..pieces.len() {
         let piece = pieces[index];
-        if weight >= STRETCH_WEIGHT && piece.time.min > latest_start {
+        if weight >= STRETCH_WEIGHT.max(carried) && piece.time.min > latest_start {
             sort_overlaps(&mut pieces[..active]);
             visit(TimeRange { min: start, max: piece.time.min - 1 }, &pieces[..active])?;
             (start, weight) = (piece.time.min, 0);
@@ -59,6 +60,7 @@ pub fn for_each_stretch<P: Copy + Ord, E>(
                 pieces[active] = pieces[held];
                 active += usize::from(pieces[held].time.max >= start);
             }
+            carried = pieces[..active].iter().map(|piece| piece.weight as usize).sum();
         }
         (pieces[active], latest_start) = (piece, piece.time.min);
         active += 1;
@@ -219,6 +221,18 @@ mod tests {
     use windlass_base::ColumnKind;
 
     use super::*;
+
+    #[test]
+    fn pieces_that_all_overlap_are_not_decoded_once_for_each_other() {
+        let piece = |place| Piece { time: TimeRange { min: place, max: 1 << 40 }, weight: 1000, place };
+        let (mut pieces, mut decoded) = ((0..1000).map(piece).collect::<Vec<_>>(), 0);
+        for_each_stretch(&mut pieces, |_, pieces| {
+            decoded += pieces.len();
+            Ok::<_, ()>(())
+        })
+        .unwrap();
+        assert!(decoded <= 3000, "{decoded}");
+    }
 
     #[test]
     fn rows_that_are_written_again_and_again_do_not_pile_up() {

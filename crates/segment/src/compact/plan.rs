@@ -15,17 +15,17 @@ use crate::rewrite::SEGMENT_BYTES;
 
 /// A routine merge takes at least this many sets,
 const MIN_SETS: usize = 6;
-/// which together are this many times the largest. That bounds how often a point is rewritten.
-const MIN_GROWTH: u64 = 5;
-/// Flushes of very uneven size seldom reach that, so this many sets merge for less.
-const CROWD: usize = 12;
-const CROWD_GROWTH: u64 = 3;
+/// which together are so many times the largest. That bounds how often a point is rewritten. Flushes of very uneven
+/// size seldom reach the first figure, so more sets merge for less.
+const GROWTH_BY_SETS: [(usize, f64); 3] = [(MIN_SETS, 5.0), (12, 3.0), (MAX_SETS, 1.5)];
 /// One segment of each input set is in memory at a time.
 const MAX_SETS: usize = 16;
 /// The most that one compaction reads.
 const MAX_INPUT_BYTES: u64 = 512 << 20;
-/// A series is never divided among segments, so few series must not make a huge one.
-const MAX_BYTES_PER_SERIES: u64 = 64 << 20;
+/// A series is never divided among segments, so a merge holds all of it twice.
+const MAX_SERIES_BYTES: u64 = 64 << 20;
+/// A summary does not say how large the largest series is. It is taken to be this many times the mean.
+const SERIES_SKEW: u64 = 32;
 
 /// Data is late if it is this many times thinner in time than what follows it.
 const LATE_THINNESS: f64 = 16.0;
@@ -54,7 +54,8 @@ pub(super) struct Set {
     pub positions: Vec<usize>,
     id: u64,
     bytes: u64,
-    series: u64,
+    /// An estimate of the bytes of the largest series.
+    heaviest: u64,
     time: TimeRange,
     bulk: TimeRange,
 }
@@ -71,12 +72,15 @@ pub(super) fn sets<'a>(segments: impl Iterator<Item = &'a Summary>) -> Vec<Set> 
         if sets.last().is_none_or(|set| set.id != summary.id.set) || parts.contains(&summary.id.part) {
             parts.clear();
             let (id, none) = (summary.id.set, TimeRange::EMPTY);
-            sets.push(Set { positions: Vec::new(), id, bytes: 0, series: 0, time: none, bulk: none });
+            sets.push(Set { positions: Vec::new(), id, bytes: 0, heaviest: 0, time: none, bulk: none });
         }
         let set = sets.last_mut().expect("one has been added");
         set.positions.push(position);
         parts.push(summary.id.part);
-        (set.bytes, set.series) = (set.bytes + summary.bytes, set.series + summary.series);
+        // Only its last series takes a segment past the usual size.
+        let last = summary.bytes.saturating_sub(SEGMENT_BYTES as u64);
+        set.heaviest = set.heaviest.max(last).max(summary.bytes / (summary.series / SERIES_SKEW).max(1));
+        set.bytes += summary.bytes;
         (set.time, set.bulk) = (set.time.union(summary.time), set.bulk.union(summary.bulk));
     }
     sets
@@ -138,9 +142,9 @@ impl<'a> Merge<'a> {
     fn take(&mut self, set: &'a Set) -> bool {
         let (to_first, to_last) = (self.to_first && !self.passed.overlaps(set.time), !self.pinned);
         let all = || self.inputs.iter().copied().chain([set]);
-        let series = all().map(|set| set.series).max().unwrap_or(0);
-        let limit = MAX_INPUT_BYTES.min(series.saturating_mul(MAX_BYTES_PER_SERIES));
-        let fits = self.inputs.len() < MAX_SETS && all().map(|set| set.bytes).sum::<u64>() <= limit;
+        let fits = self.inputs.len() < MAX_SETS
+            && all().map(|set| set.bytes).sum::<u64>() <= MAX_INPUT_BYTES
+            && all().map(|set| set.heaviest).sum::<u64>() <= MAX_SERIES_BYTES;
         if !fits || !(to_first || to_last) {
             return false;
         }
@@ -151,10 +155,10 @@ impl<'a> Merge<'a> {
 
     fn plan(&self, effort: Effort) -> Option<Plan> {
         let sizes = || self.inputs.iter().map(|set| set.bytes);
-        let growth = if self.inputs.len() >= CROWD { CROWD_GROWTH } else { MIN_GROWTH };
         let worthwhile = match effort {
             Effort::Routine => {
-                self.inputs.len() >= MIN_SETS && sizes().sum::<u64>() >= growth * sizes().max()?
+                let (_, growth) = GROWTH_BY_SETS.iter().rfind(|(sets, _)| self.inputs.len() >= *sets)?;
+                sizes().sum::<u64>() as f64 >= growth * sizes().max()? as f64
             }
             Effort::Full => {
                 self.inputs.len() > 1 + usize::from(late_cut(&self.inputs, SEGMENT_BYTES).is_some())

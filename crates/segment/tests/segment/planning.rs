@@ -62,11 +62,11 @@ fn no_plan_moves_a_segment_past_one_that_shares_time_with_it() {
     assert!(leaps > 0);
 }
 
-/// Returns the most sets at any time, and how often a byte was rewritten.
-fn flush_each_minute(minutes: u64, mut size: impl FnMut() -> u64) -> (usize, f64) {
+/// Returns the most sets at any time, and how often a byte was rewritten. Each flush reaches `late` minutes back.
+fn flush_each_minute(minutes: u64, late: i64, mut size: impl FnMut(u64) -> u64) -> (usize, f64) {
     let (mut list, mut most, mut flushed, mut rewritten) = (Vec::new(), 0, 0, 0);
     for minute in 0..minutes {
-        list.push(summary(minute, size(), TimeRange::at(minute as i64)));
+        list.push(summary(minute, size(minute), TimeRange { min: minute as i64 - late, max: minute as i64 }));
         flushed += list[list.len() - 1].bytes;
         most = most.max(list.len());
         while let Some(Plan { inputs, anchor }) = plan(&list, Effort::Routine) {
@@ -83,12 +83,35 @@ fn flush_each_minute(minutes: u64, mut size: impl FnMut() -> u64) -> (usize, f64
 #[test]
 fn a_week_of_flushes_keeps_few_sets_and_rewrites_little() {
     let mut rng = StdRng::seed_from_u64(1);
-    let steady = flush_each_minute(7 * 1440, || MEGABYTE / 32);
-    let uneven = flush_each_minute(7 * 1440, || 1 << rng.random_range(6..19));
+    let steady = flush_each_minute(7 * 1440, 0, |_| MEGABYTE / 32);
+    let uneven = flush_each_minute(7 * 1440, 0, |_| 1 << rng.random_range(6..19));
     println!("most sets and rewrites: steady {steady:?}, uneven {uneven:?}");
     for (most, rewrites) in [steady, uneven] {
         assert!(most <= 32 && rewrites <= 6.0);
     }
+}
+
+#[test]
+fn uneven_flushes_that_overlap_are_merged_too() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for every in [2, 3, 5, 6, 10] {
+        let size = |minute| if minute % every == 0 { rng.random_range(12_000..36_000) } else { 400 };
+        let (most, rewrites) = flush_each_minute(3 * 1440, 10, size);
+        println!("a large flush every {every}: {most} sets, {rewrites} rewrites");
+        assert!(most <= 60 && rewrites <= 7.0);
+    }
+}
+
+#[test]
+fn one_huge_series_beside_small_ones_is_not_merged_into_a_larger() {
+    let part = |set, part, bytes, series| Summary {
+        id: SegmentId { set, part },
+        series,
+        ..summary(set, bytes, TimeRange::at(set as i64))
+    };
+    let list: Vec<_> = (0..16).flat_map(|set| [part(set, 0, 30 * MEGABYTE, 1), part(set, 1, 900, 5000)]).collect();
+    assert_eq!(plan(&list, Effort::Routine), None);
+    assert_eq!(plan(&list, Effort::Full).unwrap().inputs, [0, 1, 2, 3]);
 }
 
 #[tokio::test]
