@@ -4,16 +4,16 @@
 //! within half of their mean. Run with `cargo run --release`.
 
 #[allow(dead_code)]
-#[path = "../../../crates/shard/src/config.rs"]
+#[path = "../../../crates/stream/src/config.rs"]
 mod config;
-#[path = "../../../crates/shard/src/wal/pace.rs"]
+#[path = "../../../crates/stream/src/pace.rs"]
 mod pace;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use config::{Config, PutBudget};
-use pace::Pace;
+use config::PutBudget;
+use pace::{Pace, Pacing};
 use tokio::time::Instant;
 
 const STEP: f64 = 0.0001;
@@ -47,7 +47,6 @@ enum Writers {
 
 struct Object {
     arrivals: Vec<f64>,
-    put_took: f64,
     done: f64,
 }
 
@@ -60,11 +59,12 @@ fn run(policy: Policy, writers: Writers, (put, get): (f64, f64)) -> (f64, f64, f
     };
     let origin = Instant::now();
     let at = |seconds: f64| origin + Duration::from_secs_f64(seconds);
-    let mut config = Config::default();
-    if let Policy::Paced(linger, budget) = policy {
-        (config.wal_linger, config.wal_budget) = (Duration::from_millis(linger), budget);
-    }
-    let mut pace = Pace::new(&config, origin);
+    let (linger, budget) = match policy {
+        Policy::Paced(linger, budget) => (Duration::from_millis(linger), budget),
+        _ => (Duration::ZERO, PutBudget::Unlimited),
+    };
+    let mut pace = Pace::new(Pacing { linger, budget, billed_puts: 1.7, billed_full_bytes: 1 << 20 }, origin);
+    pace.is_billed = put > 0.015;
     let mut coming: VecDeque<f64> = match writers {
         Writers::Open(_) => [0.0].into(),
         Writers::Closed(clients) => (0..clients).map(|client| client as f64 * 0.001).collect(),
@@ -81,7 +81,7 @@ fn run(policy: Policy, writers: Writers, (put, get): (f64, f64)) -> (f64, f64, f
         }
         while let Some(object) = in_flight.pop_front_if(|object| object.done <= now) {
             let alone = in_flight.is_empty() && queue.is_empty();
-            pace.settled(Duration::from_secs_f64(object.put_took), object.arrivals.len(), alone);
+            pace.settled(object.arrivals.len(), alone);
             for (index, arrival) in object.arrivals.into_iter().enumerate() {
                 waits.extend((now >= WARM_UP).then_some((now - arrival) * 1000.0));
                 if let Writers::Closed(_) = writers {
@@ -98,9 +98,8 @@ fn run(policy: Policy, writers: Writers, (put, get): (f64, f64)) -> (f64, f64, f
         };
         if !queue.is_empty() && in_flight.len() < MAX_IN_FLIGHT && due() {
             pace.began(at(now));
-            let put_took = put * (0.5 + uniform());
-            let done = now + put_took + get * (0.5 + uniform());
-            in_flight.push_back(Object { arrivals: std::mem::take(&mut queue), put_took, done });
+            let done = now + put * (0.5 + uniform()) + get * (0.5 + uniform());
+            in_flight.push_back(Object { arrivals: std::mem::take(&mut queue), done });
             (puts, last_put) = (puts + f64::from(now >= WARM_UP), now);
         }
     }

@@ -109,7 +109,8 @@ fn one_huge_series_beside_small_ones_is_not_merged_into_a_larger() {
         series,
         ..summary(set, bytes, TimeRange::at(set as i64))
     };
-    let list: Vec<_> = (0..16).flat_map(|set| [part(set, 0, 30 * MEGABYTE, 1), part(set, 1, 900, 5000)]).collect();
+    let list: Vec<_> =
+        (0..16).flat_map(|set| [part(set, 0, 30 * MEGABYTE, 1), part(set, 1, 900, 5000)]).collect();
     assert_eq!(plan(&list, Effort::Routine), None);
     assert_eq!(plan(&list, Effort::Full).unwrap().inputs, [0, 1, 2, 3]);
 }
