@@ -37,8 +37,6 @@ pub(crate) struct Report {
 pub(crate) struct Load {
     pub points_per_second: u64,
     pub scans_per_second: u64,
-    /// What the next owner would have to apply again.
-    pub unflushed_bytes: u64,
     pub stored_bytes: u64,
     /// Only for a shard that may be hot enough to split.
     pub samples: Samples,

@@ -28,8 +28,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const ABSENCE_INTERVALS: u32 = 12;
 /// Surges are looked into at most this often.
 const BETWEEN_SURGES: Duration = Duration::from_millis(250);
-/// A piece of a split applies this much from a stream in a few tens of milliseconds, which is less than a flush takes.
-const QUICK_REPLAY_BYTES: u64 = 8 << 20;
 
 /// The most members asked for their loads at once. A larger cluster takes turns.
 const MAX_SURVEYED: usize = 256;
@@ -144,7 +142,7 @@ impl Steward {
                     round_due = looked_at + interval;
                 }
                 self.survey(&mut turn, is_round).await;
-                if self.split(is_round).await {
+                if self.split().await {
                     // The pieces may be too hot as well.
                     look_due = Some(Instant::now() + interval / 3);
                 } else if loads_known <= Instant::now() {
@@ -179,20 +177,12 @@ impl Steward {
     /// Returns whether any shard was too hot. This does not wait for absent nodes: the shard may be the reason
     /// why they were evicted, and would fell its next owner too.
     ///
-    /// The pieces of a shard on a stream follow it from the parent's last flush, each for its own range. That is
-    /// quicker than a flush by an owner that has too much to do already.
-    async fn split(&self, is_round: bool) -> bool {
+    /// The shard is flushed first. Otherwise each piece would read every slot since the last flush from the store.
+    async fn split(&self) -> bool {
         let catalog = self.log.current();
         let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.node.config.split_above);
-        let needs_flush = |change: &&Change| {
-            let Change::Reshard { parents, children, .. } = change else { return true };
-            let Some(shard) = catalog.shard(parents[0].0) else { return false };
-            let unflushed = self.loads.lock().of(shard).map_or(0, |load| load.unflushed_bytes);
-            catalog.route(shard).is_none()
-                || is_round && unflushed > QUICK_REPLAY_BYTES * children.len() as u64
-        };
         let any = !splits.is_empty();
-        self.flush(&catalog, &Vec::from_iter(splits.iter().filter(needs_flush).cloned())).await;
+        self.flush(&catalog, &splits).await;
         self.commit(splits, "splitting hot shards").await;
         self.loads.lock().inherit(&self.log.current());
         any

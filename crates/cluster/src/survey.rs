@@ -76,7 +76,6 @@ impl Answerer {
             let load = Load {
                 points_per_second: it.points_per_second as u64,
                 scans_per_second: it.scans_per_second as u64,
-                unflushed_bytes: it.replay_bytes,
                 stored_bytes: it.stored_bytes,
                 middle: it.samples.cuts(2).first().map(|cut| cut.0),
                 samples: it.samples,
@@ -165,8 +164,7 @@ fn encode_report(report: &Report) -> Vec<u8> {
     let mut out = report.pressure.encode();
     out.put_list(&report.shards, |out, (shard, load)| {
         let mut part = shard.encode();
-        for number in [load.points_per_second, load.scans_per_second, load.unflushed_bytes, load.stored_bytes]
-        {
+        for number in [load.points_per_second, load.scans_per_second, load.stored_bytes] {
             part.put_varint(number);
         }
         part.put_list(load.samples.positions().iter().copied(), put_position);
@@ -185,7 +183,6 @@ fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
         let load = Load {
             points_per_second: part.varint::<u32>()?.into(),
             scans_per_second: part.varint::<u32>()?.into(),
-            unflushed_bytes: part.varint()?,
             stored_bytes: part.varint()?,
             samples: Samples::new(part.list(take_position)?),
             middle: None,
@@ -216,7 +213,6 @@ mod tests {
         let load = Load {
             points_per_second: 4,
             scans_per_second: 7,
-            unflushed_bytes: 8,
             stored_bytes: 9,
             samples: Samples::new(vec![AT]),
             middle: None,
@@ -224,7 +220,7 @@ mod tests {
         };
         let report = Report { pressure: Some(99), shards: vec![(ShardId(3), load)] };
         let mut bytes = encode_report(&report);
-        assert_eq!(bytes, [1, 99, 1, 18, 3, 4, 7, 8, 9, 1, 5, 6, 0, 0, 0, 0, 0, 0, 0, 1, 1, 2]);
+        assert_eq!(bytes, [1, 99, 1, 17, 3, 4, 7, 9, 1, 5, 6, 0, 0, 0, 0, 0, 0, 0, 1, 1, 2]);
         bytes[3] += 1;
         bytes.extend([0xff, 0xff]);
         assert_eq!(decode_report(&bytes), Ok(report));

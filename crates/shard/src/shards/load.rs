@@ -17,8 +17,6 @@ pub struct ShardLoad {
     pub scans_per_second: f64,
     /// The memory of its unflushed rows.
     pub unflushed_bytes: u64,
-    /// What a successor would have to apply again.
-    pub replay_bytes: u64,
     pub stored_bytes: u64,
     pub samples: Samples,
     /// The ancestors whose objects it still needs. `None` unless it is serving and lacks no object.
@@ -46,7 +44,7 @@ impl Shards {
 }
 
 fn load(tenure: &Tenure, sampled_above: f64) -> ShardLoad {
-    let (now, segments, replay_bytes) = (Instant::now(), tenure.segments(), tenure.live_wal_bytes() as u64);
+    let (now, segments) = (Instant::now(), tenure.segments());
     let is_sound = tenure.phase() == Phase::Serving
         && tenure.damage().is_none()
         && segments.iter().all(|segment| segment.damage().is_none());
@@ -60,7 +58,6 @@ fn load(tenure: &Tenure, sampled_above: f64) -> ShardLoad {
         points_per_second,
         scans_per_second: contents.meter.scans_per_second(now),
         unflushed_bytes: contents.buffers().map(|buffer| buffer.memory.bytes() as u64).sum(),
-        replay_bytes,
         stored_bytes,
         samples: if points_per_second > sampled_above {
             contents.meter.samples()
