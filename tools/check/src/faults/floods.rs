@@ -18,7 +18,7 @@ use crate::rig::Rig;
 const LASTS: Duration = Duration::from_secs(8);
 const DATABASE: &str = "flood";
 
-const BULK_CLIENTS: usize = 128;
+const BULK_CLIENTS: usize = 1_000;
 const BULK_LINES: usize = 2_000;
 const BULK_FIELDS: usize = 20;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(50);
