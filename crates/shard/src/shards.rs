@@ -179,10 +179,10 @@ impl Shards {
         const QUICK_REPLAY_BYTES: usize = 4 << 20;
         let fetch = async |tenure: &Arc<Tenure>| {
             if windlass_base::obeys("Flush nothing until replay is done") && tenure.settled().await.is_ok() {
-                let _ = tenure.env.run(stream::catch_up(&self.0, tenure, Goal::Query)).await;
+                let _ = stream::catch_up(&self.0, tenure, Goal::Query).await;
             }
         };
-        join_all(tenures.iter().map(fetch).collect::<Vec<_>>()).await;
+        join_all(tenures.iter().map(|tenure| tenure.env.run(fetch(tenure))).collect::<Vec<_>>()).await;
         for round in 0..MAX_ROUNDS {
             self.flush_in_turn(&tenures, if round == 0 { spread } else { Duration::ZERO }).await;
             tenures.retain(|tenure| !tenure.has_ended() && tenure.live_wal_bytes() > QUICK_REPLAY_BYTES);
