@@ -44,7 +44,7 @@ then differed from a real InfluxDB in 76 of 1,000. Nearly all were InfluxDB's ow
 `docs/influxql.md` lists: `abs(kw - 200)` in `WHERE` matches nothing, `integral` of several series comes in pieces and in random order, and
 a filled subquery is reduced in pieces. Two were ours, both about `fill(0)` on a column that does not exist.
 
-The wrong guess was that those two were one rule. A plain column is filled and a function of it is not; the first fix broke the second case.
+The wrong guess was that those two were one rule. A plain column is filled, and so is its `count` or `mean`, but not its `max`, which has no type. The first two fixes each broke one of these.
 
 Quirks that a dashboard may lean on were kept: a range in one arm of an `OR` limits everything, `LIMIT` applies to each call, and an integral of
 floats is dated 1970. Those that give a wrong number were not: wrapping integers, and `abs` of an integer.

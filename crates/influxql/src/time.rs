@@ -148,6 +148,20 @@ impl Buckets {
         Some(if last - first >= self.width && last <= time { last } else { first })
     }
 
+    /// Some times around `time` that are all in its bucket. In a zone, a quarter of an hour at most.
+    pub fn stretch_from(self, time: i64) -> TimeRange {
+        self.grain(time).containing(time)
+    }
+
+    /// Buckets of a fixed width, around `time`, of which none spans two of these.
+    fn grain(self, time: i64) -> TimeBucket {
+        let steady = if time < YEAR_2012 { SECOND } else { QUARTER_HOUR };
+        TimeBucket {
+            width: self.zone.map_or(self.width, |_| common_divisor(self.width, steady)),
+            origin: self.offset,
+        }
+    }
+
     /// The start of the bucket after the one that begins at `start`.
     pub fn next(self, start: i64) -> Option<i64> {
         let step = if self.zone.is_some() { self.width / 2 + self.width % 2 } else { self.width };
@@ -159,17 +173,13 @@ impl Buckets {
         start.checked_sub(1).map(|before| self.start(before))
     }
 
-    /// Parts of `range`, each with buckets of a fixed width that owners can compute and that never span two of these.
+    /// Parts of `range`, each with buckets that owners can compute.
     pub fn grains(self, range: TimeRange) -> Vec<(TimeRange, TimeBucket)> {
-        if self.zone.is_none() {
-            return vec![(range, TimeBucket { width: self.width, origin: self.offset })];
-        }
-        let eras = [(i64::MIN, YEAR_2012 - 1, SECOND), (YEAR_2012, i64::MAX, QUARTER_HOUR)];
-        let parts = eras.into_iter().map(|(min, max, grain)| {
-            let width = common_divisor(self.width, grain);
-            (range.intersect(TimeRange { min, max }), TimeBucket { width, origin: self.offset })
-        });
-        parts.filter(|(part, _)| !part.is_empty()).collect()
+        let eras =
+            [TimeRange { min: i64::MIN, max: YEAR_2012 - 1 }, TimeRange { min: YEAR_2012, max: i64::MAX }];
+        let parts =
+            if self.zone.is_some() { eras.map(|era| era.intersect(range)).into() } else { vec![range] };
+        parts.into_iter().filter(|part| !part.is_empty()).map(|part| (part, self.grain(part.min))).collect()
     }
 }
 

@@ -36,6 +36,13 @@ pub(crate) enum Reducer {
     Integral(i64),
 }
 
+impl Reducer {
+    /// Whether a call with this reducer, or with none, needs a series whole and in order.
+    pub fn is_sequential(reducer: Option<&Self>) -> bool {
+        matches!(reducer, None | Some(Self::Integral(_)))
+    }
+}
+
 /// Makes each point of a series from it and those before it.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) enum Transform {
@@ -96,6 +103,13 @@ impl Call {
     /// How many buckets before the range it reads, so that the first one in the range has a value.
     pub fn look_back(&self) -> i64 {
         self.transforms.iter().filter(|transform| **transform != Transform::CumulativeSum).count() as i64
+    }
+
+    /// The kind of its points, if that does not depend on its column's.
+    pub fn fixed_kind(&self) -> Option<ColumnKind> {
+        let [of_floats, of_integers] =
+            [ColumnKind::Float, ColumnKind::Integer].map(|input| Some(self.kinds(input).ok()?.1));
+        of_floats.filter(|_| of_floats == of_integers)
     }
 
     /// The kind of the reducer's points, and of the last transform's.

@@ -202,6 +202,7 @@ impl Plan {
         for _ in 0..2 {
             let mut leaves = 0;
             let formulas = fields.iter().map(|field| {
+                windlass_quota::claim(0)?;
                 let before = leaves;
                 let formula = Formula::field(&field.expr, &mut |leaf| {
                     leaves += 1;
@@ -231,7 +232,7 @@ impl Plan {
             }
             let (input, kind) = self.resolve(&call.input);
             let (reduced, shown) = kind.map(|kind| call.kinds(kind)).transpose()?.unzip();
-            self.slots.push(shown);
+            self.slots.push(shown.or_else(|| call.fixed_kind()));
             self.calls.push(PlannedCall { call, input, stored: kind, reduced });
         }
         for column in plain {

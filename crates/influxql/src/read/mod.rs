@@ -1,11 +1,14 @@
 //! Reading one table, through scans.
 
 mod databases;
+mod decode;
 mod filter;
 
 use std::sync::Arc;
 
 pub(crate) use databases::{Databases, Found, Policies};
+use decode::Decoder;
+pub(crate) use decode::{Stretch, Watch};
 pub(crate) use filter::{Filter, one_of};
 use futures::TryStreamExt;
 use windlass_base::{ColumnId, ColumnKind, DatabaseId};
@@ -14,7 +17,6 @@ use windlass_quota::claim;
 use windlass_scan::{Column, Datum, Frame, Merger, Output, Predicate, Scan, SortKey, Test, Top, Vector};
 use windlass_sql::{Error, Result, View};
 
-use crate::formula::Formula;
 use crate::output::Key;
 use crate::plan::position;
 use crate::syntax::{Cast, Reference};
@@ -46,6 +48,11 @@ pub(crate) trait Collector: Send {
     fn enter(&mut self, key: Key, order: Text);
 
     fn add(&mut self, time: i64, row: &[Value]) -> Result<()>;
+
+    /// Takes many rows by column, if that is faster, and says whether it did.
+    fn add_all(&mut self, _rows: &Stretch) -> Result<bool> {
+        Ok(false)
+    }
 }
 
 #[derive(Clone)]
@@ -177,13 +184,14 @@ fn outdated() -> Error {
 
 #[inline]
 pub(crate) fn value(vector: &Vector, row: usize) -> Value {
-    match (vector.get(row), vector.kind) {
-        (Datum::Null, _) => Value::Null,
-        (Datum::Text(stored), _) => Value::Text(text(stored)),
-        (Datum::Word(word), ColumnKind::Float) => Value::Float(f64::from_bits(word)),
-        (Datum::Word(word), ColumnKind::Integer) => Value::Integer(word as i64),
-        (Datum::Word(word), ColumnKind::Boolean) => Value::Boolean(word != 0),
-        (Datum::Word(word), _) => Value::Unsigned(word),
+    let word = vector.words[row];
+    match vector.kind {
+        _ if !vector.valid[row] => Value::Null,
+        ColumnKind::Float => Value::Float(f64::from_bits(word)),
+        ColumnKind::Integer => Value::Integer(word as i64),
+        ColumnKind::Unsigned => Value::Unsigned(word),
+        ColumnKind::Boolean => Value::Boolean(word != 0),
+        ColumnKind::Tag | ColumnKind::String => Value::Text(text(vector.texts.get(word))),
     }
 }
 
@@ -198,7 +206,11 @@ impl Keys {
     /// Whether a row's tags may differ from those of the row before.
     #[inline]
     pub fn change_at(&self, frame: &Frame, row: usize) -> bool {
-        let differs = |vector: &Vector| vector.get(row) != vector.get(row - 1);
+        let differs = |vector: &Vector| {
+            let is_same_entry =
+                vector.words[row] == vector.words[row - 1] && vector.valid[row] == vector.valid[row - 1];
+            !is_same_entry && vector.get(row) != vector.get(row - 1)
+        };
         row == 0 || self.vectors.iter().flatten().any(|&index| differs(&frame.vectors[index]))
     }
 
@@ -211,71 +223,5 @@ impl Keys {
 
     pub fn key(&self, frame: &Frame, row: usize) -> Key {
         Key { name: self.name.clone(), tags: self.texts(frame, row).map(text).collect() }
-    }
-}
-
-/// Turns frames of rows into what a collector wants.
-struct Decoder {
-    columns: Vec<Column>,
-    keys: Keys,
-    /// All the table's tags, if rows are to be ordered.
-    order: Keys,
-    /// For each slot, its vector and its cast. The wanted columns come first, and then those of the conditions.
-    slots: Vec<Option<(usize, Cast)>>,
-    shown: usize,
-    conditions: Vec<Formula>,
-    row: Vec<Value>,
-}
-
-impl Decoder {
-    fn new(table: &Table, filter: &Filter, wanted: &Wanted) -> Result<Self> {
-        let mut columns = Vec::new();
-        let mut keys = |tags: &[Text]| Keys {
-            name: table.name.clone(),
-            vectors: tags.iter().map(|tag| Some(position(&mut columns, table.tag(tag)?))).collect(),
-        };
-        let (keys, order) =
-            (keys(wanted.tags), keys(&if wanted.is_ordered { table.sorted_tags() } else { Vec::new() }));
-        let mut slot =
-            |reference: &Reference| Some((position(&mut columns, table.column(reference)?), reference.cast));
-        let mut slots: Vec<_> = wanted.columns.iter().map(&mut slot).collect();
-        let conditions = filter.rest.iter().map(|term| {
-            Formula::condition(term, &table.name, &mut |reference| {
-                let kind = table.column(reference)?.kind;
-                Some((position(&mut slots, slot(reference)), kind))
-            })
-        });
-        let conditions = conditions.collect::<Result<_>>()?;
-        let (shown, row) = (wanted.columns.len(), vec![Value::Null; slots.len()]);
-        Ok(Self { columns, keys, order, slots, shown, conditions, row })
-    }
-
-    fn decode(&mut self, frame: &Frame, collector: &mut dyn Collector) -> Result<()> {
-        let mut is_entered = false;
-        'rows: for (index, &time) in frame.time.iter().enumerate() {
-            is_entered &= !self.keys.change_at(frame, index) && !self.order.change_at(frame, index);
-            for (held, slot) in self.row.iter_mut().zip(&self.slots) {
-                let Some((vector, cast)) = *slot else { continue };
-                let vector = &frame.vectors[vector];
-                match (cast, vector.get(index)) {
-                    // A repeated text shares the memory of the last.
-                    (_, Datum::Text(stored)) if held.as_text() == Some(stored) => {}
-                    (Cast::To(kind), _) => *held = value(vector, index).cast(kind)?,
-                    _ => *held = value(vector, index),
-                }
-            }
-            for condition in &self.conditions {
-                if !condition.holds(time, &self.row)? {
-                    continue 'rows;
-                }
-            }
-            if !std::mem::replace(&mut is_entered, true) {
-                let order =
-                    self.order.texts(frame, index).flat_map(|value| [value, "\0"]).collect::<String>();
-                collector.enter(self.keys.key(frame, index), order.into());
-            }
-            collector.add(time, &self.row[..self.shown])?;
-        }
-        Ok(())
     }
 }

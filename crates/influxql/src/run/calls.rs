@@ -14,7 +14,7 @@ use super::transform::{Filler, apply, integral};
 use super::{BySeries, Run};
 use crate::output::Key;
 use crate::plan::{Plan, PlannedCall, Reducer};
-use crate::read::{Collector, Table, Wanted};
+use crate::read::{Collector, Stretch, Table, Wanted, Watch};
 use crate::syntax::Fill;
 use crate::time::Buckets;
 use crate::value::{Text, Value};
@@ -31,11 +31,11 @@ pub(super) struct Calls<'a> {
     pub active: Vec<usize>,
     /// What goes with each point of the current stored series, if there are no plain columns.
     beside: Option<Arc<Beside>>,
+    pub watch: Watch,
 }
 
-/// Whether a call needs a series whole, and in order.
 fn is_sequential(planned: &PlannedCall) -> bool {
-    matches!(planned.call.reducer, None | Some(Reducer::Integral(_)))
+    Reducer::is_sequential(planned.call.reducer.as_ref())
 }
 
 impl<'a> Calls<'a> {
@@ -51,16 +51,21 @@ impl<'a> Calls<'a> {
             Reduction { reducer, only_floats, each: each.collect() }
         };
         let reductions = plan.calls.iter().map(reduction).collect();
-        Self { plan, reductions, series: BySeries::new(), active: Vec::new(), beside: None }
+        Self {
+            plan,
+            reductions,
+            series: BySeries::new(),
+            active: Vec::new(),
+            beside: None,
+            watch: Watch::default(),
+        }
     }
 
     /// Adds to a call of the current series.
     #[inline]
     pub fn add_point(&mut self, call: usize, bucket: i64, point: Point, weight: i64) {
         let reduction = &self.reductions[call];
-        let states = &mut self.series.current()[call];
-        let bucket = if is_sequential(&self.plan.calls[call]) { 0 } else { bucket };
-        reduction.add(states.entry(bucket).or_insert_with(|| reduction.start()), point, weight);
+        reduction.add(reduction.state_in(&mut self.series.current()[call], bucket), point, weight);
     }
 
     /// The start of the bucket that holds `time`, or 0 without buckets.
@@ -88,6 +93,37 @@ impl Collector for Calls<'_> {
             self.add_point(self.active[index], bucket, Point { time, value: value.clone(), beside }, 1);
         }
         Ok(())
+    }
+
+    /// Each call finds a bucket's state once, and not for each row.
+    fn add_all(&mut self, stretch: &Stretch) -> Result<bool> {
+        if !self.plan.plain.is_empty() {
+            return Ok(false);
+        }
+        let (times, mut start) = (stretch.times(), stretch.rows.start);
+        while start < stretch.rows.end {
+            let bucket = self.bucket(times[start]);
+            let span = self.plan.buckets.map_or(TimeRange::ALL, |buckets| buckets.stretch_from(times[start]));
+            let end = (start + 1..stretch.rows.end)
+                .find(|&row| !span.contains(times[row]))
+                .unwrap_or(stretch.rows.end);
+            for (index, &call) in self.active.iter().enumerate() {
+                let Some(column) = stretch.column(index) else { continue };
+                self.watch.before(end - start)?;
+                let values = (start..end).map(|row| (times[row], column(row)));
+                let mut present = values.filter(|(_, value)| !matches!(value, Ok(Value::Null))).peekable();
+                if present.peek().is_none() {
+                    continue;
+                }
+                let reduction = &self.reductions[call];
+                let state = reduction.state_in(&mut self.series.current()[call], bucket);
+                for (time, value) in present {
+                    reduction.add(state, Point { time, value: value?, beside: self.beside.clone() }, 1);
+                }
+            }
+            start = end;
+        }
+        Ok(true)
     }
 }
 

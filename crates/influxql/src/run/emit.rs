@@ -38,7 +38,7 @@ pub(super) fn stand_in(fill: &Fill, kind: Option<ColumnKind>) -> Value {
 
 impl<'a> Emitter<'a> {
     pub fn new(plan: &'a Plan, sink: &'a mut dyn Sink) -> Self {
-        // A function of a column that exists nowhere is not filled.
+        // A function is not filled if it has the kind of its column, and that exists nowhere.
         let is_filled = |slot: usize| slot >= plan.calls.len() || plan.slots[slot].is_some();
         let each = |slot| if is_filled(slot) { stand_in(&plan.fill, plan.slots[slot]) } else { Value::Null };
         let stand_ins: Vec<_> = (0..plan.slots.len()).map(each).collect();

@@ -118,6 +118,7 @@ impl Partials {
 
     fn add(&self, frame: &Frame, calls: &mut Calls) -> Result<()> {
         for (row, &start) in frame.time.iter().enumerate() {
+            calls.watch.before(self.calls.len())?;
             if self.keys.change_at(frame, row) {
                 calls.enter(self.keys.key(frame, row), Text::default());
             }

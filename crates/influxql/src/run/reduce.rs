@@ -91,7 +91,15 @@ fn rank(reducer: &Reducer, a: &Point, b: &Point) -> Ordering {
 }
 
 impl Reduction<'_> {
-    pub fn start(&self) -> State {
+    /// The state of a bucket. A call that needs its series whole has only one.
+    #[inline]
+    pub fn state_in<'s>(&self, states: &'s mut BTreeMap<i64, State>, bucket: i64) -> &'s mut State {
+        states
+            .entry(if Reducer::is_sequential(self.reducer) { 0 } else { bucket })
+            .or_insert_with(|| self.start())
+    }
+
+    fn start(&self) -> State {
         match self.reducer {
             Some(Reducer::Count) => State::Count(0),
             Some(Reducer::Sum | Reducer::Mean) => State::Sum { halves: (0, 0), float: None, count: 0 },

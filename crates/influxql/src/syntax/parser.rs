@@ -13,6 +13,7 @@ use crate::value::{Operator, Text, Value, kind_name, text};
 const MAX_OPERATORS: usize = 500;
 /// Of brackets, calls and subqueries.
 const MAX_NESTING: usize = 20;
+const MAX_GROUP_KEYS: usize = 100;
 const MAX_COMPILED_PATTERNS: usize = 100;
 /// Of the values of parameters, counted each time that one is named.
 const MAX_PARAMETER_BYTES: usize = 1 << 20;
@@ -61,6 +62,11 @@ impl<'a> Parser<'a> {
         for key in self.after("GROUP BY", |parser| parser.list(Self::expr))?.unwrap_or_default() {
             group_by(&mut select, key)
                 .ok_or_else(|| invalid("GROUP BY takes tags and one time(width[, offset])"))?;
+        }
+        if select.group_by.len() > MAX_GROUP_KEYS {
+            return Err(invalid(format!(
+                "GROUP BY names over {MAX_GROUP_KEYS} tags: use * or a regular expression"
+            )));
         }
         select.fill = self.after("FILL", |parser| parser.parenthesised(Self::fill))?.unwrap_or_default();
         if self.lexer.take_all("ORDER BY") {
