@@ -5,6 +5,7 @@ import http.client
 import io
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 from collections.abc import Callable
 from urllib.parse import urlencode, urlsplit
 
@@ -13,6 +14,7 @@ import pytest
 from local_cluster import TIMEOUT_S, Cluster
 from pyarrow import flight
 
+GIVE_UP_S = 10
 ENDLESS = "SELECT {} FROM range(1000000000000000)"
 READERS: dict[str, Callable[[io.BytesIO], pd.DataFrame]] = {
     "json": pd.read_json,
@@ -103,9 +105,17 @@ def test_a_disconnect_cancels_the_query(
     wait_until_running(cluster, farm, url, 0)
 
     ticket = flight.Ticket(json.dumps({"database": farm, "sql_query": sql}))
-    options = flight.FlightCallOptions(headers=[(b"authorization", bearer.encode())])
-    with flight.connect(url.replace("http", "grpc")) as client:
-        stream = client.do_get(ticket, options)
+    # DoGet does not return before the first rows, so a query without any is given up by its time-out.
+    headers = [(b"authorization", bearer.encode())]
+    options = flight.FlightCallOptions(headers=headers, timeout=GIVE_UP_S)
+    with (
+        flight.connect(url.replace("http", "grpc")) as client,
+        ThreadPoolExecutor() as threads,
+    ):
+        call = threads.submit(client.do_get, ticket, options)
         wait_until_running(cluster, farm, url, 1)
-        stream.cancel()
+        with contextlib.suppress(
+            flight.FlightTimedOutError, flight.FlightCancelledError
+        ):
+            call.result().cancel()
         wait_until_running(cluster, farm, url, 0)

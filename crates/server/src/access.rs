@@ -134,7 +134,7 @@ impl Reading {
         self.caller.check_read(granted).map_err(|refusal| Error::Denied(refusal.message))?;
         let result = work(session.clone(), database).await;
         match &self.caller {
-            Caller::Scoped(token) if !may_still_read(&session, token, database) => {
+            Caller::Scoped(token) if !may_still_read(&session, token, granted) => {
                 Err(Error::Denied(NOT_VALID.into()))
             }
             _ => result,
@@ -166,7 +166,11 @@ impl Source for Reading {
 }
 
 fn may_still_read(session: &Session, token: &Token, database: &str) -> bool {
-    session.log.current().token(&token.hash).is_some_and(|now| now.may_read(database))
+    session
+        .log
+        .current()
+        .token(&token.hash)
+        .is_some_and(|now| now.grants == token.grants || now.may_read(database))
 }
 
 /// Ends the queries of tokens that have expired or been revoked or narrowed since they began.

@@ -207,6 +207,7 @@ fn release_0_4_0() -> History {
     for (quota, limit) in [(Quota::Columns, Some(300)), (Quota::Tables, Some(7)), (Quota::Tables, None)] {
         commit(&mut model, quota.set(&wind, limit));
     }
+    commit(&mut model, Change::set_default_policy(database, "ett år"));
     commit(&mut model, Change::EnsureDatabase { name: "tide".into() });
     let grants = ["tide", "wind"].map(|name| Grant { database: Some(name.into()), read: true, write: false });
     let token = Token {
