@@ -1,5 +1,6 @@
 //! `windlass upgrade`.
 
+mod levels;
 mod restart;
 mod roll;
 

@@ -11,6 +11,7 @@ use tokio::process::Command;
 use windlass_local::{Cluster, Lifetime, Process, Role, http_client};
 use windlass_server::api::{ClusterView, NodeView};
 
+use super::levels::Levels;
 use crate::client::Client;
 
 pub enum Restarter {
@@ -50,6 +51,7 @@ pub struct Local {
     dir: PathBuf,
     cluster: Mutex<Cluster>,
     binary: Option<PathBuf>,
+    levels: Option<Levels>,
     patience: Duration,
 }
 
@@ -58,17 +60,31 @@ impl Local {
         let cluster =
             Cluster::read(dir).context("no cluster started with `up` was found: pass --dir, or --exec")?;
         let binary = binary.map(std::path::absolute).transpose()?;
+        let mut levels = None;
         if let Some(binary) = &binary {
             // Found out before any node is stopped.
             let version = std::process::Command::new(binary).arg("--version").output();
-            let version = version.with_context(|| format!("cannot run {}", binary.display()))?;
-            ensure!(
-                version.stdout.starts_with(b"windlass "),
-                "{} is not a windlass binary",
-                binary.display()
-            );
+            let version = version.with_context(|| format!("cannot run {}", binary.display()))?.stdout;
+            let version = version.strip_prefix(b"windlass ");
+            let version =
+                version.with_context(|| format!("{} is not a windlass binary", binary.display()))?;
+            levels = Levels::of(&String::from_utf8_lossy(version));
         }
-        Ok(Self { dir: dir.into(), cluster: Mutex::new(cluster), binary, patience })
+        Ok(Self { dir: dir.into(), cluster: Mutex::new(cluster), binary, levels, patience })
+    }
+
+    /// Fails if the cluster's level, or its store's, keeps the binary out.
+    pub async fn check_levels(&self, view: &ClusterView) -> Result<()> {
+        let Some(levels) = self.levels else { return Ok(()) };
+        let stores: Vec<_> = self.cluster.lock().with_role(Role::Store).cloned().collect();
+        let store_level = async |store: &Process| {
+            let metrics =
+                http_client().get(format!("{}/metrics", store.url)).send().await.ok()?.text().await.ok()?;
+            let line = metrics.lines().find(|line| line.starts_with("windlass_store_committed_level"))?;
+            line.rsplit(' ').next()?.parse().ok()
+        };
+        let store = join_all(stores.iter().map(store_level)).await.into_iter().flatten().max().unwrap_or(1);
+        levels.reach(Levels { database: view.committed_level, store })
     }
 
     pub fn client(&self) -> Result<Client> {

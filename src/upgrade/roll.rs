@@ -77,6 +77,7 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
     let mut view: ClusterView = client.get("/api/cluster").await?;
     let mark = args.resume.or(view.nodes.iter().map(|node| node.incarnation).max()).unwrap_or(0);
     if let Restarter::Local(local) = &restarter {
+        local.check_levels(&view).await?;
         local.start_stopped(&view).await?;
         view = client.get("/api/cluster").await?;
     }

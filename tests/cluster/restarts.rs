@@ -118,6 +118,12 @@ async fn a_local_roll_into_a_broken_binary_costs_one_node_and_the_next_roll_brin
     let broken = cluster.dir().join("broken");
     std::fs::write(&broken, "#!/bin/sh\necho windlass cannot start\n").unwrap();
     std::fs::set_permissions(&broken, std::fs::Permissions::from_mode(0o755)).unwrap();
+    let old = cluster.dir().join("old");
+    std::fs::copy(&broken, &old)
+        .and_then(|_| std::fs::write(&old, "#!/bin/sh\necho windlass 0.2.0\n"))
+        .unwrap();
+    assert!(cluster.typed("upgrade roll --dir . --binary old").await.failed().contains("has only level 31"));
+    assert!(cluster.processes().iter().all(|process| process.running_pid().is_some()));
     assert!(cluster.typed("upgrade roll --dir . --binary broken").await.failed().contains("cannot start"));
     assert_eq!(cluster.processes().iter().filter(|process| process.running_pid().is_none()).count(), 1);
 
