@@ -82,11 +82,12 @@ pub struct Args {
     pub tls_ca: Option<PathBuf>,
 }
 
+/// An empty one, as from a label that is not set, is the same as none.
 fn parse_zone(text: &str) -> Result<String, String> {
-    let is_plain = (1..=63).contains(&text.len()) && text.bytes().all(|it| it.is_ascii_graphic());
+    let is_plain = text.len() <= 63 && text.bytes().all(|it| it.is_ascii_graphic());
     is_plain
         .then(|| text.to_owned())
-        .ok_or_else(|| "a zone is 1 to 63 ASCII characters, with no space".into())
+        .ok_or_else(|| "a zone is up to 63 ASCII characters, with no space".into())
 }
 
 /// Mean delays added to requests.

@@ -72,8 +72,11 @@ impl Peers {
         // The flag wins over the disk, so that a whole store can move. If the flag is out of date for a
         // slot, that process tells us its address when it greets us.
         roster.members.iter_mut().zip(addresses).for_each(|(member, address)| member.address = address);
-        let profile =
-            Profile { zone: args.zone.clone(), min_free: args.min_free.as_u64(), ..Profile::default() };
+        let profile = Profile {
+            zone: args.zone.clone().filter(|zone| !zone.is_empty()),
+            min_free: args.min_free.as_u64(),
+            ..Profile::default()
+        };
         Ok(Arc::new(Self {
             me,
             accepts_loss: args.accept_loss,
