@@ -31,6 +31,18 @@ writer for each ticket.
 cannot go round in circles. Counting all bytes would have it chase the WAL, which is large and dies within a minute. Waiting for every
 object to age would leave a new ring idle for minutes. So nested keys count at once, and the others after five minutes.
 
+**What the first planner got wrong.** It always made the move that helped the disks most, whenever one was worth 5% of a disk. On nine
+processes under steady writes it made 42 moves in a minute and a half, chasing the noise of hashing. And it ended with everything in groups 1, 4
+and 7, which between them cover the nine disks exactly, so three leaders did all the work. Now evening out begins only at a difference of
+20%, and of the moves that help the disks it prefers the one between the largest group and the smallest. It also read sizes from a follower,
+which had not always heard of the last move, and so could move the same share twice; it asks the leader now.
+
+| Trial, on one machine | Result |
+|---|---|
+| 60 million points into one database on nine processes | The fullest disk has 1.2 times the mean |
+| Three full disks of 512 MiB, and three processes are added | Writes and flushes go on after 4 s |
+| A live process of five is retired under writes, and then a dead one | No write fails, and the slowest takes 0.4 s |
+
 ## Replicas
 
 Zones and retiring both need a group to change its members, the root group included.
