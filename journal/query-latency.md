@@ -39,7 +39,7 @@ The owner's task and cursor, and the sort, have since been removed from this pat
 | Tried or weighed | Outcome |
 |---|---|
 | The binary's text and constants remapped to huge pages | No change: 1.20–1.28 ms without, 1.21–1.35 with, in three alternating rounds |
-| A hand-written parser for the commonest shapes | Not built. It could save at most the 11% of parsing and binding, for a second SQL grammar |
+| A hand-written parser for the commonest shapes | Not built. It could save at most the 11% of parsing and binding, for a second SQL grammar. [Built later](short-queries.md#a-parser-for-the-commonest-forms), for the sake of a busy cluster |
 | A lower priority for compaction | Not built. Beside 12 spinning threads on 8 cores, a ping-pong of three processes had a p99 of 4.7 ms with the spinners at nice 5 and 0.44 ms at nice 15; `SCHED_BATCH` and longer slices did not help. But the median, which is the target, did not move for the better, and on a shared machine compaction would starve |
 
 ### Wake-ups and hand-overs

@@ -65,6 +65,22 @@ This layer takes 0.035 ms in a loop and about ten times that with cold caches. [
 Rereading the direct route found a hole in its promise to be cheap: it folded any constant, so `WHERE id = f(repeat(…))` could
 hold a thread that serves writes. It now takes only the few time functions.
 
+## A parser for the commonest forms
+
+That entry weighed a parser of our own on an idle cluster, and dropped it. Under the mix, writes empty the caches between two queries, and
+the general parser and binder weigh more. These are samples of the request threads of six nodes over 7,500 queries, each 0.5 ms:
+
+| Code | Before | With `direct/quick` |
+|---|---|---|
+| sqlparser and DataFusion | 3,024 | 47 |
+| Our binding, parsing and output, with Arrow | 1,382 | 1,624 |
+| The scan and gathering | 1,475 | 1,866 |
+| For comparison, parsing writes, which did not change | 1,493 | 1,680 |
+
+That is 0.39 ms a query before and 0.24 after, on a machine that had slowed by an eighth. It leaves out the allocator, HTTP, the runtime and the kernel,
+which queries share with writes. A cache of plans was the other choice, but the text of each query differs by its device and times,
+so it would need the same lexer, and also a rule for when a plan is stale.
+
 ## Unions
 
 A fleet that is split into a table for each model is averaged over a `UNION ALL`. Planning ten branches took 6 ms of CPU, spread evenly
