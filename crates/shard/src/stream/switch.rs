@@ -15,17 +15,19 @@ use windlass_catalog::records::STREAM_V1;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 
-/// Owners switch in this many waves, this far apart, so that few writes are held up at once.
-const WAVES: u64 = 8;
-const WAVE_GAP: Duration = Duration::from_millis(50);
+/// Owners switch one after another, this far apart. The first stream's load then grows no faster than it can be divided.
+const OWNER_GAP: Duration = Duration::from_millis(300);
 
 /// Returns once a tenure's shard is on a stream.
 pub(super) async fn switch(owner: &Owner, tenure: &Tenure) {
     let _ = owner.log.subscribe_topology().wait_for(|catalog| catalog.level() >= STREAM_V1.level()).await;
-    if owner.log.current().route(&tenure.shard).is_some() {
+    let catalog = owner.log.current();
+    if catalog.route(&tenure.shard).is_some() {
         return;
     }
-    sleep(WAVE_GAP * (owner.me.0 % WAVES) as u32).await;
+    let older = catalog.members().filter(|member| member.incarnation < owner.me).count();
+    drop(catalog);
+    sleep(OWNER_GAP * older as u32).await;
     tenure.follower.has_switched.store(true, SeqCst);
     if obeys("A switch waits for the owner's verdicts") {
         crate::write::verdicts_given(owner).await;

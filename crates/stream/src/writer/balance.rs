@@ -18,6 +18,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const STRAINED: f64 = 0.45;
 /// Below this many bytes a second, the stream is not what strains its writer.
 const SMALLEST_DIVIDED: f64 = (4 << 20) as f64;
+/// With more streams than this, that least load grows with their number. Each new stream costs every node a connection
+/// and holds writes up for a moment, and the burst that follows would otherwise divide it again.
+const MANY_STREAMS: f64 = 12.0;
 /// About how long a stream must be light before it is folded into another.
 const CALM: Duration = Duration::from_secs(20);
 /// Streams are folded while they take less than this share of the load that divides one, together.
@@ -66,11 +69,12 @@ impl Writer {
             // Over two looks, since a flush takes a whole core for a moment.
             let lasting = strain.min(std::mem::replace(&mut last_strain, strain));
             let rate = bytes / seconds;
+            let catalog = node.log.current();
+            let smallest = SMALLEST_DIVIDED * (catalog.streams().len() as f64 / MANY_STREAMS).max(1.0);
             // A stream is divided above 1.
-            let load = (rate / node.config.divide_above as f64).max(lasting.min(rate / SMALLEST_DIVIDED));
+            let load = (rate / node.config.divide_above as f64).max(lasting.min(rate / smallest));
             usual = load.max(usual * 0.8 + load * 0.2);
             self.load_percent.store((usual * 100.0) as u64, Relaxed);
-            let catalog = node.log.current();
             if load > 1.0 {
                 let handoffs = self.divide(&catalog, &loads, bytes / load);
                 if !handoffs.is_empty() {
