@@ -42,6 +42,7 @@ class Cluster:
         layout = json.loads((folder / "cluster.json").read_text())
         self.token: str = layout["token"]
         self.nodes = [p for p in layout["processes"] if p["role"] == "node"]
+        self.pids: list[int] = [p["pid"] for p in layout["processes"]]
         self.urls: list[str] = [node["url"] for node in self.nodes]
         self._rotation = itertools.cycle(self.urls)
 
