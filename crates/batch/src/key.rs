@@ -56,10 +56,11 @@ impl SeriesKey {
 
     /// Whether `key` is in canonical form.
     pub fn is_valid(mut key: &[u8]) -> bool {
-        let mut previous = None;
+        // One pass over the whole key costs less than one for each short value.
+        let (mut previous, is_ascii) = (None, key.is_ascii());
         while !key.is_empty() {
             let Some((column, value)) = take_tag(&mut key) else { return false };
-            if previous >= Some(column) || !(value.is_ascii() || str::from_utf8(value).is_ok()) {
+            if previous >= Some(column) || !(is_ascii || str::from_utf8(value).is_ok()) {
                 return false;
             }
             previous = Some(column);
@@ -78,6 +79,10 @@ fn take_tag<'a>(key: &mut &'a [u8]) -> Option<(ColumnId, &'a [u8])> {
 /// Refuses padded forms, which would give one series two keys.
 #[inline]
 fn take_varint(bytes: &mut &[u8]) -> Option<u32> {
+    if let [byte @ ..0x80, rest @ ..] = *bytes {
+        *bytes = rest;
+        return Some(u32::from(*byte));
+    }
     let mut number = 0u64;
     for shift in (0..u32::BITS).step_by(7) {
         let byte = *bytes.split_off_first()?;

@@ -28,6 +28,8 @@ pub(crate) struct Index {
     waiting: BTreeSet<DatabaseId>,
     /// The bytes of rows in each slot.
     sizes: BTreeMap<u64, u64>,
+    /// How long the last slot stayed in memory, if it had to go early to make room.
+    pub kept_only: Option<Duration>,
 }
 
 /// The parts that were sent for one range. A shard's rows lie in several for a while after a split or a merge.
@@ -182,10 +184,12 @@ impl Index {
         now: Instant,
         mut owned: impl FnMut(DatabaseId, ShardRange) -> Option<S>,
     ) -> Result<Vec<(S::Item, u64)>, Instant> {
+        // Rows that are announced too late for the writer's memory cost a get each.
+        let wait = self.kept_only.map_or(ROWS_WAIT, |kept| (kept / 3).clamp(ROWS_WAIT / 16, ROWS_WAIT));
         let databases = &mut self.databases;
         self.waiting
             .retain(|id| databases.get(id).is_some_and(|it| it.iter().any(|lane| lane.waiting_bytes > 0)));
-        let (mut mine, mut next) = (Vec::new(), now + ROWS_WAIT);
+        let (mut mine, mut next) = (Vec::new(), now + wait);
         for &database in &self.waiting {
             for (at, lane) in
                 databases[&database].iter().enumerate().filter(|(_, lane)| lane.waiting_bytes > 0)
@@ -194,7 +198,7 @@ impl Index {
                 match lane.told.map(|told| told + REMINDER).filter(|&again| again > now) {
                     Some(again) => next = next.min(again),
                     None => {
-                        next = lane.waiting_since().map_or(next, |since| next.min(since + ROWS_WAIT));
+                        next = lane.waiting_since().map_or(next, |since| next.min(since + wait));
                         mine.push((database, at, shards));
                     }
                 }

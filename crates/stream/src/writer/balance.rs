@@ -22,7 +22,7 @@ const SMALLEST_DIVIDED: f64 = (4 << 20) as f64;
 /// and holds writes up for a moment, and the burst that follows would otherwise divide it again.
 const MANY_STREAMS: f64 = 12.0;
 /// About how long a stream must be light before it is folded into another.
-const CALM: Duration = Duration::from_secs(20);
+const CALM: Duration = Duration::from_secs(8);
 /// Streams are folded while they take less than this share of the load that divides one, together.
 const FOLD_BELOW: f64 = 0.65;
 /// No stream is opened for less than this share of that load.

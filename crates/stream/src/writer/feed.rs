@@ -63,7 +63,9 @@ impl Feed {
     }
 
     pub fn drop_old_slots(&mut self, now: Instant) {
-        while self.cached.pop_front_if(|oldest| now >= oldest.since + CACHED_FOR).is_some() {}
+        while self.cached.pop_front_if(|oldest| now >= oldest.since + CACHED_FOR).is_some() {
+            self.index.kept_only = None;
+        }
     }
 
     fn bytes_of(&self, found: &Found) -> Option<Bytes> {
@@ -85,7 +87,11 @@ impl Writer {
         feed.drop_old_slots(now);
         let _memory = budget.reserve_anyway(object.len());
         feed.cached.push_back(Cached { slot: index.slot, object, since: now, _memory });
-        while budget.used() > budget.limit() && feed.cached.pop_front().is_some() {}
+        while budget.used() > budget.limit()
+            && let Some(oldest) = feed.cached.pop_front()
+        {
+            feed.index.kept_only = Some(now - oldest.since);
+        }
         self.settled.send_replace(index.slot + 1);
     }
 
