@@ -37,3 +37,18 @@ would block their own database's dashboards. Queries on system tables skip it, s
 
 A kill is sent to every node, so an ID needs no node's name in it. Each process counts up from a random start. Purely random IDs were the first
 try, and broke `ORDER BY id` on `system.queries`. A node of the last release is not asked, and is named in the answer.
+
+## What it gave
+
+`windlass-load stress heavy-queries`, with three nodes, the store and the clients on one VM of 8 cores, for 20 s. Each row is one run.
+
+| | Small tenant's query p99, ms | Its write p99, ms | Its failed queries | Heavy queries answered, and failed |
+|---|---|---|---|---|
+| 0.3.0 | 4,784 | 393 | 33 | 347, 460 |
+| Fair queues | 91 | 73 | 0 | 1,808, 7 |
+| Also lower priorities and faster scans | 32 | 54 | 0 | 7,276, 0 |
+| Calm, in that run | 4.2 | 9.3 | | |
+
+Fair queues order the work inside a node, but with every core busy a request still waits for the kernel's scheduler at each hop. So a database's
+backlog of scans now runs on threads of the lowest priority, and large pages are encoded off the request thread. The third row also has formulas at the
+owners and the faster operators, so it does not show what priorities gave alone. The target is twice calm, and this is eight times. The rest has not been profiled.
