@@ -15,6 +15,7 @@ mod overload;
 mod promises;
 mod queries;
 mod releases;
+mod repairing;
 mod restarts;
 mod settings;
 mod support;

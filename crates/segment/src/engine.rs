@@ -110,13 +110,21 @@ impl Engine {
         Some(self.erase.as_ref().map_or(newest, |erase| erase.sequence)).filter(|&stamp| stamp >= newest)
     }
 
-    /// What compacting `segment` would remove. Reads its root, and the indexes of tables that are expiring.
+    /// What compacting `segment` would remove. Reads its root, and the indexes of tables that are expiring
+    /// or have deletes.
     pub async fn waste(&self, segment: &Segment, keep: &Keep) -> Result<Waste, SegmentError> {
         let (root, keep) = (self.root(segment).await?, segment.narrow(keep));
-        let (mut waste, expiring) = Waste::of(&segment.summary, &root, &keep, self.erase.as_ref());
+        let (mut waste, expiring, deleted) = Waste::of(&segment.summary, &root, &keep, self.erase.as_ref());
         for table in expiring {
             let index = self.index(segment, table.table, TimeRange::ALL).await?;
             waste.expired_bytes += index.map_or(0, |index| table.expired_bytes(&index.chunks));
+        }
+        for (table, erasures) in deleted {
+            if !waste.masked
+                && let Some(index) = self.index(segment, table, TimeRange::ALL).await?
+            {
+                waste.masked = self.env.compute(move || erasures.may_delete_from(&index)).await;
+            }
         }
         Ok(waste)
     }

@@ -13,7 +13,7 @@ use windlass_base::{ColumnId, Sequence, TableId};
 use windlass_batch::SeriesKey;
 use windlass_scan::TimeRange;
 
-use crate::format::{Chunk, Root};
+use crate::format::{Chunk, Root, TableIndex};
 use crate::{Keep, Summary};
 
 /// The erasures of one catalog.
@@ -78,6 +78,14 @@ impl Erasures {
         self.dropped_columns.binary_search_by_key(&column, |dropped| dropped.0).is_ok()
     }
 
+    /// Whether a delete names a series of the table, and overlaps one of its chunks.
+    pub(crate) fn may_delete_from(&self, index: &TableIndex) -> bool {
+        (0..index.series_count()).any(|series| {
+            let (holes, chunks) = (self.holes(index.key(series)), &index.chunks[index.chunks_of(series)]);
+            holes.0.iter().any(|(_, hole)| chunks.iter().any(|chunk| chunk.time.overlaps(*hole)))
+        })
+    }
+
     /// The deletes that name a series.
     #[inline]
     pub(crate) fn holes(&self, key: &[u8]) -> Holes {
@@ -123,14 +131,15 @@ impl Holes {
 }
 
 impl Waste {
-    /// Also returns the tables that have expired in part, whose share only their chunks can tell.
+    /// Also returns the tables that have expired in part or have deletes, of which only their indexes can tell.
     pub(crate) fn of(
         summary: &Summary,
         root: &Root,
         keep: &Keep,
         erase: Option<&Erase>,
-    ) -> (Self, Vec<Expiring>) {
-        let (mut waste, mut expiring) = (Self { all: true, ..Self::default() }, Vec::new());
+    ) -> (Self, Vec<Expiring>, Vec<(TableId, Erasures)>) {
+        let (mut waste, mut expiring, mut deleted) =
+            (Self { all: true, ..Self::default() }, Vec::new(), Vec::new());
         for entry in &root.tables {
             let (time, bytes) = (entry.time, entry.index.end - entry.pages.start);
             let erasures = Erasures::of(erase, entry.table, time, summary.stamp);
@@ -141,7 +150,6 @@ impl Waste {
                 continue;
             }
             waste.all &= erasures.deletes.iter().any(deletes_all);
-            waste.masked |= erasures.deletes.iter().any(|delete| delete.time.overlaps(left));
             waste.masked |= erasures.dropped_columns.iter().any(|dropped| dropped.1 > summary.stamp);
             // A few late rows expire long before the bulk does, and are not worth reading an index for.
             let dense = Some(time.intersect(summary.bulk)).filter(|dense| !dense.is_empty()).unwrap_or(time);
@@ -149,8 +157,11 @@ impl Waste {
             if erasures.keep_from > dense.min {
                 expiring.push(Expiring { table: entry.table, keep_from: erasures.keep_from, bytes });
             }
+            if erasures.deletes.iter().any(|delete| delete.time.overlaps(left)) {
+                deleted.push((entry.table, erasures));
+            }
         }
-        (waste, expiring)
+        (waste, expiring, deleted)
     }
 }
 

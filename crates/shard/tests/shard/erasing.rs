@@ -226,3 +226,22 @@ async fn a_snapshot_that_was_kept_for_a_replan_is_not_scanned_after_a_retirement
     };
     assert_eq!(points(frames).await.unwrap(), [(2, 1, 1)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn deleting_a_device_rewrites_only_the_segments_that_hold_it() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    for first in [0, 10] {
+        cluster.write(table, &[(first, 1, 1), (first + 1, 1, 1)]).await;
+        a.shards.flush_all().await;
+    }
+    let before = cluster.segment_keys().await;
+    for (device, kept) in [(99, 2), (10, 1)] {
+        cluster.commit(delete_device(table, device)).await;
+        pass(60).await;
+        assert_eq!(cluster.segment_keys().await.iter().filter(|key| before.contains(key)).count(), kept);
+    }
+    pass(400).await;
+    assert_eq!((deletes_in_force(&cluster, table), cluster.read(table).await.len()), (0, 3));
+}
