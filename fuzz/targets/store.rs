@@ -17,7 +17,11 @@ mod message;
 mod raft;
 #[path = "../../crates/store/src/roster.rs"]
 mod roster;
-#[path = "../../crates/store/src/state.rs"]
+#[path = "../../crates/store/src/seating.rs"]
+mod seating;
+#[path = "../../crates/store/src/balance/sizes.rs"]
+mod sizes;
+#[path = "../../crates/store/src/state/mod.rs"]
 mod state;
 
 use std::fmt::Debug;
@@ -41,6 +45,9 @@ mod metrics {
         pub waiting_for_room: Gauge,
     }
     pub static METRICS: LazyLock<Metrics> = LazyLock::new(Metrics::default);
+}
+mod balance {
+    pub(crate) use crate::sizes;
 }
 mod group {
     pub mod recovery {
