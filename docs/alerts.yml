@@ -91,6 +91,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot start a group; its /ready says why"
 
+      - alert: WindlassCatalogDamaged
+        expr: windlass_catalog_damaged > 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} cannot repair the catalog's checkpoint; its log names the objects"
+
       - alert: WindlassStoreZonesShared
         expr: windlass_store_crowded_groups > 0
         for: 6h

@@ -6,7 +6,7 @@ use tokio::time::sleep;
 use windlass_base::Sequence;
 use windlass_blob::{Backend, Condition};
 use windlass_catalog::SUPPORTED_LEVEL;
-use windlass_catalog::records::{PEER_V2, RETIRE_DELETES};
+use windlass_catalog::records::RETIRE_DELETES;
 use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key, read_root};
 use windlass_log::{Halt, LogConfig, LogError, audit};
 
@@ -96,7 +96,7 @@ async fn a_damaged_checkpoint_is_rebuilt_and_stops_nobody() {
 
 #[tokio::test(start_paused = true)]
 async fn a_starting_node_has_running_ones_put_a_damaged_entry_back() {
-    for how in HARMS.into_iter().filter(|_| SUPPORTED_LEVEL >= PEER_V2.level()) {
+    for how in HARMS {
         for after_checkpoint in [0, 1, 2] {
             let (cluster, nodes) = with_history(LogConfig::default()).await;
             let sequence = Sequence(checkpointed(&cluster).await.0 + after_checkpoint);

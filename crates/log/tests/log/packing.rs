@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use windlass_base::Sequence;
-use windlass_catalog::records::{PACKED_LOG, RETIRE_DELETES};
+use windlass_catalog::records::RETIRE_DELETES;
 use windlass_catalog::{Change, Departure, SUPPORTED_LEVEL};
 use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key};
 use windlass_log::{Halt, LogConfig, LogError, audit};
@@ -21,13 +21,9 @@ async fn grow(node: &Node, entries: usize) {
     sleep(Duration::from_secs(60)).await;
 }
 
-fn cluster() -> Option<Cluster> {
-    (SUPPORTED_LEVEL >= PACKED_LOG.level()).then(|| Cluster::new(LogConfig::default()))
-}
-
 #[tokio::test(start_paused = true)]
 async fn objects_do_not_follow_commits_and_the_history_stays_whole() {
-    let Some(cluster) = cluster() else { return };
+    let cluster = Cluster::new(LogConfig::default());
     let nodes = cluster.start(3).await;
     grow(&nodes[1], 1500).await;
     nodes[0].commit(Change::Drain { member: nodes[0].incarnation() }).await.unwrap();
@@ -46,7 +42,7 @@ async fn objects_do_not_follow_commits_and_the_history_stays_whole() {
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_freed_that_a_silent_member_may_need_even_after_its_eviction() {
-    let Some(cluster) = cluster() else { return };
+    let cluster = Cluster::new(LogConfig::default());
     let nodes = cluster.start(2).await;
     grow(&nodes[0], 600).await;
     let stalled_at = nodes[1].current().sequence().0;
@@ -62,7 +58,7 @@ async fn nothing_is_freed_that_a_silent_member_may_need_even_after_its_eviction(
 #[tokio::test(start_paused = true)]
 async fn a_node_that_stalled_before_its_join_neither_takes_a_freed_key_for_the_tail_nor_wins_it() {
     for joins in [false, true] {
-        let Some(cluster) = cluster() else { return };
+        let cluster = Cluster::new(LogConfig::default());
         let nodes = cluster.start(1).await;
         grow(&nodes[0], 200).await;
         let (at, start) = (nodes[0].current().sequence(), cluster.store.objects_of("").await);
@@ -87,7 +83,7 @@ async fn a_node_that_stalled_before_its_join_neither_takes_a_freed_key_for_the_t
 
 #[tokio::test(start_paused = true)]
 async fn the_raise_and_all_before_it_stay_for_a_node_of_an_older_release() {
-    let Some(cluster) = cluster() else { return };
+    let cluster = Cluster::new(LogConfig::default());
     let old =
         cluster.join_with("old", LogConfig { level: RETIRE_DELETES.level(), ..LogConfig::default() }).await;
     grow(&old, 510).await;

@@ -10,8 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use windlass_base::{Env, HashMap};
-use windlass_catalog::records::STREAM_V1;
-use windlass_catalog::{Change, SUPPORTED_LEVEL};
+use windlass_catalog::Change;
 use windlass_log::{CommitError, Log, LogConfig, LogError};
 use windlass_peer::{Address, CallError, Handler, Network, Service};
 
@@ -74,8 +73,7 @@ struct Fleet {
 }
 
 impl Fleet {
-    /// `None` in a build that has not reached the level of all this.
-    async fn start(count: usize) -> Option<Self> {
+    async fn start(count: usize) -> Self {
         let (cluster, tap, mut nodes) =
             (Cluster::new(LogConfig::default()), Arc::<Tap>::default(), Vec::new());
         *cluster.store.speed.lock() = Some(Speed { latency: 2 * MS, gets_per_second: 100_000 });
@@ -89,7 +87,7 @@ impl Fleet {
         nodes[0].commit(column("t", "first")).await.unwrap();
         sleep(2000 * MS).await;
         tap.calls.lock().clear();
-        (SUPPORTED_LEVEL >= STREAM_V1.level()).then_some(Self { cluster, nodes, tap })
+        Self { cluster, nodes, tap }
     }
 
     /// Has every node ask for one column at once, and returns how long the slowest took.
@@ -113,7 +111,7 @@ impl Fleet {
 
 #[tokio::test(start_paused = true)]
 async fn no_node_hears_from_every_racer() {
-    let Some(fleet) = Fleet::start(150).await else { return };
+    let fleet = Fleet::start(150).await;
     let before = fleet.nodes[0].current().sequence().0;
     assert!(fleet.race("raced").await < 50 * MS);
     assert!(fleet.busiest(|call| call.carries(b"raced")) <= 25);
@@ -127,7 +125,7 @@ async fn no_node_hears_from_every_racer() {
 #[tokio::test(start_paused = true)]
 async fn entries_of_new_columns_are_pushed_to_the_relays_alone_and_reach_all() {
     for count in [20, 100] {
-        let Some(fleet) = Fleet::start(count).await else { return };
+        let fleet = Fleet::start(count).await;
         for index in 0..50 {
             fleet.nodes[9].commit(column("t", &format!("c{index}"))).await.unwrap();
         }
@@ -146,7 +144,7 @@ async fn entries_of_new_columns_are_pushed_to_the_relays_alone_and_reach_all() {
 #[tokio::test(start_paused = true)]
 async fn any_one_node_may_pause_and_new_columns_wait_under_a_second() {
     for paused in 0..12 {
-        let Some(mut fleet) = Fleet::start(12).await else { return };
+        let mut fleet = Fleet::start(12).await;
         let node = fleet.nodes.remove(paused);
         fleet.cluster.isolate(&node, &fleet.nodes);
         let took = fleet.race("raced").await;
@@ -156,7 +154,7 @@ async fn any_one_node_may_pause_and_new_columns_wait_under_a_second() {
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_peer_is_sent_nothing_twice() {
-    let Some(fleet) = Fleet::start(40).await else { return };
+    let fleet = Fleet::start(40).await;
     let coordinator = fleet.nodes[0].current().coordinator();
     fleet.tap.slow.store(true, Relaxed);
     let asks = fleet.nodes.iter().map(|node| node.commit(column("t", &format!("<{}>", node.name))));
@@ -170,7 +168,7 @@ async fn a_slow_peer_is_sent_nothing_twice() {
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_wishes_is_shed_and_holds_up_no_order() {
-    let Some(fleet) = Fleet::start(12).await else { return };
+    let fleet = Fleet::start(12).await;
     *fleet.cluster.store.speed.lock() = Some(Speed { latency: 100 * MS, gets_per_second: 100_000 });
     let node = &fleet.nodes[6];
     let flood = (0..400).map(|call| {
@@ -190,7 +188,7 @@ async fn a_flood_of_wishes_is_shed_and_holds_up_no_order() {
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_of_a_wish_that_surfaces_after_a_drop_brings_nothing_back() {
-    let Some(fleet) = Fleet::start(20).await else { return };
+    let fleet = Fleet::start(20).await;
     fleet.nodes[6].commit(column("doomed", "c")).await.unwrap();
     let doomed = table(&fleet.nodes[0], "doomed").await.unwrap();
     fleet.nodes[0].commit(Change::DropTable { database: doomed.database, table: doomed.id }).await.unwrap();
@@ -205,7 +203,7 @@ async fn a_copy_of_a_wish_that_surfaces_after_a_drop_brings_nothing_back() {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_has_missed_a_drop_is_judged_by_its_whole_line() {
-    let Some(fleet) = Fleet::start(3).await else { return };
+    let fleet = Fleet::start(3).await;
     let old = table(&fleet.nodes[2], "t").await.unwrap();
     fleet.cluster.hub.cut("n0", "n2");
     fleet.nodes[0].commit(Change::DropTable { database: old.database, table: old.id }).await.unwrap();

@@ -30,9 +30,7 @@ async fn probes_and_pushes_do_not_follow_the_size_of_the_cluster() {
     let nodes = std::env::var("NODES").map_or(150, |nodes| nodes.parse().unwrap());
     let (small, large) = (traffic(30).await, traffic(nodes).await);
     println!("(median, busiest) for probes and the log: {small:.1?} on 30 nodes, {large:.1?} on {nodes}");
-    assert!(
-        large[0].0 < 3.5 || windlass_catalog::SUPPORTED_LEVEL < windlass_catalog::records::PEER_V2.level()
-    );
+    assert!(large[0].0 < 3.5, "{large:?}");
     for (small, large) in small.into_iter().zip(large) {
         assert!(large.1 < 2.0 * small.1, "{small:?} on 30 nodes, {large:?} on {nodes}");
     }
