@@ -39,13 +39,14 @@ The silence now counts from the last answer, and the roll call runs beside the r
 
 ## Measured
 
-One 8-core machine held all the processes and the load tool. Each is one run.
+One 8-core machine held all the processes and the load tool. Each is one run unless it says otherwise.
 
 | | Result |
 |---|---|
-| 12 nodes, S3's latency | p99 373 ms, of which a plain write takes 189. A cold node writes after 585 ms |
+| 12 nodes, S3's latency | p99 373 and 379 ms in two runs, of which a plain write takes 190. A cold node writes after 0.5 to 0.9 s |
+| 12 nodes, bundled store | p99 49 ms. Other databases wait 1.9 times as long as when calm |
 | 60 nodes, bundled store | p99 129 ms with no failed attempt. Other databases wait 3.5 times as long as when calm, with over 5 of the 8 cores busy. An earlier and shorter run had a p99 of 1.8 s and a change of coordinator, which was not explained |
-| Ten times that | 13,000 columns a second and no eviction. The tool's 4,000 open requests were the limit |
+| Ten times the storm | 20,000 columns a second on 12 nodes and 13,000 on 60, with no eviction. The tool's 4,000 open requests were the limit, so no wish was shed |
 | The mix on 60 processes over 6 | 1.23 times the CPU |
 
 In the storm's profile, judging and applying entries is under 5%. Loading schemas and building layouts is 14%, since each request goes to a node
