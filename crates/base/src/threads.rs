@@ -3,8 +3,8 @@
 //! Waking a thread costs more than most requests do, so a node runs every task on its **event loop**, where one
 //! task hands to the next without the kernel. Two things take a task elsewhere:
 //!
-//! - While the loop is nearly always busy, all tasks run on a pool of **workers**. Those are then busy too, so
-//!   they are seldom woken. The tasks come back when one thread would do again.
+//! - While the loop is nearly always busy, all tasks run on **workers**: two, four, or as many as they keep busy,
+//!   so that those are seldom woken. The tasks come back when one thread would do again.
 //! - A task that holds an [`Aside`] runs on a pool of low priority, where long work delays nobody else.
 //!
 //! A task moves between two polls, by being spawned anew. Its sockets and timers always belong to the loop.
@@ -77,15 +77,17 @@ pub(crate) fn lower_priority_by(niceness: i32) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Place {
     Loop,
-    Workers,
+    /// On the pool of this step.
+    Workers(u32),
     Aside,
 }
 
 pub(crate) struct Threads {
     event_loop: Handle,
-    /// The size of each pool. Its threads start when it is first needed.
+    /// The size of the largest pool. The threads of each start when it is first needed.
     count: usize,
-    workers: OnceLock<Runtime>,
+    /// Of two threads, four, and so on.
+    workers: Vec<OnceLock<Runtime>>,
     aside: OnceLock<Runtime>,
     load: Load,
 }
@@ -93,8 +95,9 @@ pub(crate) struct Threads {
 impl Threads {
     /// The runtime that this is called in becomes the event loop.
     pub fn new(count: usize) -> Arc<Self> {
-        let (workers, aside) = Default::default();
-        Arc::new(Self { event_loop: Handle::current(), count, workers, aside, load: Load::new() })
+        let last_step = count.next_power_of_two().ilog2();
+        let (workers, aside) = ((0..last_step).map(|_| OnceLock::new()).collect(), OnceLock::new());
+        Arc::new(Self { event_loop: Handle::current(), count, workers, aside, load: Load::new(last_step) })
     }
 
     pub fn spawn(self: &Arc<Self>, work: BoxFuture<'static, ()>) {
@@ -105,41 +108,46 @@ impl Threads {
         let place = self.place(&aside);
         let runtime = match place {
             Place::Loop => &self.event_loop,
-            Place::Workers => self.workers(),
-            Place::Aside => {
-                // A thread inherits the priority of the one that starts it, so the workers must come first.
-                self.workers();
-                self.aside.get_or_init(|| self.pool("aside", lower_priority)).handle()
-            }
+            Place::Workers(step) => match self.workers[step as usize - 1].get() {
+                Some(workers) => workers.handle(),
+                // A thread inherits the priority of the one that starts it, and that cannot be raised again.
+                None => {
+                    let threads = self.clone();
+                    return drop(self.event_loop.spawn(async move {
+                        let size = threads.count.min(1 << step);
+                        threads.workers[step as usize - 1].get_or_init(|| pool("worker", size, || ()));
+                        threads.start(work, aside);
+                    }));
+                }
+            },
+            Place::Aside => self.aside.get_or_init(|| pool("aside", self.count, lower_priority)).handle(),
         };
         runtime.spawn(Task { threads: self.clone(), place, aside, work: Some(work) });
     }
 
-    fn workers(&self) -> &Handle {
-        self.workers.get_or_init(|| self.pool("worker", || ())).handle()
-    }
-
-    fn pool(&self, name: &str, on_start: fn()) -> Runtime {
-        let mut pool = Builder::new_multi_thread();
-        pool.worker_threads(self.count).thread_name(name).on_thread_start(on_start);
-        pool.build().expect("the system has room for a few threads")
-    }
-
     fn place(&self, aside: &Weak<()>) -> Place {
-        if aside.strong_count() > 0 {
-            Place::Aside
-        } else if self.count > 1 && self.load.is_high() {
-            Place::Workers
-        } else {
-            Place::Loop
+        match self.load.step() {
+            _ if aside.strong_count() > 0 => Place::Aside,
+            0 => Place::Loop,
+            step => Place::Workers(step),
         }
     }
+}
+
+fn pool(name: &str, size: usize, on_start: fn()) -> Runtime {
+    let mut pool = Builder::new_multi_thread();
+    pool.worker_threads(size).thread_name(name).on_thread_start(on_start);
+    pool.build().expect("the system has room for a few threads")
 }
 
 impl Drop for Threads {
     fn drop(&mut self) {
         // A plain drop would block, which a task may not do.
-        [self.workers.take(), self.aside.take()].into_iter().flatten().for_each(Runtime::shutdown_background);
+        self.workers
+            .iter_mut()
+            .chain([&mut self.aside])
+            .filter_map(OnceLock::take)
+            .for_each(Runtime::shutdown_background);
     }
 }
 
@@ -204,15 +212,17 @@ mod tests {
 
     #[tokio::test]
     async fn a_waiting_task_follows_the_load_to_the_workers_and_back() {
-        let threads = Threads::new(2);
+        let threads = Threads::new(3);
         let (ask, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<String>>();
         threads.spawn(Box::pin(async move {
             while let Some(answer) = asked.recv().await {
                 answer.send(thread_name()).unwrap();
             }
         }));
-        for (is_high, expected) in [(false, thread_name()), (true, "worker".into()), (false, thread_name())] {
-            threads.load.hold(is_high);
+        for (step, expected) in
+            [(0, thread_name()), (1, "worker".into()), (2, "worker".into()), (0, thread_name())]
+        {
+            threads.load.hold(step);
             let (answer, name) = oneshot::channel();
             ask.send(answer).unwrap();
             assert_eq!(name.await.unwrap(), expected);

@@ -1,15 +1,16 @@
-//! Whether one thread is enough for the tasks that are not aside.
+//! How many threads the tasks that are not aside need.
 //!
 //! It goes by CPU time. By the wall clock, a loop that waits for a core on a crowded machine would look busy, and
 //! more threads would only add to the crowd.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// The load is high while the tasks take this share of a core. They cost more when they are spread, so they do not
-/// gather again until they would take well under it.
-const HIGH: f64 = 0.7;
+/// Tasks spread over twice the threads when they keep theirs this busy, and gather on half when they would keep
+/// those less busy than that.
+const SPREAD_ABOVE: f64 = 0.8;
+const GATHER_BELOW: f64 = 0.65;
 const SPREAD_AFTER: Duration = Duration::from_millis(60);
 const GATHER_AFTER: Duration = Duration::from_millis(200);
 /// Reading a thread's CPU time is a system call, so each thread does so at most this often.
@@ -25,16 +26,18 @@ pub(super) struct Load {
     /// When the present period began, and the CPU time reported since. Both are in nanoseconds.
     period: AtomicU64,
     busy: AtomicU64,
-    is_high: AtomicBool,
+    /// The tasks need two to the power of this many threads.
+    step: AtomicU32,
+    last_step: u32,
 }
 
 impl Load {
-    pub fn new() -> Self {
-        Self { origin: Instant::now(), period: 0.into(), busy: 0.into(), is_high: false.into() }
+    pub fn new(last_step: u32) -> Self {
+        Self { origin: Instant::now(), period: 0.into(), busy: 0.into(), step: 0.into(), last_step }
     }
 
-    pub fn is_high(&self) -> bool {
-        self.is_high.load(Relaxed)
+    pub fn step(&self) -> u32 {
+        self.step.load(Relaxed)
     }
 
     /// Call this after each poll.
@@ -48,22 +51,30 @@ impl Load {
     }
 
     fn add(&self, used: Duration, now: Instant) {
-        self.busy.fetch_add(used.as_nanos() as u64, Relaxed);
-        let length = if self.is_high() { GATHER_AFTER } else { SPREAD_AFTER };
+        let busy = self.busy.fetch_add(used.as_nanos() as u64, Relaxed) + used.as_nanos() as u64;
         let (period, now) = (self.period.load(Relaxed), (now - self.origin).as_nanos() as u64);
-        let elapsed = now.saturating_sub(period);
-        if elapsed >= length.as_nanos() as u64
-            && self.period.compare_exchange(period, now, Relaxed, Relaxed).is_ok()
-        {
-            self.is_high.store(self.busy.swap(0, Relaxed) as f64 >= HIGH * elapsed as f64, Relaxed);
+        let (elapsed, step) = (now.saturating_sub(period), self.step());
+        if elapsed < SPREAD_AFTER.as_nanos() as u64 {
+            return;
+        }
+        let share = busy as f64 / (elapsed << step) as f64;
+        let next = match step {
+            _ if share >= SPREAD_ABOVE => self.last_step.min(step + 1),
+            1.. if 2.0 * share < GATHER_BELOW && elapsed < GATHER_AFTER.as_nanos() as u64 => return,
+            1.. if 2.0 * share < GATHER_BELOW => step - 1,
+            _ => step,
+        };
+        if self.period.compare_exchange(period, now, Relaxed, Relaxed).is_ok() {
+            self.busy.store(0, Relaxed);
+            self.step.store(next, Relaxed);
         }
     }
 
     /// Sets it for good.
     #[cfg(test)]
-    pub fn hold(&self, is_high: bool) {
+    pub fn hold(&self, step: u32) {
         self.period.store(u64::MAX, Relaxed);
-        self.is_high.store(is_high, Relaxed);
+        self.step.store(step, Relaxed);
     }
 }
 
@@ -75,12 +86,13 @@ fn thread_cpu_time() -> Duration {
 }
 
 #[test]
-fn the_load_is_high_from_a_busy_period_until_a_quiet_one() {
-    let load = Load::new();
-    for (used, at, is_high) in
-        [(30, 60, false), (50, 120, true), (150, 320, true), (0, 400, true), (100, 520, false)]
+fn the_threads_double_after_a_busy_period_and_halve_after_a_longer_quiet_one() {
+    let load = Load::new(2);
+    let rising = [(30, 60, 0), (50, 120, 1), (70, 180, 1), (110, 240, 2), (240, 300, 2)];
+    for (used, at, step) in
+        rising.into_iter().chain([(50, 400, 2), (150, 500, 1), (140, 700, 1), (100, 900, 0)])
     {
         load.add(Duration::from_millis(used), load.origin + Duration::from_millis(at));
-        assert_eq!(load.is_high(), is_high, "at {at} ms");
+        assert_eq!(load.step(), step, "at {at} ms");
     }
 }

@@ -13,8 +13,9 @@ use super::window::{Fading, Window};
 const STANDING_AFTER: Duration = Duration::from_secs(3);
 /// A standing queue takes no more than this many seconds of its database's writes.
 const STANDING_SECONDS: f64 = 1.5;
-/// A tenant is small if it has less than this share of the bytes that are being saved.
-const SMALL_SHARE: f64 = 0.01;
+/// A tenant is small if it has less than this share of the bytes that are being saved, in small writes.
+const SMALL_SHARE: f64 = 0.05;
+const SMALL_WRITE_BYTES: usize = 128 << 10;
 const RATE_SPAN: Duration = Duration::from_secs(1);
 /// How often the databases that have no request here are forgotten.
 const FORGET_INTERVAL: Duration = Duration::from_secs(10);
@@ -132,8 +133,8 @@ impl Queue {
     pub fn push(&mut self, key: Key, waiter: Waiter, now: Instant) -> u64 {
         self.arrivals += 1;
         let (number, clock) = (self.arrivals, self.clock);
-        if waiter.cost as f64 + self.tenant(key).served_bytes.rate(now) < SMALL_SHARE * self.window.rate(now)
-        {
+        let share = SMALL_SHARE * self.window.rate(now);
+        if waiter.cost <= SMALL_WRITE_BYTES && self.tenant(key).served_bytes.rate(now) < share {
             self.window.note_small_tenant(now);
         }
         let tenant = self.tenant(key);
