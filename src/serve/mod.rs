@@ -41,7 +41,6 @@ pub fn run(args: Args) -> Result<()> {
     if memory.total >= Memory::DEFAULT {
         windlass_quota::keep_freed_for(KEEP_FREED_PAGES);
     }
-    windlass_quota::reuse_blocks_on_this_thread();
     let event_loop = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // As a task, it is polled only when it has been woken.
     let outcome = event_loop.block_on(event_loop.spawn(serve(args, memory)));

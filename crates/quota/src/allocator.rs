@@ -11,7 +11,6 @@ use libmimalloc_sys as mi;
 use mimalloc::MiMalloc;
 
 use crate::account::Account;
-use crate::recent::{self, Class};
 use crate::thread;
 
 type Trailer = NonNull<Account>;
@@ -32,59 +31,20 @@ pub fn prepare() {
     });
 }
 
-#[inline]
-fn with_trailer(layout: Layout) -> Option<Layout> {
-    Layout::from_size_align(layout.size() + size_of::<Trailer>(), layout.align()).ok()
-}
-
-/// A block that was freed lately, or else one from `new`, which is given the layout to make it with.
-#[inline]
-fn allocate(layout: Layout, is_charged: bool, zeroed: bool, new: impl FnOnce(Layout) -> *mut u8) -> *mut u8 {
-    let Some(class) = Class::of(layout.size(), layout.align()) else { return new(layout) };
-    let block = recent::take(class, is_charged);
-    if block.is_null() {
-        return new(class.layout);
-    }
-    if zeroed {
-        // SAFETY: a block of the class is at least that large.
-        unsafe { block.write_bytes(0, layout.size()) };
-    }
-    block
-}
-
-/// # Safety
-/// `block` is from [`allocate`] with this layout and heap, and is not used again.
-#[inline]
-unsafe fn free(block: *mut u8, layout: Layout, is_charged: bool) {
-    // SAFETY: by the caller's word.
-    unsafe {
-        if !Class::of(layout.size(), layout.align())
-            .is_some_and(|class| recent::keep(block, class, is_charged))
-        {
-            mi::mi_free(block.cast());
-        }
-    }
-}
-
-#[inline]
-fn allocate_uncharged(layout: Layout, zeroed: bool) -> *mut u8 {
-    // SAFETY: the size is not zero, since the global allocator's callers ask for none such.
-    allocate(layout, false, zeroed, |layout| unsafe {
-        if zeroed { MiMalloc.alloc_zeroed(layout) } else { MiMalloc.alloc(layout) }
-    })
+fn with_trailer(size: usize) -> usize {
+    size + size_of::<Trailer>()
 }
 
 /// Makes a block for the thread's `account`.
 fn allocate_charged(account: Trailer, layout: Layout, zeroed: bool) -> *mut u8 {
-    let Some(whole) = with_trailer(layout) else { return ptr::null_mut() };
-    let new = if zeroed { mi::mi_heap_zalloc_aligned } else { mi::mi_heap_malloc_aligned };
+    let (heap, size) = (CHARGED_HEAP.load(Relaxed), with_trailer(layout.size()));
+    let allocate = if zeroed { mi::mi_heap_zalloc_aligned } else { mi::mi_heap_malloc_aligned };
     // SAFETY: a quota exists, so the heap does; the block has room for the trailer; the thread's account is alive.
     unsafe {
-        let heap = CHARGED_HEAP.load(Relaxed);
-        let block = allocate(whole, true, zeroed, |layout| new(heap, layout.size(), layout.align()).cast());
+        let block = allocate(heap, size, layout.align()).cast::<u8>();
         if !block.is_null() {
             block.add(layout.size()).cast::<Trailer>().write_unaligned(account);
-            thread::charge(account, whole.size() as i64);
+            thread::charge(account, size as i64);
         }
         block
     }
@@ -104,7 +64,8 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         match thread::payer() {
-            None => allocate_uncharged(layout, false),
+            // SAFETY: the contract is the same.
+            None => unsafe { MiMalloc.alloc(layout) },
             Some(account) => allocate_charged(account, layout, false),
         }
     }
@@ -112,7 +73,8 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         match thread::payer() {
-            None => allocate_uncharged(layout, true),
+            // SAFETY: the contract is the same.
+            None => unsafe { MiMalloc.alloc_zeroed(layout) },
             Some(account) => allocate_charged(account, layout, true),
         }
     }
@@ -122,12 +84,11 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the block is live and has this layout. If it is charged it has a trailer, whose account it keeps alive.
         unsafe {
             if !is_charged(block) {
-                return free(block, layout, false);
+                return MiMalloc.dealloc(block, layout);
             }
             let account = block.add(layout.size()).cast::<Trailer>().read_unaligned();
-            let whole = with_trailer(layout).unwrap_unchecked();
-            free(block, whole, true);
-            thread::charge(account, -(whole.size() as i64));
+            mi::mi_free(block.cast());
+            thread::charge(account, -(with_trailer(layout.size()) as i64));
         }
     }
 
@@ -137,12 +98,9 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the block is live and has this layout, and the caller vouches for the new one.
         unsafe {
             let resized = Layout::from_size_align_unchecked(size, layout.align());
-            let is_large = |layout: Layout| Class::of(layout.size(), layout.align()).is_none();
             let moved = match thread::payer() {
-                None if is_large(layout) && is_large(resized) && !is_charged(block) => {
-                    return MiMalloc.realloc(block, layout, size);
-                }
-                None => allocate_uncharged(resized, false),
+                None if !is_charged(block) => return MiMalloc.realloc(block, layout, size),
+                None => MiMalloc.alloc(resized),
                 Some(account) => allocate_charged(account, resized, false),
             };
             if !moved.is_null() {

@@ -10,7 +10,6 @@
 mod account;
 mod allocator;
 mod pages;
-mod recent;
 mod thread;
 
 use std::pin::pin;
@@ -20,7 +19,6 @@ pub use account::{Exceeded, Pool, Quota};
 pub use allocator::Allocator;
 use futures::{Stream, StreamExt, future, stream};
 pub use pages::{Thrift, keep_freed_for, release_freed};
-pub use recent::reuse_blocks_on_this_thread;
 pub use thread::{claim, is_wanted};
 
 impl Quota {

@@ -16,28 +16,6 @@ fn block(bytes: usize) -> Vec<u8> {
 }
 
 #[test]
-fn a_reused_block_is_clean_and_charged_like_a_new_one() {
-    windlass_quota::reuse_blocks_on_this_thread();
-    let pool = Pool::new(8 * MIB);
-    let quota = pool.quota(4 * MIB);
-    let address = |size| {
-        let freed_at_once = block(size);
-        freed_at_once.as_ptr().addr()
-    };
-    for size in [1, 100, 5000] {
-        let free = address(size);
-        assert_eq!(address(size), free);
-        assert!(black_box(vec![0u8; size]).iter().all(|&byte| byte == 0));
-        let charged = quota.run(|| [address(size), address(size)]).unwrap();
-        assert!(charged[0] == charged[1] && charged[0] != free);
-        let kept = quota.run(|| block(size)).unwrap();
-        assert_eq!(quota.used(), size + 8);
-        drop(kept);
-        assert_eq!(quota.used(), 0);
-    }
-}
-
-#[test]
 fn a_block_is_charged_until_it_is_freed_on_any_thread() {
     let pool = Pool::new(8 * MIB);
     let quota = pool.quota(4 * MIB);
