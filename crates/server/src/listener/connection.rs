@@ -75,6 +75,7 @@ impl Connection {
         let (arrived, has_body) = (Instant::now(), !request.body().is_end_stream());
         let mut state = self.state.lock();
         (state.since, state.version, state.is_streaming) = (arrived, Some(request.version()), false);
+        state.order.take_if(|order| *order == Order::Close);
         state.requests += 1;
         state.arriving += usize::from(has_body);
         Exchange { connection: self.clone(), arrived, version: request.version() }

@@ -127,15 +127,15 @@ impl Port {
         let mut serving = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         let mut hung_up = pin!(connection.hung_up());
         poll_fn(|context| {
-            match connection.take_order(context) {
-                Some(Order::Close) => return Poll::Ready(Ok(())),
-                Some(Order::Finish) => serving.as_mut().graceful_shutdown(),
-                None => {}
+            // A request that has arrived is read first, since it withdraws an order to close.
+            while serving.as_mut().poll(context)?.is_pending() {
+                match connection.take_order(context) {
+                    Some(Order::Close) => break,
+                    Some(Order::Finish) => serving.as_mut().graceful_shutdown(),
+                    None => return hung_up.as_mut().poll(context).map(Ok),
+                }
             }
-            match serving.as_mut().poll(context) {
-                Poll::Pending => hung_up.as_mut().poll(context).map(Ok),
-                ended => ended,
-            }
+            Poll::Ready(Ok(()))
         })
         .await
     }
