@@ -1,33 +1,60 @@
-# How many threads serve requests
+# Which thread serves a request
 
-A node at the full mix answers about 300 requests a second. That is little work for one core, spread over many wake-ups: the
-request, the peer's answer, the store's answer. With several workers, tokio wakes an idle one whenever a task becomes ready beside
-another, and that worker usually finds nothing left to do.
+A node at the full mix answers about 300 requests a second. That is little work for one core, spread over many wake-ups. With several
+workers, tokio wakes an idle one whenever a task becomes ready beside another, and that worker usually finds nothing left to do. In release
+0.3.0 a request cost 8.7 context switches, and parking and waking threads took 0.20 of the mix's 1.25 cores. `--threads 1` saved 4% to 13%,
+but was not the default: one inflate or query would delay every acknowledgement, and a saturated node could not use its other cores.
 
-Three clusters ran side by side, so that they shared the machine's noise, each with half the mix on three nodes:
+## The options
 
-    windlass-load run --nodes 3 --scale 0.5 --seed 5 --duration 40s --warm-up 15s --history 10m --audit-every 0 --serve-flags="--threads N"
-
-| Threads | Node cores, first run | Second run | Device query p99, first run |
+| Design | Light load | Saturation | Verdict |
 |---|---|---|---|
-| 1 | 0.68 | 0.59 | 42 ms |
-| 2 | 0.78 | 0.62 | 31 ms |
-| 4 | 0.84 | 0.69 | 28 ms |
+| One runtime with a few workers, as in 0.3.0 | Wakes workers for nothing | Capped by their number | Measured below |
+| The same, with spare workers held in `on_thread_park` | Would be cheap | Fine | Not built. By tokio's source a held worker can count as searching, and then nobody is woken at all |
+| A loop for each core, each with its own connections | A request and its peer's reply land on different loops, so every hop is a hand-off | Best | Not built: it is the wrong end to optimise |
+| **One event loop, and tasks that move** | No hand-off | All cores, with the loop left to poll sockets | Kept |
 
-The 32-core machine had a load of 55 to 75 from other work. In the second run that stalled all three clusters for 0.6 to 2.9 s, so only its
-CPU figures mean anything. In a third run, one thread against two gave 0.68 against 0.71.
+A task moves by being spawned anew on another runtime between two polls. Sockets and timers stay with the loop, so nothing has to move back
+with it. No other crate knows of this, apart from `step_aside` for long work.
 
-One thread is cheapest, by 4% to 13%, but then one inline query or inflate delays every acknowledgement on the node. The default is two,
-and one more for each GiB of `--memory` beyond two. It follows memory and not cores because six nodes on a 32-core machine would otherwise
-start 192 workers. Large bodies are inflated and parsed on other threads, so they do not need the workers.
+## What it gained
 
-Two changes to the allocator were tried in the third run, at two threads, and not kept:
+All figures are node cores from `windlass-load run --history 1m --duration 20s --warm-up 15s`, on shared machines under heavy load from
+other work. Only figures in one row can be compared.
 
-| Setting | Node cores | Peak memory of a node |
-|---|---|---|
-| mimalloc's defaults | 0.71 | 462 MiB |
-| Keep freed pages 15 times longer | 0.70 | 494 MiB |
-| No transparent huge pages | 0.74 | 450 MiB |
+| Load | Before | After | Voluntary switches a second | What differs |
+|---|---|---|---|---|
+| The mix, 6 nodes, 20,000 tables, in turn | 2.31 | 1.48 | 7,350 to 5,170 | 0.3.0, against the loop and the shorter HTTP path, both on 0.3.0's write path |
+| 8,500 small requests a second, 3 nodes, in turn | 1.98 | 1.07 | 8,420 to 4,250 | The same |
+| The mix on streams, in turn | 2.63 | 2.39 | 6,900 to 7,730 | Only two workers against the loop, which still spread by the wall clock |
+| 2,550 small requests a second, 1 node, side by side | 0.47 | 0.41 | 1,100 to 200 | Only two workers against the loop |
+| 1,700 of them, side by side | 0.57 | 0.45 | 620 to 210 | The same |
 
-In a profile of the nodes, symbols that name the server crate are 2.5% of the samples and those that name axum 3.6%, partly the same
-ones. That was too little to be worth replacing the router with a hand-written dispatch.
+So the threading alone is worth 9% to 21%. The first two rows overstate the rest, since the machine's speed drifted: the load tool's own CPU
+fell by a quarter between the runs of each.
+
+The shorter HTTP path takes writes and SQL past the router and its two layers. It has no timer for the headers, and none for a body that came
+with them. At 8,500 small requests a second, hyper is 6% of a node, the server crate 9%, and the system calls on clients' sockets 10%.
+A small write makes three of those: a read, the check that its client is still there, and a write.
+
+## What went wrong on the way
+
+**Busy by the wall clock.** The first version timed each poll. On a crowded machine a loop that waited for a core looked saturated, and a
+quarter of the mix's CPU ran on workers, which only added to the crowd. It now reads its CPU time, at most every 10 ms, and on a machine that
+was more crowded still nothing spread. For the same reason a request steps aside after four long polls, and not after so many milliseconds.
+
+**All the workers at once.** Just past one thread's capacity, eight workers took 1.06 cores and 4,400 switches a second, where 0.3.0's two took
+0.92 and 1,300. Tasks now spread over two, then four, and so on. That version has been run under bulk load, but not timed at this boundary.
+
+**A cache before the allocator.** mimalloc was 9% of the profile, nearly all of it one cache miss, because it goes through a whole page before
+it reuses a freed block. A stack of recently freed blocks for each size removed that line from the profile, and no CPU: 2.38 against 2.39,
+0.37 against 0.37, 0.40 against 0.41, 0.48 against 0.45. It was taken out again. Earlier, keeping freed pages longer and turning huge pages off
+had changed nothing either.
+
+**Shutting the loop down.** One drain in fifteen ended in an abort, because tasks on workers still polled the timers of a runtime that was
+being dropped. The process now exits without dropping it.
+
+## What is left
+
+The profile is flat: no function of ours is above 4%, and the costs look like those of cold caches. A node sleeps between requests, and a query
+or a write wakes it once for each hop. Fewer hops would gain more than anything on this page now can.
