@@ -11,6 +11,7 @@
 mod args;
 mod backup;
 mod balance;
+mod beat;
 mod body;
 mod codec;
 mod command;

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::sleep;
 
 use crate::Args;
+use crate::beat::next_beat;
 use crate::disk::{Position, room};
 use crate::group::Group;
 use crate::layout::GroupId;
@@ -109,7 +109,7 @@ pub async fn run(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
 
         let snapshot_open = router.snapshots.any_in_use();
         peers.report(|health| (health.caught_up, health.snapshot_open) = (caught_up, snapshot_open));
-        sleep(if caught_up { LOOK_EVERY } else { LOOK_WHILE_STARTING }).await;
+        next_beat(if caught_up { LOOK_EVERY } else { LOOK_WHILE_STARTING }).await;
     }
 }
 

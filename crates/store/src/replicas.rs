@@ -12,8 +12,9 @@ use anyhow::Context;
 use futures::future::join_all;
 use parking_lot::RwLock;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use crate::beat::next_beat;
 use crate::disk::patiently;
 use crate::group::Group;
 use crate::group::storage::{Storage, blocking};
@@ -82,7 +83,8 @@ impl Replicas {
                     let ended = ended??;
                     running.retain(|id| *id != ended);
                 }
-                _ = timeout(LOOK_EVERY, self.peers.news()) => {}
+                () = self.peers.news() => {}
+                () = next_beat(LOOK_EVERY) => {}
             }
         }
     }

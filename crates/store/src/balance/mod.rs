@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use tokio::time::sleep;
 use windlass_blob::s3::directory;
 
 use self::plan::{Disk, Holding, Survey};
 use self::sizes::Sizes;
+use crate::beat::next_beat;
 use crate::command::{Command, Operation, Outcome, Refusal};
 use crate::group::storage::blocking;
 use crate::layout::{GroupId, Slot};
@@ -60,7 +60,7 @@ pub async fn run(router: Arc<Router>) -> anyhow::Result<()> {
             Ok(false) => {}
             Err(refusal) => tracing::debug!("balancing must wait: {refusal}"),
         }
-        sleep(LOOK_EVERY).await;
+        next_beat(LOOK_EVERY).await;
     }
 }
 

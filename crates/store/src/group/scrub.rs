@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::space::batch;
 use super::storage::{Storage, blocking};
+use crate::beat::next_beat;
 use crate::command::{Chunk, ChunkId};
 use crate::disk::replay::Checkpoint;
 use crate::disk::sealed;
@@ -70,7 +71,7 @@ impl Storage {
     pub(super) async fn keep_marking(&self) -> io::Result<()> {
         let mut synced = None;
         for step in (0..MARKS_PER_SYNC).cycle() {
-            sleep(MARK_EVERY).await;
+            next_beat(MARK_EVERY).await;
             let applied = Some(self.applied.lock().state.applied);
             self.advance_mark(step == 0 && std::mem::replace(&mut synced, applied) != applied).await?;
         }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::Group;
 use super::storage::blocking;
+use crate::beat::next_beat;
 use crate::body::Body;
 use crate::codec::Encoder;
 use crate::command::{Chunk, ChunkId};
@@ -119,7 +120,7 @@ impl<'a> Space<'a> {
         let mut reclaimed = Instant::now();
         loop {
             if !self.repair().await? {
-                tokio::time::sleep(if self.group.is_caught_up() { IDLE_TICK } else { TICK }).await;
+                next_beat(if self.group.is_caught_up() { IDLE_TICK } else { TICK }).await;
             }
             if reclaimed.elapsed() >= RECLAIM_EVERY {
                 self.reclaim().await?;

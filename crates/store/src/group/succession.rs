@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
 use super::{Group, Raft};
+use crate::beat::next_beat;
 use crate::layout::Slot;
 use crate::peer::Disk;
 use crate::peer::message::{Reply, Request, ToGroup};
@@ -74,7 +75,10 @@ impl Group {
         let usual = self.replicas()[0];
         let (mut good_looks, mut rest, mut rest_until) = (0, FIRST_REST, Instant::now());
         loop {
-            _ = timeout(LOOK_EVERY, self.peers.news()).await;
+            tokio::select! {
+             () = self.peers.news() => {}
+             () = next_beat(LOOK_EVERY) => {}
+            }
             good_looks = if self.keeps_up(usual).await { good_looks + 1 } else { 0 };
             if self.as_leader().is_some() && self.is_caught_up() && !self.peers.can_lead(self.peers.me) {
                 if let Some(successor) = self.successor().filter(|_| !self.peers.is_stopping()) {

@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::adapter::ENTRY_OVERHEAD;
 use super::{Group, Raft};
+use crate::beat::next_beat;
 use crate::command::{ChunkId, Command, Operation, Outcome, Query};
 use crate::layout::Slot;
 use crate::peer::message::{Reply, Request, ToGroup};
@@ -132,7 +133,7 @@ impl Group {
     async fn tend(&self, raft: &Raft) -> anyhow::Result<()> {
         let mut uploads_from = (Instant::now(), ChunkId::default());
         loop {
-            sleep(TICK).await;
+            next_beat(TICK).await;
             if let Err(fatal) = raft.metrics().borrow_watched().running_state.clone() {
                 bail!("group {} stopped: {fatal}", self.id);
             }

@@ -17,6 +17,7 @@ use windlass_tls::Secrets;
 use super::joining::SHORTEST_SECRET;
 use super::message::{Health, Profile, Reply, Request};
 use super::{Disk, Own, Peers};
+use crate::beat::next_beat;
 use crate::disk::report_damage;
 use crate::disk::sealed::{self, Loaded};
 use crate::layout::{Layout, Slot};
@@ -151,7 +152,10 @@ impl Peers {
             if last_problem.is_some() {
                 sleep(GREET_EVERY / 10).await;
             }
-            _ = timeout(GREET_EVERY, news.changed()).await;
+            tokio::select! {
+             _ = news.changed() => {}
+             () = next_beat(GREET_EVERY) => {}
+            }
         }
         self.up.send_if_modified(|up| up.remove(&slot).is_some());
     }
