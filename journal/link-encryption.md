@@ -35,3 +35,16 @@ A node with a certificate that meets one without falls back to the keyed form, a
 A caller has one proof to give on each connection, so it calls again with the next secret, and no handshake changed. Release 0.3.0 allowed a comma in a secret, so the
 whole text counts as well. Splitting every text at its comma would have turned the tail of a random password into a secret of one or two characters. So the text is split
 only if the first part has 16 characters, and the second 16 for nodes or 4 for the store, whose early secrets could be short.
+
+## What a call costs
+
+`cargo run --release -p windlass-peer --example call_cost`, in µs of CPU at both ends together, on a crowded machine:
+
+| Request | Bare socket | A call | Encrypted |
+|---|---|---|---|
+| 200 bytes | 57 | 84 | 113 |
+| 14 kB | 49 | 73 | 93 |
+| 100 kB | 70 | 104 | 168 |
+
+A call is one write and one read at each end, as on the bare socket, since frames that are ready together leave in one `writev` and the read buffer holds most batches whole.
+Each request still gets a task. Polling its handler in the connection's task would save a few microseconds, but a handler that steps aside for long work would take the connection with it.

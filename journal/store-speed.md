@@ -135,7 +135,7 @@ machine, for six rounds. About 260 µs and 2.3 switches of each figure are the s
 have needed a task in between, and would have put a slot behind a manifest.
 
 **The third replica** at once costs the store 28% more, for 5% at p99. What it really buys is that a stalled follower costs nothing. The late one is now hurried after twice the usual time of a write,
-where it was 20 ms, which gets most of that for free.
+where it was 20 ms, which bounds that loss at no cost.
 
 **No disk thread** saves 11% of the store's part, though it removes 29% of the switches: the ones that remain are the disk's own waits, which cost more. It also lets one hung disk stop
 all of a process's groups and its greetings. Handing the runtime to a watchdog thread would mend that, and was judged not worth a few hundredths of a core. Both are in `experiments/store-rivals`.
@@ -151,8 +151,11 @@ all of a process's groups and its greetings. Handing the runtime to a watchdog t
 
 Every form waits three times, for the data, the inode and the flush, since even an overwrite changes the file's time. Allocating the files showed no gain in the store itself, with a journal.
 
+**One beat** for all periodic chores saves a switch a put, and 3.5% of the store's part (1,788 to 1,722 µs, side by side). In that run, which also had the marks and
+routes that the store has gained since the table above, release 0.3.0 took 1,873 µs, and the client 197 against 401.
+
 What is left, by `perf`: the syncs 28%, the kernel's sockets and wake-ups 30%, and our own code 30%. The last is openraft's half-dozen tasks with cold caches, and has no peak; all
-copies and checksums are 4%. So the cost is still three times that of two bare syncs. Getting nearer takes a replication loop of our own.
+copies and checksums are 4%. In the mix, lookups are a fifth of the store, half of that at the witness. A put still costs three times that of two bare syncs. Getting nearer takes a replication loop of our own.
 
 ## A paused leader
 

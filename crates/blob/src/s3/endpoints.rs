@@ -208,7 +208,11 @@ impl Endpoints {
                 |_| Tried::Keyed,
             )
         };
-        self.way(at).settle(trial).await.then_some(()).ok_or_else(|| self.silence_of(at))
+        // Requests take turns at the trial, so behind a silent one they would wait without end.
+        match timeout(STALL_TIMEOUT, self.way(at).settle(trial)).await {
+            Ok(true) => Ok(()),
+            _ => Err(self.silence_of(at)),
+        }
     }
 
     pub fn is_bundled(&self) -> bool {
