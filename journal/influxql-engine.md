@@ -37,6 +37,24 @@ pass ended needs no counts, but reads the table once for each slice. Small resul
 are held back, and after that the connection is broken. An `error` key after the rows would be valid JSON, but a client that
 looks only for `series` would take a part for the whole.
 
+## What it costs
+
+The node's CPU for each statement, in milliseconds, on 2 million rows of 100 series, in release builds on a busy shared machine:
+
+| Statement | 0.3.0 | Evaluator |
+|---|---|---|
+| One device's `mean` in 360 buckets | 5.0 | 1.1 |
+| Ten devices' `non_negative_derivative(max())` | 12.6 | 4.2 |
+| `last` of each device | 6.5 | 3.0 |
+| `mean` by hour and device, under a regular expression | 32 | 13 |
+| 216,000 plain rows | 55 | 66 |
+| `stddev` of all rows | 108 | 187 |
+| `percentile` and `mean` of all rows | 167 | 280 |
+| All rows, 79 MB | Refused | 1,455 |
+
+So panels gained and functions of every row lost, because those went one row at a time. A profile put 70% in decoding a row and
+finding its bucket's state. Rows of one series and bucket are now added by column. The last column is from before that change.
+
 ## How it is checked
 
 The rules were taken from reading InfluxDB 1.6.7's source, and the 83 recorded statements passed on the first run. Generated statements
@@ -45,6 +63,10 @@ then differed from a real InfluxDB in 76 of 1,000. Nearly all were InfluxDB's ow
 a filled subquery is reduced in pieces. Two were ours, both about `fill(0)` on a column that does not exist.
 
 The wrong guess was that those two were one rule. A plain column is filled, and so is its `count` or `mean`, but not its `max`, which has no type. The first two fixes each broke one of these.
+
+With that, 12,000 generated statements agree. Of 1,574 statements from twelve public collections of dashboards that InfluxDB accepts, none is refused. On made-up
+rows, two had other answers. One was ours and is mended: `is_guest = "true"`, with the wrong quotes, passed where neither name was a column. In the other, `SHOW TAG VALUES`
+has a test of a column that does not exist, which InfluxDB ignores.
 
 Quirks that a dashboard may lean on were kept: a range in one arm of an `OR` limits everything, `LIMIT` applies to each call, and an integral of
 floats is dated 1970. Those that give a wrong number were not: wrapping integers, and `abs` of an integer.

@@ -26,3 +26,12 @@ A column is numbers if half of its cells are. With "all of them", one `Bad` from
 
 Parquet's cells are printed and go through the same conversion as CSV's. Converting its arrays directly would save printing and checking each number, but
 would need a second copy of the rules for zones, types and reports. Both end as line protocol, so the server needs nothing new and a node of 0.3.0 takes them.
+
+| File, release build, one node on a busy shared machine | Time | Points a second | The command's CPU |
+|---|---|---|---|
+| CSV with semicolons, decimal commas and a zone; 200,000 rows of 50 fields | 1.2 to 1.6 s | 6 to 8 million | 1.0 s |
+| The same as Parquet | 1.8 s | 5.6 million | 1.8 s |
+| The same as line protocol | 1.2 s | 8 million | 0.5 s |
+| CSV of 2 million rows of 2 fields | 1.7 s | 2.4 million | 1.7 s |
+
+Wide CSV waits for the node, since requests go one at a time. Narrow CSV is bound by the one thread that converts rows, at 0.8 µs a row.
