@@ -130,13 +130,14 @@ registry! {
     53 DEED            Setting                 "the audit trail";
     54 PACKED_LOG      Format                  "packing the catalog's old entries";
     55 STREAM_V1       Format                  "write streams";
+    // Release 0.4.0 ends here.
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = RETIRE_DELETES.level();
+const FINISHED_LEVEL: Level = STREAM_V1.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {
