@@ -181,10 +181,13 @@ fn was_erased(
     stamp: Sequence,
     sequence: Sequence,
 ) -> Option<bool> {
-    let Some(found) = catalog.database(database).filter(|_| !catalog.is_table_dropped(database, row.table()))
-    else {
-        return Some(true);
+    // A later drop may have taken a row that had been replayed and shown.
+    let Some(found) = catalog.database(database) else {
+        return (catalog.sequence() <= sequence).then_some(true);
     };
+    if catalog.is_table_dropped(database, row.table()) {
+        return (found.invalidated <= sequence).then_some(true);
+    }
     let (rules, time) = (found.rules(row.table()), row.time());
     let takes = |RowDelete { rows, .. }: &RowDelete| {
         (rows.first..=rows.last).contains(&time)
