@@ -30,10 +30,12 @@ other work. Only figures in one row can be compared.
 | 2,550 small requests a second, 1 node, side by side | 0.47 | 0.41 | 1,100 to 200 | Only two workers against the loop |
 | 1,700 of them, side by side | 0.57 | 0.45 | 620 to 210 | The same |
 | 5,100 small requests a second, 3 nodes, in turn | 2.08 | 1.99 | 5,240 to 5,850 | 0.3.0, against all of this and streams |
+| The same, on another machine | 1.29 | 1.00 | 2,970 to 1,730 | The same. The store rose from 0.31 to 0.38 |
 
 So the threading alone is worth 9% to 21%. The first two rows overstate the rest, since the machine's speed drifted: the load tool's own CPU
-fell by a quarter between the runs of each. In the last row it did not, and there the new write path gives the gain back, in return for half the
-latency. That row is from a slow virtual machine, with each node near the point where it spreads, and was not profiled.
+fell by a quarter between the runs of each. In the last two rows it did not. There the new write path gives much of the gain back, in return for a lower
+latency. The worse of them is from a slow virtual machine, with each node near the point where it spreads. In the other, 99.9% of the nodes' CPU was
+on their event loops.
 
 The shorter HTTP path takes writes and SQL past the router and its two layers. It has no timer for the headers, and none for a body that came
 with them. At 8,500 small requests a second, hyper is 6% of a node, the server crate 9%, and the system calls on clients' sockets 10%.
