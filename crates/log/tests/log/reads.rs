@@ -106,6 +106,18 @@ async fn a_log_with_an_entry_missing_is_neither_founded_anew_nor_continued() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_newest_entry_that_goes_missing_is_put_back_as_it_was() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(2).await;
+    let key = entry_key(Sequence(3));
+    let intact = cluster.store.objects.get(&key, None).await.unwrap().body;
+    cluster.store.objects.delete(&key).await.unwrap();
+    assert_eq!(nodes[0].fresh().await.unwrap().sequence(), Sequence(3));
+    assert_eq!(cluster.store.objects.get(&key, None).await.unwrap().body, intact);
+    assert_eq!(cluster.join("new").await.current().members().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bucket_put_back_to_an_earlier_state_is_noticed() {
     let cluster = Cluster::new(LogConfig::default());
     let nodes = cluster.start(2).await;

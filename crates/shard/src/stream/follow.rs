@@ -208,7 +208,7 @@ fn has_memory(owner: &Owner, goal: Goal) -> bool {
 /// An owner that is short of memory just leaves its rows in the stream, whose writer then refuses more. A tenure that
 /// has ended does not wait: its own memtables may be what takes the memory.
 async fn wait_for_memory(owner: &Owner, tenure: &Tenure, goal: Goal) -> Result<(), Stuck> {
-    while !tenure.has_ended() {
+    while !tenure.has_ended() || !obeys("Only a tenure that lasts passes over a floor") {
         if has_memory(owner, goal) {
             return Ok(());
         }
