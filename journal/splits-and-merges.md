@@ -49,4 +49,5 @@ left the busiest of 30 lightly loaded nodes at 1.3 times its share.
 
 With six nodes and the store on six shared cores, a step to 60% of capacity fails no attempt, and the p99 is level again after 2 to 7 s.
 But that level is 20 to 45 ms in most runs, where the gate is 15 and release 0.3.0 has 251. A run that never split had 18 ms at best,
-so on shared cores the limit is the load itself and not placement. These runs were made before splits flushed first.
+so on shared cores the limit is the load itself and not placement. These runs were made before splits flushed first. Three runs since gave 38 and 51 ms on one
+table and 22 ms on uneven traffic, which the noise between runs does not tell apart from the earlier ones.
