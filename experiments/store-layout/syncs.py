@@ -39,7 +39,9 @@ class Way:
         os.fsync(self.fd)
 
     def write(self, n: int) -> None:
-        data = MEMORY if self.prepared == "zeros ahead" and n % 11 == 0 else MEMORY[:SIZE]
+        data = (
+            MEMORY if self.prepared == "zeros ahead" and n % 11 == 0 else MEMORY[:SIZE]
+        )
         wall, cpu, switches = time.perf_counter(), time.process_time(), waits()
         os.pwritev(self.fd, [data], n * SIZE, os.RWF_DSYNC if self.is_one_call else 0)
         if not self.is_one_call:
@@ -55,7 +57,11 @@ def waits() -> int:
 
 def main() -> None:
     MEMORY[:SIZE] = os.urandom(SIZE)
-    ways = [Way(it, one) for it in ("appended", "allocated", "zeros ahead", "recycled") for one in (False, True)]
+    ways = [
+        Way(it, one)
+        for it in ("appended", "allocated", "zeros ahead", "recycled")
+        for one in (False, True)
+    ]
     with tempfile.TemporaryDirectory(dir=sys.argv[1]) as folder:
         for number, way in enumerate(ways):
             way.open(f"{folder}/{number}")
@@ -66,7 +72,9 @@ def main() -> None:
     for way in ways:
         name = f"{way.prepared}, {'RWF_DSYNC' if way.is_one_call else 'fdatasync'}"
         median, cpu = statistics.median(way.walls) * 1e6, way.cpu / WRITES * 1e6
-        print(f"{name}: median {median:.0f} µs, {cpu:.0f} µs CPU, {way.switches / WRITES:.1f} waits")
+        print(
+            f"{name}: median {median:.0f} µs, {cpu:.0f} µs CPU, {way.switches / WRITES:.1f} waits"
+        )
 
 
 if __name__ == "__main__":

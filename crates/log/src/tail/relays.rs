@@ -4,7 +4,7 @@
 //! form a cycle. The rank is a hash of the name, which a restart keeps: a roll meets each relay once. Newer
 //! binaries rank first, since the roll has passed them.
 //!
-//! Once there are streams, their writers are the relays instead: they read the tail before every slot in any case.
+//! Once every shard is on a stream, the streams' writers are the relays instead: they read the tail before every slot in any case.
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
@@ -74,9 +74,12 @@ impl Plan {
 }
 
 /// The members that read the store for all the others: the streams' writers, and then any that stand by. Empty in
-/// a cluster that is small or has no stream.
+/// a cluster that is small, and while owners still write WALs: each of those puts takes a read, which would swamp the
+/// first writer.
 pub(crate) fn stream_relays<'a>(catalog: &'a Catalog, config: &LogConfig) -> Vec<&'a Arc<Member>> {
-    if catalog.members().len() <= config.direct_readers || catalog.streams().len() == 0 {
+    let is_streamed =
+        || catalog.streams().len() > 0 && catalog.shards().all(|it| catalog.route(it).is_some());
+    if catalog.members().len() <= config.direct_readers || !is_streamed() {
         return Vec::new();
     }
     let mut relays: Vec<_> = catalog.streams().filter_map(|stream| catalog.member(stream.writer())).collect();
