@@ -17,7 +17,7 @@ use windlass_catalog::{Change, Refusal, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
 use windlass_log::CommitError;
 use windlass_sim::history::{Place, Table};
-use windlass_sim::world::NodeId;
+use windlass_sim::world::{Moment, NodeId, Step};
 use windlass_sim::{LEVEL_WITHOUT_STREAMS, Sim};
 
 /// The first owner of the only shard.
@@ -118,6 +118,16 @@ impl Stage {
 
     async fn save(&self, node: NodeId, time: i64) {
         assert_eq!(self.send(node, time).await.unwrap(), SAVED);
+    }
+
+    /// A copy that seemed lost arrives after its resend was saved, and overwritten through `overwriter`.
+    async fn deliver_a_late_copy(&self, call: Step, overwriter: NodeId) {
+        let first_copy = self.world.trap(RECEIVER, Moment::Before, call, "").once().failing();
+        self.save(RECEIVER, 1).await;
+        self.save(overwriter, 1).await;
+        drop(first_copy);
+        settle().await;
+        self.look().await;
     }
 
     /// Starts a query, and gives its number of rows if it succeeds.

@@ -76,28 +76,15 @@ fn the_check_demands_the_same_epoch() {
     });
 }
 
-/// A copy that seemed lost arrives after its resend was saved and overwritten through `overwriter`.
-fn a_late_copy_undoes_nothing(overwriter: usize) {
-    play(async |sim| {
-        let it = Stage::on_wals(sim).await;
-        let first_copy = it.world.trap(RECEIVER, Before, WRITE, "").once().failing();
-        it.save(RECEIVER, 1).await;
-        it.save(overwriter, 1).await;
-        drop(first_copy);
-        settle().await;
-        it.look().await;
-    });
-}
-
 #[test]
 fn the_owner_remembers_a_batch_id() {
-    a_late_copy_undoes_nothing(ADMIN);
+    play(async |sim| Stage::on_wals(sim).await.deliver_a_late_copy(WRITE, ADMIN).await);
 }
 
 /// The overwrite raises the receiver's low-water mark, so the owner has forgotten the ID.
 #[test]
 fn the_owner_ignores_ids_below_the_low_water_mark() {
-    a_late_copy_undoes_nothing(RECEIVER);
+    play(async |sim| Stage::on_wals(sim).await.deliver_a_late_copy(WRITE, RECEIVER).await);
 }
 
 /// The table is dropped under a batch. Under its old ID, the new batch would pass for a copy.

@@ -330,19 +330,11 @@ fn a_batch_in_doubt_is_looked_for_and_never_saved_twice() {
     }
 }
 
-/// A copy that seemed lost arrives after its resend was saved and overwritten, by another receiver or by its own.
+/// The ledger stops the first, and the receiver's low-water mark the second.
 #[test]
 fn a_late_copy_undoes_nothing() {
     for overwriter in [ADMIN, RECEIVER] {
-        play(async |sim| {
-            let it = Stage::streaming(sim).await;
-            let first_copy = it.world.trap(RECEIVER, Before, STREAM, "").once().failing();
-            it.save(RECEIVER, 1).await;
-            it.save(overwriter, 1).await;
-            drop(first_copy);
-            settle().await;
-            it.look().await;
-        });
+        play(async |sim| Stage::streaming(sim).await.deliver_a_late_copy(STREAM, overwriter).await);
     }
 }
 
