@@ -33,7 +33,7 @@ fn a_seed_replays_exactly() {
 /// The check of formats must find a segment's header, which is not at its start.
 #[test]
 fn the_check_of_formats_finds_a_header_inside_an_object() {
-    crate::play(async |sim| {
+    let report = windlass_sim::run(0, async |sim| {
         let it = crate::Stage::manual(sim).await;
         assert!(it.world.store.newest_format().is_some());
         it.flush(crate::A).await;
@@ -41,8 +41,8 @@ fn the_check_of_formats_finds_a_header_inside_an_object() {
         let segment = keys.iter().find(|key| !key.ends_with("manifest")).unwrap();
         let mut bytes = it.world.store.objects.get(segment, None).await.unwrap().body.to_vec();
         let header = bytes.windows(4).position(|magic| magic == b"WLSG").unwrap();
-        bytes[header + 4] = SUPPORTED_LEVEL.0 as u8;
+        bytes[header + 4] = SUPPORTED_LEVEL.0 as u8 + 1;
         it.world.backend(0).put("copy", bytes.into(), Condition::Always).await.unwrap();
-        assert_eq!(it.world.store.newest_format(), Some((SUPPORTED_LEVEL, "copy".into())));
     });
+    assert!(matches!(&report.violations[..], [only] if only.contains("P3: copy needs level")), "{report:?}");
 }
