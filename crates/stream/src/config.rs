@@ -72,6 +72,10 @@ pub(crate) const PING_PATIENCE: Duration = Duration::from_millis(90);
 /// Each seal after the first within this time doubles that patience, up to a bound, as they may be false alarms.
 pub(crate) const SEALS_REMEMBERED: Duration = Duration::from_secs(20);
 pub(crate) const MAX_DOUBLINGS: usize = 4;
+/// Every member connects to a new writer at once. For this long it gets this much more patience for each of them, or a
+/// seal would only pass the rush on to the next.
+pub(crate) const OPENING: Duration = Duration::from_secs(3);
+pub(crate) const OPENING_PATIENCE: Duration = Duration::from_millis(6);
 /// How long a generation that has ended still answers from its memory, and its successor for it.
 pub(crate) const AFTERLIFE: Duration = Duration::from_secs(15);
 

@@ -17,7 +17,9 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Stream};
 use windlass_peer::{CallError, Service};
 
-use crate::config::{MAX_DOUBLINGS, MAX_QUIET, PING_PATIENCE, QUIET, SEALS_REMEMBERED};
+use crate::config::{
+    MAX_DOUBLINGS, MAX_QUIET, OPENING, OPENING_PATIENCE, PING_PATIENCE, QUIET, SEALS_REMEMBERED,
+};
 use crate::message::{Ask, Reply, Request, bytes_of};
 use crate::streams::Node;
 use crate::succession::{self, ended};
@@ -48,6 +50,8 @@ struct Link {
     detour: Option<(u64, Incarnation, Instant)>,
     investigating: bool,
     seals: VecDeque<Instant>,
+    /// When the open generation was first seen, and how many members there were.
+    opened: Option<(Instant, u32)>,
     window: Window,
 }
 
@@ -86,6 +90,10 @@ impl Links {
         self.with(stream, |link| link.seals.push_back(Instant::now()));
     }
 
+    pub fn note_opening(&self, stream: StreamId, members: usize) {
+        self.with(stream, |link| link.opened = Some((Instant::now(), members as u32)));
+    }
+
     pub fn forget_closed(&self, catalog: &Catalog) {
         self.0.lock().retain(|&stream, _| catalog.stream(stream).is_some());
     }
@@ -93,7 +101,9 @@ impl Links {
     fn patience(&self, stream: StreamId) -> Duration {
         self.with(stream, |link| {
             link.seals.retain(|at| at.elapsed() < SEALS_REMEMBERED);
-            PING_PATIENCE * (1 << link.seals.len().saturating_sub(1).min(MAX_DOUBLINGS))
+            let rush = link.opened.filter(|(at, _)| at.elapsed() < OPENING).map_or(0, |(_, members)| members);
+            let usual = PING_PATIENCE * (1 << link.seals.len().saturating_sub(1).min(MAX_DOUBLINGS));
+            usual.max(OPENING_PATIENCE * rush)
         })
     }
 }

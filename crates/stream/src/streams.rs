@@ -143,6 +143,9 @@ impl Writers {
             {
                 node.links.note_seal(stream.id);
             }
+            if seen.is_none_or(|&(number, _)| number < open.number) {
+                node.links.note_opening(stream.id, catalog.members().len());
+            }
             state.seen.insert(stream.id, (open.number, departed));
         }
         node.links.forget_closed(&catalog);
