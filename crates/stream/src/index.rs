@@ -28,6 +28,8 @@ pub(crate) struct Index {
     waiting: BTreeSet<DatabaseId>,
     /// The bytes of rows in each slot.
     sizes: BTreeMap<u64, u64>,
+    /// The batches settled since the load was last measured.
+    pub recent_batches: usize,
     /// How long the last slot stayed in memory, if it had to go early to make room.
     pub kept_only: Option<Duration>,
 }
@@ -94,6 +96,7 @@ impl Index {
 
     /// Adds the next slot, and tells `urgent` of each range whose owner should come for its rows now.
     pub fn settle(&mut self, slot: &SlotIndex, now: Instant, mut urgent: impl FnMut(&Part)) {
+        self.recent_batches += slot.batches.len();
         self.waiting.extend(slot.parts.iter().map(|part| part.database));
         self.add(slot, now, |lane, part| {
             lane.waiting_bytes += u64::from(part.length);

@@ -18,6 +18,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const STRAINED: f64 = 0.45;
 /// Below this many bytes a second, the stream is not what strains its writer.
 const SMALLEST_DIVIDED: f64 = (4 << 20) as f64;
+/// Towards that, each batch counts as this many bytes more: a storm of one-line writes strains a writer too.
+const BATCH_BYTES: f64 = (8 << 10) as f64;
 /// With more streams than this, that least load grows with their number. Each new stream costs every node a connection
 /// and holds writes up for a moment, and the burst that follows would otherwise divide it again.
 const MANY_STREAMS: f64 = 12.0;
@@ -58,9 +60,9 @@ impl Writer {
         loop {
             sleep(LOOK_EVERY).await;
             let seconds = std::mem::replace(&mut looked, Instant::now()).elapsed().as_secs_f64();
-            let (loads, waiting) = {
-                let mut feed = self.feed.lock();
-                (feed.index.take_loads(), feed.index.waiting_bytes())
+            let (loads, waiting, batches) = {
+                let index = &mut self.feed.lock().index;
+                (index.take_loads(), index.waiting_bytes(), std::mem::take(&mut index.recent_batches))
             };
             node.note_backlog(self.stream.id, waiting);
             let bytes = loads.iter().map(|&(.., bytes)| bytes as f64).sum::<f64>();
@@ -68,11 +70,11 @@ impl Writer {
             let strain = demand.saturating_sub(before).as_secs_f64() / seconds / STRAINED;
             // Over two looks, since a flush takes a whole core for a moment.
             let lasting = strain.min(std::mem::replace(&mut last_strain, strain));
-            let rate = bytes / seconds;
+            let (rate, work) = (bytes / seconds, (bytes + batches as f64 * BATCH_BYTES) / seconds);
             let catalog = node.log.current();
             let smallest = SMALLEST_DIVIDED * (catalog.streams().len() as f64 / MANY_STREAMS).max(1.0);
             // A stream is divided above 1.
-            let load = (rate / node.config.divide_above as f64).max(lasting.min(rate / smallest));
+            let load = (rate / node.config.divide_above as f64).max(lasting.min(work / smallest));
             usual = load.max(usual * 0.8 + load * 0.2);
             self.load_percent.store((usual * 100.0) as u64, Relaxed);
             if load > 1.0 {
