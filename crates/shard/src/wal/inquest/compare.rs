@@ -2,7 +2,8 @@
 //!
 //! A value that it shows as written, or as a later batch wrote it, or that has been erased since, is as it would be
 //! had it replayed the batch. If all are, the batch is saved, whatever happened. It replays a batch whole or not at
-//! all, so one value that is not shows that it left the batch out.
+//! all, so one value that is missing shows that it left the batch out. Another value shows nothing: the write that
+//! put it there may be in no log that can still be read.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,10 +71,9 @@ pub(super) async fn is_replayed(
     let stored = owner.manifests(heir.database).read(heir.id).await.ok()??;
     let logs = &stored.manifest.logs;
     let own = logs.iter().position(|log| (log.shard, log.epoch) == (batch.shard, batch.epoch));
-    let mut is_complete = own.is_some() && slot.is_some() && !stored.manifest.sealed;
     let rest_of_own = own.zip(slot).map(|(index, slot)| Unflushed { from: slot.next(), ..logs[index] });
     for log in rest_of_own.iter().chain(logs.iter().filter(|log| log.epoch > batch.epoch)) {
-        is_complete &= strike_overwritten(owner, log, &mut differing).await.is_some();
+        strike_overwritten(owner, log, &mut differing).await;
     }
     let catalog = owner.log.fresh().await.ok()?;
     differing.retain(|place, _| !is_erased(&catalog, batch, place));
@@ -81,10 +81,8 @@ pub(super) async fn is_replayed(
         catalog.tables_invalidated_since(batch.database, batch.stamp, [*table])
             || catalog.database(batch.database).is_some_and(|it| it.retention_of(*table).is_some())
     };
-    let is_streamed = catalog.route(heir).is_some();
-    let shows_absence = |(place, shown): (&Place, &Option<Cell>)| {
-        !may_have_vanished(place) && (shown.is_none() || is_complete && !is_streamed)
-    };
+    let shows_absence =
+        |(place, shown): (&Place, &Option<Cell>)| shown.is_none() && !may_have_vanished(place);
     if differing.is_empty() { Some(true) } else { differing.iter().any(shows_absence).then_some(false) }
 }
 
@@ -135,7 +133,7 @@ async fn differences(query: &Query, batch: &Batch, rows: &[Row<'_>]) -> Option<V
     Some(written.into_iter().filter_map(differs).collect())
 }
 
-/// Removes the places that show what a batch of `log` wrote. `None` if not all of the log could be read.
+/// Removes the places that show what a batch of `log` wrote, as far as that can be read.
 async fn strike_overwritten(
     owner: &Owner,
     log: &Unflushed,
@@ -156,7 +154,7 @@ async fn strike_overwritten(
             }
         }
     }
-    (slots.len() <= MAX_SLOTS_READ).then_some(())
+    Some(())
 }
 
 /// Whether a change after the batch's stamp would hide its value. The receiver sorts out those that came before it.
