@@ -119,6 +119,27 @@ fn a_batch_that_a_move_overtook_is_not_saved_twice() {
     });
 }
 
+/// Two writes to one point share the slot that a move overtakes. The first one's value never shows, and yet it is saved.
+#[test]
+fn a_batch_that_its_own_slot_overwrote_is_not_sent_again() {
+    play(async |sim| {
+        let it = Stage::on_wals(sim).await;
+        // A busy owner lingers, and so gathers both.
+        tokio::join!(it.save(RECEIVER, 2), it.save(ADMIN, 3));
+        let put = it.world.trap(A, After, Step::Put, "wal/");
+        let writes = [it.send(A, 1), it.send(A, 1)];
+        put.sprung().await;
+        settle().await;
+        it.move_to(B).await;
+        it.look().await;
+        drop(put);
+        for write in writes {
+            assert_eq!(write.await.unwrap(), SAVED);
+        }
+        it.look().await;
+    });
+}
+
 /// While A's put is held, another shard begins a new tenure on A. Both then move to B, whose one listing of A's WAL
 /// may start where that tenure does. The claim then ends just after the held slot, which it never saw.
 #[test]

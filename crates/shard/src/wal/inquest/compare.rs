@@ -71,9 +71,9 @@ pub(super) async fn is_replayed(
     let stored = owner.manifests(heir.database).read(heir.id).await.ok()??;
     let logs = &stored.manifest.logs;
     let own = logs.iter().position(|log| (log.shard, log.epoch) == (batch.shard, batch.epoch));
-    let rest_of_own = own.zip(slot).map(|(index, slot)| Unflushed { from: slot.next(), ..logs[index] });
+    let rest_of_own = own.zip(slot).map(|(index, slot)| Unflushed { from: slot, ..logs[index] });
     for log in rest_of_own.iter().chain(logs.iter().filter(|log| log.epoch > batch.epoch)) {
-        strike_overwritten(owner, log, &mut differing).await;
+        strike_overwritten(owner, log, batch, &mut differing).await;
     }
     let catalog = owner.log.fresh().await.ok()?;
     differing.retain(|place, _| !is_erased(&catalog, batch, place));
@@ -137,6 +137,7 @@ async fn differences(query: &Query, batch: &Batch, rows: &[Row<'_>]) -> Option<V
 async fn strike_overwritten(
     owner: &Owner,
     log: &Unflushed,
+    batch: &Batch,
     places: &mut HashMap<Place, Option<Cell>>,
 ) -> Option<()> {
     let mut slots = Survey::new(owner.bucket.clone()).slots(log.incarnation, log.from).await.ok()?;
@@ -146,7 +147,9 @@ async fn strike_overwritten(
         let index =
             decode_index(Identity { cluster: owner.cluster, incarnation: log.incarnation, slot }, &object)
                 .ok()?;
-        for entry in index.iter().filter(|entry| (entry.shard, entry.epoch) == (log.shard, log.epoch)) {
+        // In its own slot, only the batches after it can have replaced its values.
+        let later = index.rsplit(|entry| entry.is_of(batch)).next().unwrap_or_default();
+        for entry in later.iter().filter(|entry| (entry.shard, entry.epoch) == (log.shard, log.epoch)) {
             for (place, cell) in entry.rows(&object).ok()?.iter().flat_map(cells) {
                 if places.get(&place) == Some(&Some(cell)) {
                     places.remove(&place);
