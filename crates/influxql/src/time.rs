@@ -144,7 +144,21 @@ impl Buckets {
     fn local_start(self, zone: Tz, time: i64) -> Option<i64> {
         let shown = zone.timestamp_nanos(time).naive_local().and_utc().timestamp_nanos_opt()?;
         let edge = shown.checked_sub(shown.rem_euclid(self.width))?;
-        let (first, last) = instants(zone, DateTime::from_timestamp_nanos(edge).naive_utc())?;
+        let at = |edge: i64| instants(zone, DateTime::from_timestamp_nanos(edge).naive_utc());
+        let (first, last) = at(edge)?;
+        // The clocks have gone back to the middle of a bucket that is over, so the one that was running goes on.
+        if first == last
+            && let Some((next, again)) = edge.checked_add(self.width).and_then(at)
+            && next <= time
+        {
+            let unchanged = shown.checked_add(again - next)?;
+            let latest = unchanged - unchanged.rem_euclid(self.width);
+            return [latest, latest - self.width]
+                .into_iter()
+                .filter_map(at)
+                .map(|it| it.0)
+                .find(|&it| it <= time);
+        }
         Some(if last - first >= self.width && last <= time { last } else { first })
     }
 

@@ -95,7 +95,7 @@ async fn a_request_finishes_however_small_the_memory() {
 async fn a_request_that_saves_nothing_creates_no_database() {
     let it = Fixture::new().await;
     let options = WriteOptions { precision: Precision::Auto, accept_partial: true };
-    assert!(matches!(it.receiver.write("_db", Bytes::from("m a=1"), options).await, Outcome::Invalid(_)));
+    assert!(matches!(it.receiver.write("a/b/c", Bytes::from("m a=1"), options).await, Outcome::Invalid(_)));
     assert!(matches!(it.write("# only a comment\n").await, Outcome::Invalid(_)));
     assert_eq!(refused_numbers(it.write("m").await), [1]);
     assert_eq!(it.admin.fresh().await.unwrap().databases().len(), 0);
