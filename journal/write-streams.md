@@ -1,0 +1,85 @@
+# Write streams
+
+[The skeletons](write-path-skeleton.md) chose the design: receivers log through a member that writes a shared stream, and owners follow.
+This is what building it in the product taught. [docs/streams.md](../docs/streams.md) describes the result. Figures are from single
+runs on shared hosts unless they say otherwise, and CPU is compared only within a table.
+
+## What it bought, and what it did not
+
+The mix on 6 nodes and 3 store processes, on one 8-core machine, with no roll.
+
+| | Cores: nodes + store | Write p50 / p99, ms | With new schema, p99 | Device query p99 |
+|---|---|---|---|---|
+| 0.3.0 | 2.05 + 0.60 | 26 / 51 | 60 | 7.6 to 8.0 |
+| Streams, first working build | 2.67 in all | 8.0 / 19.7 | 39 | 8.8 |
+| The skeleton of the same path | 0.44 + 0.29 | 5.8 / 11.6 | | 2.6 |
+
+The wait fell to a third, and the CPU did not fall at all. **The guess that messages were most of the cost was wrong for this
+machine.** 0.3.0 hid its messages behind a linger of 40 ms, and made about as many puts as one stream does at 5 ms. So the
+stream spends its saving on latency. What remains is a flat profile, 70% of it in user space: queries 30%, flushes 12 to 17%,
+parsing and inflating 14%, the stream 12%. The same code is three to ten times cheaper in a hot loop. Each node is woken for
+one request at a time with cold caches, and the product's path through memory is far longer than the skeleton's.
+
+If that is the bottleneck, laying the code out better should help, so three builds were tried. Each ran on a machine of its own,
+in turn with 0.3.0 and a plain build from 13 minutes later, twice.
+
+| Build | Its cores | Plain build | 0.3.0 |
+|---|---|---|---|
+| Thin link-time optimisation | 2.85, 2.81 | 2.95, 2.89 | 2.90, 2.76 |
+| Fat, with one unit of code generation | 2.56, 2.49 | 2.41, 2.69 | 2.61, 2.52 |
+| Profile-guided, trained on the mix | 3.24, 3.31 | 3.70, 3.70 | 3.57, 3.57 |
+
+None was adopted. Link-time optimisation is within the noise, and takes 15 to 30 minutes to build on 8 cores. The profile-guided build saves
+11%, which supports the guess about caches, but each release would need two builds and a training run. It is the first thing to try next.
+
+## Rows are pulled, not pushed
+
+An owner fetches rows when a query needs them, or when the writer says that 128 KiB have gathered or 1.5 s has passed. Pushing each
+slot at once cost the skeleton nothing on 6 nodes and 11 to 16% on 60. Pulling also settled three other problems, so only it was built
+in the product:
+
+- A query must ask the writer how far the stream goes in any case. Its reply can carry the rows.
+- An owner that is short of memory stops fetching. That is flow control with no credits.
+- A new owner needs no subscription. It asks from the place in its manifest.
+
+The price is a hop in every query, and memory in the writer. At 55 MB a second that memory held slots for barely over a second, so
+small shards were announced after their rows had gone, and owners made 2,000 small gets a second. The wait now shrinks to a third of
+what the writer can keep.
+
+## The tail is read before the put
+
+Reading beside the put saves one round trip: 3 ms at the median and 8 at p99 in the skeleton on 150 machines. [The models](../models/README.md)
+show three obvious forms of it to be unsafe. The safe one makes every drop, rename and delete wait for every writer, and every query
+wait until the writers know what it shows. That puts a new dependency into the query path to save a fifth of a write's time, so it was not
+built. On the bundled store the read is a lookup on a standing channel.
+
+## 150 one-core machines
+
+These machines' traffic goes through a tunnel on their one core, so a message costs about as much outside the process as inside.
+
+| Design | What happened under the mix |
+|---|---|
+| Divide a stream above 32 MiB a second; a full writer refuses | The mix is 26 MB a second, so there was one stream. Its writer's process got 17% of the core, and spent that on receiving 1,200 batches a second that it then refused. Pings went unanswered, and it was replaced seven times in 40 s. 0.135 million points a second |
+| Receivers hold writes in a window; a writer also divides when it runs or waits for a core 45% of the time | 3.0 million points a second on 19 to 24 streams. Write p50 36 ms |
+| The same, when the level rises under load | All owners switched within 0.4 s, onto one stream. It collapsed as before. Each change of writer then let a burst loose, which looked like load and divided the stream again: 78 streams, 13,700 failed attempts, 25 s |
+| Owners switch 0.3 s apart; past 12 streams, the load that divides one grows with their number | RAISE_RESULT |
+
+The first two changes were made together, so their shares are not known. CPU time alone was no use as a signal: the starved writer used
+little. The kernel's count of time spent waiting for a core is what shows it.
+
+## Bugs that the simulation found
+
+| Bug | Rule now |
+|---|---|
+| A draining owner left before it had given its verdicts, so a planned restart gave 504 | It waits for them, and a receiver waits 100 ms after the news |
+| A flush waited for a stream after its tenure had ended, and then held a lock for ever | Catching up ends with the tenure |
+| An inquest took a slot below the end of the next owner's claim for replayed. That WAL may have holes: the put landed after the replay had passed it, and an acknowledged row was lost. The first fix still trusted the claim's last slot, and one seed in 30,000 lost a row by that too | No slot below the end is certain. The heir is asked for the rows |
+| On real processes, an inquest that found another value in a row's place, and no write of it in the logs, sent the batch again. It had been replayed and overwritten, so it took effect twice. The cause was not proven | Only a missing value proves that a batch was left out. **Still open:** even that is not final while the old WAL is unflushed. If the shard moves again before the second copy lands, the next owner may replay the first. The inquest should be repeated before each resend |
+| A row whose table was dropped after its verdict was taken for erased before it showed, and was written again | If the drop may be later than the verdict, the client gets 504 |
+
+The inquest exists only for the old path. Its WAL has no batch IDs, so when a shard moves during a put, sending again might apply a write
+twice, and answering 504 would fail requests in every roll from 0.3.0. So the receiver finds the batch in the WAL by its checksum.
+
+## Rows with many tags
+
+TSBS_RESULT
