@@ -26,7 +26,7 @@ impl Planner<'_> {
         floor.max(self.loads.total_points_per_second() / self.members.len().max(1) as u64 * 2 / 3).max(1)
     }
 
-    /// Splits each shard that is over the limit into pieces of three quarters of it, all at once.
+    /// Splits each shard that is over the limit into pieces of at most three quarters of it, all at once.
     pub fn splits(mut self, floor: u64) -> Vec<Change> {
         let (catalog, loads, limit) = (self.catalog, self.loads, self.split_limit(floor));
         let (may_reshard, manifested) = (catalog.level() >= RESHARD.level(), catalog.manifested());
@@ -43,7 +43,10 @@ impl Planner<'_> {
                 .entry(shard.database)
                 .or_insert_with(|| catalog.database(shard.database).map_or(0, |it| it.shards().len()));
             let room = (per_member * self.members.len() + 1).saturating_sub(*count).min(MAX_PIECES);
-            let pieces = ((load.points_per_second * 4).div_ceil(limit * 3) as usize).min(room);
+            let needed = (load.points_per_second * 4).div_ceil(limit * 3) as usize;
+            // With a few more pieces than members, some members would carry twice as much as the rest.
+            let members = self.members.len();
+            let pieces = if needed > members { needed.next_multiple_of(members) } else { needed }.min(room);
             let mut cuts = match may_reshard {
                 true => load.samples.cuts(pieces),
                 false => Vec::from_iter(load.middle.filter(|_| pieces > 1).map(|at| (at, 0.5))),
