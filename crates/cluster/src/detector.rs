@@ -105,7 +105,7 @@ impl Detector {
             if suspects.is_empty() {
                 self.bad_links_since = None;
             } else {
-                self.investigate(&suspects).await;
+                self.investigate(&suspects, hold).await;
             }
         }
     }
@@ -183,7 +183,7 @@ impl Detector {
         !answers.into_iter().filter_map(Answer::into_pong).any(|pong| pong.blind)
     }
 
-    async fn investigate(&mut self, suspects: &BTreeSet<Incarnation>) {
+    async fn investigate(&mut self, suspects: &BTreeSet<Incarnation>, hold: Duration) {
         let timing = self.node.timing;
         let have_left = |catalog: &Catalog| suspects.iter().all(|suspect| catalog.member(*suspect).is_none());
         let known = self.log.current();
@@ -203,7 +203,7 @@ impl Detector {
         }
         self.evict(&roll.gone, "a later run answers at its address").await;
         if roll.is_majority() {
-            self.judge_in_majority(roll, suspects).await;
+            self.judge_in_majority(roll, suspects, hold).await;
         } else {
             self.judge_in_minority(roll).await;
         }
@@ -223,18 +223,22 @@ impl Detector {
     }
 
     /// Judges all who missed the roll call at once, since a rack that is cut off takes its watchers with it.
-    async fn judge_in_majority(&mut self, roll: Roll, suspects: &BTreeSet<Incarnation>) {
+    async fn judge_in_majority(&mut self, roll: Roll, suspects: &BTreeSet<Incarnation>, hold: Duration) {
         let timing = self.node.timing;
         // Those who missed only the roll call get the rest of a full probe, while witnesses try them too.
         let is_suspect = |member: &Arc<Member>| suspects.contains(&member.incarnation);
-        let unsuspected = roll.silent.iter().filter(|member| !is_suspect(member)).cloned().collect();
+        let (suspected, unsuspected) = roll.silent.iter().cloned().partition(is_suspect);
         let again = self.call_roll(unsuspected, timing.suspect_after() - timing.second_opinion());
+        // A held probe is given up on early, so that the others' time begins sooner. Its target makes that up here.
+        let owed_time = if hold.is_zero() { Members::new() } else { suspected };
+        let last_call = self.call_roll(owed_time, timing.second_opinion() + hold / 2);
         let testimony: Vec<_> =
             roll.silent.chunks(MAX_ASKED).map(|some| self.testimony(some, &roll)).collect();
-        let (again, testimony) = futures::join!(again, join_all(testimony));
+        let (again, last_call, testimony) = futures::join!(again, last_call, join_all(testimony));
         let (mut alive, mut dead) = (Members::new(), Members::new());
         for (member, reached) in testimony.into_iter().flatten() {
             match (is_suspect(&member), reached) {
+                (true, _) if last_call.present.contains(&member) => {}
                 (true, true) => alive.push(member),
                 (true, false) => dead.push(member),
                 (false, _) if !again.silent.contains(&member) => {}

@@ -124,9 +124,8 @@ impl Prober {
     /// Pings a member, which answers after `hold`. The member must have been read from the catalog before this
     /// call, or an answer from before its join could pass for proof of its death.
     pub async fn watch(&self, member: &Member, hold: Duration) -> Answer {
-        // The silence counts from its last answer, and may be as long as between two plain probes.
-        let patience = self.timing.suspect_after() - hold.saturating_sub(self.timing.probe_interval());
-        self.probe(member, &[], hold, patience).await
+        // The silence counts from its last answer, so the hold is part of it.
+        self.probe(member, &[], hold, self.timing.suspect_after() - hold).await
     }
 
     async fn probe(&self, member: &Member, ask: &[Address], hold: Duration, patience: Duration) -> Answer {
