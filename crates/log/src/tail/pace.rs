@@ -12,7 +12,7 @@ use windlass_peer::Address;
 
 use super::READ_TIMEOUT;
 use super::read::Source;
-use super::relays::Plan;
+use super::relays::{Plan, is_active};
 use crate::LogError;
 use crate::replica::Replica;
 use crate::share::Tariff;
@@ -120,6 +120,18 @@ impl<'a> Pace<'a> {
         Some(Source::Relays { spare, relays: relays.iter().take(RELAYS_ASKED).cloned().collect(), patience })
     }
 
+    /// Asks for another read if callers wait on a relay that has begun to drain. It may leave before it answers, and
+    /// only then would the next be asked.
+    fn avoid_draining_relay(&self) {
+        let (tail, catalog) = (&self.replica.tail, self.replica.current());
+        if tail.wanted.load(SeqCst) > *tail.done.borrow()
+            && let Some(relay) = self.plan.relays.first()
+            && !catalog.members().any(|it| is_active(it) && *it.peer_address.as_str() == **relay)
+        {
+            tail.request();
+        }
+    }
+
     fn begin(&mut self, source: &Source<'_>) -> Read {
         self.last_begun = Instant::now();
         let number = self.replica.tail.begun.fetch_add(1, SeqCst) + 1;
@@ -133,7 +145,9 @@ impl<'a> Pace<'a> {
         *tail.failure.lock() = outcome.as_ref().err().map(LogError::to_string);
         let Ok(relay) = outcome else { return };
         // A relay that was overtaken by the next goes to the back, so a slow one costs each node one wait.
-        if relay.is_some() && relay.as_ref() == self.plan.relays.get(1) {
+        // A read from before the order changed says nothing about the relay that is first now.
+        let asked_in_order = read.first_asked.as_ref() == self.plan.relays.first();
+        if asked_in_order && relay.is_some() && relay.as_ref() == self.plan.relays.get(1) {
             self.plan.relays.rotate_left(1);
         }
         // Nor does that wait count as usual, or the next silent relay would be given longer still.
@@ -160,7 +174,7 @@ pub(crate) async fn serve_readers(replica: Arc<Replica>) {
         planned_for: (Sequence(0), false, false),
         replan_at: now,
     };
-    let mut reads = FuturesUnordered::new();
+    let (mut reads, mut topology) = (FuturesUnordered::new(), replica.topology.subscribe());
     loop {
         let start = pace.next_start(reads.len());
         if start.is_some_and(|start| start <= Instant::now()) {
@@ -176,6 +190,7 @@ pub(crate) async fn serve_readers(replica: Arc<Replica>) {
         tokio::select! {
             biased;
             Some((read, outcome)) = reads.next() => pace.finished(read, outcome),
+            Ok(()) = topology.changed() => pace.avoid_draining_relay(),
             () = replica.tail.wake.notified() => {}
             () = sleep_until(start.unwrap_or(now)), if start.is_some() => {}
         }

@@ -35,6 +35,15 @@ pub(super) enum Source<'a> {
     },
 }
 
+/// Why a read of the entries' own keys stopped.
+enum Stop {
+    /// The key after this entry's was empty.
+    After(Sequence),
+    /// This node began to leave, so the key that it found filled may have been freed and filled again.
+    Leaving,
+    OutOfRounds,
+}
+
 impl Replica {
     /// Returns the relay that answered, if one did.
     pub(super) async fn read(&self, source: Source<'_>) -> Result<Option<Address>, LogError> {
@@ -85,9 +94,14 @@ impl Replica {
         let (were_kept, anchor) = (self.keys_are_kept(), self.anchor());
         let from = anchor.sequence;
         if were_kept {
-            let found = self.read_keys(permit, anchor, rounds).await?;
-            if self.keys_are_kept() && from.0 >= self.promised.load(SeqCst) {
-                return Ok(found);
+            let stop = self.read_keys(permit, anchor, rounds).await?;
+            if from.0 >= self.promised.load(SeqCst) {
+                match stop {
+                    // If it began to leave meanwhile, one look for the pack saves reading the keys again.
+                    Stop::After(last) if self.may_believe(last, were_kept).await? => return Ok(true),
+                    Stop::OutOfRounds if self.keys_are_kept() => return Ok(false),
+                    _ => {}
+                }
             }
         }
         let anchor = self.anchor();
@@ -100,11 +114,11 @@ impl Replica {
     }
 
     /// [`Self::find_tail`] by the entries' own keys alone.
-    async fn read_keys(&self, mut permit: Permit<'_>, anchor: Entry, rounds: u64) -> Result<bool, LogError> {
+    async fn read_keys(&self, mut permit: Permit<'_>, anchor: Entry, rounds: u64) -> Result<Stop, LogError> {
         let mut from = anchor.sequence;
         let both = futures::try_join!(read_entry(&self.bucket, from.next()), self.check_anchor(anchor));
-        if !self.take(both.map(|(entry, ())| entry)).await? {
-            return Ok(true);
+        if let Some(stop) = self.take(from, both.map(|(entry, ())| entry)).await? {
+            return Ok(stop);
         }
         for round in 1..rounds {
             let gained = self.sequence().0 - from.0;
@@ -113,22 +127,27 @@ impl Replica {
             // A read is two gets. Only the last round counts, or a node far behind would never be out of debt.
             permit.reads = 1 + window as u32 / 2;
             let reads = (1..=window).map(|ahead| read_entry(&self.bucket, Sequence(from.0 + ahead)));
-            let mut reads: FuturesOrdered<_> = reads.collect();
+            let (mut reads, mut last) = (reads.collect::<FuturesOrdered<_>>(), from);
             while let Some(read) = reads.next().await {
-                if !self.take(read).await? {
-                    return Ok(true);
+                if let Some(stop) = self.take(last, read).await? {
+                    return Ok(stop);
                 }
+                last = last.next();
             }
         }
-        Ok(false)
+        Ok(Stop::OutOfRounds)
     }
 
-    /// Applies the entry that was read, and returns whether there was one.
-    async fn take(&self, read: Result<Option<Entry>, LogError>) -> Result<bool, LogError> {
+    /// Applies the entry that was read after `last`, or says why to stop.
+    async fn take(
+        &self,
+        last: Sequence,
+        read: Result<Option<Entry>, LogError>,
+    ) -> Result<Option<Stop>, LogError> {
         match read {
-            // It began to leave meanwhile, so this key may have been freed and filled again.
-            Ok(Some(_)) if !self.keys_are_kept() => Ok(false),
-            Ok(entry) => entry.map_or(Ok(false), |entry| self.accept(entry).map(|()| true)),
+            Ok(Some(_)) if !self.keys_are_kept() => Ok(Some(Stop::Leaving)),
+            Ok(Some(entry)) => self.accept(entry).map(|()| None),
+            Ok(None) => Ok(Some(Stop::After(last))),
             Err(error) => Err(self.survive_next_entry(error).await),
         }
     }

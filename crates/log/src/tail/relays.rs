@@ -47,8 +47,11 @@ impl Plan {
             return alone(Tariff::Relay);
         }
         if !relays.is_empty() {
-            // A writer is asked first, and the members are spread over the writers.
-            let writers = relays.iter().take_while(|relay| is_writer(catalog, relay)).count();
+            // A writer is asked first, and the members are spread over the writers. One that drains is asked last,
+            // since it may leave with the call unanswered.
+            relays.sort_by_key(|relay| !is_active(relay));
+            let writers =
+                relays.iter().take_while(|relay| is_active(relay) && is_writer(catalog, relay)).count();
             relays[..writers].rotate_left(me.incarnation.0 as usize % writers.max(1));
             let relays = relays.iter().map(|relay| relay.peer_address.as_str().into()).collect();
             return Self { tariff, relays, pulls: true };
@@ -96,7 +99,7 @@ fn is_writer(catalog: &Catalog, member: &Member) -> bool {
     catalog.streams().any(|stream| stream.writer() == member.incarnation)
 }
 
-fn is_active(member: &Member) -> bool {
+pub(super) fn is_active(member: &Member) -> bool {
     member.state == MemberState::Active
 }
 
