@@ -33,12 +33,14 @@ missing points.
 
 ## What the checks found in the new write path
 
-No seed and no real run lost a point that had gone through a stream. What they found lay where the new path meets the old.
+No seed and no real run lost a point that had gone through a stream. The losses lay where the new path meets the old.
 
 | Found by | Bug |
 |---|---|
 | 13 of 29,000 seeds | **An acknowledged write was lost, below the level.** To learn whether a put that a move overtook had been replayed, the receiver asked whether its slot lay before the end that the next owner's claim records. But that end is after the last *listed* key. A slow put can land in a hole before it, after the replay has passed. |
 | 86 of 300 upgrade seeds | The first fix trusted only the last listed slot, and answered 504 otherwise. That failed writes in planned moves. |
+| 1 in 30,000 seeds | **That fix could still lose a write.** A claim's end comes from a listing that several shards share. If that began after the slot and was empty, the end lay just past a slot that nobody had seen. Now the heir is always asked for the rows. |
+| One real upgrade, then 3 in 25,000 seeds | **A write took effect twice.** Asked for a batch's rows, the heir showed another value, and no later slot had written it, so the batch seemed left out. The overwrite lay in the batch's own slot. Two guesses from the real run's history were wrong; the seeds showed that no put had been late. |
 | One real upgrade in four | **A merged shard could not be served.** An ancestor that was split before the raise has a manifest of the first form, which does not know its range, and was taken to hold everything. No seed had split before the raise and merged after it. Now the upgrade seeds do, and 2 of 300 found it. |
 | 58 of 125 upgrade seeds | A draining owner left before it had given its verdicts. Release 0.3.0 had hidden that by sending the rows again. |
 | 1 in 1,000 seeds | A fetch waited for memory while holding the ended tenures whose rows filled it. |
