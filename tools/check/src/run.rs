@@ -282,7 +282,8 @@ async fn drive(
 /// A panic is a violation even if a kill hid the exit that it caused.
 fn inspect_logs(driver: &Driver) -> Result<()> {
     for process in driver.rig.cluster.processes() {
-        let log = String::from_utf8_lossy(&std::fs::read(&process.log)?).into_owned();
+        // A run that ends amid a blocked log leaves the process on a pipe, which would never end.
+        let log = String::from_utf8_lossy(&std::fs::read(process.log.with_extension("log"))?).into_owned();
         if let Some(at) = log.find("panicked") {
             let what = format!("{} {:.400}", process.name, &log[at..]);
             driver.workload.history.broken(Promise::Recovery, what);
