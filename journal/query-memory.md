@@ -66,7 +66,7 @@ are on only near the limit.
 | The constant in `GROUP BY` | 875 | The direct route made the same copies, outside any quota. The unit test saw the general route's refusal afterwards, and passed | A result column named twice goes to the general route, and a cluster test checks the peak |
 | Four queries that multiply a string, or compile a pattern for each row, in a debug build | 325 to 384 | The node stood just under the 128 MiB at which it stops keeping freed pages, and the burst added about 200 MiB before the next look | The margin is 256 MiB, not 192. A pattern claims 20 MiB, not 2 |
 
-[Performance](../docs/performance.md#memory-under-overload) has the present figures.
+[Performance](figures-0.3.0.md#memory-under-overload) has the figures.
 
 ## Estimates that were too high
 

@@ -62,7 +62,15 @@ These machines' traffic goes through a tunnel on their one core, so a message co
 | Divide a stream above 32 MiB a second; a full writer refuses | The mix is 26 MB a second, so there was one stream. Its writer's process got 17% of the core, and spent that on receiving 1,200 batches a second that it then refused. Pings went unanswered, and it was replaced seven times in 40 s. 0.135 million points a second |
 | Receivers hold writes in a window; a writer also divides when it runs or waits for a core 45% of the time | 3.0 million points a second on 19 to 24 streams. Write p50 36 ms |
 | The same, when the level rises under load | All owners switched within 0.4 s, onto one stream. It collapsed as before. Each change of writer then let a burst loose, which looked like load and divided the stream again: 78 streams, 13,700 failed attempts, 25 s |
-| Owners switch 0.3 s apart; past 12 streams, the load that divides one grows with their number | RAISE_RESULT |
+| Owners switch 0.3 s apart; past 12 streams, the load that divides one grows with their number | 163 failed attempts in 9 s. But queries of shards that had not switched were slow too, which a ramp could not explain |
+| The first writer had also become every node's relay for tail reads, and each old WAL put takes one. Writers now take that role only once every shard has switched. A new writer also gets 6 ms of patience for each member | No failed attempt; slowest write 1.06 s |
+
+A roll of all 150 on streams then showed the last change by itself, near enough. Without it, 1,091 attempts failed: a draining writer hands over to the
+newest member, every node connects to that at once, it is sealed for its silence, and the rush moves on. With it, one failed.
+
+The raced storm has few bytes, so it never divided a stream. Counting each batch as 8 KiB took its medians from 676 ms to 90 for new columns, and from 387 to 35 for
+other writes. Its p99 stayed at 2 to 4 s, and failed attempts went from 1 to 713 and 23,825 in two runs. After the worst, 16 nodes did not answer a request for their
+metrics, and their logs were not kept; after the other, all did. Dividing in a rush is itself a rush. Streams that are opened before the load, by the number of members, were not tried.
 
 The first two changes were made together, so their shares are not known. CPU time alone was no use as a signal: the starved writer used
 little. The kernel's count of time spent waiting for a core is what shows it.
@@ -74,7 +82,7 @@ little. The kernel's count of time spent waiting for a core is what shows it.
 | A draining owner left before it had given its verdicts, so a planned restart gave 504 | It waits for them, and a receiver waits 100 ms after the news |
 | A flush waited for a stream after its tenure had ended, and then held a lock for ever | Catching up ends with the tenure |
 | An inquest took a slot below the end of the next owner's claim for replayed. That WAL may have holes: the put landed after the replay had passed it, and an acknowledged row was lost. The first fix still trusted the claim's last slot, and one seed in 30,000 lost a row by that too | No slot below the end is certain. The heir is asked for the rows |
-| On real processes, an inquest that found another value in a row's place, and no write of it in the logs, sent the batch again. It had been replayed and overwritten, so it took effect twice. The cause was not proven | Only a missing value proves that a batch was left out. **Still open:** even that is not final while the old WAL is unflushed. If the shard moves again before the second copy lands, the next owner may replay the first. The inquest should be repeated before each resend |
+| On real processes, a batch that had been replayed and overwritten was sent again, and took effect twice. Two guesses were wrong: logs deleted during the search, and a second move. The search for overwrites began at the next slot, and the overwrite was in the same one | It begins at the batch itself. Only a missing value proves that a batch was left out; an unexplained one gives 504 |
 | A row whose table was dropped after its verdict was taken for erased before it showed, and was written again | If the drop may be later than the verdict, the client gets 504 |
 
 The inquest exists only for the old path. Its WAL has no batch IDs, so when a shard moves during a put, sending again might apply a write
@@ -82,4 +90,13 @@ twice, and answering 504 would fail requests in every roll from 0.3.0. So the re
 
 ## Rows with many tags
 
-TSBS_RESULT
+On rows of 10 tags and 10 integers, Windlass takes 2.7 million points per CPU-second before and after streams, and ClickHouse 2.4 to 2.5.
+A row is about 170 bytes, of which 110 are its series key, and each is copied to the writer, to three replicas and to the owner. Half of the CPU
+is the kernel's, a quarter of that the first touch of memory. Checking keys took 7%, and is now done in one pass; that gain was not timed. The cure is to
+send each key once, by a dictionary or by compressing a batch. Either is a new form of slot, and was not tried.
+
+## The cost in bulk
+
+A 9-second bulk load fell from 10.3 to 6.8 million points per CPU-second, and one four times as long from 8.4 to 8.1. In the short one, first touches of
+memory were 17% of all samples against 3%. The first guess was that the allocator returned freed slots to the system too eagerly, but
+`MIMALLOC_PURGE_DELAY=-1` changed nothing (6.8).
