@@ -65,7 +65,7 @@ These machines' traffic goes through a tunnel on their one core, so a message co
 | Owners switch 0.3 s apart; past 12 streams, the load that divides one grows with their number | 163 failed attempts in 9 s. But queries of shards that had not switched were slow too, which a ramp could not explain |
 | The first writer had also become every node's relay for tail reads, and each old WAL put takes one. Writers now take that role only once every shard has switched. A new writer also gets 6 ms of patience for each member | No failed attempt; slowest write 1.06 s |
 
-A roll of all 150 on streams then showed the last change by itself, near enough. Without it, 1,091 attempts failed: a draining writer hands over to the
+A roll of all 150 on streams was run once with that patience and once without. The later run also divided by batches and had the store of 0.3.0, so the gain is not its alone. Without it, 1,091 attempts failed: a draining writer hands over to the
 newest member, every node connects to that at once, it is sealed for its silence, and the rush moves on. With it, one failed.
 
 The raced storm has few bytes, so it never divided a stream. Counting each batch as 8 KiB took its medians from 676 ms to 90 for new columns, and from 387 to 35 for
@@ -91,7 +91,7 @@ twice, and answering 504 would fail requests in every roll from 0.3.0. So the re
 ## Rows with many tags
 
 On rows of 10 tags and 10 integers, Windlass takes 2.7 million points per CPU-second before and after streams, and ClickHouse 2.4 to 2.5.
-A row is about 170 bytes, of which 110 are its series key, and each is copied to the writer, to three replicas and to the owner. Half of the CPU
+By calculation a row is about 170 bytes, of which 110 are its series key, and each is copied to the writer, to three replicas and to the owner. Half of the CPU
 is the kernel's, a quarter of that the first touch of memory. Checking keys took 7%, and is now done in one pass; that gain was not timed. The cure is to
 send each key once, by a dictionary or by compressing a batch. Either is a new form of slot, and was not tried.
 
