@@ -131,6 +131,7 @@ registry! {
     54 PACKED_LOG      Format                  "packing the catalog's old entries";
     55 STREAM_V1       Format                  "write streams";
     // Release 0.4.0 ends here.
+    56 PEER_V3         Format                  "the third form of peer messages";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

@@ -25,7 +25,9 @@ pub struct History {
 
 /// Oldest first.
 pub fn histories() -> Vec<History> {
-    vec![release_0_1_0(), release_0_2_0(), release_0_3_0(), release_0_4_0()]
+    let mut histories = vec![release_0_1_0(), release_0_2_0(), release_0_3_0(), release_0_4_0()];
+    histories.extend((SUPPORTED_LEVEL > Level(55)).then(release_0_5_0));
+    histories
 }
 
 /// A skip-safe record of a type that no release will know. An empty body deletes.
@@ -190,7 +192,7 @@ fn release_0_3_0() -> History {
 }
 
 fn release_0_4_0() -> History {
-    let (level, database, table) = (SUPPORTED_LEVEL, DatabaseId(1), TableId(1));
+    let (level, database, table) = (Level(55), DatabaseId(1), TableId(1));
     let mut model = Model::new(level, &[("a", level), ("b", level)]);
     let mut changes = Vec::new();
     let mut commit = |model: &mut Model, change: Change| {
@@ -295,4 +297,16 @@ fn release_0_4_0() -> History {
     }
     assert_eq!(model.catalog.database(database).unwrap().shards()[0].ancestors.len(), 3);
     History { release: "0.4.0", level, model, changes, refusals: Vec::new() }
+}
+
+fn release_0_5_0() -> History {
+    let level = SUPPORTED_LEVEL;
+    let mut model = Model::new(level, &[("a", level), ("b", level)]);
+    let mut changes = Vec::new();
+    let mut commit = |model: &mut Model, change: Change| {
+        model.commit(change.clone()).unwrap();
+        changes.push(change);
+    };
+    commit(&mut model, ensure("wind", "turbine", &[("kw", ColumnKind::Float)]));
+    History { release: "0.5.0", level, model, changes, refusals: Vec::new() }
 }
