@@ -26,9 +26,9 @@ impl ExprPlanner for Operators {
         mut raw: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{BitwiseXor, Divide, Eq, Multiply, NotEq, PGExp};
+        use BinaryOperator::{BitwiseXor, Divide, Eq, Multiply, NotEq};
         let planned = match raw.op {
-            BitwiseXor | PGExp => caret(&raw, schema)?,
+            BitwiseXor => Some(caret(&raw, schema)?),
             Multiply => scaled(&raw.left, &raw.right, false, schema)
                 .or_else(|| scaled(&raw.right, &raw.left, false, schema)),
             Divide => scaled(&raw.left, &raw.right, true, schema),
@@ -54,18 +54,15 @@ fn nesting(expr: &Expr) -> usize {
     }
 }
 
-/// `^` is the exclusive or of two integers, and otherwise a power. `parse` has made it `PGExp` where those two
-/// would take different operands.
-fn caret(raw: &RawBinaryExpr, schema: &DFSchema) -> Result<Option<Expr>> {
-    let kinds = [&raw.left, &raw.right].map(|side| type_of(side, schema));
-    let is_whole = |kind: &DataType| kind.is_integer() || matches!(kind, DataType::Decimal128(_, 0));
-    match (kinds.iter().all(is_whole), &raw.op) {
-        (true, BinaryOperator::PGExp) => {
-            plan_err!("^ of two integers is their exclusive or: add parentheses, or use power(a, b)")
-        }
-        (true, _) => Ok(None),
-        (false, _) => Ok(Some(power().call(vec![raw.left.clone(), raw.right.clone()]))),
+/// `^` is a power. Of two integers, some databases take it for that and others for their exclusive or.
+fn caret(raw: &RawBinaryExpr, schema: &DFSchema) -> Result<Expr> {
+    let is_whole = |kind: DataType| kind.is_integer() || matches!(kind, DataType::Decimal128(_, 0));
+    if [&raw.left, &raw.right].into_iter().all(|side| is_whole(type_of(side, schema))) {
+        return plan_err!(
+            "^ of two integers is unclear: write power(a, b), or (a XOR b) for their exclusive or"
+        );
     }
+    Ok(power().call(vec![raw.left.clone(), raw.right.clone()]))
 }
 
 /// Grafana puts quotes around every variable.

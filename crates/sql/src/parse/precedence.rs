@@ -3,7 +3,7 @@
 
 use datafusion::sql::sqlparser::ast::BinaryOperator::{
     self, BitwiseAnd, BitwiseOr, BitwiseXor, Divide, Minus, Modulo, Multiply, PGBitwiseShiftLeft,
-    PGBitwiseShiftRight, PGBitwiseXor, PGExp, Plus, StringConcat,
+    PGBitwiseShiftRight, PGBitwiseXor, Plus, StringConcat,
 };
 use datafusion::sql::sqlparser::ast::{Expr, Value};
 
@@ -12,7 +12,7 @@ use crate::{Error, Result};
 /// Higher binds more tightly.
 fn strength(op: &BinaryOperator) -> Option<u8> {
     Some(match op {
-        BitwiseXor | PGExp => 7,
+        BitwiseXor => 7,
         Multiply | Divide | Modulo | StringConcat => 6,
         Plus | Minus => 5,
         PGBitwiseShiftLeft | PGBitwiseShiftRight => 4,
@@ -36,10 +36,6 @@ pub(super) fn regroup(expr: &mut Expr) -> Result<()> {
     flatten(std::mem::replace(expr, Expr::value(Value::Null)), &mut operands, &mut ops);
     if ops.iter().skip_while(|op| **op != BitwiseAnd).any(is_shift) {
         return Err(Error::Invalid("databases differ on `a & b << c`: add parentheses".into()));
-    }
-    // An exclusive or would have taken other operands.
-    if ops.iter().any(|op| strength(op).is_some_and(|it| (3..7).contains(&it))) {
-        ops.iter_mut().filter(|op| **op == BitwiseXor).for_each(|op| *op = PGExp);
     }
     let mut operands = operands.into_iter();
     let mut tree = operands.next().expect("a chain has an operand");
