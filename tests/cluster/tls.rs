@@ -1,9 +1,15 @@
 //! TLS for clients, between nodes, and to the store, all at once.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use reqwest::Certificate;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use windlass_harness::{Process, Role};
 
 use crate::support::{Fixture, send};
@@ -75,4 +81,34 @@ async fn a_cluster_works_with_tls_on_every_link() {
         assert!(client.get(format!("{}/health", url.replace("https:", "http:"))).send().await.is_err());
     }
     cluster.command(&["database", "list"], b"").await.failed();
+
+    // A client that has gone has its write dropped, and one that has only finished sending is answered.
+    let mut roots = RootCertStore::empty();
+    roots.add(authority.der().clone()).unwrap();
+    let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let (connector, url) = (TlsConnector::from(Arc::new(config)), cluster.process("node1").unwrap().url);
+    let mut streams = Vec::new();
+    for _ in 0..2 {
+        let tcp = TcpStream::connect(url.trim_start_matches("https://")).await.unwrap();
+        streams.push(connector.connect("127.0.0.1".try_into().unwrap(), tcp).await.unwrap());
+    }
+    cluster.pause("node1").unwrap();
+    for (time, stream) in streams.iter_mut().enumerate() {
+        let head = format!("Host: x\r\nContent-Length: 7\r\nAuthorization: Bearer {}", cluster.token());
+        let request = format!("POST /write?db=db HTTP/1.1\r\n{head}\r\n\r\nu v=1 {time}");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.shutdown().await.unwrap();
+    }
+    streams.truncate(1);
+    cluster.resume("node1").unwrap();
+    let mut status = [0; 12];
+    streams[0].read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 204");
+    let query =
+        ["query", "--url", &url, "--ca", "ca.pem", "-d", "db", "-f", "csv", "SELECT count(*) AS n FROM u"];
+    assert_eq!(cluster.command(&query, b"").await.ok(), "n\n1\n");
 }

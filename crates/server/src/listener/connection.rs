@@ -2,7 +2,7 @@
 
 use std::future::{pending, poll_fn};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
+use super::secure::Session;
 use super::socket::{Peer, Stream};
 
 /// A client that has only finished sending acknowledges a byte within this.
@@ -39,7 +40,8 @@ pub(super) enum Wait {
 
 pub(crate) struct Connection {
     pub client: SocketAddr,
-    has_tls: bool,
+    /// Set after the handshake. Lock it before `stream`.
+    pub(super) tls: OnceLock<Weak<Mutex<Session>>>,
     pub(super) stream: Mutex<Stream>,
     state: Mutex<State>,
 }
@@ -58,7 +60,7 @@ struct State {
 }
 
 impl Connection {
-    pub(super) fn new(tcp: TcpStream, client: SocketAddr, has_tls: bool) -> Arc<Self> {
+    pub(super) fn new(tcp: TcpStream, client: SocketAddr) -> Arc<Self> {
         let state = State {
             since: Instant::now(),
             version: None,
@@ -68,7 +70,12 @@ impl Connection {
             order: None,
             task: Waker::noop().clone(),
         };
-        Arc::new(Self { client, has_tls, stream: Mutex::new(Stream::new(tcp)), state: Mutex::new(state) })
+        Arc::new(Self {
+            client,
+            tls: OnceLock::new(),
+            stream: Mutex::new(Stream::new(tcp)),
+            state: Mutex::new(state),
+        })
     }
 
     pub(super) fn begin(self: &Arc<Self>, request: &Request<Incoming>) -> Exchange {
@@ -115,13 +122,16 @@ impl Connection {
         poll_fn(|context| self.take_order(context).map_or(Poll::Pending, |_| Poll::Ready(()))).await;
     }
 
-    /// Resolves once the client of a plain HTTP/1 request has gone. HTTP/2 and TLS say so themselves.
+    /// Resolves once the client of an HTTP/1 request has gone. HTTP/2 says so itself.
     pub(super) async fn hung_up(&self) {
         poll_fn(|context| {
             let state = self.state.lock();
-            let is_watched = state.requests > state.arriving && self.can_probe(&state);
+            let is_watched = state.requests > state.arriving && state.can_probe();
             drop(state);
-            if is_watched { self.stream.lock().poll_end(context) } else { Poll::Pending }
+            if !is_watched || self.tls().is_some_and(|tls| tls.lock().poll_end(context).is_pending()) {
+                return Poll::Pending;
+            }
+            self.stream.lock().poll_end(context)
         })
         .await;
         let (is_streaming, since) = {
@@ -143,8 +153,8 @@ impl Connection {
         if self.peer() == Peer::Open {
             return false;
         }
-        let can_probe = self.can_probe(&self.state.lock());
-        if !(can_probe && self.stream.lock().send_ahead()) {
+        let can_probe = self.state.lock().can_probe();
+        if !(can_probe && self.send_ahead()) {
             return true;
         }
         let sent = Instant::now();
@@ -161,8 +171,20 @@ impl Connection {
         self.stream.lock().peer()
     }
 
-    fn can_probe(&self, state: &State) -> bool {
-        !self.has_tls && state.version < Some(Version::HTTP_2)
+    fn tls(&self) -> Option<Arc<Mutex<Session>>> {
+        self.tls.get()?.upgrade()
+    }
+
+    fn send_ahead(&self) -> bool {
+        let is_blocked = self.stream.lock().blocked_since.is_some();
+        !is_blocked
+            && self.tls().map_or_else(|| self.stream.lock().send_ahead(), |tls| tls.lock().send_ahead())
+    }
+}
+
+impl State {
+    fn can_probe(&self) -> bool {
+        self.version < Some(Version::HTTP_2)
     }
 }
 

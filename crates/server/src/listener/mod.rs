@@ -1,6 +1,7 @@
 //! Accepting connections: HTTP/1.1 and HTTP/2 on one port, with TLS or without.
 
 mod connection;
+mod secure;
 mod slots;
 mod socket;
 
@@ -28,6 +29,7 @@ use windlass_base::Env;
 
 use self::connection::Order;
 pub(crate) use self::connection::{Connection, Exchange};
+use self::secure::Secure;
 pub(crate) use self::slots::Slots;
 use self::socket::Socket;
 use crate::routes::Routes;
@@ -70,15 +72,14 @@ impl Listener {
     /// Takes connections for as long as it is polled. Dropping it closes the port, and none of them.
     pub(crate) async fn accept(self, env: &Env, slots: &Slots, routes: Routes) -> Infallible {
         let mut http = Builder::new(Tasks(env.clone()));
-        // Without TLS, `Connection::hung_up` tells a client that has gone from one that has only finished sending.
-        http.http1().half_close(self.tls.is_none()).max_buf_size(CONNECTION_BUFFER_BYTES);
+        // `Connection::hung_up` tells a client that has gone from one that has only finished sending.
+        http.http1().half_close(true).max_buf_size(CONNECTION_BUFFER_BYTES);
         let port = Arc::new(Port { http, tls: self.tls, routes });
         loop {
             slots.make_room().await;
             match self.socket.accept().await {
                 Ok((stream, client)) => {
-                    let (port, slot) =
-                        (port.clone(), slots.take(Connection::new(stream, client, port.tls.is_some())));
+                    let (port, slot) = (port.clone(), slots.take(Connection::new(stream, client)));
                     Tasks::spawn(env, async move {
                         if let Err(error) = port.converse(&slot.connection).await {
                             tracing::debug!(%client, %error, "a connection failed");
@@ -107,9 +108,10 @@ impl Port {
         // Boxed, so that a plain connection does not carry the room for it.
         Box::pin(async {
             let stream = tokio::select! {
-                stream = tls.accept(socket) => stream?,
+                stream = tls.accept(socket) => Secure::new(stream?),
                 () = connection.ordered() => return Ok(()),
             };
+            connection.tls.get_or_init(|| Arc::downgrade(&stream.0));
             self.serve(connection, stream).await
         })
         .await

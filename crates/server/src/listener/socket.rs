@@ -15,6 +15,9 @@ use tokio::net::TcpStream;
 
 use super::Connection;
 
+/// Every answer of HTTP/1 begins with this.
+pub(super) const FIRST_BYTE: &[u8] = b"H";
+
 /// The client's end of a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Peer {
@@ -60,10 +63,9 @@ impl Stream {
         }
     }
 
-    /// Sends the `H` with which every answer of HTTP/1 begins, unless an earlier answer is still going out.
+    /// Sends [`FIRST_BYTE`]. No earlier answer may still be going out.
     pub fn send_ahead(&mut self) -> bool {
-        self.is_ahead = self.is_ahead
-            || self.blocked_since.is_none() && send(&self.tcp, b"H", SendFlags::NOSIGNAL).is_ok();
+        self.is_ahead = self.is_ahead || send(&self.tcp, FIRST_BYTE, SendFlags::NOSIGNAL).is_ok();
         self.is_ahead
     }
 
