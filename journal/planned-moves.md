@@ -69,3 +69,20 @@ The host held back the machine's cores in one. In the other, writes took up to 4
 untouched. So three later runs had a second program beside them, syncing 4 kB twenty times a second. Its slowest sync of a second was 1 to 2 ms
 at the median, and 45 to 521 ms in the second of each run with the most slow requests. All three replicas share that disk. Whether the stalls come
 from the store's own bursts or from the host is not known: the worst came with 351 MB written in the second, others with the usual 70.
+
+## A move that leaves no write in doubt
+
+Below the level of streams, a put that a move overtakes is looked for afterwards, by its slot or else by its values. When other writes had replaced
+those values, nothing could tell, and a planned move gave a 504. The simulation excused it.
+
+| Option | Verdict |
+|---|---|
+| Batch IDs in the owner's WAL | A new format, so useless in the one upgrade that needs it |
+| The owner holds batches back until the move, and then forwards them | The receiver can already send them again, and forwarding is a new message |
+| **The owner refuses them, and answers the steward's request to flush only when its last put has settled** | Chosen. The steward of 0.3.0 sends that request too, and old receivers know the refusal |
+
+The refusals end after 2 s, and cannot begin again for as long, since a steward that is unable to commit asks over and over.
+
+The search remains for old owners and for unplanned moves. Its "left out" could be overturned: a slot that lands late is passed by one heir and
+replayed by the next. Repeating the search before each resend would need every earlier copy to be carried along. Instead such rows may go only to the
+tenure that left them out, and the write gets 504 if that has ended. It takes a late slot and two moves within one write.

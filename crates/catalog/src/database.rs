@@ -23,6 +23,7 @@ pub struct Database {
     pub attachments: Attachments,
     /// How long its data is kept, unless a table says otherwise. `None` is for ever.
     pub retention: Option<Duration>,
+    pub(crate) terms_changed: UpperBound,
     pub(crate) undo: Undo,
     pub(crate) expiries: Vec<Expiry>,
     pub(crate) rules: OrdMap<TableId, Arc<TableRules>>,
@@ -30,7 +31,24 @@ pub struct Database {
     pub(crate) shards: Arc<Vec<Arc<Shard>>>,
 }
 
+/// An entry at or after the last of some kind. No checkpoint keeps it, so nodes at one sequence may have different
+/// ones, and it takes no part in comparisons.
+#[derive(Clone, Copy, Debug, Eq)]
+pub(crate) struct UpperBound(pub Sequence);
+
+impl PartialEq for UpperBound {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
 impl Database {
+    /// Whether a retention may have been shortened, or the default policy set, after `stamp`. Lines that were judged
+    /// at `stamp` may then be too old, or be meant for another database.
+    pub fn terms_changed_since(&self, stamp: Sequence) -> bool {
+        self.terms_changed.0 > stamp
+    }
+
     /// Its shards in range order. There is always at least one.
     pub fn shards(&self) -> &[Arc<Shard>] {
         &self.shards

@@ -94,6 +94,12 @@ impl TableRules {
 }
 
 impl RowFilter {
+    /// Whether it matches the row at `time` whose tags have the values that `tag` gives.
+    pub fn matches<'a>(&self, time: i64, tag: impl Fn(ColumnId) -> Option<&'a str>) -> bool {
+        (self.first..=self.last).contains(&time)
+            && self.tags.iter().all(|(id, value)| tag(*id) == Some(value))
+    }
+
     /// Whether it matches every row that `other` does.
     pub fn covers(&self, other: &Self) -> bool {
         self.first <= other.first

@@ -1,5 +1,6 @@
 //! What the steward and shard owners say to each other: loads, a flush before a move, and word of a surge.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +27,9 @@ const SURGE: u8 = 3;
 
 /// No request is needed for correctness, so the steward goes on without an answer after this.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// The same while a surge waits for it.
+/// The part of that which an owner keeps for the verdicts on its last batches.
+const FAREWELL: Duration = Duration::from_millis(300);
+/// The patience while a surge waits for the answer.
 const SHORT_PATIENCE: Duration = Duration::from_millis(300);
 /// The flushes of one wave of moves begin over this long at most.
 const FLUSH_SPREAD: Duration = Duration::from_millis(400);
@@ -59,7 +62,16 @@ impl Answerer {
         let mut reader = Reader::new(request);
         match reader.u8()? {
             LOADS => return Ok(encode_loads(&self.loads(0))),
-            FLUSH => self.shards.flush(&reader.list(Reader::varint)?, FLUSH_SPREAD).await,
+            FLUSH => {
+                let leaving = reader.list(Reader::varint)?;
+                let mut flush = pin!(self.shards.flush(&leaving, FLUSH_SPREAD));
+                // The steward does not wait for the end of a slow flush.
+                let is_slow = timeout(PATIENCE - FAREWELL, &mut flush).await.is_err();
+                self.shards.take_leave_of(&leaving).await;
+                if is_slow {
+                    flush.await;
+                }
+            }
             REPORT => {
                 let shards = self.loads(reader.varint()?);
                 let pressure = reader.bool()?.then(|| self.pressure());

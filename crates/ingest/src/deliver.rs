@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DatabaseId, Incarnation, Sequence, StreamId, obeys};
 use windlass_batch::{Cause, Rows, Verdict};
+use windlass_catalog::records::PEER_V3;
 use windlass_catalog::{Catalog, Database, Shard};
 use windlass_stream::{Batch, Sender};
 
@@ -32,6 +33,8 @@ pub(crate) struct Parcel {
     pub database: DatabaseId,
     pub stamp: Sequence,
     pub rows: Rows,
+    /// Whether a retention or a default policy that this node has not heard of could matter to them.
+    pub rests_on_terms: bool,
 }
 
 pub(crate) enum Delivered {
@@ -60,6 +63,16 @@ pub(crate) struct Left {
 enum Saver {
     Stream(StreamId),
     Owner(Incarnation),
+}
+
+impl Saver {
+    /// Whether it refuses a batch that was judged under an outdated retention or default policy. The writers of
+    /// release 0.4.0 do not, and an owner reads the log's tail only after its put.
+    fn checks_terms(self, catalog: &Catalog) -> bool {
+        let Self::Stream(stream) = self else { return false };
+        let writer = catalog.stream(stream).and_then(|it| catalog.member(it.writer()));
+        writer.is_some_and(|it| it.level >= PEER_V3.level())
+    }
 }
 
 /// The rows of one request for some shards.
@@ -122,8 +135,9 @@ async fn round(
     progress: &Progress,
 ) -> Left {
     let tables = pieces.iter().flat_map(|piece| piece.rows.iter()).map(|row| row.table());
-    if catalog.tables_invalidated_since(parcel.database, parcel.stamp, tables) {
+    if progress.must_resolve_again(catalog, parcel.database, parcel.stamp, tables) {
         return Left {
+            in_doubt: pieces.iter().any(|piece| piece.only_under.is_some()),
             stale: pieces.into_iter().flat_map(|piece| piece.places).collect(),
             ..Left::default()
         };
@@ -131,14 +145,28 @@ async fn round(
     let database = catalog.database(parcel.database).expect("it was not dropped");
     let (mut left, mut loads) = (Left::default(), BTreeMap::<Saver, Load<'_>>::new());
     for (shard, piece) in pieces.into_iter().flat_map(|piece| by_shard(database, piece)) {
-        match catalog.route(shard).map(|route| Saver::Stream(route.stream)).or(shard.owner.map(Saver::Owner))
+        let stream = catalog.route(shard).map(|route| route.stream);
+        if piece.only_under.is_some_and(|epoch| epoch != shard.epoch || stream.is_some())
+            && obeys("Rows that one heir left out go to no other")
         {
+            return Left { in_doubt: true, ..Left::default() };
+        }
+        match stream.map(Saver::Stream).or(shard.owner.map(Saver::Owner)) {
             Some(saver) => loads.entry(saver).or_default().push((shard, piece)),
             None => {
                 progress.note(Obstacle::NoOwner);
                 left.refused.push(piece);
             }
         }
+    }
+    if parcel.rests_on_terms && !progress.has_read_tail() && !loads.keys().all(|it| it.checks_terms(catalog))
+    {
+        progress.note(Obstacle::Catalog);
+        while progress.read_tail(&shared.log).await.is_err() {
+            sleep(progress.next_pause(&shared.env)).await;
+        }
+        left.refused.extend(loads.into_values().flatten().map(|(_, piece)| piece));
+        return Box::pin(round(shared, &shared.log.current(), parcel, left.refused, progress)).await;
     }
     let sends = loads.into_iter().map(|(saver, load)| match saver {
         Saver::Stream(stream) => Either::Left(append(shared, catalog, stream, load, progress)),
@@ -193,7 +221,10 @@ impl Left {
     pub fn refuse(&mut self, piece: Piece, cause: Cause, progress: &Progress) {
         progress.note(match cause {
             Cause::Moved => Obstacle::NoOwner,
-            Cause::Stale => return self.stale.extend(piece.places),
+            Cause::Stale => {
+                self.in_doubt |= piece.only_under.is_some();
+                return self.stale.extend(piece.places);
+            }
             Cause::Overloaded => Obstacle::OwnerOverloaded,
             Cause::Store => Obstacle::Store,
             Cause::Damaged => Obstacle::Damaged,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::time::sleep;
-use windlass_base::{DatabaseId, Incarnation, Sequence, obeys};
+use windlass_base::{DatabaseId, Epoch, Incarnation, Sequence, obeys};
 use windlass_batch::{Batch, Cause, Row, SeriesKey, Verdict, WriteReply, WriteRequest};
 use windlass_catalog::{Catalog, RowDelete, ShardRange};
 use windlass_peer::{CallError, Service};
@@ -26,14 +26,16 @@ const LAST_REPLY: Duration = Duration::from_millis(100);
 
 /// Given an owner and a batch that it was putting as its shard moved, finds the ranges whose next owners leave that
 /// batch out of their replay. `None` if that cannot be told.
-pub type Inquest =
-    Arc<dyn Fn(Incarnation, Batch) -> BoxFuture<'static, Option<Vec<ShardRange>>> + Send + Sync>;
+pub type Inquest = Arc<dyn Fn(Incarnation, Batch) -> BoxFuture<'static, Option<Vec<LeftOut>>> + Send + Sync>;
+
+/// A range, and the epoch of its owner if a later owner could still replay the batch.
+pub type LeftOut = (ShardRange, Option<Epoch>);
 
 /// What became of a row whose put was overtaken by a change of the catalog.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Fate {
     Saved,
-    LeftOut,
+    LeftOut { only_under: Option<Epoch> },
     Erased,
 }
 
@@ -155,15 +157,18 @@ async fn sort_out(
         _ => (shared.inquest)(owner, batch).await?,
     };
     let catalog = shared.log.current();
-    let fate = |row: Row<'_>| match left_out.iter().any(|range| range.contains(row.table(), row.hash())) {
-        true => Some(Fate::LeftOut),
-        false => was_erased(&catalog, database, row, stamp, sequence)
+    let fate = |row: Row<'_>| match left_out.iter().find(|(range, _)| range.contains(row.table(), row.hash()))
+    {
+        Some(&(_, only_under)) => Some(Fate::LeftOut { only_under }),
+        None => was_erased(&catalog, database, row, stamp, sequence)
             .map(|it| if it { Fate::Erased } else { Fate::Saved }),
     };
     for (fate, piece) in piece.divide(fate) {
         match fate? {
             Fate::Saved => {}
-            Fate::LeftOut => left.refused.push(piece),
+            Fate::LeftOut { only_under } => {
+                left.refused.push(Piece { only_under: piece.only_under.or(only_under), ..piece })
+            }
             Fate::Erased => left.stale.extend(piece.places),
         }
     }
@@ -189,10 +194,7 @@ fn was_erased(
         return (found.invalidated <= sequence).then_some(true);
     }
     let (rules, time) = (found.rules(row.table()), row.time());
-    let takes = |RowDelete { rows, .. }: &RowDelete| {
-        (rows.first..=rows.last).contains(&time)
-            && rows.tags.iter().all(|(tag, value)| SeriesKey::tag(row.key(), *tag) == Some(value))
-    };
+    let takes = |delete: &RowDelete| delete.rows.matches(time, |tag| SeriesKey::tag(row.key(), tag));
     let erased = rules.deletes_after(stamp).iter().any(|delete| delete.sequence <= sequence && takes(delete))
         || found.expiries(row.table()).any(|(at, before)| stamp < at && at <= sequence && time < before);
     // A deletion that the owner knew of may have been retired since.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use windlass_base::{Backoff, Env};
+use windlass_base::{Backoff, DatabaseId, Env, Sequence, TableId};
+use windlass_catalog::Catalog;
+use windlass_log::{Log, LogError};
 
 use crate::Outcome;
 
@@ -60,6 +62,8 @@ struct State {
     /// The batches that were sent, less those known not to have been taken.
     exposed: usize,
     added_schema: bool,
+    /// A catalog that is as new as the request, once the log's tail has been read.
+    tail: Option<Sequence>,
     obstacle: Obstacle,
     backoff: Backoff,
 }
@@ -69,6 +73,7 @@ impl Progress {
         let state = State {
             exposed: 0,
             added_schema: false,
+            tail: None,
             obstacle: Obstacle::ReceiverOverloaded,
             backoff: Backoff::new(FIRST_PAUSE, LONGEST_PAUSE),
         };
@@ -111,6 +116,30 @@ impl Progress {
 
     pub fn has_added_schema(&self) -> bool {
         self.state.lock().added_schema
+    }
+
+    pub async fn read_tail(&self, log: &Log) -> Result<(), LogError> {
+        let sequence = log.fresh().await?.sequence();
+        self.state.lock().tail.get_or_insert(sequence);
+        Ok(())
+    }
+
+    pub fn has_read_tail(&self) -> bool {
+        self.state.lock().tail.is_some()
+    }
+
+    /// Whether rows of `tables` that were resolved at `stamp` have lost their meaning, or were judged under a
+    /// retention or a default policy that may have ended before the request arrived.
+    pub fn must_resolve_again(
+        &self,
+        catalog: &Catalog,
+        database: DatabaseId,
+        stamp: Sequence,
+        tables: impl IntoIterator<Item = TableId>,
+    ) -> bool {
+        catalog.tables_invalidated_since(database, stamp, tables)
+            || catalog.database(database).is_some_and(|it| it.terms_changed_since(stamp))
+                && self.state.lock().tail.is_none_or(|tail| stamp < tail)
     }
 
     pub fn note(&self, obstacle: Obstacle) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::time::timeout_at;
 use windlass_base::metrics::Counter;
 use windlass_base::{Budget, Env};
-use windlass_catalog::check_database_name;
+use windlass_catalog::{check_database_name, policy_database};
 use windlass_line::{Clock, first_line, next_line, skip_line};
 use windlass_log::Log;
 use windlass_peer::Network;
@@ -84,6 +84,16 @@ pub(crate) struct Request<'a> {
     pub lines: usize,
     pub clock: Clock,
     pub accept_partial: bool,
+    /// `database` stands for its default policy, which was `autogen` as far as this node knew.
+    pub means_default: bool,
+}
+
+/// Where a write goes.
+#[derive(Clone, Copy)]
+pub enum Target<'a> {
+    Database(&'a str),
+    /// The default retention policy of this database.
+    DefaultOf(&'a str),
 }
 
 impl Receiver {
@@ -121,18 +131,19 @@ impl Receiver {
     ///
     /// Dropping the future is safe, and means the same as [`Outcome::Unknown`].
     pub async fn write(&self, database: &str, body: Bytes, options: WriteOptions) -> Outcome {
-        self.write_after(Duration::ZERO, database, body, options).await
+        self.write_after(Duration::ZERO, Target::Database(database), body, options).await
     }
 
     /// [`Self::write`], for a request that has `waited` in this node already and has that much less time.
     pub async fn write_after(
         &self,
         waited: Duration,
-        database: &str,
+        target: Target<'_>,
         body: Bytes,
         options: WriteOptions,
     ) -> Outcome {
         let shared = &*self.0;
+        let (Target::Database(database) | Target::DefaultOf(database)) = target;
         if let Err(refusal) = check_database_name(database) {
             return Outcome::Invalid(refusal.to_string());
         }
@@ -149,7 +160,9 @@ impl Receiver {
             return progress.fail(Obstacle::ReceiverOverloaded);
         };
         let clock = Clock { precision: options.precision, now: shared.env.wall_nanos() };
-        let request = Request { database, body: &body, lines, clock, accept_partial: options.accept_partial };
+        let (accept_partial, means_default) =
+            (options.accept_partial, matches!(target, Target::DefaultOf(_)));
+        let request = Request { database, body: &body, lines, clock, accept_partial, means_default };
         match shared.env.run(timeout_at(progress.deadline(), shared.write(&request, &progress))).await {
             Some(Ok(outcome)) => outcome,
             Some(Err(_)) => progress.give_up(),
@@ -161,9 +174,22 @@ impl Receiver {
 impl Shared {
     async fn write(&self, request: &Request<'_>, progress: &Progress) -> Outcome {
         let (mut rest, mut refusals, mut points) = (None::<Vec<u8>>, Refusals::default(), None);
+        let mut policy = None;
         loop {
-            let body = rest.as_deref().unwrap_or(request.body);
-            let resolved = resolve(self, &Request { body, ..*request }, progress).await;
+            let (body, catalog) = (rest.as_deref().unwrap_or(request.body), self.log.current());
+            // Once rows are saved, the request is known to have arrived before the default was set.
+            let is_open = request.means_default && policy.is_none() && !progress.is_exposed();
+            if is_open {
+                policy =
+                    catalog.default_policy(request.database).map(|it| policy_database(request.database, it));
+            }
+            let database = policy.as_deref().unwrap_or(request.database);
+            let means_default = is_open && policy.is_none();
+            let attempt = Request { database, body, means_default, ..*request };
+            let Ok(resolved) = resolve(self, catalog, &attempt, progress).await else {
+                progress.note(Obstacle::Dropped);
+                continue;
+            };
             // A request that must stand or fall whole may have left points or columns behind before a drop.
             let left_behind = progress.is_exposed() || progress.has_added_schema();
             if !request.accept_partial && left_behind && !resolved.refusals.is_empty() {

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::task::yield_now;
@@ -38,6 +39,9 @@ const MAX_COLUMNS_PER_ROUND: usize = 200_000;
 /// What an intent and its copies cost until it is answered.
 const ASKED_LINE_BYTES: usize = 1_000;
 const ASKED_COLUMN_BYTES: usize = 150;
+/// A line that is younger than this is worth no read of the log's tail to learn of a new retention. Under a period
+/// that is shorter still, it could as well have expired before its answer arrived.
+const YOUNG: Duration = Duration::from_secs(1);
 
 pub(crate) struct Resolved {
     /// The rows to save, if there are any.
@@ -46,18 +50,18 @@ pub(crate) struct Resolved {
     pub refusals: Refusals,
 }
 
-/// Resolves a request, starting again whenever a drop voids the work so far. Never gives up.
-pub(crate) async fn resolve(shared: &Shared, request: &Request<'_>, progress: &Progress) -> Resolved {
-    loop {
-        match Resolution::new(shared, request, progress).run().await {
-            Ok(resolved) => return resolved,
-            Err(Dropped) => progress.note(Obstacle::Dropped),
-        }
-    }
+/// Resolves a request, beginning with `catalog`. Gives up only if a change voids the work so far.
+pub(crate) async fn resolve(
+    shared: &Shared,
+    catalog: Arc<Catalog>,
+    request: &Request<'_>,
+    progress: &Progress,
+) -> Result<Resolved, Dropped> {
+    Resolution::new(shared, catalog, request, progress).run().await
 }
 
-/// IDs that were already used may have changed their meaning.
-struct Dropped;
+/// IDs that were already used may have changed their meaning, or the database's terms have.
+pub(crate) struct Dropped;
 
 /// A well-formed line that did not fit a cached layout.
 struct Deferred {
@@ -94,6 +98,8 @@ struct Resolution<'a> {
     database: Option<Arc<Database>>,
     /// Whether the log's tail has been read since this began.
     read_tail: bool,
+    /// Whether a retention or a default policy that this node has yet to hear of could matter.
+    rests_on_terms: bool,
     /// The cluster's time as of before that read, once a line has looked expired.
     cluster_time: Option<i64>,
     /// An earlier attempt may have left columns or rows, and which lines did is not known.
@@ -111,8 +117,12 @@ struct Resolution<'a> {
 }
 
 impl<'a> Resolution<'a> {
-    fn new(shared: &'a Shared, request: &'a Request<'a>, progress: &'a Progress) -> Self {
-        let catalog = shared.log.current();
+    fn new(
+        shared: &'a Shared,
+        catalog: Arc<Catalog>,
+        request: &'a Request<'a>,
+        progress: &'a Progress,
+    ) -> Self {
         Self {
             shared,
             request,
@@ -121,6 +131,7 @@ impl<'a> Resolution<'a> {
             began: catalog.sequence(),
             catalog,
             read_tail: false,
+            rests_on_terms: request.means_default,
             cluster_time: None,
             is_repeat: progress.has_added_schema() || progress.is_exposed(),
             ask_for_each: false,
@@ -148,8 +159,8 @@ impl<'a> Resolution<'a> {
         let void = self.is_void();
         let rows = splice(self.rows.finish(), &self.late_rows.finish(), &self.deferred);
         let database = self.database.filter(|_| !void && !rows.is_empty());
-        let parcel =
-            database.map(|database| Parcel { database: database.id, stamp: self.catalog.sequence(), rows });
+        let (stamp, rests_on_terms) = (self.catalog.sequence(), self.rests_on_terms);
+        let parcel = database.map(|database| Parcel { database: database.id, stamp, rows, rests_on_terms });
         Ok(Resolved { parcel, points: self.encoder.points(), refusals: self.refusals })
     }
 
@@ -159,16 +170,21 @@ impl<'a> Resolution<'a> {
         let mut layouts =
             Unexpired::new(Cached::new(&self.shared.layouts, scope), self.database.as_deref(), clock.now);
         let (mut next, mut turn_ends) = (first_line(body), BYTES_PER_TURN);
+        let young = clock.now.saturating_sub(YOUNG.as_nanos() as i64);
         while let Some(start) = next {
             let encoded = self.encoder.encode(body, start, clock, &mut layouts, &mut self.rows);
             let end = encoded.unwrap_or_else(|| {
                 match Line::parse(body, start, clock) {
-                    Ok(_) => self.deferred.push(Deferred {
-                        start,
-                        place: self.rows.len(),
-                        state: State::Waiting,
-                        has_asked: false,
-                    }),
+                    Ok(line) => {
+                        self.rests_on_terms |= line.time < young;
+                        let place = self.rows.len();
+                        self.deferred.push(Deferred {
+                            start,
+                            place,
+                            state: State::Waiting,
+                            has_asked: false,
+                        });
+                    }
                     Err(error) => self.refusals.add(start, error),
                 }
                 skip_line(body, start)
@@ -179,6 +195,7 @@ impl<'a> Resolution<'a> {
             }
             next = next_line(body, end);
         }
+        self.rests_on_terms |= self.rows.iter().any(|row| row.time() < young);
         if !self.deferred.is_empty() {
             self.shared.counters.deferred_lines.inc_by(self.deferred.len() as u64);
         }
@@ -204,11 +221,15 @@ impl<'a> Resolution<'a> {
     fn advance(&mut self) -> Result<(), Dropped> {
         let newest = self.shared.log.current();
         let tables = self.rows.iter().chain(self.late_rows.iter()).map(|row| row.table());
-        if self.database.as_ref().is_some_and(|it| newest.tables_invalidated_since(it.id, self.began, tables))
-        {
+        let named = newest.database_named(self.request.database).cloned();
+        let is_void = match &self.database {
+            Some(it) => self.progress.must_resolve_again(&newest, it.id, self.began, tables),
+            None => self.request.means_default && newest.default_policy(self.request.database).is_some(),
+        };
+        if is_void {
             return Err(Dropped);
         }
-        self.database = newest.database_named(self.request.database).cloned();
+        self.database = named;
         self.catalog = newest;
         Ok(())
     }
@@ -288,6 +309,10 @@ impl<'a> Resolution<'a> {
                 Need::Conflict(_) if !self.read_tail => return (asks, Some(Doubt::Catalog)),
                 Need::Rival(_) if !accept_partial && !self.read_tail => return (asks, Some(Doubt::Catalog)),
                 Need::Conflict(refusal) => refusal,
+                // Once a request has made columns, none of its lines can be refused for its age.
+                Need::Columns if !self.read_tail && self.rests_on_terms => {
+                    return (asks, Some(Doubt::Catalog));
+                }
                 Need::Rival(refusal) if !accept_partial => refusal,
                 Need::Rival(_) | Need::Covered if !self.ask_for_each => continue,
                 Need::Columns
@@ -339,7 +364,7 @@ impl<'a> Resolution<'a> {
     }
 
     async fn read_tail(&mut self) -> Result<(), LogError> {
-        self.shared.log.fresh().await?;
+        self.progress.read_tail(&self.shared.log).await?;
         self.read_tail = true;
         Ok(())
     }

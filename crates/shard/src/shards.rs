@@ -21,7 +21,7 @@ use crate::owner::Owner;
 use crate::stream::{self, Goal};
 use crate::tenure::{Phase, Tenure};
 use crate::{Config, clock, compact, damage, flush, janitor, reclaim, scan, vouch, wal, write};
-use windlass_base::Incarnation;
+use windlass_base::{Epoch, Incarnation};
 use windlass_batch::Batch;
 use windlass_catalog::ShardRange;
 use windlass_stream::Streams;
@@ -90,8 +90,12 @@ impl Shards {
     }
 
     /// For a batch that `owner` was putting in its WAL as the shard moved: the ranges whose next owners do not replay
-    /// it. `None` if that cannot be told.
-    pub async fn left_out(&self, owner: Incarnation, batch: &Batch) -> Option<Vec<ShardRange>> {
+    /// it, each with that owner's epoch if a later one still could. `None` if that cannot be told.
+    pub async fn left_out(
+        &self,
+        owner: Incarnation,
+        batch: &Batch,
+    ) -> Option<Vec<(ShardRange, Option<Epoch>)>> {
         wal::inquest::left_out(&self.0, owner, batch).await
     }
 
@@ -121,6 +125,15 @@ impl Shards {
         tenures.retain(|tenure| shards.contains(&tenure.shard.id));
         tenures.iter().for_each(|tenure| tenure.leaving.store(true, Relaxed));
         self.flush_tenures(tenures, spread).await;
+    }
+
+    /// Call this just before a move of `shards` is committed. Once it returns, the move leaves no write in doubt.
+    pub async fn take_leave_of(&self, shards: &[ShardId]) {
+        let mut tenures = self.tenures();
+        tenures.retain(|tenure| shards.contains(&tenure.shard.id));
+        if windlass_base::obeys("An owner gives its verdicts before a planned move") {
+            wal::farewell::take_leave(&self.0, &tenures).await;
+        }
     }
 
     /// [`Self::flush`] for every shard, all at once. It also sets each looking for objects that the store has lost.

@@ -98,7 +98,15 @@ async fn claim(
     let stored = loop {
         match insist(&owner.env, &format!("claim shard {id}"), claim).await {
             Ok(claimed) => break claimed.inspect_err(|_| tenure.end())?,
-            Err(damage) => tenure.damaged(damage),
+            Err(damage) => {
+                // A successor, or the drop of the database, may have let the object go.
+                let catalog = insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await;
+                if !owner.holds_in(&catalog, tenure.id()) {
+                    tenure.end();
+                    return Err(Fenced);
+                }
+                tenure.damaged(damage);
+            }
         }
         sleep(owner.env.jitter(LOOK_AGAIN)).await;
     };

@@ -22,6 +22,7 @@ use crate::layout::manifest_key;
 use crate::meter::Meter;
 use crate::owner::Owner;
 use crate::stream::{Follower, Places};
+use crate::wal::farewell::Farewell;
 use windlass_base::insist;
 use windlass_manifest::{Edit, Manifest, Part, Rank};
 
@@ -58,6 +59,7 @@ pub(crate) struct Tenure {
     pub urged: Notify,
     /// Its latest flush is for a planned move.
     pub leaving: AtomicBool,
+    pub farewell: Farewell,
     /// The bytes of segments that flushes have written. Each flush sends it.
     pub flushed: watch::Sender<u64>,
 }
@@ -118,6 +120,7 @@ impl Tenure {
             written: Notify::new(),
             urged: Notify::new(),
             leaving: AtomicBool::new(false),
+            farewell: Farewell::default(),
             flushed: watch::Sender::new(0),
         }
     }

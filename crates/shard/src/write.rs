@@ -107,6 +107,9 @@ async fn admit(owner: &Arc<Owner>, mut batch: Batch, judge: Judge, deadline: Ins
         if has_switched && windlass_base::obeys("A switched shard refuses batches for its owner's WAL") {
             return Err(Cause::Moved);
         }
+        if tenure.farewell.is_on() {
+            return Err(Cause::Moved);
+        }
         // Until the manifest names this tenure, a successor would not know to replay it.
         tenure.reached(Phase::Replaying).await.map_err(|_| Cause::Moved)?;
         if is_stale(&owner.log.current(), &batch) {

@@ -177,6 +177,23 @@ impl Fault {
         }
     }
 
+    /// Splits or merges at random, with the notice that the steward gives to the owners.
+    pub async fn plan(self, sim: &Sim) {
+        let (catalog, Some(change)) = (sim.catalog(), self.change(sim)) else { return };
+        let leaving = match &change {
+            Change::Split { shard, .. } => vec![*shard],
+            Change::Reshard { parents, .. } => parents.iter().map(|parent| parent.0).collect(),
+            _ => Vec::new(),
+        };
+        let owners = leaving.iter().filter_map(|&shard| catalog.member(catalog.shard(shard)?.owner?));
+        let owners: BTreeSet<_> = owners.map(|member| &member.name).collect();
+        for node in sim.nodes().into_iter().filter(|&node| owners.contains(&Sim::name(node))) {
+            let leaving = leaving.clone();
+            sim.on(node, async move |session| session.shards.take_leave_of(&leaving).await).await;
+        }
+        let _ = sim.commit(sim.world.pick(&sim.nodes()), change).await;
+    }
+
     /// The decisions of the steward, made at random. No promise may rest on their being wise.
     fn change(self, sim: &Sim) -> Option<Change> {
         let (world, catalog) = (&sim.world, sim.catalog());

@@ -252,7 +252,7 @@ async fn upgrade(sim: &Sim) {
 async fn reshape(sim: &Sim, how: Fault) {
     for _ in 0..sim.world.range(1..=8) {
         sleep(sim.world.any_scale(1_000)).await;
-        how.inflict(sim.clone()).await;
+        how.plan(sim).await;
     }
 }
 

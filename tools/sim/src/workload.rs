@@ -11,9 +11,9 @@ use windlass_catalog::Catalog;
 use windlass_gather::Error;
 use windlass_ingest::Outcome;
 
+use crate::Sim;
 use crate::history::{Field, Line, Place, Removal, Table, Target};
 use crate::world::{NodeId, START_NANOS};
-use crate::{LEVEL_WITHOUT_STREAMS, Sim};
 
 /// Never dropped, so every check applies in full.
 const LASTING: [Table; 3] = [
@@ -108,7 +108,6 @@ impl Workload {
         let floors =
             |catalog: Arc<Catalog>| catalog.streams().map(|it| (it.id, it.floor)).collect::<Vec<_>>();
         let known_floors = sim.instance(node).node.session().map(|it| floors(it.log.current()));
-        let uses_wals = sim.catalog().level() <= LEVEL_WITHOUT_STREAMS;
         match sim.write(node, lines.clone(), world.chance(0.85)).await {
             Some(Outcome::Saved | Outcome::Refused { .. }) => None,
             // A failed writer's batch is looked for in its slots, and nobody can tell if some have been trimmed.
@@ -117,22 +116,10 @@ impl Workload {
             {
                 None
             }
-            // An owner's WAL holds no batch IDs. If a move overtakes the put, only the values can tell.
-            Some(Outcome::Unknown(_)) if uses_wals && races_an_overwrite(sim, &lines) => None,
             _ if races_a_removal(sim, &lines) => None,
             failure => Some(format!("{failure:?}")),
         }
     }
-}
-
-/// Whether another request wrote the place of one of the lines while they, which have just been answered, were on their way.
-fn races_an_overwrite(sim: &Sim, lines: &[Line]) -> bool {
-    let history = sim.history.lock();
-    let rivals =
-        history.writes.iter().filter(|it| it.span.end > lines[0].id && it.lines[0].id != lines[0].id);
-    rivals
-        .flat_map(|it| &it.lines)
-        .any(|it| lines.iter().any(|line| (line.table, line.place) == (it.table, it.place)))
 }
 
 /// Whether one of the lines, which have just been answered, names something that was removed meanwhile.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::{Child, Effect, Event, WRONG_SCOPE, ensure};
+use crate::database::UpperBound;
 use crate::state::NO_DATABASE;
 use crate::{Attachments, Catalog, Database, Scope, ShardRange, wire_struct};
 
@@ -28,6 +29,7 @@ impl Event for CreateDatabase {
             table_count: 0,
             attachments: Attachments::default(),
             retention: None,
+            terms_changed: UpperBound(catalog.sequence),
             undo: Default::default(),
             expiries: Vec::new(),
             rules: Default::default(),

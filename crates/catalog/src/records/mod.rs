@@ -273,7 +273,13 @@ pub(crate) fn apply(record: &RawRecord<'_>, target: Target<'_>) -> Effect {
     let attachments = match (target, record.scope) {
         (Target::Catalog(catalog), Scope::Cluster) => Some(&mut catalog.attachments),
         (Target::Catalog(catalog), Scope::Database(id)) => {
-            catalog.database_mut(id).ok().map(|database| &mut database.attachments)
+            let sequence = catalog.sequence;
+            catalog.database_mut(id).ok().map(|database| {
+                if record.id == DEFAULT_POLICY {
+                    database.terms_changed = crate::database::UpperBound(sequence);
+                }
+                &mut database.attachments
+            })
         }
         (Target::Table(Some(table)), Scope::Table(..)) => Some(&mut table.attachments),
         (Target::Table(Some(table)), Scope::Column(.., column)) if table.column_by_id(column).is_some() => {

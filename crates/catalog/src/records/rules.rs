@@ -6,7 +6,7 @@ use std::time::Duration;
 use windlass_base::{DecodeError, Sequence, TableId};
 
 use super::{Effect, Event, WRONG_SCOPE, ensure};
-use crate::database::kept_from;
+use crate::database::{UpperBound, kept_from};
 use crate::rules::Expiry;
 use crate::{Catalog, RowDelete, RowFilter, Scope, TableRules, TableSchema, wire_struct};
 
@@ -33,6 +33,9 @@ impl Event for SetRetention {
         match scope {
             Scope::Database(database) => {
                 let database = catalog.database_mut(database)?;
+                if database.would_shorten(None, retention) {
+                    database.terms_changed = UpperBound(sequence);
+                }
                 let before = kept_from(std::mem::replace(&mut database.retention, retention), now);
                 if kept_from(retention, now) < before {
                     let exempt = database.tables_with_rules().filter(|(_, rules)| rules.retention.is_some());
@@ -44,6 +47,9 @@ impl Event for SetRetention {
             }
             Scope::Table(database, table) => {
                 let database = catalog.database_mut(database)?;
+                if database.would_shorten(Some(table), retention) {
+                    database.terms_changed = UpperBound(sequence);
+                }
                 let before = database.kept_from(table, now);
                 database.edit_rules(table, |rules| rules.retention = retention);
                 if database.kept_from(table, now) >= before {

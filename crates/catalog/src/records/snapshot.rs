@@ -9,6 +9,7 @@ use super::{
     DROPPED_FIELDS, DatabaseRules, DroppedFields, Effect, Event, StreamsState, UndoState, WRONG_SCOPE,
     ensure, write,
 };
+use crate::database::UpperBound;
 use crate::dropped::DroppedTables;
 use crate::state::NextIds;
 use crate::{
@@ -158,6 +159,7 @@ impl Event for DatabaseState {
             table_count: self.table_count,
             attachments: Attachments::default(),
             retention: None,
+            terms_changed: UpperBound(catalog.sequence),
             undo: Default::default(),
             expiries: Vec::new(),
             rules: Default::default(),

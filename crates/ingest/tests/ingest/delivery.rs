@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_batch::{Batch, Cause, Verdict};
 use windlass_catalog::{Change, Position, RowFilter, ShardRange};
-use windlass_ingest::{Outcome, Precision, WriteOptions};
+use windlass_ingest::{Outcome, Precision, Target, WriteOptions};
 
 use crate::{Act, Fixture, refused_numbers};
 
@@ -71,7 +71,8 @@ async fn rows_that_a_split_overtook_go_again_only_where_they_are_not_replayed() 
     ];
     for (left_out, again) in cases {
         let it = overtaken(Cause::Moved).await;
-        it.owners.lock().left_out = left_out.clone();
+        it.owners.lock().left_out =
+            left_out.clone().map(|it| it.into_iter().map(|range| (range, None)).collect());
         let split = async {
             it.hub.cut("admin", "receiver");
             let shard = it.admin.current().shards().next().unwrap().clone();
@@ -166,8 +167,10 @@ async fn time_spent_before_the_receiver_counts_against_a_write() {
     for (waited, left) in [(3, 1), (5, 0)] {
         it.script(repeat_n(BUSY, 1_000));
         let began = Instant::now();
-        let outcome =
-            it.receiver.write_after(Duration::from_secs(waited), "db", "m a=1".into(), options).await;
+        let outcome = it
+            .receiver
+            .write_after(Duration::from_secs(waited), Target::Database("db"), "m a=1".into(), options)
+            .await;
         assert!(matches!(outcome, Outcome::Unavailable(_)));
         assert_eq!(began.elapsed().as_secs(), left);
     }

@@ -13,8 +13,8 @@ use windlass_base::{Env, SeededHost, Sequence};
 use windlass_batch::{Batch, Cause, Verdict, WriteReply, WriteRequest};
 use windlass_blob::Bucket;
 use windlass_catalog::records::RETIRE_DELETES;
-use windlass_catalog::{Change, Limits, ShardRange};
-use windlass_ingest::{Neighbours, Outcome, Precision, Receiver, ReceiverConfig, WriteOptions};
+use windlass_catalog::{Change, Limits};
+use windlass_ingest::{LeftOut, Neighbours, Outcome, Precision, Receiver, ReceiverConfig, WriteOptions};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{MemoryHub, Service};
 use windlass_stream::Streams;
@@ -43,7 +43,7 @@ struct Owners {
     script: VecDeque<Act>,
     received: Vec<WriteRequest>,
     /// What an inquest finds.
-    left_out: Option<Vec<ShardRange>>,
+    left_out: Option<Vec<LeftOut>>,
 }
 
 struct Fixture {

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use windlass_catalog::{AUTOGEN, Catalog, Change, Refusal, policy_database};
 use windlass_influxql::{Failure, Host, InfluxQl, Outcome, Parameters};
-use windlass_ingest::{Outcome as Written, Precision, WriteOptions};
+use windlass_ingest::{Outcome as Written, Precision, Target, WriteOptions};
 
 use super::Shared;
 use super::audit::on_behalf_of;
@@ -145,7 +145,7 @@ impl Host for Reading {
             .session()
             .await?
             .receiver
-            .write_after(Duration::ZERO, target, lines, options)
+            .write_after(Duration::ZERO, Target::Database(target), lines, options)
             .await
         {
             Written::Saved => return Ok(()),

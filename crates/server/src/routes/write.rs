@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_base::step_aside;
-use windlass_ingest::{Outcome, Precision, RefusedLine, WriteOptions};
+use windlass_ingest::{Outcome, Precision, RefusedLine, Target, WriteOptions};
 use windlass_sql::WriteUsage;
 
 use super::input::parameters;
@@ -63,11 +63,12 @@ pub(super) async fn respond(
 ) -> Response {
     let written = async {
         let caller = Caller::identify(server, head, Confirm::Now).await?;
-        let (database, rp, options) = target(api, &head.uri)?;
+        let (named, rp, options) = target(api, &head.uri)?;
         let policy = if api == Api::V1 { Policy::of(rp.as_deref()) } else { Policy::InName };
-        let database = write_target(server, &caller, &database, policy).await?;
+        let database = write_target(server, &caller, &named, policy).await?;
+        let means_default = matches!(policy, Policy::Default) && database == named;
         let mut usage = WriteUsage::default();
-        let write = Write { api, head, exchange, database: &database, options };
+        let write = Write { api, head, exchange, database: &database, means_default, options };
         let saved = write.save(server, body, &mut usage).await;
         server
             .engine
@@ -95,12 +96,14 @@ struct Write<'a> {
     head: &'a Parts,
     exchange: &'a Exchange,
     database: &'a str,
+    /// It names no policy, and this node has heard of no default but `autogen`.
+    means_default: bool,
     options: WriteOptions,
 }
 
 impl Write<'_> {
     async fn save(self, server: &Server, body: Sent, usage: &mut WriteUsage) -> ApiResult<()> {
-        let Self { api, head, exchange, database, options } = self;
+        let Self { api, head, exchange, database, means_default, options } = self;
         let mut ticket = server.admission.enter(database)?;
         // A write has one time limit. All but the time that its body takes to arrive counts against it.
         let waited = exchange.arrived.elapsed();
@@ -124,7 +127,8 @@ impl Write<'_> {
         if api == Api::V1 && windlass_line::first_line(&text).is_none() {
             return Ok(());
         }
-        match session.receiver.write_after(waited + read.elapsed(), database, text, options).await {
+        let target = if means_default { Target::DefaultOf(database) } else { Target::Database(database) };
+        match session.receiver.write_after(waited + read.elapsed(), target, text, options).await {
             Outcome::Saved => {
                 ticket.saved();
                 Ok(())

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use windlass_base::metrics::Gauge;
 use windlass_base::{ClusterId, Env, Incarnation, Level, Reader, Seal, Writer, insist};
 use windlass_blob::{Bucket, Object, StoreError};
-use windlass_catalog::Catalog;
+use windlass_catalog::{Catalog, Member};
 use windlass_log::Log;
 
 use self::witnesses::{TOLERANCE, Witnesses, distance};
@@ -54,6 +54,8 @@ struct State {
     /// What `demands` was when the last complete reading began.
     met: Option<u64>,
     read_at: Option<Instant>,
+    /// This node's wall clock when it first read the record.
+    first_read: Option<i64>,
     /// A recorded time, after which the catalog's tail was read.
     destroyable: Option<i64>,
 }
@@ -99,12 +101,25 @@ impl Clock {
 
     fn awaits_record(&self) -> bool {
         let state = self.state.lock();
-        state.witnesses.doubted().is_some() && state.witnesses.awaits_record(first_join(&self.log.current()))
+        state.witnesses.doubted().is_some()
+            && state.witnesses.awaits_record(self.first_join(&state, &self.log.current()))
+    }
+
+    /// Since when some member has been able to keep the count. This node has only since its first reading, which a
+    /// pause may have put off until the record was old.
+    fn first_join(&self, state: &State, catalog: &Catalog) -> i64 {
+        let since = |member: &Arc<Member>| match state.first_read {
+            Some(read) if member.incarnation == self.log.incarnation() => read.max(member.joined_at),
+            _ => member.joined_at,
+        };
+        catalog.members().map(since).min().unwrap_or(i64::MIN)
     }
 
     /// The time by which queries hide rows. Before the first [`Self::sync`] it hides none.
     pub fn for_queries(&self, catalog: &Catalog) -> i64 {
-        self.state.lock().witnesses.shown(self.env.wall_nanos(), first_join(catalog)).unwrap_or(i64::MIN)
+        let mut state = self.state.lock();
+        let first_join = self.first_join(&state, catalog);
+        state.witnesses.shown(self.env.wall_nanos(), first_join).unwrap_or(i64::MIN)
     }
 
     /// The time by which rows are destroyed. Ask for it before taking the catalog: a retention that was
@@ -168,7 +183,8 @@ impl Clock {
     }
 
     fn weigh(&self, recorded: Option<i64>) -> Option<i64> {
-        let (wall, witnesses) = (self.env.wall_nanos(), &mut self.state.lock().witnesses);
+        let (wall, State { witnesses, first_read, .. }) = (self.env.wall_nanos(), &mut *self.state.lock());
+        first_read.get_or_insert(wall);
         recorded.into_iter().for_each(|time| witnesses.hear_record(time));
         let count = witnesses.weigh(wall);
         let ahead_by_seconds = wall.saturating_sub(witnesses.store()?) / 1_000_000_000;
@@ -230,10 +246,6 @@ async fn greet_joiners(owner: Arc<Owner>) {
             }
         }
     }
-}
-
-fn first_join(catalog: &Catalog) -> i64 {
-    catalog.members().map(|member| member.joined_at).min().unwrap_or(i64::MIN)
 }
 
 /// A binary that does not know the record never opens it, so it needs no level.

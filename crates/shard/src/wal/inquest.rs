@@ -2,7 +2,7 @@
 //!
 //! A WAL holds no batch IDs, but its owner has said that the put landed, and an index has each batch's checksum. The
 //! next owner's claim fixes which slots it replays. Where that leaves a doubt, the heir is asked for the rows. So a
-//! planned move fails no write, and saves none twice.
+//! move that nobody announced to the owner seldom fails a write, and saves none twice.
 
 mod compare;
 
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use windlass_base::Incarnation;
+use windlass_base::{Epoch, Incarnation};
 use windlass_batch::Batch;
 use windlass_catalog::{Shard, ShardRange};
 use windlass_manifest::Slot;
@@ -25,20 +25,26 @@ const CLAIM_POLL: Duration = Duration::from_millis(10);
 /// The batch is among its owner's last slots, unless that has gone on for seconds since.
 const MAX_SLOTS_READ: usize = 256;
 
-/// The ranges whose next owners leave the batch out. `None` if that cannot be told. This has no time limit.
-pub(crate) async fn left_out(owner: &Owner, writer: Incarnation, batch: &Batch) -> Option<Vec<ShardRange>> {
+/// The ranges whose next owners leave the batch out. Each comes with its owner's epoch if a later owner could still
+/// replay the batch. `None` if that cannot be told. This has no time limit.
+pub(crate) async fn left_out(
+    owner: &Owner,
+    writer: Incarnation,
+    batch: &Batch,
+) -> Option<Vec<(ShardRange, Option<Epoch>)>> {
     let heirs = claimed_heirs(owner, batch).await?;
     let first = heirs.iter().filter_map(|(_, slots)| Some(slots.as_ref()?.start)).min();
     let slot = find_slot(owner, writer, batch, first.unwrap_or(Slot::FIRST)).await;
     let mut left_out = Vec::new();
     for (heir, slots) in heirs {
+        let is_final = slots.as_ref().is_none_or(|slots| slot.is_some_and(|slot| slot >= slots.end));
         let is_replayed = match slots.zip(slot) {
-            Some((slots, slot)) if slot >= slots.end => false,
+            Some(_) if is_final => false,
             // Any slot before the end, even the last, may have landed after the replay passed it.
             Some(_) if !windlass_base::obeys("A claim's end is no proof of a replay") => true,
             _ => compare::is_replayed(owner, &heir, batch, slot).await?,
         };
-        left_out.extend((!is_replayed).then_some(heir.range));
+        left_out.extend((!is_replayed).then_some((heir.range, (!is_final).then_some(heir.epoch))));
     }
     Some(left_out)
 }

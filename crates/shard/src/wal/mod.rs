@@ -8,6 +8,7 @@
 //! Several puts run at once, but slots *settle* strictly in order and no put is ever given up. So the
 //! settled slots are a prefix with no gaps, which is what a flush's watermark needs.
 
+pub(crate) mod farewell;
 pub(crate) mod format;
 
 mod holds;

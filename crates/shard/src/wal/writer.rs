@@ -89,13 +89,13 @@ pub(crate) async fn run(owner: Arc<Owner>) {
 /// Gives the queued batches a slot, and returns the work of putting and checking it.
 fn begin(owner: &Owner, hedge: &Mutex<Hedge>, now: Instant) -> Option<impl Future<Output = Checked>> {
     let (mut batches, requests) = owner.queue.take(now);
-    for moved in batches.extract_if(.., |waiting| waiting.tenure.has_ended()) {
-        owner.pronounce(moved.judge, Verdict::Refused(Cause::Moved));
-    }
-    if batches.is_empty() {
-        return None;
-    }
-    let slot = owner.holds.lock().open(batches.iter().map(|waiting| waiting.tenure.id()));
+    let mut holds = owner.holds.lock();
+    let moved: Vec<_> =
+        batches.extract_if(.., |it| it.tenure.has_ended() || it.tenure.farewell.is_on()).collect();
+    let slot = (!batches.is_empty()).then(|| holds.open(batches.iter().map(|waiting| waiting.tenure.id())));
+    drop(holds);
+    moved.into_iter().for_each(|moved| owner.pronounce(moved.judge, Verdict::Refused(Cause::Moved)));
+    let slot = slot?;
     let identity = Identity { cluster: owner.cluster, incarnation: owner.me, slot };
     let object = format::encode(identity, batches.iter().map(|waiting| &waiting.batch));
     owner.metrics.wal_puts.inc();

@@ -84,7 +84,11 @@ impl Cutter {
 fn objection(writer: &Writer, catalog: &Catalog, batch: &Waiting) -> Option<Cause> {
     let is_mine =
         |&(range, _): &(ShardRange, Rows)| catalog.is_routed_to(batch.database, range, writer.stream.id);
-    if obeys("A writer refuses a batch whose names have changed") && is_stale(catalog, batch) {
+    let has_new_terms =
+        || catalog.database(batch.database).is_some_and(|it| it.terms_changed_since(batch.stamp));
+    if obeys("A writer refuses a batch whose names have changed") && is_stale(catalog, batch)
+        || obeys("A writer refuses a batch that was judged on old terms") && has_new_terms()
+    {
         Some(Cause::Stale)
     } else if !writer.is_open_in(catalog)
         || obeys("A writer refuses a departed receiver's batch") && catalog.has_departed(batch.receiver)

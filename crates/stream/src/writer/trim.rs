@@ -21,7 +21,6 @@ impl Writer {
         let (node, (stream, generation)) = (&*self.node, self.id());
         // The last writer may have failed between raising the floor and deleting.
         let (mut deleted, mut patrol_due) = (self.stream.floor, Instant::now());
-        let mut listed_at_floor = 0;
         loop {
             sleep(self.env.jitter(node.config.trim_interval)).await;
             self.forget_departed_receivers();
@@ -44,10 +43,8 @@ impl Writer {
             let is_spent = !catalog.is_stream_used(stream)
                 && catalog.streams().any(|other| other.id > stream)
                 && floor == self.intake.lock().next_slot;
-            if (is_spent || patrol_due <= Instant::now() && listed_at_floor < floor)
-                && self.patrol(floor).await
-            {
-                (patrol_due, listed_at_floor) = (Instant::now() + PATROL_EVERY, floor);
+            if (is_spent || patrol_due <= Instant::now()) && self.patrol(floor).await {
+                patrol_due = Instant::now() + PATROL_EVERY;
                 if is_spent && node.log.commit(Change::CloseStream { stream }).await.is_ok() {
                     return tracing::info!(%stream, "closed a stream");
                 }

@@ -3,9 +3,12 @@
 mod change_over;
 mod erasing;
 mod known_bugs;
+mod late;
+mod moves;
 mod rules;
 mod seeds;
 mod streams;
+mod terms;
 
 use std::ops::Deref;
 use std::time::Duration;

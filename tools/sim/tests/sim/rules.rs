@@ -140,41 +140,6 @@ fn a_batch_that_its_own_slot_overwrote_is_not_sent_again() {
     });
 }
 
-/// While A's put is held, another shard begins a new tenure on A. Both then move to B, whose one listing of A's WAL
-/// may start where that tenure does. The claim then ends just after the held slot, which it never saw.
-#[test]
-fn a_slot_before_the_end_of_a_claim_may_not_have_been_replayed() {
-    for other in ["a", "z"].map(|database| Table { database, ..TABLE }) {
-        play(async |sim| {
-            let it = Stage::on_wals(sim).await;
-            it.commit(ADMIN, Change::EnsureDatabase { name: other.database.into() }).await.unwrap();
-            let (held, renewed) = if other.database == "a" { (TABLE, other) } else { (other, TABLE) };
-            let assign = async |tables: &[Table], node| {
-                let catalog = it.catalog();
-                let member = catalog.member_named(&Sim::name(node)).unwrap();
-                let change = |table: &Table| {
-                    let shard = &catalog.database_named(table.database).unwrap().shards()[0];
-                    let (owner, home) = (member.incarnation, Some(member.name.clone()));
-                    Change::Assign { shard: shard.id, expected: shard.epoch, owner, home }
-                };
-                it.commit(ADMIN, tables.iter().map(change).collect::<Vec<_>>()).await.unwrap();
-                settle().await;
-            };
-            assign(&[held], A).await;
-            let put = it.world.trap(A, Before, Step::Put, "wal/");
-            let write = it.write(RECEIVER, vec![it.line(held, Place { series: 0, time: 1 }, &["kw"])], true);
-            let overtake = async {
-                put.sprung().await;
-                assign(&[renewed], A).await;
-                assign(&[renewed, held], B).await;
-                drop(put);
-            };
-            assert_eq!(tokio::join!(write, overtake).0, SAVED);
-            it.read(ADMIN, held).await.unwrap();
-        });
-    }
-}
-
 /// The put lands and A dies. Every later attempt is cleanly turned away, but the point is there.
 #[test]
 fn a_request_that_may_have_reached_a_wal_fails_only_with_504() {

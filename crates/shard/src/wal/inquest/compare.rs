@@ -164,10 +164,7 @@ async fn strike_overwritten(
 fn is_erased(catalog: &Catalog, batch: &Batch, (table, key, time, column): &Place) -> bool {
     let Some(database) = catalog.database(batch.database) else { return true };
     let rules = database.rules(*table);
-    let takes = |RowDelete { rows, .. }: &RowDelete| {
-        (rows.first..=rows.last).contains(time)
-            && rows.tags.iter().all(|(tag, value)| SeriesKey::tag(key, *tag) == Some(value))
-    };
+    let takes = |delete: &RowDelete| delete.rows.matches(*time, |tag| SeriesKey::tag(key, tag));
     catalog.is_table_dropped(batch.database, *table)
         || rules.is_field_dropped(*column)
         || rules.deletes_after(batch.stamp).iter().any(takes)
