@@ -60,7 +60,7 @@ async fn operators_bind_as_they_do_elsewhere() {
     #[rustfmt::skip]
     check("t v=2,n=6i,ok=t 0", &[
         ("SELECT 1 + 3 * v ^ 3 / 2, v ^ 2 + v ^ 3, (v + 1) ^ 2, n ^ 2.0 FROM t", "13.0,12.0,9.0,36.0"),
-        ("SELECT n XOR 3, (n + 1) XOR 3, power(n, 2) FROM t", "5,4,36"),
+        ("SELECT n XOR 3, (n + 1) XOR 3, power(n, 2) FROM t", "5,4,36.0"),
         ("SELECT n ^ 2 FROM t", "!power"),
         ("SELECT 2 * n ^ 2 FROM t", "!power"),
         ("SELECT n >> 1 & 1, n >> 2 & 1 | 2, 1 << n - 4, n & (1 << 2) FROM t", "1,3,4,4"),
