@@ -77,6 +77,10 @@ number! {
     /// A write stream. Never reused.
     StreamId(u32)
 }
+number! {
+    /// A rollup, unique in its database. Never reused.
+    RollupId(u64)
+}
 
 /// A place in the streams that a range of series has been written to. Of two writes, the one at the later place wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

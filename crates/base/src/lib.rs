@@ -20,7 +20,7 @@ pub use codec::{DecodeError, Reader, Writer, unzigzag, zigzag};
 pub use env::{Env, Host, Job, Task};
 pub use host::{SeededHost, SystemHost};
 pub use ids::{ClusterId, ColumnId, DatabaseId, Epoch, Incarnation, Level, Sequence};
-pub use ids::{ShardId, StreamId, StreamPosition, TableId};
+pub use ids::{RollupId, ShardId, StreamId, StreamPosition, TableId};
 pub use kind::ColumnKind;
 pub use retry::{Backoff, insist};
 pub use rules::obeys;

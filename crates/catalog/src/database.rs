@@ -8,7 +8,7 @@ use windlass_base::{DatabaseId, Sequence, TableId};
 
 use crate::rules::Expiry;
 use crate::undo::Undo;
-use crate::{Attachments, Position, Shard, TableRules};
+use crate::{Attachments, Position, Rollup, Shard, TableRules};
 
 /// A database and its shards.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,7 @@ pub struct Database {
     pub(crate) undo: Undo,
     pub(crate) expiries: Vec<Expiry>,
     pub(crate) rules: OrdMap<TableId, Arc<TableRules>>,
+    pub(crate) rollups: Vec<Arc<Rollup>>,
     /// In range order, covering every position once.
     pub(crate) shards: Arc<Vec<Arc<Shard>>>,
 }
@@ -105,15 +106,22 @@ impl Database {
     }
 
     /// For each time that a table's retention was lengthened, the entry that did so and the earliest time
-    /// that was still kept then. Earlier rows of batches stamped below that entry stay expired.
+    /// that was still kept then. Earlier rows of batches stamped below that entry stay expired. Under a rollup they
+    /// are closed instead, since the rollup may still need them.
     pub fn expiries(&self, table: TableId) -> impl Iterator<Item = (Sequence, i64)> {
         let all = self.expiries.iter().chain(&self.rules(table).expiries);
-        all.filter(move |expiry| !expiry.spares(table)).map(|expiry| (expiry.sequence, expiry.before))
+        let rolled_up_since = self.rollups_of(table).next().map_or(Sequence(u64::MAX), |rollup| rollup.since);
+        all.filter(move |it| !it.spares(table) && it.sequence <= rolled_up_since)
+            .map(|expiry| (expiry.sequence, expiry.before))
     }
 
     /// Whether writes to a table that exists, resolved at `stamp`, must be resolved again.
     pub(crate) fn table_changed_since(&self, table: TableId, stamp: Sequence) -> bool {
-        self.rules(table).invalidated > stamp || self.expiries(table).any(|(sequence, _)| sequence > stamp)
+        self.rules(table).invalidated > stamp
+            || self
+                .rollups_of(table)
+                .any(|rollup| rollup.closed_at > stamp && rollup.closed.of(table) > i64::MIN)
+            || self.expiries(table).any(|(sequence, _)| sequence > stamp)
     }
 
     pub(crate) fn edit_rules(&mut self, table: TableId, edit: impl FnOnce(&mut TableRules)) {

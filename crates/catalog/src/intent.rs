@@ -8,8 +8,8 @@ use windlass_base::{
 };
 
 use crate::{
-    Catalog, ColumnSet, Deed, Handoff, NodeInfo, Position, Record, RowFilter, Scope, Shortening, Terms,
-    Token, TokenHash,
+    Catalog, ColumnSet, Deed, Handoff, NodeInfo, Position, Record, RollupChange, RowFilter, Scope,
+    Shortening, Terms, Token, TokenHash,
 };
 
 /// Changes that are granted together, in order, in one log entry, or refused together.
@@ -219,6 +219,10 @@ pub enum Change {
         stream: StreamId,
         generation: u64,
         floor: u64,
+    },
+    Rollup {
+        database: DatabaseId,
+        change: RollupChange,
     },
     /// Removes a stream that carries nothing.
     CloseStream {

@@ -48,6 +48,7 @@ wire_enum!(Change {
     42 => RaiseFloor { stream, generation, floor },
     43 => CloseStream { stream },
     50 => Reshard { parents, forgotten, children },
+    66 => Rollup { database, change },
 });
 
 wire_enum!(Refusal {
@@ -97,6 +98,7 @@ impl Change {
             | Self::RaiseFloor { .. }
             | Self::CloseStream { .. } => Some(STREAM_V1),
             Self::Reshard { .. } => Some(RESHARD),
+            Self::Rollup { .. } => Some(PUT_ROLLUP),
             Self::DropFields { .. } => Some(DROP_FIELDS),
             Self::CreateTokenWithTerms { .. } => Some(TOKEN_V2),
             Self::Record(_) => Some(DEED),

@@ -27,6 +27,7 @@ mod policy;
 mod quota;
 mod record;
 pub mod records;
+mod rollup;
 mod rules;
 mod schema;
 mod shard;
@@ -51,6 +52,7 @@ pub use policy::{AUTOGEN, policy_database};
 pub use quota::Quota;
 pub use record::{RawRecord, Record, RecordId, Records, Scope};
 pub use records::{BASE_LEVEL, ColumnSet, SUPPORTED_LEVEL};
+pub use rollup::{MAX_ROLLUPS, ROLLUP_WIDTHS, Rollup, RollupChange, RollupTerms};
 pub use rules::{
     MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE, RowDelete, RowFilter, TableRules,
 };

@@ -14,7 +14,9 @@ use windlass_base::{ColumnId, ColumnKind, DatabaseId, Sequence, TableId};
 use crate::database::kept_from;
 use crate::records::{HIDE, SHORTENING};
 use crate::wire::Wire;
-use crate::{Catalog, Change, Database, Grant, Record, Scope, TokenHash, wire_enum, wire_struct};
+use crate::{
+    Catalog, Change, Database, Grant, Record, RollupChange, Scope, TokenHash, wire_enum, wire_struct,
+};
 
 /// Every checkpoint's root carries what can be undone. Past this many in a cluster, a drop is final.
 pub const MAX_UNDOABLE: usize = 10_000;
@@ -110,7 +112,7 @@ impl Database {
 
     /// The earliest time that queries of a table see at the wall time `now`.
     pub fn shown_from(&self, table: TableId, now: i64) -> i64 {
-        kept_from(self.shown_retention_of(table), now)
+        kept_from(self.shown_retention_of(table), now).max(self.open_from(Some(table)))
     }
 
     /// Whether setting this retention would put an end to data that is kept now.
@@ -173,6 +175,9 @@ impl Catalog {
                 return (self.level >= HIDE.level())
                     .then(|| vec![Change::Shorten { database, table, shortening }]);
             }
+            Change::Rollup { database, change: RollupChange::Destroy { id, until: None } } => {
+                return Some(vec![Change::Rollup { database, change: RollupChange::Hide { id, until } }]);
+            }
             _ => return None,
         };
         let count: usize = self.databases().map(|database| database.undo.hidden.len()).sum();
@@ -185,9 +190,14 @@ impl Catalog {
             let drops = database.hidden().filter(move |(_, hidden)| hidden.until <= now);
             let drops = drops.map(|(scope, hidden)| Change::Purge { scope, until: hidden.until });
             let shortenings = database.shortenings().filter(move |(_, shortening)| shortening.until <= now);
-            drops.chain(shortenings.map(move |(table, Shortening { until, .. })| {
-                Change::CarryOutShortening { database: database.id, table, until, now }
-            }))
+            drops.chain(database.overdue_rollups(now)).chain(shortenings.map(
+                move |(table, Shortening { until, .. })| Change::CarryOutShortening {
+                    database: database.id,
+                    table,
+                    until,
+                    now,
+                },
+            ))
         })
     }
 }

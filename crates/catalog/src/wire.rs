@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use windlass_base::{
-    ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, StreamId, TableId, Writer,
+    ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, RollupId, Sequence, ShardId, StreamId,
+    TableId, Writer,
 };
 pub use windlass_base::{DecodeError, Reader};
 
@@ -97,7 +98,7 @@ macro_rules! primitives {
 }
 
 primitives! {
-    u16, u32, u64, Sequence, Level, Epoch, Incarnation, DatabaseId, TableId, ColumnId, ShardId, StreamId:
+    u16, u32, u64, Sequence, Level, Epoch, Incarnation, DatabaseId, TableId, ColumnId, ShardId, StreamId, RollupId:
         |value, out| out.put_varint(*value), |reader| reader.varint();
     i64: |value, out| out.put_signed(*value), |reader| reader.signed();
     bool: |value, out| out.put_bool(*value), |reader| reader.bool();

@@ -55,7 +55,7 @@ impl<'a, L> Unexpired<'a, L> {
     pub fn new(layouts: L, database: Option<&'a Database>, now: i64) -> Self {
         Self {
             layouts,
-            database: database.filter(|it| it.shortest_retention().is_some()),
+            database: database.filter(|it| it.shortest_retention().is_some() || !it.rollups().is_empty()),
             now,
             is_waived: false,
         }
@@ -67,6 +67,12 @@ impl<'a, L> Unexpired<'a, L> {
         let period = table.map_or(database.retention, |table| database.retention_of(table))?;
         (i128::from(time) < i128::from(self.now) - period.as_nanos() as i128).then_some(period)
     }
+
+    /// Whether a rollup has taken over from the raw rows at `time`. That is never waived.
+    #[inline]
+    pub fn is_closed(&self, table: Option<TableId>, time: i64) -> bool {
+        self.database.is_some_and(|database| time < database.open_from(table))
+    }
 }
 
 impl<L: Layouts> Layouts for Unexpired<'_, L> {
@@ -75,9 +81,12 @@ impl<L: Layouts> Layouts for Unexpired<'_, L> {
     }
 
     fn keeps(&self, table: TableId, time: i64) -> bool {
-        self.exceeded(Some(table), time).is_none()
+        self.exceeded(Some(table), time).is_none() && !self.is_closed(Some(table), time)
     }
 }
+
+pub(crate) const CLOSED: &str = "points beyond retention policy: the raw rows of that time have expired, so a rollup \
+    could not tell whether it has counted this line already";
 
 /// InfluxDB's words, which Telegraf knows, and the period in the largest unit that divides it.
 pub(crate) fn reason(period: Duration) -> String {

@@ -303,6 +303,9 @@ impl<'a> Resolution<'a> {
             let need = match layouts.exceeded(table, line.time) {
                 Some(_) if self.cluster_time.is_none() => return (asks, Some(Doubt::Clock)),
                 Some(period) => Need::Conflict(Refusal::Invalid(expiry::reason(period))),
+                None if layouts.is_closed(table, line.time) => {
+                    Need::Conflict(Refusal::Invalid(expiry::CLOSED.into()))
+                }
                 None => plan.consider(&line, layouts.get(line.table.as_bytes())),
             };
             let refusal = match need {

@@ -56,6 +56,16 @@ pub fn rank(kind: ColumnKind, word: u64) -> u64 {
     }
 }
 
+/// The number that a word of this kind stands for, or the nearest float.
+#[inline]
+pub fn as_float(kind: ColumnKind, word: u64) -> f64 {
+    match kind {
+        ColumnKind::Float => f64::from_bits(word),
+        ColumnKind::Integer => word as i64 as f64,
+        _ => word as f64,
+    }
+}
+
 impl Datum<'_> {
     /// Orders two values of one kind, with NULL least.
     #[inline]

@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use hashbrown::HashTable;
 use windlass_base::{ColumnKind, HashMap, Hasher};
 
-use crate::{Aggregate, Datum, Frame, Function, Moments, Vector};
+use crate::{Aggregate, Datum, Frame, Function, Moments, Stretch, Vector};
 
 /// One combination of the values of the tags that are grouped by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -47,6 +47,8 @@ struct States {
     texts: Vec<String>,
     /// Empty unless the aggregate is of those.
     moments: Vec<Moments>,
+    /// Likewise. Each with the trail of its last stretch.
+    courses: Vec<(Vec<Stretch>, Option<u64>)>,
 }
 
 impl Groups {
@@ -148,6 +150,18 @@ impl Groups {
         *held = held.merge(moments);
     }
 
+    /// As [`Self::update`], for [`Aggregate::Course`]. Stretches that are given the same `trail` follow one another in
+    /// their series with no point between them, and are joined at once.
+    #[inline]
+    pub fn add_stretch(&mut self, slot: Slot, index: usize, stretch: Stretch, trail: Option<u64>) {
+        let (stretches, last_trail) = &mut self.states[index].courses[slot.0 as usize];
+        match stretches.last_mut() {
+            Some(last) if trail.is_some() && trail == *last_trail => *last = last.then(stretch),
+            _ => stretches.push(stretch),
+        }
+        *last_trail = trail;
+    }
+
     /// For each row of a partial result of the same shape, its row in this one.
     pub fn slots_of(&mut self, frame: &Frame) -> Vec<usize> {
         let tags = &frame.vectors[..self.tags.len()];
@@ -173,6 +187,14 @@ impl Groups {
                 for (row, &slot) in slots.iter().enumerate() {
                     let parts = std::array::from_fn(|part| f64::from_bits(own[part].words[row]));
                     states.moments[slot] = states.moments[slot].merge(Moments::from_parts(parts));
+                }
+                continue;
+            }
+            if let Aggregate::Course { .. } = states.aggregate {
+                for (row, &slot) in slots.iter().enumerate() {
+                    if let Datum::Text(text) = own[0].get(row) {
+                        states.courses[slot].0.extend(Stretch::from_text(text));
+                    }
                 }
                 continue;
             }
@@ -205,7 +227,14 @@ impl Groups {
                 continue;
             }
             let mut values = Vector::new(states.kind);
-            (0..self.places.len()).for_each(|slot| values.push(states.get(slot)));
+            if let Aggregate::Course { .. } = states.aggregate {
+                states
+                    .courses
+                    .iter()
+                    .for_each(|(course, _)| values.push(Datum::Text(&Stretch::to_text(course))));
+            } else {
+                (0..self.places.len()).for_each(|slot| values.push(states.get(slot)));
+            }
             vectors.push(values);
             if states.aggregate.has_time() {
                 let mut times = Vector::new(ColumnKind::Integer);
@@ -238,6 +267,7 @@ impl States {
             times: Vec::new(),
             texts: Vec::new(),
             moments: Vec::new(),
+            courses: Vec::new(),
         }
     }
 
@@ -245,6 +275,7 @@ impl States {
         let counts = matches!(self.aggregate, Aggregate::CountRows | Aggregate::Of(Function::Count, _));
         self.words.push(counts.then_some(0));
         self.moments.extend(matches!(self.aggregate, Aggregate::Moments(..)).then(Moments::default));
+        self.courses.extend(matches!(self.aggregate, Aggregate::Course { .. }).then(Default::default));
         self.times.extend(self.aggregate.has_time().then_some(None));
         self.texts.extend(matches!(self.kind, ColumnKind::Tag | ColumnKind::String).then(String::new));
     }
@@ -264,7 +295,9 @@ impl States {
             Aggregate::MinTime => Function::Min,
             Aggregate::MaxTime => Function::Max,
             Aggregate::Of(function, _) => function,
-            Aggregate::Moments(..) => unreachable!("moments are more than one value"),
+            Aggregate::Moments(..) | Aggregate::Course { .. } => {
+                unreachable!("its state is more than one value")
+            }
         };
         match (function, value) {
             (Function::Count | Function::Sum | Function::FloatSum, Datum::Word(word)) => {

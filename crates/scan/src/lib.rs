@@ -12,23 +12,28 @@
 //! A *row* is one series at one time, after overwrites have been applied. It exists if any field
 //! was written for it, even when every column that a scan asks for is NULL.
 
+mod course;
 mod filter;
 mod formula;
 mod frame;
 mod groups;
+pub mod letters;
 mod merge;
 mod moments;
 mod request;
+mod rollup;
 mod top;
 mod wire;
 
+pub use course::{Overlap, Stretch};
 pub use filter::{Comparison, Literal, MAX_PREDICATE_DEPTH, Predicate, Test};
 pub use formula::{Formula, MAX_FORMULAS, MAX_STEPS, Operation, Step};
-pub use frame::{Datum, Frame, Texts, Vector, rank};
+pub use frame::{Datum, Frame, Texts, Vector, as_float, rank};
 pub use groups::{Groups, Slot, TagGroup};
 pub use merge::Merger;
 pub use moments::Moments;
 pub use request::{
     Aggregate, Column, Function, Output, Scan, ScanInvalid, SortKey, TimeBucket, TimeRange, Top,
 };
+pub use rollup::Inexact;
 pub use top::Leaders;

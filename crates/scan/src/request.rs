@@ -1,6 +1,6 @@
 //! The question: which rows of a table, and what to make of them.
 
-use windlass_base::{ColumnId, ColumnKind, TableId};
+use windlass_base::{ColumnId, ColumnKind, RollupId, TableId};
 
 use std::cmp::Ordering;
 
@@ -16,6 +16,8 @@ pub struct Scan {
     pub output: Output,
     /// What its filters and aggregates mean by [`Column::of_formula`].
     pub formulas: Vec<Formula>,
+    /// Reads the rows that this rollup counts, expired ones too. The scan must pass [`Scan::fits_buckets_of`].
+    pub rollup: Option<RollupId>,
 }
 
 /// A tag or a field. Time is not a column: every [`crate::Frame`] carries it.
@@ -86,6 +88,12 @@ pub enum Aggregate {
     /// The [`Moments`] of two columns of floats, over the rows that have both, as a vector for each of its parts.
     /// Sent from the level of `PEER_V2`.
     Moments(Column, Column),
+    /// The [`crate::Stretch`]es of a number, as text. With `by_point` each is one point, so that those of several series
+    /// can be joined too. Sent from the level of `PEER_V3`.
+    Course {
+        column: Column,
+        by_point: bool,
+    },
 }
 
 /// An aggregate of one column. Each skips NULLs, and is NULL if nothing is left, unless it says
@@ -128,6 +136,7 @@ impl Scan {
             filters: Vec::new(),
             output: Output::Rows(columns),
             formulas: Vec::new(),
+            rollup: None,
         }
     }
 
@@ -175,6 +184,12 @@ impl Scan {
 }
 
 impl Output {
+    /// Whether a partial result grows with the rows that it covers, so that nothing is gained by merging it.
+    pub fn lists_points(&self) -> bool {
+        let by_point = |aggregate: &Aggregate| matches!(aggregate, Aggregate::Course { by_point: true, .. });
+        matches!(self, Self::Aggregate { aggregates, .. } if aggregates.iter().any(by_point))
+    }
+
     /// The kinds of a frame's vectors, in order.
     pub fn kinds(&self) -> Vec<ColumnKind> {
         match self {
@@ -200,6 +215,7 @@ impl Aggregate {
                 ColumnKind::Integer
             }
             Self::Of(Function::FloatSum, _) | Self::Moments(..) => ColumnKind::Float,
+            Self::Course { .. } => ColumnKind::String,
             Self::Of(_, column) => column.kind,
         }
     }
@@ -217,7 +233,7 @@ impl Aggregate {
 
     pub fn inputs(&self) -> impl Iterator<Item = Column> + use<> {
         let inputs = match *self {
-            Self::Of(_, column) => [Some(column), None],
+            Self::Of(_, column) | Self::Course { column, .. } => [Some(column), None],
             Self::Moments(x, y) => [Some(x), Some(y)],
             Self::CountRows | Self::MinTime | Self::MaxTime => [None, None],
         };
@@ -226,7 +242,9 @@ impl Aggregate {
 
     fn sums_non_number(&self) -> bool {
         match self {
-            Self::Of(Function::Sum | Function::FloatSum, column) => !column.is_number(),
+            Self::Of(Function::Sum | Function::FloatSum, column) | Self::Course { column, .. } => {
+                !column.is_number()
+            }
             Self::Moments(..) => self.inputs().any(|column| column.kind != ColumnKind::Float),
             _ => false,
         }

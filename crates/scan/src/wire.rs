@@ -28,6 +28,8 @@ const OPERATIONS: [Operation; 10] = {
 };
 /// Stands in the place of an output's code, before formulas and then the output.
 const WITH_FORMULAS: u8 = 3;
+/// Likewise, before a rollup's ID and then any formulas.
+const OF_ROLLUP: u8 = 16;
 
 impl Scan {
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -35,6 +37,10 @@ impl Scan {
         out.put_i64(self.time.min);
         out.put_i64(self.time.max);
         out.put_list(&self.filters, put_predicate);
+        if let Some(rollup) = self.rollup {
+            out.put_u8(OF_ROLLUP);
+            out.put_varint(rollup);
+        }
         if !self.formulas.is_empty() {
             out.put_u8(WITH_FORMULAS);
             out.put_list(&self.formulas, |out, formula| out.put_list(&formula.0, put_step));
@@ -46,11 +52,15 @@ impl Scan {
     pub fn decode(reader: &mut Reader<'_>) -> Result<Self> {
         let (table, time) = (reader.varint()?, TimeRange { min: reader.i64()?, max: reader.i64()? });
         let filters = reader.list(|reader| predicate(reader, 0))?;
-        let (formulas, code) = match reader.u8()? {
+        let (rollup, code) = match reader.u8()? {
+            OF_ROLLUP => (Some(reader.varint()?), reader.u8()?),
+            code => (None, code),
+        };
+        let (formulas, code) = match code {
             WITH_FORMULAS => (reader.list(|reader| reader.list(step).map(Formula))?, reader.u8()?),
             code => (Vec::new(), code),
         };
-        let scan = Self { table, time, filters, output: output(reader, code)?, formulas };
+        let scan = Self { table, time, filters, output: output(reader, code)?, formulas, rollup };
         scan.validate().map_err(|invalid| DecodeError(invalid.0))?;
         Ok(scan)
     }
@@ -249,6 +259,11 @@ fn put_aggregate(out: &mut Vec<u8>, aggregate: &Aggregate) {
             put_column(out, x);
             put_column(out, y);
         }
+        Aggregate::Course { column, by_point } => {
+            out.put_u8(5);
+            put_column(out, column);
+            out.put_bool(*by_point);
+        }
     }
 }
 
@@ -259,6 +274,7 @@ fn aggregate(reader: &mut Reader<'_>) -> Result<Aggregate> {
         2 => Aggregate::MaxTime,
         3 => Aggregate::Of(code(reader, &FUNCTIONS)?, column(reader)?),
         4 => Aggregate::Moments(column(reader)?, column(reader)?),
+        5 => Aggregate::Course { column: column(reader)?, by_point: reader.bool()? },
         _ => return Err(DecodeError("unknown aggregate")),
     })
 }

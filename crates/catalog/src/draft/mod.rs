@@ -4,6 +4,7 @@
 //! intent is judged after those before it in the entry, and a record that cannot be applied is never stored.
 
 mod cluster;
+mod rollups;
 mod rules;
 mod schema;
 mod streams;
@@ -183,6 +184,7 @@ impl<'a> Draft<'a> {
             Change::CarryOutShortening { database, table, until, now } => {
                 self.carry_out_shortening(database, table, until, now)
             }
+            Change::Rollup { database, ref change } => self.change_rollups(database, change),
             Change::CreateToken(ref token) => self.create_token(token),
             Change::CreateTokenWithTerms { ref token, ref terms } => {
                 self.create_token(&Token { terms: terms.clone(), ..token.clone() })

@@ -35,6 +35,7 @@ impl Draft<'_> {
         }
         self.end_shortening(database, table)?;
         if retention != before {
+            self.before_retention_changes(database, table, retention, now)?;
             let as_it_is = SetRetention { retention: Some(before.unwrap_or(Duration::MAX)), now };
             pinned.into_iter().for_each(|table| self.write(table, &as_it_is));
             self.write(scope, &SetRetention { retention, now });
@@ -110,6 +111,7 @@ impl Draft<'_> {
         if earlier.iter().any(|delete| delete.nonce == nonce && delete.rows == rows) {
             return Ok(());
         }
+        Self::check_rollups_follow(&found, table, &rows)?;
         let covered = earlier.iter().filter(|delete| rows.covers(&delete.rows)).count();
         let what = |place: String| {
             format!(

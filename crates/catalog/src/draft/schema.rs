@@ -17,6 +17,10 @@ impl Draft<'_> {
             return Ok(database.id);
         }
         self.catalog.check_new_database(name)?;
+        if self.catalog.rollup_as_policy(name).is_some() {
+            let why = format!("{name} is a rollup, which follows its database and cannot be written to");
+            return Err(Refusal::Invalid(why).into());
+        }
         if self.catalog.databases.len() >= self.limits.databases {
             let count = self.catalog.listed_databases().count();
             within(count + 1, self.limits.databases, || "databases in a cluster".into())?;

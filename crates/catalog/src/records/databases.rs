@@ -33,6 +33,7 @@ impl Event for CreateDatabase {
             undo: Default::default(),
             expiries: Vec::new(),
             rules: Default::default(),
+            rollups: Vec::new(),
             shards: Arc::new(vec![Arc::new(shard)]),
         })
     }

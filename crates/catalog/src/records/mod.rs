@@ -9,6 +9,7 @@ mod fields;
 mod level;
 mod membership;
 mod placement;
+mod rollups;
 mod rules;
 mod snapshot;
 mod streams;
@@ -25,6 +26,8 @@ pub(crate) use self::fields::{DropFields, DroppedFields};
 pub(crate) use self::level::{Raise, SetHold};
 pub(crate) use self::membership::{Depart, Drain, Forget, Join};
 pub(crate) use self::placement::{Assign, Child, Reshard, Split};
+use self::rollups::RollupsState;
+pub(crate) use self::rollups::{DropRollup, PutRollup};
 use self::rules::DatabaseRules;
 pub(crate) use self::rules::{DeleteRows, DropField, RenameField, RetireDeletes, SetRetention};
 use self::snapshot::{ClusterState, DatabaseState, MemberEntry, RosterName};
@@ -132,6 +135,9 @@ registry! {
     55 STREAM_V1       Format                  "write streams";
     // Release 0.4.0 ends here.
     56 PEER_V3         Format                  "the third form of peer messages";
+    57 ROLLUPS_STATE   Snapshot(RollupsState)  "a checkpoint's rollups";
+    58 DROP_ROLLUP     Event(DropRollup)       "dropping a rollup";
+    59 PUT_ROLLUP      Event(PutRollup)        "a rollup";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

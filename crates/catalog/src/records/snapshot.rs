@@ -6,14 +6,15 @@ use windlass_base::{DecodeError, Incarnation, Sequence, TableId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    DROPPED_FIELDS, DatabaseRules, DroppedFields, Effect, Event, StreamsState, UndoState, WRONG_SCOPE,
-    ensure, write,
+    DROPPED_FIELDS, DatabaseRules, DroppedFields, Effect, Event, RollupsState, StreamsState, UndoState,
+    WRONG_SCOPE, ensure, write,
 };
 use crate::database::UpperBound;
 use crate::dropped::DroppedTables;
 use crate::state::NextIds;
 use crate::{
-    Attachments, Catalog, Database, Member, Position, RosterEntry, Scope, Shard, TableRules, wire_struct,
+    Attachments, Catalog, Database, Member, Position, Rollup, RosterEntry, Scope, Shard, TableRules,
+    wire_struct,
 };
 
 type Tables<T> = Vec<(TableId, T)>;
@@ -37,6 +38,10 @@ impl Catalog {
             write(out, Scope::Database(database.id), &state);
             database.attachments.write(out);
             UndoState::of(&database.undo).inspect(|undo| write(out, Scope::Database(database.id), undo));
+            if !database.rollups.is_empty() {
+                let rollups = database.rollups.iter().map(|rollup| Rollup::clone(rollup)).collect();
+                write(out, Scope::Database(database.id), &RollupsState { rollups });
+            }
             if database.retention.is_some() || !database.expiries.is_empty() || !database.rules.is_empty() {
                 let tables: Vec<_> =
                     database.tables_with_rules().map(|(table, rules)| (table, rules.clone())).collect();
@@ -163,6 +168,7 @@ impl Event for DatabaseState {
             undo: Default::default(),
             expiries: Vec::new(),
             rules: Default::default(),
+            rollups: Vec::new(),
             shards: Arc::new(self.shards.into_iter().map(Arc::new).collect()),
         })
     }

@@ -308,5 +308,26 @@ fn release_0_5_0() -> History {
         changes.push(change);
     };
     commit(&mut model, ensure("wind", "turbine", &[("kw", ColumnKind::Float)]));
+    roll_up(&mut model, &mut commit);
     History { release: "0.5.0", level, model, changes, refusals: Vec::new() }
+}
+
+fn roll_up(model: &mut Model, commit: &mut impl FnMut(&mut Model, Change)) {
+    use windlass_catalog::RollupChange::{Close, Destroy, Hide, Seal, Unhide};
+
+    use crate::rollups::{change, create};
+    let (database, table) = (DatabaseId(1), TableId(1));
+    for (table, seconds) in [(None, 60), (Some(table), 30)] {
+        let retention = Some(Duration::from_secs(seconds));
+        commit(model, Change::SetRetention { database, table, retention, now: 0 });
+    }
+    commit(model, create("one", 1, &[table], 1));
+    commit(model, create("ten", 600, &[], 2));
+    commit(model, change(Close { now: 100_000_000_000 }));
+    commit(model, change(Seal { through: model.catalog.sequence() }));
+    let [one, ten] = [0, 1].map(|index| model.catalog.database(database).unwrap().rollups()[index].id);
+    commit(model, change(Hide { id: one, until: 3 }));
+    commit(model, change(Unhide { id: one, name: "back".into() }));
+    commit(model, change(Hide { id: ten, until: 4 }));
+    commit(model, change(Destroy { id: one, until: None }));
 }

@@ -5,4 +5,5 @@ mod history;
 mod model;
 mod mutation;
 mod pinned;
+mod rollups;
 mod rules;

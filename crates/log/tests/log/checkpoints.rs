@@ -141,6 +141,20 @@ async fn random_change(env: &Env, log: &Log) -> Change {
                 Shortening { retention: Some(Duration::from_millis(500)), until: pick(2) as i64 };
             Change::Shorten { database, table: [None, Some(table)][pick(2)], shortening }
         }
+        62..=63 => {
+            use windlass_catalog::{RollupChange, RollupTerms};
+            let (id, now) =
+                (catalog.database(database).unwrap().rollups().first().map(|it| it.id), env.wall_nanos());
+            let (every, tables) = (Duration::from_secs(1), vec![table; pick(2)]);
+            let terms = RollupTerms { name: name("r", 2).into(), every, tables, retention: None };
+            let change = match (id, pick(5)) {
+                (Some(id), 0) => RollupChange::Hide { id, until: pick(2) as i64 },
+                (Some(_), 1) => RollupChange::Close { now },
+                (Some(_), 2) => RollupChange::Seal { through: catalog.sequence() },
+                _ => RollupChange::Create { terms, now },
+            };
+            Change::Rollup { database, change }
+        }
         51 => catalog.overdue(0).last().unwrap_or_else(ensure),
         38 => Change::RetireDeletes { database, through: windlass_base::Sequence(pick(100) as u64) },
         _ => ensure(),

@@ -47,6 +47,7 @@ fn scans() -> [Scan; 4] {
         filters,
         output,
         formulas: Vec::new(),
+        rollup: None,
     };
     [
         scan(filters, Output::Rows(vec![TAG, FLOAT])),
@@ -196,4 +197,34 @@ fn a_scan_with_formulas_and_moments_has_these_bytes() {
     assert!(scan.validate().is_err());
     scan.formulas.clear();
     assert!(scan.validate().is_err());
+}
+
+#[test]
+fn a_scan_of_a_rollup_has_these_bytes() {
+    let aggregates = vec![Aggregate::Course { column: FLOAT, by_point: false }];
+    let scan = Scan {
+        time: TimeRange::at(0),
+        output: Output::Aggregate { group_by: Vec::new(), bucket: None, aggregates },
+        rollup: Some(windlass_base::RollupId(9)),
+        ..Scan::rows(TableId(7), Vec::new())
+    };
+    let bytes = encoded(&scan, Scan::encode);
+    assert_eq!(hex::encode(&bytes), "07000000000000000000000000000000000010090200000105ac020100");
+    assert_eq!(decoded(&bytes, Scan::decode), Ok(scan));
+}
+
+#[test]
+fn stretches_join_in_any_order_unless_they_overlap() {
+    use windlass_scan::{Overlap, Stretch};
+    let points =
+        [(0, 5.0), (2, 7.0), (3, 1.0), (7, 2.0), (8, 0.5)].map(|(at, value)| (at * 1_000_000_000, value));
+    let parts = [3..5, 0..1, 1..3].map(|part| Stretch::of_points(points[part].iter().copied()).unwrap());
+    assert_eq!(Stretch::to_text(&parts[1..2]), "\0\0B`\u{2}");
+    let mut sent: Vec<_> = Stretch::from_text(&Stretch::to_text(&parts)).collect();
+    let whole = Stretch::join(&mut sent).unwrap().unwrap();
+    assert_eq!(
+        (whole.increase(), whole.integral(1e9), whole.time_weighted_average()),
+        (4.5, 23.25, 23.25 / 8.0)
+    );
+    assert_eq!(Stretch::join(&mut [whole, parts[2]]), Err(Overlap));
 }

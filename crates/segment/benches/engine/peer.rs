@@ -64,7 +64,10 @@ async fn run_scans(shard: &Shard, devices: usize) {
     let mut rng = Rng::new(2, 0);
     let mut device = || scans::tag_is(DEVICE, &format!("d{}", rng.below(devices)));
     let scan = |filters, output| {
-        (shard, Scan { table: TABLE, time: TimeRange::ALL, filters, output, formulas: Vec::new() })
+        (
+            shard,
+            Scan { table: TABLE, time: TimeRange::ALL, filters, output, formulas: Vec::new(), rollup: None },
+        )
     };
     let row = || (0..4).map(|tag| Column::tag(ColumnId(tag))).chain((0..PEER_FIELDS).map(float)).collect();
     measure::scans("latest reading", || scan(device(), scans::latest(row()))).await;

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use windlass_base::{ColumnId, ColumnKind, DecodeError};
 use windlass_scan::{
-    Aggregate, Column, Datum, Frame, Function, Groups, Moments, Slot, TagGroup, TimeBucket, TimeRange,
+    Aggregate, Column, Datum, Frame, Function, Groups, Moments, Slot, Stretch, TagGroup, TimeBucket,
+    TimeRange, as_float,
 };
 
 use super::view::{StoredChunk, View, in_common};
@@ -28,6 +29,8 @@ pub struct AggregateSink<'a> {
     spans_times: Vec<i64>,
     /// A chunk's state for each aggregate.
     glanced: Vec<Option<u64>>,
+    /// Counts the series. See [`Groups::add_stretch`].
+    trail: u64,
 }
 
 impl<'a> AggregateSink<'a> {
@@ -43,6 +46,7 @@ impl<'a> AggregateSink<'a> {
             spans_group: None,
             spans_times: Vec::new(),
             glanced: Vec::new(),
+            trail: 0,
         }
     }
 
@@ -105,6 +109,18 @@ impl<'a> AggregateSink<'a> {
         self.groups.add(index, spans.map(|(slot, _, values)| (slot, reduce(&cells.words[values]))));
     }
 
+    fn take_course(&mut self, index: usize, by_point: bool, cells: &Cells, times: &[i64]) {
+        let point = |at: usize| (times[cells.rows[at] as usize], as_float(cells.kind, cells.words[at]));
+        for (slot, _, values) in with_values(&self.spans, &cells.rows) {
+            if by_point {
+                let each = values.map(point).map(|(time, value)| Stretch::of_point(time, value));
+                each.for_each(|stretch| self.groups.add_stretch(slot, index, stretch, None));
+            } else if let Some(stretch) = Stretch::of_points(values.map(point)) {
+                self.groups.add_stretch(slot, index, stretch, Some(self.trail));
+            }
+        }
+    }
+
     fn take_column(&mut self, index: usize, function: Function, cells: &Cells, times: &[i64]) {
         let plain = |word: Option<u64>| (word.map_or(Datum::Null, Datum::Word), 0);
         let words = |values: Range<usize>| Some(&cells.words[values]).filter(|words| !words.is_empty());
@@ -143,6 +159,7 @@ impl<'a> AggregateSink<'a> {
 
 impl Sink for AggregateSink<'_> {
     fn start_series(&mut self) {
+        self.trail += 1;
         self.tag_group.take_if(|_| !self.group_by.is_empty());
     }
 
@@ -158,7 +175,7 @@ impl Sink for AggregateSink<'_> {
                 (Aggregate::Of(function, column), Some(input)) => view
                     .statistics(at, input)?
                     .and_then(|statistics| from_statistics(function, column, statistics)),
-                (Aggregate::Moments(..), _) => None,
+                (Aggregate::Moments(..) | Aggregate::Course { .. }, _) => None,
                 (Aggregate::MinTime, _) => Some(Some(chunk.time.min as u64)),
                 (Aggregate::MaxTime, _) => Some(Some(chunk.time.max as u64)),
                 _ => Some(Some(chunk.rows.into())),
@@ -180,6 +197,11 @@ impl Sink for AggregateSink<'_> {
             if let (Aggregate::Of(function, _), Some(column)) = (*aggregate, *input) {
                 view.load(column)?;
                 self.take_column(index, function, view.cells(column), view.times());
+                continue;
+            }
+            if let (Aggregate::Course { by_point, .. }, Some(column)) = (*aggregate, *input) {
+                view.load(column)?;
+                self.take_course(index, by_point, view.cells(column), view.times());
                 continue;
             }
             if let Aggregate::Moments(x, y) = *aggregate {

@@ -112,7 +112,7 @@ impl Execution {
         let passes_through = match &scan.output {
             Output::Rows(_) => true,
             Output::Top(top) => top.limit as usize * (1 + top.columns.len()) > engine.sizes.slice_cost,
-            Output::Aggregate { .. } => false,
+            Output::Aggregate { .. } => scan.output.lists_points(),
         };
         let query = Query::new(scan, hashes, erasures, FRAME_SLICES * engine.sizes.slice_cost);
         Self {

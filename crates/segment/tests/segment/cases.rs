@@ -151,6 +151,7 @@ async fn the_latest_reading_opens_no_older_segment() {
             filters: device_filter(0),
             output,
             formulas: Vec::new(),
+            rollup: None,
         })
         .await
         .unwrap();

@@ -115,7 +115,9 @@ fn aggregate(rows: &[&Row], aggregate: &Aggregate) -> Vec<(Cell, f64)> {
         Aggregate::MinTime => return whole(rows.iter().map(|row| row.0).min().unwrap()),
         Aggregate::MaxTime => return whole(rows.iter().map(|row| row.0).max().unwrap()),
         Aggregate::Of(function, column) => (function, column),
-        Aggregate::Moments(..) => unreachable!("the tests of SQL compare these with their own"),
+        Aggregate::Moments(..) | Aggregate::Course { .. } => {
+            unreachable!("the tests of SQL compare these with their own")
+        }
     };
     let all = rows.iter().map(|row| (get(row, column.id), i128::from(row.0)));
     let values = all.clone().filter(|value| value.0 != Cell::Null);

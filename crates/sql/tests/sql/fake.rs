@@ -275,7 +275,7 @@ fn answer<'a>(output: &Output, rows: impl Iterator<Item = &'a Row>) -> Frame {
 
 fn state_of(row: &Row, aggregate: Aggregate) -> Datum<'_> {
     match aggregate {
-        Aggregate::Moments(..) => unreachable!("it is not one value"),
+        Aggregate::Moments(..) | Aggregate::Course { .. } => unreachable!("it is not one value"),
         Aggregate::CountRows => Datum::Word(1),
         Aggregate::MinTime | Aggregate::MaxTime => Datum::Word(row.time as u64),
         Aggregate::Of(function, column) => match (function, column.kind, row.get(column)) {

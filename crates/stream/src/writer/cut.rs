@@ -100,18 +100,20 @@ fn objection(writer: &Writer, catalog: &Catalog, batch: &Waiting) -> Option<Caus
     }
 }
 
-/// Whether the batch's database, or a table or field that it names, was dropped or renamed after its stamp.
+/// Whether the batch's database, or a table or field that it names, was dropped or renamed after its stamp, or a
+/// rollup has closed the time of one of its rows.
 fn is_stale(catalog: &Catalog, &Waiting { database, stamp, ref parts, .. }: &Waiting) -> bool {
     if !catalog.invalidated_since(database, stamp) {
         return false;
     }
-    let mut changed = (None::<TableId>, Vec::new());
+    let (mut changed, found) = ((None::<TableId>, Vec::new()), catalog.database(database));
     parts.iter().flat_map(|(_, rows)| rows.iter()).any(|row| {
         if changed.0 != Some(row.table()) {
             changed =
                 (Some(row.table()), catalog.columns_changed_since(database, row.table(), stamp).collect());
         }
         catalog.is_table_gone_since(database, row.table(), stamp)
+            || found.is_some_and(|found| row.time() < found.open_from(Some(row.table())))
             || changed.1.iter().any(|&it| row.get(it).is_some())
     })
 }

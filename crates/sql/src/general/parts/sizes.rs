@@ -131,7 +131,14 @@ fn counting(fetch: &Fetch, key: Key) -> Scan {
         aggregates: vec![Aggregate::CountRows, Aggregate::MinTime, Aggregate::MaxTime],
     };
     let filters = fetch.scan.filters.iter().filter(is_of_tags).cloned().collect();
-    Scan { table: fetch.scan.table, time: fetch.scan.time, filters, output, formulas: Vec::new() }
+    Scan {
+        table: fetch.scan.table,
+        time: fetch.scan.time,
+        filters,
+        output,
+        formulas: Vec::new(),
+        rollup: None,
+    }
 }
 
 impl Share {

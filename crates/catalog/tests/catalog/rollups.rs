@@ -1,0 +1,130 @@
+//! Rollups, and the times by which they take over from raw rows.
+
+use std::time::Duration;
+
+use windlass_base::ColumnKind::Float;
+use windlass_base::{DatabaseId, TableId};
+use windlass_catalog::records::PUT_ROLLUP;
+use windlass_catalog::{Change, Database, Refusal, RollupChange, RollupTerms, RowFilter, SUPPORTED_LEVEL};
+
+use crate::model::{Model, ensure};
+
+const DB: DatabaseId = DatabaseId(1);
+const T: TableId = TableId(1);
+const SECOND: i64 = 1_000_000_000;
+
+pub fn create(name: &str, every: u64, tables: &[TableId], now: i64) -> Change {
+    let (every, tables) = (Duration::from_secs(every), tables.into());
+    change(RollupChange::Create {
+        terms: RollupTerms { name: name.into(), every, tables, retention: None },
+        now,
+    })
+}
+
+pub fn change(change: RollupChange) -> Change {
+    Change::Rollup { database: DB, change }
+}
+
+fn retain(table: Option<TableId>, seconds: u64, now: i64) -> Change {
+    Change::SetRetention {
+        database: DB,
+        table,
+        retention: Some(Duration::from_secs(seconds)),
+        now: now * SECOND,
+    }
+}
+
+fn delete(start: i64, stop: i64) -> Change {
+    let rows = RowFilter { first: start * SECOND, last: stop * SECOND - 1, tags: Vec::new() };
+    Change::DeleteRows { database: DB, table: T, rows, nonce: 0 }
+}
+
+fn database(model: &Model) -> &Database {
+    model.catalog.database(DB).unwrap()
+}
+
+/// A rollup of ten seconds, under a retention of a hundred. `None` while this build does not write rollups.
+fn rolled_up() -> Option<Model> {
+    let mut model = Model::new(SUPPORTED_LEVEL, &[("a", SUPPORTED_LEVEL)]);
+    model.commit(ensure("db", "t", &[("f", Float)])).unwrap();
+    let created = model.commit(create("ten", 10, &[], 0));
+    assert_eq!(matches!(created, Err(Refusal::Gated(_))), SUPPORTED_LEVEL < PUT_ROLLUP.level());
+    model.commit(retain(None, 100, 0)).unwrap();
+    created.ok().map(|()| model)
+}
+
+fn seal(model: &mut Model) {
+    model.commit(change(RollupChange::Seal { through: model.catalog.sequence() })).unwrap();
+}
+
+#[test]
+fn raw_rows_may_go_only_once_their_whole_bucket_is_sealed() {
+    let Some(mut model) = rolled_up() else { return };
+    let (now, before) = (1005 * SECOND, model.catalog.sequence());
+    assert!(database(&model).rollups_lag(now));
+    model.commit(change(RollupChange::Close { now })).unwrap();
+    assert!(!database(&model).rollups_lag(now));
+    assert!(model.catalog.tables_invalidated_since(DB, before, [T]));
+    assert_eq!(database(&model).open_from(Some(T)), 905 * SECOND);
+    // Shards that were asked before the closing have not rolled it up.
+    model.commit(change(RollupChange::Seal { through: before })).unwrap();
+    assert_eq!(database(&model).stored_from(T, now), i64::MIN);
+    seal(&mut model);
+    assert_eq!(database(&model).stored_from(T, i64::MAX), 900 * SECOND);
+}
+
+#[test]
+fn a_deletion_may_not_cut_a_closed_bucket() {
+    let Some(mut model) = rolled_up() else { return };
+    model.commit(delete(13, 27)).unwrap();
+    model.commit(change(RollupChange::Close { now: 1005 * SECOND })).unwrap();
+    for (start, stop, is_granted) in [(30, 50, true), (33, 50, false), (30, 899, false), (890, 901, true)] {
+        assert_eq!(model.commit(delete(start, stop)).is_ok(), is_granted, "{start} to {stop}");
+    }
+}
+
+#[test]
+fn what_has_expired_stays_so_through_a_lengthening_and_the_drop_of_the_rollup() {
+    let Some(mut model) = rolled_up() else { return };
+    model.commit(retain(None, 5000, 1005)).unwrap();
+    let found = database(&model);
+    assert_eq!((found.shown_from(T, 1005 * SECOND), found.expiries(T).count()), (905 * SECOND, 0));
+    model.commit(create("later", 60, &[T], 1006 * SECOND)).unwrap();
+    assert_eq!(database(&model).rollup_named("later").unwrap().counts_from(T), 905 * SECOND);
+    for id in database(&model).rollups().iter().map(|rollup| rollup.id).collect::<Vec<_>>() {
+        model.commit(change(RollupChange::Destroy { id, until: None })).unwrap();
+    }
+    let expiries: Vec<_> = database(&model).expiries(T).collect();
+    assert!(expiries.contains(&(model.catalog.sequence(), 905 * SECOND)), "{expiries:?}");
+    assert_eq!(database(&model).open_from(Some(T)), i64::MIN);
+}
+
+#[test]
+fn a_new_table_with_a_retention_of_its_own_takes_its_history() {
+    let Some(mut model) = rolled_up() else { return };
+    model.commit(change(RollupChange::Close { now: 1005 * SECOND })).unwrap();
+    seal(&mut model);
+    model.commit(ensure("db", "alarms", &[("f", Float)])).unwrap();
+    let alarms = TableId(2);
+    model.commit(vec![retain(Some(alarms), 5000, 1006), retain(Some(T), 5000, 1006)]).unwrap();
+    let found = database(&model);
+    assert_eq!([T, alarms].map(|table| found.open_from(Some(table))), [906 * SECOND, i64::MIN]);
+    assert_eq!(found.stored_from(alarms, i64::MAX), i64::MIN);
+}
+
+#[test]
+fn a_name_means_one_thing() {
+    let Some(mut model) = rolled_up() else { return };
+    model.commit(Change::EnsureDatabase { name: "db/weekly".into() }).unwrap();
+    for (name, every) in [("ten", 20), ("weekly", 10), ("system", 10), ("a.b", 10), ("", 10), ("none", 0)] {
+        assert!(model.commit(create(name, every, &[], 0)).is_err(), "{name}");
+    }
+    assert!(model.commit(Change::EnsureDatabase { name: "db/ten".into() }).is_err());
+    let id = database(&model).rollups()[0].id;
+    model.commit(vec![change(RollupChange::Hide { id, until: 7 }), create("ten", 20, &[], 0)]).unwrap();
+    let unhide = |name: &str| change(RollupChange::Unhide { id, name: name.into() });
+    assert!(matches!(model.commit(unhide("ten")), Err(Refusal::Exists(_))));
+    let overdue = model.catalog.overdue(7).next().unwrap();
+    model.commit(vec![unhide("old"), overdue]).unwrap();
+    assert_eq!(database(&model).listed_rollups().count(), 2);
+}
