@@ -51,6 +51,22 @@ its slot's next generation. Otherwise the real disk, once mounted, would find it
 Two lost ends wait too, even if the third disk reaches both marks. Going on would almost always be right, but would silently lose
 the last 0.2 s when it was not, and the flag costs the operator one restart.
 
+## Files from elsewhere
+
+A checkpoint that is copied from another group's folder passes its checksum. The replica then served that group's keys, said that its own were
+missing, and freed their bodies. Logs are worse, since two groups under one leader have entries with the same IDs, and so chain.
+
+| Option | Verdict |
+|---|---|
+| A new field in each file, under store level 3 | Leaves every store unprotected until it is raised |
+| The checkpoint's sum in the mark | 0.3.0 writes checkpoints and no marks, so a rollback would look like damage |
+| Replicas compare digests of their states, as etcd does | Finds any divergence, but only afterwards, and cannot say which of two is right |
+| **A stamp where older releases do not look** | Chosen: the body of a vote that is too low to count, and the place of a chunk that no state names |
+
+The stamp holds the store's ID, so a store that lost every roster and drew a new ID would have disowned its own files. It now takes the ID back
+from its logs, which also spares its nodes a restart. Packs have no stamp. A foreign one fails the sum of each body, unless the same chunk
+lies at the same offset, and the database's own sums name their cluster and object.
+
 ## What the tests showed
 
 `crates/store/tests/store/damage.rs` flips, cuts and removes each kind of file on one, two and three disks. It passed at its first run,

@@ -20,6 +20,7 @@ use crate::disk::extent::Extent;
 use crate::disk::mark::Mark;
 use crate::disk::record::{self, Head};
 use crate::disk::replay::{Checkpoint, EntryHead};
+use crate::disk::stamp::Stamp;
 use crate::disk::{FileId, Position, sealed};
 use crate::group::recovery::Account;
 use crate::layout::{GroupId, Layout, Slot};
@@ -174,7 +175,18 @@ fn samples() -> Vec<(&'static str, Vec<u8>)> {
     samples.extend(requests().iter().map(|request| ("request", round_trip(request))));
     samples.extend(replies().iter().map(|reply| ("reply", round_trip(reply))));
     samples.extend(level_2_samples());
+    samples.extend(stamped_samples());
     samples
+}
+
+fn stamped_samples() -> [(&'static str, Vec<u8>); 3] {
+    let stamp = Stamp { store: 7, slot: Slot(1), group: GroupId(2) };
+    let (head, body) = stamp.record();
+    [
+        ("stamp", record::write(Position::start_of(AT.file), &head, &body).0.concat()),
+        ("checkpoint", sealed::seal(1, &Checkpoint::default().stamped(Some(stamp)))),
+        ("mark", Mark::default().sealed(Some(stamp))),
+    ]
 }
 
 fn level_2_samples() -> Vec<(&'static str, Vec<u8>)> {
@@ -185,7 +197,7 @@ fn level_2_samples() -> Vec<(&'static str, Vec<u8>)> {
         Reply::Remains(Box::default(), vec![head]),
     ];
     let mark = Mark { applied: id(7), synced: AT, forgetful: true, keeps_files: false };
-    let mut samples = vec![("mark", mark.sealed())];
+    let mut samples = vec![("mark", mark.sealed(None))];
     samples.extend(asks.map(|ask| ("request", round_trip(&Request::Group(GroupId(1), ask)))));
     samples.extend(replies.iter().map(|reply| ("reply", round_trip(reply))));
     samples.extend(moving_samples());
@@ -305,7 +317,7 @@ fn a_file_of_a_later_level_is_refused_by_name() {
     let (dir, mut bytes) = (tempfile::tempdir().unwrap(), encode(&(*b"WLST", crate::LEVEL + 1)));
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     std::fs::write(dir.path().join("roster"), bytes).unwrap();
-    let error = sealed::load::<Roster>(&dir.path().join("roster")).err().unwrap().to_string();
+    let error = sealed::load::<Roster>(&dir.path().join("roster"), |_| true).err().unwrap().to_string();
     assert!(error.contains(&format!("needs store level {}", crate::LEVEL + 1)), "{error}");
     assert!(Roster { level: crate::LEVEL + 1, ..roster() }.check_level().is_err());
 }

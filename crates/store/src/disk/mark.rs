@@ -11,7 +11,8 @@ use std::path::Path;
 
 use bytes::Bytes;
 
-use super::{FileId, Position, patiently, room, sync_dir};
+use super::stamp::{Stamp, is_foreign};
+use super::{FOREIGN, FileId, Position, patiently, report_damage, room, sync_dir};
 use crate::codec::{Codec, codec, encode, take};
 use crate::raft::{LogId, ORIGIN};
 
@@ -42,29 +43,35 @@ impl Default for Mark {
 }
 
 impl Mark {
-    pub fn sealed(&self) -> Vec<u8> {
-        let bytes = encode(self);
+    pub fn sealed(&self, stamp: Option<Stamp>) -> Vec<u8> {
+        let mut bytes = encode(self);
+        bytes.extend(stamp.iter().flat_map(|stamp| encode(&stamp.digest())));
         [encode(&(bytes.len() as u32, crc32fast::hash(&bytes))), bytes].concat()
     }
 
     /// Bytes after the known fields are passed over, so that a later release can add some.
-    fn unseal(mut bytes: Bytes) -> Option<Self> {
+    fn unseal(mut bytes: Bytes) -> Option<(Self, Option<u64>)> {
         let (len, sum) = <(u32, u32)>::get(&mut bytes).ok()?;
         let mut bytes = take(&mut bytes, len as usize).ok().filter(|bytes| crc32fast::hash(bytes) == sum)?;
-        Self::get(&mut bytes).ok()
+        Some((Self::get(&mut bytes).ok()?, u64::get(&mut bytes).ok()))
     }
 
-    pub fn load(path: &Path) -> io::Result<Option<Self>> {
+    pub fn load(path: &Path, own: Option<Stamp>) -> io::Result<Option<Self>> {
         let bytes = match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(error) if super::is_bad_sector(&error) => Bytes::new(),
             other => Bytes::from(other?),
         };
-        Ok(COPIES_AT.into_iter().find_map(|at| Self::unseal(bytes.slice(at.min(bytes.len())..))))
+        let found = COPIES_AT.into_iter().find_map(|at| Self::unseal(bytes.slice(at.min(bytes.len())..)));
+        if is_foreign(found.and_then(|(_, stamp)| stamp), own) {
+            report_damage(path, FOREIGN);
+            return Ok(None);
+        }
+        Ok(found.map(|(mark, _)| mark))
     }
 
-    pub fn write(&self, path: &Path, durably: bool) -> io::Result<()> {
-        let (bytes, is_new) = (self.sealed(), !path.exists());
+    pub fn write(&self, path: &Path, stamp: Option<Stamp>, durably: bool) -> io::Result<()> {
+        let (bytes, is_new) = (self.sealed(stamp), !path.exists());
         room::insist(|| {
             let file = patiently(|| File::options().write(true).create(true).truncate(false).open(path))?;
             COPIES_AT.into_iter().try_for_each(|at| file.write_all_at(&bytes, at as u64))?;

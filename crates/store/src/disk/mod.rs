@@ -21,6 +21,7 @@ pub mod record;
 pub mod replay;
 pub mod room;
 pub mod sealed;
+pub mod stamp;
 pub mod writer;
 
 use std::fs::{self, File};
@@ -107,6 +108,9 @@ pub fn patiently<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
 pub fn is_bad_sector(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
+
+/// What is wrong with a file whose [`stamp`] is not that of its place.
+const FOREIGN: &str = "it belongs to another group, process or store";
 
 /// Logs and counts damage to something other than a body.
 pub fn report_damage(path: &Path, why: &str) {

@@ -17,7 +17,8 @@ use imbl::OrdMap;
 use super::extent::{Extent, read_at};
 use super::record::{self, Head};
 use super::sealed::{self, Loaded};
-use super::{FileId, Position, report_damage};
+use super::stamp::{Stamp, is_foreign};
+use super::{FOREIGN, FileId, Position, report_damage};
 use crate::codec::{Malformed, codec};
 use crate::command::{ChunkId, Command, Proposal};
 use crate::raft::{self, Entry, LogId, ORIGIN, Vote};
@@ -25,6 +26,9 @@ use crate::state::State;
 
 /// What a bad sector costs.
 const PAGE: u64 = 4096;
+
+/// No log gets this far.
+const STAMP_CHUNK: ChunkId = ChunkId(u64::MAX);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
@@ -39,6 +43,17 @@ codec!(struct Checkpoint { vote, replay_from, state, extents });
 impl Checkpoint {
     pub fn path(dir: &Path) -> PathBuf {
         dir.join("checkpoint")
+    }
+
+    pub fn stamped(mut self, stamp: Option<Stamp>) -> Self {
+        let at = |stamp: Stamp| Position { file: FileId::Pack(0), offset: stamp.digest() };
+        self.extents.extend(stamp.map(|stamp| (STAMP_CHUNK, Extent { at: at(stamp), len: 0 })));
+        self
+    }
+
+    /// The digest of its stamp.
+    pub fn stamp(&self) -> Option<u64> {
+        self.extents.get(&STAMP_CHUNK).map(|extent| extent.at.offset)
     }
 }
 
@@ -85,8 +100,9 @@ pub struct Replayed {
 }
 
 /// `synced` is a position up to which the log is known to have been durable.
-pub fn replay(dir: &Path, synced: Position) -> anyhow::Result<Replayed> {
-    let (base, lost_checkpoint) = match sealed::load(&Checkpoint::path(dir))? {
+pub fn replay(dir: &Path, own: Option<Stamp>, synced: Position) -> anyhow::Result<Replayed> {
+    let is_ours = |checkpoint: &Checkpoint| !is_foreign(checkpoint.stamp(), own);
+    let (base, lost_checkpoint) = match sealed::load(&Checkpoint::path(dir), is_ours)? {
         Loaded::Intact(checkpoint) => (checkpoint, false),
         Loaded::Absent => (Checkpoint::default(), false),
         Loaded::Damaged => {
@@ -94,7 +110,7 @@ pub fn replay(dir: &Path, synced: Position) -> anyhow::Result<Replayed> {
             (Checkpoint::default(), true)
         }
     };
-    let files: Vec<(FileId, u64)> = super::list(dir, std::fs::Metadata::len)?;
+    let mut files: Vec<(FileId, u64)> = super::list(dir, std::fs::Metadata::len)?;
     let (from, synced) = (base.replay_from, synced.max(base.replay_from));
     // Numbers that the checkpoint mentions are not used again, even if their files have been lost.
     let used = files.iter().map(|(id, _)| *id).chain(base.extents.values().map(|extent| extent.at.file));
@@ -113,7 +129,14 @@ pub fn replay(dir: &Path, synced: Position) -> anyhow::Result<Replayed> {
         lost_end: false,
         found_to: Position::start_of(FileId::Log(0)),
     };
-    for &(id, size) in files.iter().filter(|(id, _)| (from.file..=last_log).contains(id)) {
+    files.retain(|(id, _)| (from.file..=last_log).contains(id));
+    let is_foreign =
+        |(id, _): &mut (FileId, u64)| is_foreign(Stamp::of_log(dir, *id).map(|it| it.digest()), own);
+    for (id, _) in files.extract_if(.., is_foreign) {
+        report_damage(&id.path(dir), FOREIGN);
+        replayed.base.extents = replayed.base.extents.into_iter().filter(|it| it.1.at.file != id).collect();
+    }
+    for &(id, size) in &files {
         let (at, path) = (from.max(Position::start_of(id)), id.path(dir));
         let bytes =
             read_log(&path, at.offset, size).with_context(|| format!("cannot read {}", path.display()))?;

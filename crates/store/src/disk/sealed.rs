@@ -63,8 +63,8 @@ fn unseal(path: &Path) -> io::Result<Loaded<(u16, Bytes)>> {
     })
 }
 
-/// Reads the first copy that is intact.
-pub fn load<T: Codec>(path: &Path) -> anyhow::Result<Loaded<T>> {
+/// Reads the first copy that is intact, and `is_ours`.
+pub fn load<T: Codec>(path: &Path, is_ours: impl Fn(&T) -> bool) -> anyhow::Result<Loaded<T>> {
     let mut found = Loaded::Absent;
     for path in copies(path) {
         let name = path.display();
@@ -74,7 +74,12 @@ pub fn load<T: Codec>(path: &Path) -> anyhow::Result<Loaded<T>> {
                     level <= LEVEL,
                     "{name} needs store level {level}, and this binary has level {LEVEL}"
                 );
-                return Ok(Loaded::Intact(decode(bytes).with_context(|| format!("cannot decode {name}"))?));
+                let value = decode(bytes).with_context(|| format!("cannot decode {name}"))?;
+                if is_ours(&value) {
+                    return Ok(Loaded::Intact(value));
+                }
+                super::report_damage(&path, super::FOREIGN);
+                found = Loaded::Damaged;
             }
             Loaded::Damaged => found = Loaded::Damaged,
             Loaded::Absent => {}

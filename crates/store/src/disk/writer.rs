@@ -10,6 +10,7 @@ use tokio::sync::watch;
 
 use super::extent::Extent;
 use super::record::{self, Head};
+use super::stamp::Stamp;
 use super::{Appender, FileId, Position};
 use crate::body::Body;
 use crate::metrics::METRICS;
@@ -23,6 +24,8 @@ struct Job {
 
 /// The queue has no bound of its own: it holds what the log holds in memory anyway.
 pub struct LogWriter {
+    /// Known by the time that anything is logged.
+    pub stamp: Option<Stamp>,
     tail: Position,
     pending: Vec<(FileId, Vec<Bytes>)>,
     jobs: mpsc::Sender<Job>,
@@ -30,7 +33,11 @@ pub struct LogWriter {
 
 impl LogWriter {
     /// Starts writing at the beginning of `file`. The channel tells how far the log is durable.
-    pub fn start(dir: &Path, file: FileId) -> io::Result<(Self, watch::Receiver<Position>)> {
+    pub fn start(
+        dir: &Path,
+        stamp: Option<Stamp>,
+        file: FileId,
+    ) -> io::Result<(Self, watch::Receiver<Position>)> {
         let tail = Position::start_of(file);
         let (jobs, queue) = mpsc::channel();
         let (progress, synced) = watch::channel(tail);
@@ -41,12 +48,20 @@ impl LogWriter {
                 crate::halt(format_args!("cannot write the log in {}: {error}", dir.display()));
             }
         })?;
-        Ok((Self { tail, pending: Vec::new(), jobs }, synced))
+        Ok((Self { stamp, tail, pending: Vec::new(), jobs }, synced))
     }
 
     /// Gives a record its place. It is written after the next `submit`.
     pub fn push(&mut self, head: &Head, body: &Body) -> Extent {
-        let at = self.tail.rolled();
+        self.tail = self.tail.rolled();
+        if let Some((head, body)) = self.stamp.filter(|_| self.tail.offset == 0).map(|it| it.record()) {
+            self.place(&head, &body);
+        }
+        self.place(head, body)
+    }
+
+    fn place(&mut self, head: &Head, body: &Body) -> Extent {
+        let at = self.tail;
         let (pieces, extent) = record::write(at, head, body);
         self.tail = extent.end();
         match self.pending.last_mut() {

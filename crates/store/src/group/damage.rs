@@ -65,8 +65,8 @@ impl Storage {
         let mut mark = before;
         change(&mut mark);
         if durably || mark != before {
-            let path = Self::mark_path(&self.dir);
-            blocking(move || mark.write(&path, durably)).await?;
+            let (path, stamp) = (Self::mark_path(&self.dir), self.stamp());
+            blocking(move || mark.write(&path, stamp, durably)).await?;
             *self.mark.lock() = mark;
         }
         Ok(())

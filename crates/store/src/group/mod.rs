@@ -86,7 +86,7 @@ impl Group {
     pub fn open(id: GroupId, dir: PathBuf, peers: &Arc<Peers>) -> anyhow::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             id,
-            storage: Storage::open(dir, peers.has_joined(peers.me))?,
+            storage: Storage::open(dir, peers.stamp(id), peers.has_joined(peers.me))?,
             peers: peers.clone(),
             raft: Mutex::default(),
             replicas: Mutex::new(peers.replicas(id).into()),
@@ -107,6 +107,7 @@ impl Group {
 
     /// Recovers, and keeps the replica in order until its seat has passed to another process.
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
+        self.storage.log.lock().writer.stamp = self.peers.stamp(self.id);
         while self.take_seats() {
             tokio::select! {
                 recovered = self.recover() => recovered?,

@@ -31,15 +31,15 @@ const MARKS_PER_SYNC: usize = 25;
 
 impl Storage {
     pub(super) async fn scrub(self: &Arc<Self>) -> io::Result<()> {
-        let mut has_just_replayed = true;
+        let mut is_fresh = self.found_stamp == self.stamp().map(|stamp| stamp.digest());
         loop {
             let began = Instant::now();
             // A new checkpoint also passes the log so far, so no record's head is relied on for more than a day.
             let path = Checkpoint::path(&self.dir);
-            if !blocking(move || sealed::is_sound(&path)).await? || !has_just_replayed {
+            if !blocking(move || sealed::is_sound(&path)).await? || !is_fresh {
                 self.checkpoint(Vec::new()).await?;
             }
-            has_just_replayed = false;
+            is_fresh = false;
             self.read_every_chunk().await;
             sleep(SHORTEST_REST).await;
             _ = timeout_at(began + SCRUB_EVERY, self.scrub_now.notified()).await;

@@ -24,6 +24,7 @@ use crate::disk::extent::Extent;
 use crate::disk::mark::Mark;
 use crate::disk::record::Head;
 use crate::disk::replay::{Checkpoint, replay};
+use crate::disk::stamp::Stamp;
 use crate::disk::writer::LogWriter;
 use crate::disk::{self, FileId, Position, holes, sealed};
 use crate::metrics::METRICS;
@@ -80,6 +81,8 @@ pub struct Storage {
     /// Since when an entry that is committed has been waiting for this disk.
     pub apply_waits_since: Mutex<Option<Instant>>,
     pub first_pack: FileId,
+    /// Of the checkpoint that this replica started from.
+    pub found_stamp: Option<u64>,
     /// Signalled when a file has gone missing.
     pub scrub_now: Notify,
     /// Locked after `applied` and before `log`.
@@ -93,22 +96,23 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// `has_run` says that this folder's process has been part of the store before.
-    pub fn open(dir: PathBuf, has_run: bool) -> anyhow::Result<Arc<Self>> {
+    /// `has_run` says that this folder's process has been part of the store before. One that has not may have no `stamp` yet.
+    pub fn open(dir: PathBuf, stamp: Option<Stamp>, has_run: bool) -> anyhow::Result<Arc<Self>> {
         let path = Self::mark_path(&dir);
-        let stored = Mark::load(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let stored = Mark::load(&path, stamp).with_context(|| format!("cannot read {}", path.display()))?;
         let mut mark = stored.unwrap_or_default();
         disk::create_dir(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        let replayed = replay(&dir, mark.synced)?;
+        let replayed = replay(&dir, stamp, mark.synced)?;
         let had = replayed.had().max(mark.applied);
         let was_used = replayed.lost_checkpoint || mark.applied > ORIGIN || (has_run && stored.is_none());
         mark.forgetful |= replayed.lost_end || (was_used && replayed.had() == ORIGIN);
         mark.keeps_files |= had > replayed.last() || replayed.lost_checkpoint;
         // Before any new log file, which would hide that the last one is gone.
-        mark.write(&path, stored != Some(mark))
+        mark.write(&path, stamp, stored != Some(mark))
             .with_context(|| format!("cannot write {}", path.display()))?;
+        let found_stamp = replayed.base.stamp();
         let Checkpoint { vote, replay_from, state, extents } = replayed.base;
-        let (writer, synced) = LogWriter::start(&dir, replayed.next_log)?;
+        let (writer, synced) = LogWriter::start(&dir, stamp, replayed.next_log)?;
         Ok(Arc::new(Self {
             dir,
             log: Mutex::new(Log { writer, vote, purged: state.applied, entries: replayed.entries }),
@@ -121,6 +125,7 @@ impl Storage {
             grown: Notify::new(),
             apply_waits_since: Mutex::default(),
             first_pack: replayed.next_pack,
+            found_stamp,
             scrub_now: Notify::new(),
             leftovers: Mutex::new(Leftovers { strays: replayed.strays, had }),
             mark: Mutex::new(mark),
@@ -133,6 +138,10 @@ impl Storage {
 
     pub fn mark_path(dir: &Path) -> PathBuf {
         dir.with_extension("mark")
+    }
+
+    pub fn stamp(&self) -> Option<Stamp> {
+        self.log.lock().writer.stamp
     }
 
     pub fn vote(&self) -> Vote {
@@ -251,7 +260,7 @@ impl Storage {
                 extents: applied.chunks.extents().clone(),
             }
         };
-        let dir = self.dir.clone();
+        let (dir, checkpoint) = (self.dir.clone(), checkpoint.stamped(self.stamp()));
         blocking(move || {
             let _held = one_at_a_time;
             sealed::store(&Checkpoint::path(&dir), checkpoint.state.format(), &checkpoint)?;
@@ -266,7 +275,7 @@ impl Storage {
 /// Frees everything in `files` that `checkpoint`, which is durable and has passed them, does not refer to.
 fn free(dir: &Path, checkpoint: &Checkpoint, files: &[FileId]) -> io::Result<()> {
     let mut live: BTreeMap<FileId, Vec<Extent>> = files.iter().map(|file| (*file, Vec::new())).collect();
-    for extent in checkpoint.extents.values() {
+    for extent in checkpoint.extents.values().filter(|extent| extent.len > 0) {
         live.entry(extent.at.file).and_modify(|live| live.push(*extent));
     }
     for (file, live) in live {

@@ -18,8 +18,8 @@ use super::joining::SHORTEST_SECRET;
 use super::message::{Health, Profile, Reply, Request};
 use super::{Disk, Own, Peers};
 use crate::beat::next_beat;
-use crate::disk::report_damage;
 use crate::disk::sealed::{self, Loaded};
+use crate::disk::{report_damage, stamp};
 use crate::layout::{Layout, Slot};
 use crate::roster::{Generation, Roster, Stored};
 use crate::seating::Seating;
@@ -59,16 +59,30 @@ impl Peers {
 
         let mut roster = Roster::new(layout, addresses.clone());
         let path = args.dir.join("roster");
-        match sealed::load(&path)? {
-            Loaded::Intact(Stored(slot, _)) if slot != me => {
-                bail!("{} holds the data of --index {slot}", args.dir.display())
-            }
-            Loaded::Intact(Stored(_, stored)) => {
-                roster.merge(&stored).with_context(|| format!("cannot use {}", args.dir.display()))?
-            }
-            Loaded::Damaged => report_damage(&path, "no copy of it is intact, so this process joins anew"),
-            Loaded::Absent => {}
+        let dir = args.dir.display();
+        let holder = stamp::holder_of(&args.dir).with_context(|| format!("cannot read {dir}"))?;
+        let is_the_holders = |Stored(slot, roster): &Stored| {
+            roster.store.zip(holder).is_none_or(|(store, holder)| (store, *slot) == holder)
+        };
+        // If both copies disagree with the groups' files, it may as well be those that are out of place.
+        let stored = match sealed::load(&path, is_the_holders)? {
+            Loaded::Damaged => sealed::load(&path, |_| true)?,
+            found => found,
+        };
+        if matches!(stored, Loaded::Damaged) {
+            report_damage(&path, "no copy of it is intact, so this process joins anew");
         }
+        let slot = match stored {
+            Loaded::Intact(Stored(slot, stored)) => {
+                roster.merge(&stored).with_context(|| format!("cannot use {dir}"))?;
+                slot
+            }
+            _ => {
+                roster.store = holder.map(|(store, _)| store);
+                holder.map_or(me, |(_, slot)| slot)
+            }
+        };
+        ensure!(slot == me, "{dir} holds the data of --index {slot}");
         roster.check_level()?;
         // The flag wins over the disk, so that a whole store can move. If the flag is out of date for a
         // slot, that process tells us its address when it greets us.

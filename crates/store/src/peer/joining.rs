@@ -21,15 +21,14 @@ impl Peers {
     /// process has answered, and none remembers one.
     pub fn hears_enough_to_join(&self) -> anyhow::Result<bool> {
         let roster = self.roster();
-        if roster.store.is_some() {
+        if roster.store.is_some() && roster.members.iter().any(|it| it.generation > Generation(0)) {
             let mut neighbours =
                 roster.groups_on(self.me).into_iter().flat_map(|group| roster.replicas(group));
             return Ok(neighbours.all(|slot| self.is_up(slot)));
         }
         let hears_all = roster.layout.slots().all(|slot| self.is_up(slot));
-        if let Some(flag) =
-            self.short_secret.filter(|_| self.profile(self.me).is_some_and(|it| it.held.is_empty()))
-        {
+        let is_blank = roster.store.is_none() && self.profile(self.me).is_some_and(|it| it.held.is_empty());
+        if let Some(flag) = self.short_secret.filter(|_| is_blank) {
             let is_new = roster.members.len() == 1 || self.started.elapsed() > LISTEN_FOR_A_STORE;
             ensure!(!is_new, "a new store needs a {flag} of at least {SHORTEST_SECRET} characters");
             return Ok(false);

@@ -25,6 +25,7 @@ use self::link::{Link, Stream};
 use self::message::{Ask, Health, Profile, Reply, Request, ToGroup};
 use crate::body::BLOCK;
 use crate::command::{ChunkId, Operation};
+use crate::disk::stamp::Stamp;
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Roster};
 use crate::tls::Tls;
@@ -113,6 +114,11 @@ impl Peers {
     /// The store's level.
     pub fn level(&self) -> u16 {
         self.roster.lock().level
+    }
+
+    /// What this process's files of `group` bear, once it knows which store it is of.
+    pub fn stamp(&self, group: GroupId) -> Option<Stamp> {
+        Some(Stamp { store: self.roster.lock().store?, slot: self.me, group })
     }
 
     pub fn is_retired(&self, slot: Slot) -> bool {

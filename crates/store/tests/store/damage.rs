@@ -394,3 +394,79 @@ async fn only_the_owner_may_read_the_files_even_those_of_an_earlier_release() {
     scene.cluster.start_all().await;
     assert!(files(&dir).iter().all(is_private));
 }
+
+/// Files that pass every checksum, in a place that is not theirs.
+mod misplaced {
+    use super::*;
+
+    /// Replaces the files of group 2 whose names `is_target` picks with those of `from`, a group's folder.
+    fn plant(from: &Path, dir: &Path, is_target: fn(&str) -> bool) {
+        let of_group = |folder: &Path| {
+            let paths = files(folder).into_iter().chain([folder.with_extension("mark")]);
+            paths.filter(|path| is_target(path.file_name().unwrap().to_str().unwrap())).collect::<Vec<_>>()
+        };
+        let to = dir.join("group-2");
+        of_group(&to).iter().for_each(|path| fs::remove_file(path).unwrap());
+        for path in of_group(from) {
+            let is_mark = path == from.with_extension("mark");
+            let place = if is_mark { to.with_extension("mark") } else { to.join(path.file_name().unwrap()) };
+            fs::copy(path, place).unwrap();
+        }
+    }
+
+    async fn try_each(seed: u64, is_target: fn(&str) -> bool, survives: usize) {
+        let (mut scene, other) = tokio::join!(Scene::new(seed), Scene::new(seed + 100));
+        for (source, count) in [("group", 1), ("process", 1), ("store", 1), ("group", 2), ("store", 3)] {
+            for dir in scene.pick_disks(count) {
+                let at = scene.cluster.processes.iter().position(|it| it.dir == dir).unwrap();
+                let (process, group) = match source {
+                    "group" => (&scene.cluster.processes[at], "group-1"),
+                    "process" => (&scene.cluster.processes[(at + 1) % 3], "group-2"),
+                    _ => (&other.cluster.processes[at], "group-2"),
+                };
+                plant(&process.dir.with_extension("whole").join(group), &dir, is_target);
+            }
+            let case = format!("files of another {source} on {count} disks");
+            let refused = scene.refused_keys(&case).await;
+            assert!(refused.is_empty() || count > survives, "{case}: {refused:?} were refused");
+        }
+        assert!(scene.cluster.log(0).contains("it belongs to another group, process or store"));
+    }
+
+    #[tokio::test]
+    async fn one_copy_of_a_checkpoint() {
+        try_each(14, |name| name == "checkpoint", 3).await;
+    }
+
+    #[tokio::test]
+    async fn both_copies_of_a_checkpoint() {
+        try_each(15, |name| name.starts_with("checkpoint"), 2).await;
+    }
+
+    #[tokio::test]
+    async fn logs() {
+        try_each(16, |name| name.ends_with(".log"), 1).await;
+    }
+
+    #[tokio::test]
+    async fn a_whole_group_with_its_mark() {
+        try_each(17, |_| true, 1).await;
+    }
+
+    #[tokio::test]
+    async fn a_store_that_has_lost_every_roster_keeps_its_name_and_knows_its_disks() {
+        let mut cluster = Cluster::running(3).await;
+        let bucket = cluster.bucket();
+        put_samples(&bucket, 1..5).await;
+        cluster.kill_all().await;
+        for process in &cluster.processes {
+            ["roster", "roster.copy"].iter().for_each(|it| fs::remove_file(process.dir.join(it)).unwrap());
+        }
+        cluster.processes[0].index = 1;
+        cluster.start(0);
+        assert!(!cluster.exited(0).await.success() && cluster.log(0).contains("holds the data of --index 0"));
+        cluster.processes[0].index = 0;
+        cluster.start_all().await;
+        check_samples(&bucket, 1..5).await;
+    }
+}
