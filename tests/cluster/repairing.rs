@@ -1,22 +1,42 @@
 //! The runbook for missing objects, followed step by step.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::process::Command;
 use windlass_base::Env;
 use windlass_blob::Bucket;
 use windlass_blob::s3::{S3, S3Args};
 
-use crate::support::{BINARY, Fixture, run};
+use crate::support::{BINARY, Fixture, Ran, run};
+
+/// Runs a command that goes straight to the cluster's bucket.
+async fn windlass(cluster: &Fixture, words: &[&str]) -> Ran {
+    let node = cluster.process("node1").unwrap();
+    let store = ["--store", node.flag("--store").unwrap()];
+    run(Command::new(BINARY).args(words).args(store).envs(&node.env), b"").await
+}
+
+pub fn bucket_of(cluster: &Fixture) -> Bucket {
+    let node = cluster.process("node1").unwrap();
+    let key = |name: &str| &node.env[name];
+    let endpoints = node.flag("--store").unwrap().split(',').map(String::from).collect();
+    let args = S3Args::new(endpoints, key("WINDLASS_STORE_ACCESS_KEY"), key("WINDLASS_STORE_SECRET_KEY"));
+    Bucket::new(&Env::system(), Arc::new(S3::new(&args).unwrap()))
+}
+
+pub async fn segments_in(bucket: &Bucket, folder: &str) -> Vec<String> {
+    let keys = bucket.list(folder, None).await.unwrap().into_iter().map(|it| it.key);
+    keys.filter(|key| !key.contains("manifest")).collect()
+}
 
 #[tokio::test]
 async fn lost_segments_come_back_from_a_backup_or_are_given_up() {
     let cluster = Fixture::start(1, &[]).await;
-    let (node, backup) = (cluster.process("node1").unwrap(), cluster.dir().join("backup"));
-    let (store, backup) = (node.flag("--store").unwrap(), backup.to_str().unwrap());
-    let windlass = async |words: &[&str]| {
-        run(Command::new(BINARY).args(words).args(["--store", store]).envs(&node.env), b"").await
-    };
+    let backup = cluster.dir().join("backup");
+    let (backup, windlass) =
+        (backup.to_str().unwrap(), async |words: &[&str]| windlass(&cluster, words).await);
     for table in ["backed_up", "newer"] {
         cluster.write(0, "db", format!("{table} v=1 1")).await.expect(204);
         cluster.post(0, "/api/node/flush", "").await.expect(200);
@@ -27,13 +47,8 @@ async fn lost_segments_come_back_from_a_backup_or_are_given_up() {
     assert!(windlass(&["verify"]).await.ok().contains("2 segments"));
     assert!(windlass(&["verify", "--backup", backup]).await.ok().contains("1 segments"));
 
-    let key = |name: &str| &node.env[name];
-    let endpoints = store.split(',').map(String::from).collect();
-    let args = S3Args::new(endpoints, key("WINDLASS_STORE_ACCESS_KEY"), key("WINDLASS_STORE_SECRET_KEY"));
-    let bucket = Bucket::new(&Env::system(), Arc::new(S3::new(&args).unwrap()));
-    let mut keys: Vec<_> = bucket.list("shard/", None).await.unwrap().into_iter().map(|it| it.key).collect();
-    keys.retain(|key| !key.ends_with("manifest"));
-    bucket.delete_all(&keys).await.unwrap();
+    let bucket = bucket_of(&cluster);
+    bucket.delete_all(&segments_in(&bucket, "shard/").await).await.unwrap();
 
     windlass(&["verify", "--quick"]).await.failed();
     assert!(windlass(&["repair", "--backup", backup]).await.failed().contains("1 of the objects"));
@@ -44,4 +59,62 @@ async fn lost_segments_come_back_from_a_backup_or_are_given_up() {
     );
     windlass(&["verify"]).await.ok();
     assert_eq!(cluster.count(0, "db", "backed_up").await, 1);
+}
+
+/// Like every test here, it runs on MinIO if `WINDLASS_MINIO` is set.
+#[tokio::test(flavor = "multi_thread")]
+async fn on_minio_too_damage_is_found_and_mended_while_another_database_is_written_and_compacted() {
+    let cluster = Fixture::start(2, &["--flush-interval", "1s"]).await;
+    let (bucket, backup) = (bucket_of(&cluster), cluster.dir().join("backup"));
+    let (backup, windlass) =
+        (backup.to_str().unwrap(), async |words: &[&str]| windlass(&cluster, words).await);
+    let quiet = ["flipped", "cut", "gone", "unlisted"];
+    for database in quiet {
+        let lines: String = (0..500).map(|n| format!("t,id={} v={n} {n}\n", n % 7)).collect();
+        cluster.write(0, database, lines).await.expect(204);
+    }
+    for node in 0..2 {
+        cluster.post(node, "/api/node/flush", "").await.expect(200);
+    }
+    windlass(&["backup", backup]).await.ok();
+
+    let is_over = AtomicBool::new(false);
+    let write = async {
+        let mut rows = 0;
+        while !is_over.load(Ordering::Relaxed) {
+            cluster.write(rows, "busy", format!("t v=1 {rows}")).await.expect(204);
+            rows += 1;
+        }
+        rows as u64
+    };
+    let mend = async {
+        let mut seen = BTreeSet::new();
+        while seen.len() < 6 {
+            assert!(windlass(&["verify"]).await.ok().contains("the bucket is sound"));
+            seen.extend(segments_in(&bucket, "shard/5/").await);
+        }
+        let mut hit = Vec::new();
+        for database in 1..=quiet.len() {
+            hit.push(segments_in(&bucket, &format!("shard/{database}/")).await.remove(0));
+        }
+        let mut body = bucket.get(&hit[0]).await.unwrap().unwrap().body.to_vec();
+        let middle = body.len() / 2;
+        body[middle] ^= 1;
+        bucket.put(&hit[0], body.into()).await.unwrap();
+        bucket.put(&hit[1], bucket.get(&hit[1]).await.unwrap().unwrap().body.slice(..100)).await.unwrap();
+        hit[3] = format!("{}/manifest", hit[3].rsplit_once('/').unwrap().0);
+        bucket.delete_all(&hit[2..]).await.unwrap();
+
+        let found = windlass(&["verify"]).await;
+        let is_named = |key: &String| found.stdout.contains(key);
+        assert!(!found.succeeded && hit.iter().all(is_named) && !found.stdout.contains("busy"), "{found:?}");
+        assert!(windlass(&["repair", "--backup", backup]).await.ok().contains("taken from the backup"));
+        windlass(&["verify"]).await.ok();
+        is_over.store(true, Ordering::Relaxed);
+    };
+    let (rows, ()) = tokio::join!(write, mend);
+    assert_eq!(cluster.count(1, "busy", "t").await, rows);
+    for database in quiet {
+        assert_eq!(cluster.count(1, database, "t").await, 500);
+    }
 }
