@@ -28,8 +28,9 @@ ends only when none of its bytes have moved for 10 s.
 ## Which store answers
 
 Every reply of the bundled store names it. Trusting the first name heard would pick a stray one time in three, so a client polls all its endpoints
-and takes the majority's. Without a majority it takes the leading name for the time being, but never that of a lone process. Replies with no name are accepted,
-or a store could not be rolled back to 0.3.0; so a stray of that release is still not recognised. Requests carry the name too, since a delete that
+and takes the majority's. Without a majority it takes the leading name for the time being, but never that of a lone process. Replies with no name cannot simply be refused,
+or a store could not be rolled back to 0.3.0. So the named processes say whether they reach any that has none, and a client that gets such a reply asks them.
+That leaves only a stray of 0.3.0 beside a true member of 0.3.0. Requests carry the name too, since a delete that
 reached another cluster's store would have been carried out before its reply was rejected.
 
 ## Slowing down

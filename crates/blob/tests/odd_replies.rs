@@ -193,3 +193,29 @@ fn a_bucket_with_a_folder_is_refused_at_once() {
         assert!(S3::new(&S3Args { bucket: bucket.into(), ..args }).is_err(), "{bucket}");
     }
 }
+
+#[tokio::test]
+async fn an_answer_that_names_no_store_counts_only_while_the_store_has_such_a_process() {
+    let env = Env::system();
+    for (word, is_believed) in [("never", false), ("none", false), ("some", true)] {
+        let (stray, url) = Stage::start(&env).await;
+        stray.will(404, "", &error("NoSuchKey"));
+        let mut urls = vec![url];
+        for _ in 0..2 {
+            let (member, url) = Stage::start(&env).await;
+            member.will(
+                200,
+                &format!("{OBJECT}x-windlass-store: 1\r\nx-windlass-nameless: {word}\r\n"),
+                "body",
+            );
+            urls.push(url);
+        }
+        // A client begins at a random endpoint.
+        let mut was_believed = false;
+        while stray.asked.lock().iter().all(|head| !head.starts_with("GET")) {
+            let bucket = Bucket::new(&env, Arc::new(client(&Vec::from_iter(&urls))));
+            was_believed |= bucket.get("k").await.unwrap().is_none();
+        }
+        assert_eq!(was_believed, is_believed, "{word}");
+    }
+}

@@ -1,13 +1,14 @@
 //! The addresses of one store: which to ask, how many requests each may have, and when to leave one.
 
+use std::future::ready;
 use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use reqwest::header::{CONNECTION, HeaderMap, UPGRADE};
 use reqwest::{Certificate, Client, ClientBuilder, Response, Url};
@@ -20,6 +21,7 @@ use super::fault::{Fault, describe};
 use super::keys::{CHECKPOINTS, LANES, MANIFEST_LANE, lane};
 use super::liveness::Liveness;
 use super::lookup::wire::OFFER_HEADER;
+use super::nameless::{Nameless, Strays};
 use super::routes::Routes;
 use super::store_name::{OwnStore, STORE_HEADER, StoreName};
 use super::way::{KEYED_HEADER, Tried, Way};
@@ -64,6 +66,7 @@ pub struct Endpoints {
     pub routes: Mutex<Routes>,
     pub liveness: Liveness,
     pub own_store: OwnStore,
+    strays: Strays,
     /// Counts the requests that no caller asked for.
     pub probes: OnceLock<Counter>,
     is_bundled: AtomicBool,
@@ -151,6 +154,7 @@ impl Endpoints {
             routes: Mutex::new(Routes::new(all.len(), first)),
             liveness: Liveness::new(all.len()),
             own_store: OwnStore::default(),
+            strays: Strays::default(),
             probes: OnceLock::new(),
             is_bundled: AtomicBool::new(false),
             all,
@@ -306,11 +310,10 @@ impl Endpoints {
     pub async fn hear(&self, at: usize, key: &str, headers: &HeaderMap) -> Result<(), Fault> {
         self.liveness.heard(at);
         let named = store_named_in(headers);
+        let ask = |at| async move { timeout(POLL_TIMEOUT, self.probe(at)).await.ok()? };
+        let poll = || (0..self.count()).map(ask).collect::<FuturesUnordered<_>>();
         if let Some(named) = named {
-            let ask = |at| async move {
-                store_named_in(timeout(POLL_TIMEOUT, self.probe(at)).await.ok()??.headers())
-            };
-            let poll = || (0..self.count()).map(ask).collect::<FuturesUnordered<_>>();
+            let poll = || poll().map(|answer| store_named_in(answer?.headers()));
             if !self.own_store.is(named, self.count(), poll).await {
                 let url = self.url(at);
                 return Err(match self.own_store.name() {
@@ -321,6 +324,21 @@ impl Endpoints {
                         "{url} is of the store {named}, which no other endpoint bears out"
                     )),
                 });
+            }
+            self.strays.note(Nameless::said_in(headers));
+        } else {
+            // The word of a lone process, or of another store's, says nothing of ours.
+            let counts = |name: StoreName| self.own_store.name().map_or(!name.is_lone, |own| own == name);
+            let word = |answer: Response| match store_named_in(answer.headers()) {
+                Some(name) => counts(name).then(|| Some(Nameless::said_in(answer.headers()))),
+                None => Some(None),
+            };
+            let poll = || poll().filter_map(|answer| ready(answer.and_then(word)));
+            if self.strays.is_one(self.count(), poll).await {
+                let url = self.url(at);
+                return Err(Fault::Silence(format!(
+                    "{url} is answered by something that is not of this store"
+                )));
             }
         }
         self.all[at].takes_writes.store(headers.contains_key(writes::wire::OFFER_HEADER), Ordering::Relaxed);

@@ -30,7 +30,9 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use windlass_blob::s3::lookup::wire as lookup_wire;
 use windlass_blob::s3::writes::wire as write_wire;
-use windlass_blob::s3::{Identity, KEYED_HEADER, KeyPair, LEADER_HEADER, STORE_HEADER, StoreName};
+use windlass_blob::s3::{
+    Identity, KEYED_HEADER, KeyPair, LEADER_HEADER, NAMELESS_HEADER, STORE_HEADER, StoreName,
+};
 use windlass_tls::Complaints;
 
 use self::lookup::Lookups;
@@ -207,6 +209,8 @@ impl Front {
         if let Some(name) = self.name() {
             headers.insert(STORE_HEADER, name.clone());
         }
+        let nameless = self.router.peers.nameless();
+        headers.insert(NAMELESS_HEADER, HeaderValue::from_static(nameless.word()));
         let keyed = (is_exposed && self.router.peers.level() >= KEYED_LEVEL).then_some(KEYED_HEADER);
         let offers = [lookup_wire::OFFER_HEADER, write_wire::OFFER_HEADER].into_iter().chain(keyed);
         for offer in offers.filter(|_| self.additions.is_some()) {
