@@ -1,4 +1,4 @@
-//! Manifests of both forms, and the compactions that are planned from what they list.
+//! Manifests of all forms, and the compactions that are planned from what they list.
 #![no_main]
 
 use windlass_base::{Epoch, ShardId, StreamId, StreamPosition};
@@ -6,8 +6,8 @@ use windlass_catalog::ShardRange;
 use windlass_fuzz::generate::Generator;
 use windlass_fuzz::shard::{CLUSTER, Shard};
 use windlass_fuzz::{block_on, round_trip, seed};
-use windlass_manifest::{FileId, Manifest, Part, Rank};
-use windlass_segment::{Effort, Segment, plan_compaction};
+use windlass_manifest::{FileId, Manifest, Part, Rank, Volume};
+use windlass_segment::{Effort, Segment, SegmentFormat, plan_compaction};
 
 const SHARD: ShardId = ShardId(5);
 
@@ -23,6 +23,10 @@ async fn object(flushes: u64) -> Vec<u8> {
     if flushes.is_multiple_of(2) {
         manifest.range = Some(ShardRange::ALL);
         manifest.streamed = vec![(ShardRange::ALL, StreamPosition { stream: StreamId(1), slot: flushes })];
+    }
+    if flushes % 4 == 2 {
+        let volume = Volume::of(manifest.parts.iter());
+        (manifest.parts[0].volume, manifest.parts[0].summary.format) = (Some(volume.into()), SegmentFormat::VOLUME);
     }
     manifest.encode(CLUSTER)
 }

@@ -113,6 +113,9 @@ pub struct SegmentInfo {
     pub series: u64,
     pub points: u64,
     pub time: TimeRange,
+    /// The oldest format among the `segments` that it stands for, which are several if it is a volume.
+    pub format: u8,
+    pub segments: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -237,8 +240,10 @@ impl Reply {
             }
             Self::Purged => out.put_u8(10),
             Self::Segments(segments) => {
-                out.put_u8(9);
-                out.put_list(segments, |out, segment| segment.encode(out));
+                // Any other format means that the level has risen, so the asker knows the longer reply.
+                let is_plain = segments.iter().all(|it| (it.format, it.segments) == (1, 1));
+                out.put_u8(if is_plain { 9 } else { SEGMENTS_WITH_FORMATS });
+                out.put_list(segments, |out, segment| segment.encode(out, is_plain));
             }
         }
         out.into()
@@ -260,7 +265,8 @@ impl Reply {
             6 => Self::Gone,
             7 => Self::Retry(input.str()?.to_owned()),
             8 => Self::Failed(input.str()?.to_owned()),
-            9 => Self::Segments(input.list(SegmentInfo::decode)?),
+            9 => Self::Segments(input.list(|input| SegmentInfo::decode(input, true))?),
+            SEGMENTS_WITH_FORMATS => Self::Segments(input.list(|input| SegmentInfo::decode(input, false))?),
             10 => Self::Purged,
             _ => return Err(DecodeError("unknown kind of scan reply")),
         };
@@ -268,16 +274,23 @@ impl Reply {
     }
 }
 
+/// The kind of [`Reply::Segments`] that is sent from the level of `SEGMENT_V2` on.
+const SEGMENTS_WITH_FORMATS: u8 = 20;
+
 impl SegmentInfo {
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn encode(&self, out: &mut Vec<u8>, is_plain: bool) {
         out.put_varint(self.shard);
         out.put_str(&self.key);
         [self.bytes, self.series, self.points].into_iter().for_each(|number| out.put_varint(number));
         out.put_i64(self.time.min);
         out.put_i64(self.time.max);
+        if !is_plain {
+            out.put_u8(self.format);
+            out.put_varint(self.segments);
+        }
     }
 
-    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+    fn decode(input: &mut Reader<'_>, is_plain: bool) -> Result<Self, DecodeError> {
         Ok(Self {
             shard: input.varint()?,
             key: input.str()?.to_owned(),
@@ -285,6 +298,8 @@ impl SegmentInfo {
             series: input.varint()?,
             points: input.varint()?,
             time: TimeRange { min: input.i64()?, max: input.i64()? },
+            format: if is_plain { 1 } else { input.u8()? },
+            segments: if is_plain { 1 } else { input.varint()? },
         })
     }
 }

@@ -1,4 +1,4 @@
-//! The two stored forms of a manifest. The level in the seal tells them apart.
+//! The three stored forms of a manifest. The level in the seal tells them apart.
 //!
 //! ```text
 //! first form    seal | shard | counter | sealed | logs | parts
@@ -8,18 +8,27 @@
 //! second form   seal | shard | counter | sealed | logs | parts | range | [claimed] | claims | streamed
 //!   log         as in the first form | [visible]
 //!   part        as in the first form | rank | [visible] | format | tier
+//!
+//! third form    as the second | extras
+//!   part        as in the second form | extras
+//!   extras      a list of: tag | bytes
 //! ```
 //!
-//! Both lie under one key. A node that slept through the raise of the level so loses its next compare-and-set,
+//! Only a manifest that lists a volume is stored in the third form. A reader passes over an extra that it does not know.
+//!
+//! All lie under one key. A node that slept through the raise of the level so loses its next compare-and-set,
 //! before it can delete anything.
 
 use windlass_base::{ClusterId, DecodeError, Reader, Seal, SealError, ShardId, StreamPosition, Writer};
 use windlass_catalog::ShardRange;
-use windlass_catalog::records::{MANIFEST_V1, MANIFEST_V2};
+use windlass_catalog::records::{MANIFEST_V1, MANIFEST_V2, VOLUMES};
 use windlass_catalog::wire::Wire;
-use windlass_segment::Summary;
+use windlass_segment::{SegmentFormat, Summary};
 
-use crate::{Manifest, Part, Rank, SegmentFormat, Slot, Tier, Unflushed};
+use crate::{Manifest, Part, Rank, Slot, Tier, Unflushed, Volume};
+
+/// The tag of a part's extra.
+const VOLUME: u64 = 1;
 
 /// Why an object is not a shard's manifest.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,24 +39,30 @@ pub enum FormatError {
     Decode(#[from] DecodeError),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Form {
     First,
     Second,
+    Third,
 }
 
 impl Form {
     fn seal(self, cluster: ClusterId) -> Seal {
-        let record = if self == Self::First { MANIFEST_V1 } else { MANIFEST_V2 };
+        let record = match self {
+            Self::First => MANIFEST_V1,
+            Self::Second => MANIFEST_V2,
+            Self::Third => VOLUMES,
+        };
         Seal { magic: *b"WLMA", level: record.level(), cluster }
     }
 }
 
 impl Manifest {
-    /// In the second form if it has a range.
+    /// In the first form unless it has a range.
     pub fn encode(&self, cluster: ClusterId) -> Vec<u8> {
-        let form = if self.range.is_some() { Form::Second } else { Form::First };
-        assert!(form == Form::Second || self.fits_first_form(), "a manifest would lose state when stored");
+        let needed = self.parts.iter().map(Part::form).fold(Form::Second, Form::max);
+        let form = if self.range.is_some() { needed } else { Form::First };
+        assert!(form > Form::First || self.fits_first_form(), "a manifest would lose state when stored");
         form.seal(cluster).wrap(|out| {
             out.put_varint(self.shard);
             out.put_varint(self.counter);
@@ -64,13 +79,19 @@ impl Manifest {
                     out.put_varint(position.slot);
                 });
             }
+            if form == Form::Third {
+                out.put_count(0);
+            }
         })
     }
 
     /// Reads the object under `shard`'s key.
     pub fn decode(cluster: ClusterId, shard: ShardId, object: &[u8]) -> Result<Self, FormatError> {
-        let (level, body) = Form::Second.seal(cluster).open(object)?;
-        let form = if level < MANIFEST_V2.level() { Form::First } else { Form::Second };
+        let (level, body) = Form::Third.seal(cluster).open(object)?;
+        let form = [Form::Third, Form::Second]
+            .into_iter()
+            .find(|form| form.seal(cluster).level <= level)
+            .unwrap_or(Form::First);
         Ok(Self::take(form, shard, &mut Reader::new(body))?)
     }
 
@@ -86,13 +107,16 @@ impl Manifest {
             ..Self::empty(shard)
         };
         manifest.claimed = manifest.logs.last().map(|log| log.epoch);
-        if form == Form::Second {
+        if form >= Form::Second {
             manifest.range = Some(Wire::take(input)?);
             manifest.claimed = Wire::take(input)?;
             manifest.claims_since_flush = input.varint()?;
             manifest.streamed = input.list(|input| {
                 Ok((Wire::take(input)?, StreamPosition { stream: input.varint()?, slot: input.varint()? }))
             })?;
+        }
+        if form == Form::Third {
+            take_extras(input)?;
         }
         input.finish().map(|()| manifest)
     }
@@ -101,7 +125,7 @@ impl Manifest {
         self.streamed.is_empty()
             && self.claimed == self.logs.last().map(|log| log.epoch)
             && self.logs.iter().all(|log| log.visible == ShardRange::ALL)
-            && self.parts.iter().all(Part::fits_first_form)
+            && self.parts.iter().all(|part| part.form() == Form::First)
     }
 }
 
@@ -112,7 +136,7 @@ impl Unflushed {
         out.put_varint(self.incarnation);
         out.put_varint(self.from.0);
         out.put_option(self.until, |out, until| out.put_varint(until.0));
-        if form == Form::Second {
+        if form >= Form::Second {
             put_visible(self.visible, out);
         }
     }
@@ -124,25 +148,24 @@ impl Unflushed {
             incarnation: input.varint()?,
             from: Slot(input.varint()?),
             until: input.option(Reader::varint)?.map(Slot),
-            visible: if form == Form::Second { take_visible(input)? } else { ShardRange::ALL },
+            visible: if form >= Form::Second { take_visible(input)? } else { ShardRange::ALL },
         })
     }
 }
 
 impl Part {
-    /// A list of parts by itself, for a node that helps to scan them. It is in the first form if all of them fit
-    /// that, as they do below the level of the second. Otherwise an empty list comes first.
+    /// A list of parts by itself, for a volume or a node that helps to scan them. It is in the earliest form that all
+    /// of them fit, after an empty list for each earlier one.
     pub fn encode_all<'a>(parts: impl ExactSizeIterator<Item = &'a Self> + Clone) -> Vec<u8> {
-        let (form, mut out) = match parts.clone().all(Self::fits_first_form) {
-            true => (Form::First, Vec::new()),
-            false => (Form::Second, vec![0]),
-        };
+        let form = parts.clone().map(Self::form).fold(Form::First, Form::max);
+        let mut out = vec![0; form as usize];
         out.put_list(parts, |out, part| part.put(form, out));
         out
     }
 
     pub fn decode_all(bytes: &[u8]) -> Result<Vec<Self>, DecodeError> {
         let (form, mut input) = match bytes {
+            [0, 0, rest @ ..] if !rest.is_empty() => (Form::Third, Reader::new(rest)),
             [0, rest @ ..] if !rest.is_empty() => (Form::Second, Reader::new(rest)),
             _ => (Form::First, Reader::new(bytes)),
         };
@@ -150,31 +173,55 @@ impl Part {
         input.finish().map(|()| parts)
     }
 
-    fn fits_first_form(&self) -> bool {
-        (self.rank, self.visible, self.format, self.tier)
-            == (Rank::NONE, ShardRange::ALL, SegmentFormat::FIRST, Tier::MAIN)
+    /// The earliest that holds all of it.
+    fn form(&self) -> Form {
+        match (self.rank, self.visible, self.summary.format, self.tier) {
+            _ if self.volume.is_some() => Form::Third,
+            (Rank::NONE, ShardRange::ALL, SegmentFormat::FIRST, Tier::MAIN) => Form::First,
+            _ => Form::Second,
+        }
     }
 
     fn put(&self, form: Form, out: &mut Vec<u8>) {
         out.put_varint(self.shard);
         out.put_varint(self.epoch);
         self.summary.encode(out);
-        if form == Form::Second {
+        if form >= Form::Second {
             out.put_varint(self.rank.0);
             put_visible(self.visible, out);
-            out.put_u8(self.format.0);
+            out.put_u8(self.summary.format.0);
             out.put_u8(self.tier.0);
+        }
+        if form == Form::Third {
+            out.put_list(&self.volume, |out, volume| {
+                let mut body = Vec::new();
+                volume.put(&mut body);
+                out.put_varint(VOLUME);
+                out.put_bytes(&body);
+            });
         }
     }
 
     fn take(form: Form, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let mut part = Self::new(input.varint()?, input.varint()?, Rank::NONE, Summary::decode(input)?);
-        if form == Form::Second {
+        if form >= Form::Second {
             (part.rank, part.visible) = (Rank(input.varint()?), take_visible(input)?);
-            (part.format, part.tier) = (SegmentFormat(input.u8()?), Tier(input.u8()?));
+            (part.summary.format, part.tier) = (SegmentFormat(input.u8()?), Tier(input.u8()?));
+        }
+        if form == Form::Third
+            && let Some((_, body)) = take_extras(input)?.into_iter().find(|extra| extra.0 == VOLUME)
+        {
+            part.volume = Some(Volume::take(&mut Reader::new(body))?.into());
+        }
+        if part.summary.is_volume() != (part.depth() > 0) {
+            return Err(DecodeError("a part is only half a volume"));
         }
         Ok(part)
     }
+}
+
+fn take_extras<'a>(input: &mut Reader<'a>) -> Result<Vec<(u64, &'a [u8])>, DecodeError> {
+    input.list(|input| Ok((input.varint()?, input.bytes()?)))
 }
 
 fn put_visible(visible: ShardRange, out: &mut Vec<u8>) {

@@ -11,11 +11,13 @@ mod edit;
 mod format;
 mod lineage;
 mod part;
+mod volume;
 
 pub use edit::{Edit, Outdated};
 pub use format::FormatError;
 pub use lineage::Inheritance;
-pub use part::{FileId, Part, Rank, SegmentFormat, Tier};
+pub use part::{FileId, Part, Rank, Tier};
+pub use volume::Volume;
 use windlass_base::{Epoch, Incarnation, ShardId, StreamPosition};
 use windlass_catalog::ShardRange;
 
@@ -98,7 +100,7 @@ impl Manifest {
 
     /// The other shards whose segments or WALs it still needs, in order.
     pub fn inherits_from(&self) -> Vec<ShardId> {
-        let named = self.parts.iter().map(|part| part.shard).chain(self.logs.iter().map(|log| log.shard));
+        let named = self.parts.iter().flat_map(Part::writers).chain(self.logs.iter().map(|log| log.shard));
         let mut others: Vec<_> = named.filter(|&shard| shard != self.shard).collect();
         others.sort_unstable();
         others.dedup();

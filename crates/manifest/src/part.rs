@@ -1,8 +1,12 @@
 //! A segment, as one shard sees it.
 
+use std::sync::Arc;
+
 use windlass_base::{DatabaseId, Epoch, ShardId};
 use windlass_catalog::{Position, ShardRange};
 use windlass_segment::{SegmentId, Summary};
+
+use crate::Volume;
 
 /// One segment, or a range of it. After a merge a manifest may list one segment twice, for different ranges.
 #[derive(Clone, Debug, PartialEq)]
@@ -14,8 +18,9 @@ pub struct Part {
     pub summary: Summary,
     /// Its rows count only within this range, and within the shard's. Only a merge narrows it.
     pub visible: ShardRange,
-    pub format: SegmentFormat,
     pub tier: Tier,
+    /// If the segment is a volume.
+    pub volume: Option<Arc<Volume>>,
 }
 
 /// A segment's place in the write order. It is in the segment's key, so that a lost manifest can be rebuilt.
@@ -38,14 +43,6 @@ impl Rank {
     }
 }
 
-/// The layout of a segment's bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SegmentFormat(pub u8);
-
-impl SegmentFormat {
-    pub const FIRST: Self = Self(1);
-}
-
 /// The bucket that holds a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tier(pub u8);
@@ -58,8 +55,7 @@ impl Tier {
 impl Part {
     /// The whole of a segment.
     pub fn new(shard: ShardId, epoch: Epoch, rank: Rank, summary: Summary) -> Self {
-        let (visible, format, tier) = (ShardRange::ALL, SegmentFormat::FIRST, Tier::MAIN);
-        Self { shard, epoch, rank, summary, visible, format, tier }
+        Self { shard, epoch, rank, summary, visible: ShardRange::ALL, tier: Tier::MAIN, volume: None }
     }
 
     pub fn file(&self) -> FileId {
@@ -81,18 +77,18 @@ impl Part {
     /// An estimate of its bytes in `range`. Over ranges that cover the segment once, these add up to its size.
     pub fn bytes_in(&self, range: ShardRange) -> u64 {
         let Some(range) = range.intersect(self.visible) else { return 0 };
-        let below_end = range.end.map_or(self.summary.bytes, |end| self.bytes_below(end));
+        let below_end = range.end.map_or(self.stored_bytes(), |end| self.bytes_below(end));
         below_end.saturating_sub(self.bytes_below(range.start))
     }
 
     /// Takes the tables to be of one size, and the series to lie evenly between the least and greatest hash.
     fn bytes_below(&self, position: Position) -> u64 {
-        let Summary { tables, hashes, bytes, .. } = &self.summary;
+        let Summary { tables, hashes, .. } = &self.summary;
         let hash_span = hashes.end().saturating_sub(*hashes.start()) as f64 + 1.0;
         let into_table = (position.hash.saturating_sub(*hashes.start()) as f64 / hash_span).min(1.0);
         let whole_tables = f64::from(position.table.0) - f64::from(tables.start().0);
         let table_span = f64::from(tables.end().0.saturating_sub(tables.start().0)) + 1.0;
-        (*bytes as f64 * ((whole_tables + into_table) / table_span).clamp(0.0, 1.0)) as u64
+        (self.stored_bytes() as f64 * ((whole_tables + into_table) / table_span).clamp(0.0, 1.0)) as u64
     }
 }
 

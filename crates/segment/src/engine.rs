@@ -8,15 +8,19 @@ use quick_cache::{OptionsBuilder, Weighter};
 use windlass_base::{ClusterId, Env, Hasher, Sequence, TableId, Turns};
 use windlass_scan::{Scan, TimeRange};
 
-use crate::format::{Root, TableIndex};
+use crate::format::{Layout, PIECE_BYTES, Root, TableEntry, TableIndex};
 use crate::rewrite::SEGMENT_BYTES;
 use crate::scan::SLICE_COST;
-use crate::{Compaction, Erase, Execution, Flush, Segment, SegmentError, SegmentId, Snapshot, Waste};
+use crate::{
+    Compaction, Erase, Execution, Flush, Segment, SegmentError, SegmentFormat, SegmentId, Snapshot, Waste,
+};
 
 /// An index larger than this is decoded on a compute thread.
-const INLINE_INDEX_BYTES: usize = 64 << 10;
+pub(crate) const INLINE_INDEX_BYTES: usize = 64 << 10;
 /// An index larger than this, which is some hundreds of series, is worth decoding before a scan asks.
 const PREPARED_INDEX_BYTES: u64 = 8 << 10;
+/// One in pieces that is larger than this is left to be read a piece at a time.
+const MAX_PREPARED_PIECES_BYTES: u64 = 256 << 10;
 /// One segment may bring in unasked indexes whose stored size is the cache's over this. Decoded, they are about
 /// six times as large.
 const PREPARED_SHARE: u64 = 32;
@@ -34,6 +38,7 @@ pub type Keep = Arc<dyn Fn(TableId) -> Option<RangeInclusive<u64>> + Send + Sync
 pub struct Engine {
     pub(crate) env: Env,
     pub(crate) sizes: Sizes,
+    format: SegmentFormat,
     pub(crate) cluster: ClusterId,
     pub(crate) erase: Option<Erase>,
     turns: Option<(Turns, u64)>,
@@ -47,10 +52,18 @@ pub struct Sizes {
     pub segment_bytes: usize,
     /// The number of values, roughly, that a scan decodes as one job.
     pub slice_cost: usize,
+    /// The size at which an index starts another piece.
+    pub piece_bytes: usize,
 }
 
-/// Without a table, the root.
-type CacheKey = (SegmentId, Option<TableId>);
+impl Default for Sizes {
+    fn default() -> Self {
+        Self { segment_bytes: SEGMENT_BYTES, slice_cost: SLICE_COST, piece_bytes: PIECE_BYTES }
+    }
+}
+
+/// Without a table, the root. Without a piece, all of the table's index.
+type CacheKey = (SegmentId, Option<(TableId, Option<u32>)>);
 
 #[derive(Clone)]
 enum Decoded {
@@ -82,13 +95,23 @@ impl Engine {
             .build()
             .expect("both capacities are given");
         let cache = Cache::with_options(options, ByHeapBytes, Hasher::default(), DefaultLifecycle::default());
-        let sizes = Sizes { segment_bytes: SEGMENT_BYTES, slice_cost: SLICE_COST };
-        Self { env, sizes, cluster, erase: None, turns: None, cache: Arc::new(cache) }
+        let (sizes, format) = (Sizes::default(), SegmentFormat::FIRST);
+        Self { env, sizes, format, cluster, erase: None, turns: None, cache: Arc::new(cache) }
     }
 
     #[must_use]
     pub fn with_sizes(self, sizes: Sizes) -> Self {
         Self { sizes, ..self }
+    }
+
+    /// The same engine, whose flushes and compactions write `format` in place of the first.
+    #[must_use]
+    pub fn writing(self, format: SegmentFormat) -> Self {
+        Self { format, ..self }
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        Layout { format: self.format, sizes: self.sizes }
     }
 
     /// An engine, with the same cache, whose scans hide what `erase` removes and whose flushes and
@@ -113,6 +136,9 @@ impl Engine {
     /// What compacting `segment` would remove. Reads its root, and the indexes of tables that are expiring
     /// or have deletes.
     pub async fn waste(&self, segment: &Segment, keep: &Keep) -> Result<Waste, SegmentError> {
+        if segment.summary.is_volume() {
+            return Err(SegmentError::Unavailable("a volume is judged by its segments".into()));
+        }
         let (root, keep) = (self.root(segment).await?, segment.narrow(keep));
         let (mut waste, expiring, deleted) = Waste::of(&segment.summary, &root, &keep, self.erase.as_ref());
         for table in expiring {
@@ -161,6 +187,7 @@ impl Engine {
         for entry in kept.iter().filter(|entry| !entry.pages.is_empty()) {
             let bytes = entry.index.end - entry.index.start;
             if (PREPARED_INDEX_BYTES..room).contains(&bytes)
+                && (entry.pieces.is_none() || bytes <= MAX_PREPARED_PIECES_BYTES)
                 && let Some(index) = self.index(segment, entry.table, TimeRange::ALL).await?
             {
                 room -= bytes;
@@ -173,7 +200,7 @@ impl Engine {
     /// Makes room in the cache, once the `keep` tables will no longer be read from these segments.
     pub fn forget(&self, segments: &[SegmentId], keep: &Keep) {
         self.cache.retain(|(id, table), _| {
-            !segments.contains(id) || table.is_some_and(|table| keep(table).is_none())
+            !segments.contains(id) || table.is_some_and(|(table, _)| keep(table).is_none())
         });
     }
 
@@ -186,21 +213,53 @@ impl Engine {
     ) -> Result<Option<Arc<TableIndex>>, SegmentError> {
         let root = self.root(segment).await?;
         let Some(entry) = root.find(table).filter(|entry| entry.time.overlaps(time)) else { return Ok(None) };
-        let load = async {
-            let (bytes, entry) = (segment.read_one(entry.index.clone()).await?, entry.clone());
-            let heavy = bytes.len() > INLINE_INDEX_BYTES;
-            let index = self.run(heavy, move || TableIndex::decode(&bytes, &entry)).await;
-            let index = index.inspect_err(|_| segment.reader.suspect())?;
-            Ok::<_, SegmentError>(Decoded::Table(Arc::new(index)))
-        };
-        // Scans that miss together share one read.
-        match self.cache.get_or_insert_async(&(segment.summary.id, Some(table)), load).await? {
-            Decoded::Table(index) => Ok(Some(index)),
+        self.piece(segment, entry, None).await.map(Some)
+    }
+
+    /// All of a table's index, if it is decoded already.
+    pub(crate) fn cached_index(&self, segment: &Segment, table: TableId) -> Option<Arc<TableIndex>> {
+        match self.cache.get(&(segment.summary.id, Some((table, None))))? {
+            Decoded::Table(index) => Some(index),
             Decoded::Root(_) => unreachable!("a key with a table holds an index"),
         }
     }
 
-    async fn root(&self, segment: &Segment) -> Result<Arc<Root>, SegmentError> {
+    /// Decodes one piece of an index, or with `None` all of it.
+    pub(crate) async fn read_index(
+        &self,
+        segment: &Segment,
+        entry: &TableEntry,
+        piece: Option<u32>,
+    ) -> Result<TableIndex, SegmentError> {
+        let range = piece.zip(entry.pieces.as_ref()).map(|(piece, pieces)| pieces.0.get(piece as usize));
+        let (is_piece, entry) = (range.is_some(), entry.clone());
+        let bytes = segment.read_one(range.unwrap_or_else(|| entry.whole_index())).await?;
+        let heavy = bytes.len() > INLINE_INDEX_BYTES;
+        let decode = move || match is_piece {
+            true => TableIndex::decode_pieces([&bytes[..]].into_iter(), &entry),
+            false => TableIndex::decode(&bytes, &entry),
+        };
+        Ok(self.run(heavy, decode).await.inspect_err(|_| segment.reader.suspect())?)
+    }
+
+    /// [`Self::read_index`], through the cache.
+    pub(crate) async fn piece(
+        &self,
+        segment: &Segment,
+        entry: &TableEntry,
+        piece: Option<u32>,
+    ) -> Result<Arc<TableIndex>, SegmentError> {
+        let load = async {
+            Ok::<_, SegmentError>(Decoded::Table(Arc::new(self.read_index(segment, entry, piece).await?)))
+        };
+        // Scans that miss together share one read.
+        match self.cache.get_or_insert_async(&(segment.summary.id, Some((entry.table, piece))), load).await? {
+            Decoded::Table(index) => Ok(index),
+            Decoded::Root(_) => unreachable!("a key with a table holds an index"),
+        }
+    }
+
+    pub(crate) async fn root(&self, segment: &Segment) -> Result<Arc<Root>, SegmentError> {
         let load = async {
             let bytes = segment.read_one(Root::range(&segment.summary)).await?;
             let root = Root::decode(&bytes, self.cluster, &segment.summary);

@@ -54,7 +54,7 @@ impl Flush {
             tables: None,
             series: Vec::new(),
             pieces: Vec::new(),
-            rewriter: Rewriter::new(None),
+            rewriter: Rewriter::new(engine.layout(), None),
             id: SegmentId { set: engine.env.random(), part: 0 },
             done: false,
         };

@@ -4,11 +4,12 @@ use windlass_base::{ClusterId, DecodeError, Sequence, TableId};
 use windlass_scan::TimeRange;
 
 use crate::codec::run::Run;
-use crate::format::{Root, TableEntry, TableIndex};
-use crate::{SegmentError, SegmentId, Summary};
+use crate::format::{GuideWriter, Root, TableEntry, TableIndex, bytes_at};
+use crate::{SegmentError, SegmentFormat, SegmentId, Summary};
 
 /// Checks every checksum in the segment `id`, which cover all its bytes. Returns its summary as its writer made it,
-/// except for what the segment does not hold: `bulk` is all of `time`, and the stamp is 0.
+/// except for what the segment does not hold: `bulk` is all of `time`, and the stamp is 0. Of a volume it gives
+/// only the format and the sizes.
 pub fn inspect(object: &[u8], cluster: ClusterId, id: SegmentId) -> Result<Summary, SegmentError> {
     let root_bytes = object.last_chunk().map(|&size| u32::from_le_bytes(size));
     let root_at = root_bytes.and_then(|size| object.len().checked_sub(size as usize));
@@ -16,6 +17,7 @@ pub fn inspect(object: &[u8], cluster: ClusterId, id: SegmentId) -> Result<Summa
         root_bytes.zip(root_at).ok_or(DecodeError("it does not end in a directory"))?;
     let mut summary = Summary {
         id,
+        format: SegmentFormat::FIRST,
         bytes: object.len() as u64,
         root_bytes,
         tables: Default::default()..=Default::default(),
@@ -26,7 +28,14 @@ pub fn inspect(object: &[u8], cluster: ClusterId, id: SegmentId) -> Result<Summa
         points: 0,
         stamp: Sequence(0),
     };
-    let root = Root::decode(&object[root_at..], cluster, &summary)?;
+    let root;
+    (root, summary.format) = Root::decode_any(&object[root_at..], cluster, &summary)?;
+    for guide in root.guides() {
+        GuideWriter::default().add_stored(guide, bytes_at(object, guide.range()), 0)?;
+    }
+    if summary.is_volume() {
+        return Ok(summary);
+    }
     let (first, last) = root.tables.first().zip(root.tables.last()).ok_or(DecodeError("it has no table"))?;
     let (mut low, mut high) = (u64::MAX, 0);
     for entry in &root.tables {
@@ -61,7 +70,7 @@ pub fn inspect_tables(
 
 /// Opens each page of a table, and returns its index and the number of its points.
 fn check_table(object: &[u8], entry: &TableEntry) -> Result<(TableIndex, u64), DecodeError> {
-    let index = TableIndex::decode(&object[entry.index.start as usize..entry.index.end as usize], entry)?;
+    let index = TableIndex::decode(bytes_at(object, entry.whole_index()), entry)?;
     let pages = &object[entry.pages.start as usize..];
     for (group, bytes) in index.pages(index.times) {
         index.open_page(group, &pages[bytes])?;

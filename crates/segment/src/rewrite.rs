@@ -7,7 +7,7 @@ use windlass_scan::TimeRange;
 
 use crate::Erasures;
 use crate::cells::{Cells, Sheet};
-use crate::format::SegmentWriter;
+use crate::format::{Layout, SegmentWriter};
 use crate::timeline::{Piece, Timeline, for_each_stretch};
 
 /// An output ends with the series that takes it past this size. The store moves an object this
@@ -66,8 +66,8 @@ pub struct Rewriter {
 }
 
 impl Rewriter {
-    pub fn new(cut: Option<i64>) -> Self {
-        Self { cut: cut.unwrap_or(i64::MIN), ..Self::default() }
+    pub fn new(layout: Layout, cut: Option<i64>) -> Self {
+        Self { writers: [layout; 2].map(SegmentWriter::new), cut: cut.unwrap_or(i64::MIN), ..Self::default() }
     }
 
     /// Writes `pieces`, which are sorted by time, and leaves none.

@@ -37,6 +37,15 @@ pub trait RangeReader: Send + Sync {
         None
     }
 
+    /// The segments that a volume's `listing` names and that are `wanted`, in order.
+    fn unpack(
+        self: Arc<Self>,
+        _listing: &[u8],
+        _wanted: &dyn Fn(&Summary) -> bool,
+    ) -> Result<Vec<Segment>, DecodeError> {
+        Err(DecodeError("a volume was given to a reader that cannot open one"))
+    }
+
     /// Bytes that may have come from this segment were found to be wrong.
     fn suspect(&self) {}
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use windlass_base::{DecodeError, Reader, Sequence, TableId, Writer};
+use windlass_base::{DecodeError, Level, Reader, Sequence, TableId, Writer};
 use windlass_scan::TimeRange;
 
 /// Far more than any segment, and little enough that sums of sizes cannot overflow.
@@ -25,10 +25,35 @@ pub struct SegmentId {
     pub part: u32,
 }
 
+/// The layout of a segment's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentFormat(pub u8);
+
+impl Default for SegmentFormat {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl SegmentFormat {
+    pub const FIRST: Self = Self(1);
+    /// Large indexes are in pieces, and have guides.
+    pub const SECOND: Self = Self(2);
+    /// It holds no rows, but stands for a list of segments.
+    pub const VOLUME: Self = Self(128);
+
+    /// The level that a reader needs. `windlass-shard` checks this against the registry as it is compiled.
+    pub const fn level(self) -> Level {
+        if self.0 == Self::FIRST.0 { Level(1) } else { Level(60) }
+    }
+}
+
 /// The description of one segment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Summary {
     pub id: SegmentId,
+    /// Left out by [`Self::encode`]: a manifest stores it apart, if it is not the first.
+    pub format: SegmentFormat,
     /// The size of the object.
     pub bytes: u64,
     /// The size of the directory of tables, which ends the object.
@@ -53,6 +78,10 @@ impl Summary {
         self.tables.contains(&table) && self.time.overlaps(time)
     }
 
+    pub fn is_volume(&self) -> bool {
+        self.format == SegmentFormat::VOLUME
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_u64(self.id.set);
         out.put_varint(self.id.part);
@@ -74,6 +103,7 @@ impl Summary {
     pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let summary = Self {
             id: SegmentId { set: reader.u64()?, part: reader.varint()? },
+            format: SegmentFormat::FIRST,
             bytes: reader.varint()?,
             root_bytes: reader.varint()?,
             tables: reader.varint()?..=reader.varint()?,

@@ -3,18 +3,17 @@
 //! Memtables and segments both index their series by a short hash of each (tag, value) pair. A
 //! lookup gives candidates only: the filter itself is always checked against the series key.
 
-use std::hash::BuildHasher;
-
 use smallvec::SmallVec;
-use windlass_base::{ColumnId, ColumnKind, HashSet, Hasher};
+use windlass_base::{ColumnId, ColumnKind, HashSet};
 use windlass_batch::SeriesKey;
 use windlass_scan::{Comparison, Datum, Literal, Predicate, Test};
 
 /// Comparing with this many values is as quick as hashing one.
 const SHORT_LIST: usize = 3;
 
+/// Frozen, since guides store it.
 fn pair_hash(column: ColumnId, value: &str) -> u32 {
-    Hasher::default().hash_one((column, value)) as u32
+    xxhash_rust::xxh3::xxh3_64_with_seed(value.as_bytes(), column.0.into()) as u32
 }
 
 /// What a series is indexed under.
@@ -42,6 +41,10 @@ impl Probes {
         found.sort();
         found.dedup();
         Some(found)
+    }
+
+    pub fn lists(&self) -> impl ExactSizeIterator<Item = &[u32]> {
+        self.0.iter().map(|pairs| &pairs[..])
     }
 
     pub fn is_empty(&self) -> bool {

@@ -5,13 +5,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
-use windlass_segment::{Effort, Plan, RangeReader, SegmentError, Summary, plan_compaction};
+use tokio::time::{Instant, sleep, timeout};
+use windlass_catalog::Catalog;
+use windlass_catalog::records::SEGMENT_V2;
+use windlass_segment::{Effort, Plan, RangeReader, SegmentError, SegmentFormat, Summary, plan_compaction};
 
 use crate::cache::{StoredSegment, warm};
 use crate::owner::Owner;
 use crate::tenure::{Phase, Tenure};
-use crate::{Error, sweep};
+use crate::{Error, sweep, volume};
 use windlass_manifest::{Edit, Part, Rank};
 
 /// A shard that has not flushed for this many flush intervals is idle.
@@ -27,6 +29,8 @@ const MERGES_AT_ONCE: usize = 2;
 const AFTER_TAKEOVER: Duration = Duration::from_secs(2);
 /// A shard that was flushed for a move has left by then, and the move would have cut its merge short.
 const MOVE_TIME: Duration = Duration::from_secs(5);
+/// Rewriting segments of an old format rests so many times as long as it works.
+const RENEWAL_REST: u32 = 4;
 /// How long a failed compaction rests.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(10);
 
@@ -60,6 +64,43 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
             let _ = flushes.changed().await;
         }
     }
+}
+
+/// The format in which segments are written.
+pub(crate) fn format(catalog: &Catalog) -> SegmentFormat {
+    if catalog.level() >= SEGMENT_V2.level() { SegmentFormat::SECOND } else { SegmentFormat::FIRST }
+}
+
+pub(crate) fn is_outdated(segment: &StoredSegment) -> bool {
+    segment.part.summary.format == SegmentFormat::FIRST
+}
+
+/// Rewrites the segments of an old format that no merge takes, a set at a time and the newest first.
+pub(crate) async fn renew(owner: Arc<Owner>, tenure: Arc<Tenure>) {
+    let mut catalogs = owner.log.subscribe_topology();
+    if catalogs.wait_for(|catalog| format(catalog) > SegmentFormat::FIRST).await.is_err() {
+        return;
+    }
+    // By then the roll is over, and routine merges have taken the small ones.
+    sleep(owner.env.jitter(owner.config.flush_interval * IDLE_INTERVALS)).await;
+    while tenure.segments().iter().any(|segment| is_outdated(segment)) {
+        let (alone, began) = (tenure.compacting.lock().await, Instant::now());
+        let rest = match merge_next(&owner, &tenure, plan_renewal, u64::MAX).await {
+            Ok(Some(_)) => began.elapsed() * RENEWAL_REST,
+            Ok(None) | Err(_) => owner.env.jitter(RETRY_AFTER),
+        };
+        drop(alone);
+        sleep(rest).await;
+    }
+    // An idle shard has no other reason to put them in volumes.
+    tenure.flushed.send_modify(|_| {});
+}
+
+fn plan_renewal(segments: &[Arc<StoredSegment>]) -> Option<Plan> {
+    let is_old = |at: &usize| is_outdated(&segments[*at]) && segments[*at].damage().is_none();
+    let (anchor, set_of) = ((0..segments.len()).rfind(is_old)?, |at: usize| segments[at].part.summary.id.set);
+    let count = (0..=anchor).rev().take_while(|at| is_old(at) && set_of(*at) == set_of(anchor)).count();
+    Some(Plan { inputs: (anchor + 1 - count..=anchor).collect(), anchor })
 }
 
 /// Bounds how many merges a node runs at once, and the memory that they take.
@@ -99,12 +140,31 @@ fn cost(segments: &[Arc<StoredSegment>], plan: &Plan) -> u64 {
     plan.inputs.iter().map(|&index| segments[index].part.summary.bytes).sum()
 }
 
-/// No merge takes a segment that is missing or damaged, or moves another past it.
+/// The rank of what takes the place of a part. It may follow parts of a higher rank than its own, which have moved
+/// in front of it on their way into a volume.
+pub(crate) fn rank_at(segments: &[Arc<StoredSegment>], position: usize) -> Rank {
+    segments[..=position].iter().map(|segment| segment.part.rank).fold(Rank::NONE, Rank::max)
+}
+
+/// The runs of segments between `barriers`, each with the position of its first.
+pub(crate) fn runs(
+    segments: &[Arc<StoredSegment>],
+    barriers: impl Fn(&StoredSegment) -> bool,
+) -> impl Iterator<Item = (usize, &[Arc<StoredSegment>])> {
+    let mut next = 0;
+    segments.split(move |segment| barriers(segment)).map(move |run| {
+        next += run.len() + 1;
+        (next - run.len() - 1, run)
+    })
+}
+
+/// No merge takes a volume or a segment that is missing or damaged, or moves another past it.
+fn is_barrier(segment: &StoredSegment) -> bool {
+    segment.part.volume.is_some() || segment.damage().is_some()
+}
+
 fn plan(segments: &[Arc<StoredSegment>], effort: Effort) -> Option<Plan> {
-    let mut start = 0;
-    segments.split(|segment| segment.damage().is_some()).find_map(|run| {
-        let offset = start;
-        start += run.len() + 1;
+    runs(segments, is_barrier).find_map(|(offset, run)| {
         let Plan { inputs, anchor } = plan_compaction(&summaries(run), effort)?;
         Some(Plan {
             inputs: inputs.into_iter().map(|index| offset + index).collect(),
@@ -121,7 +181,7 @@ fn summaries(segments: &[Arc<StoredSegment>]) -> Vec<&Summary> {
 /// however far compaction fell behind.
 pub(crate) fn backlog(segments: &[Arc<StoredSegment>]) -> u64 {
     let mut bytes = 0;
-    for mut left in segments.split(|segment| segment.damage().is_some()).map(summaries) {
+    for mut left in runs(segments, is_barrier).map(|(_, run)| summaries(run)) {
         while let Some(due) = plan_compaction(&left, Effort::Routine) {
             bytes += due.inputs.iter().rev().map(|&index| left.remove(index).bytes).sum::<u64>();
         }
@@ -138,24 +198,45 @@ pub(crate) async fn compact(
     allowance: u64,
 ) -> Result<u64, Error> {
     let _alone = tenure.compacting.lock().await;
+    let renews = effort == Effort::Full && format(&owner.log.current()) > SegmentFormat::FIRST;
+    let plan = |segments: &[_]| plan(segments, effort).or_else(|| plan_renewal(segments).filter(|_| renews));
     let mut rewritten = 0;
-    while tenure.reached(Phase::Serving).await.is_ok() && plan(&tenure.segments(), effort).is_some() {
-        let _turn = owner.compactions.wait().await;
-        // More may have been flushed during the wait, and one larger merge is cheaper than two.
-        let segments = tenure.segments();
-        let affordable = |plan: &Plan| cost(&segments, plan) <= allowance - rewritten;
-        let Some(plan) = plan(&segments, effort).filter(affordable) else { break };
-        rewritten += cost(&segments, &plan);
-        let inputs = inputs(&segments, &plan);
-        let rank = segments[plan.anchor].part.rank;
-        drop(segments);
-        match merge(owner, tenure, &inputs, rank).await {
-            Ok(outputs) => replace(owner, tenure, &plan, inputs, outputs).await,
-            Err(Error::Damage(_)) => {}
-            Err(error) => return Err(error),
+    while let Some(read) = merge_next(owner, tenure, plan, allowance - rewritten).await? {
+        rewritten += read;
+    }
+    loop {
+        match volume::bind(owner, tenure, usize::MAX).await {
+            Ok(Some(_)) | Err(Error::Damage(_)) => {}
+            done => return done.map(|_| rewritten),
         }
     }
-    Ok(rewritten)
+}
+
+/// Runs the next merge, if there is one within `allowance` bytes, and returns how many it read.
+async fn merge_next(
+    owner: &Arc<Owner>,
+    tenure: &Arc<Tenure>,
+    plan: impl Fn(&[Arc<StoredSegment>]) -> Option<Plan>,
+    allowance: u64,
+) -> Result<Option<u64>, Error> {
+    if tenure.reached(Phase::Serving).await.is_err() || plan(&tenure.segments()).is_none() {
+        return Ok(None);
+    }
+    let _turn = owner.compactions.wait().await;
+    // More may have been flushed during the wait, and one larger merge is cheaper than two.
+    let segments = tenure.segments();
+    let Some(plan) = plan(&segments).filter(|plan| cost(&segments, plan) <= allowance) else {
+        return Ok(None);
+    };
+    let (read, inputs, rank) =
+        (cost(&segments, &plan), inputs(&segments, &plan), rank_at(&segments, plan.anchor));
+    drop(segments);
+    match merge(owner, tenure, &inputs, rank).await {
+        Ok(outputs) => replace(owner, tenure, &plan, inputs, outputs).await,
+        Err(Error::Damage(_)) => {}
+        Err(error) => return Err(error),
+    }
+    Ok(Some(read))
 }
 
 pub(crate) async fn merge(
@@ -186,12 +267,15 @@ pub(crate) async fn merge(
                 if matches!(error, SegmentError::Damaged(_) | SegmentError::Refused(_)) {
                     inputs.iter().for_each(|input| input.suspect());
                 }
-                return Err(StoredSegment::examine_suspects(inputs)
-                    .await
-                    .map_or(error.into(), Error::Damage));
+                return Err(explain(inputs, error).await);
             }
         }
     }
+}
+
+/// The damage among `inputs` that made reading them fail, or else the `error` itself.
+pub(crate) async fn explain(inputs: &[Arc<StoredSegment>], error: SegmentError) -> Error {
+    StoredSegment::examine_suspects(inputs).await.map_or(error.into(), Error::Damage)
 }
 
 /// Lists `outputs` in place of a plan's `inputs`, which are then deleted.

@@ -34,6 +34,7 @@ pub struct Config {
     pub deletion_delay: Duration,
     /// A slow scan is shared with other nodes if the segments that it may read hold this many points.
     pub shared_scan_points: u64,
+    pub binding: windlass_segment::Binding,
 }
 
 impl Config {
@@ -53,6 +54,7 @@ impl Config {
             wal_bytes: 1 << 30,
             deletion_delay: Duration::from_secs(30),
             shared_scan_points: 1 << 30,
+            binding: Default::default(),
         }
     }
 }

@@ -48,6 +48,7 @@ fn batches() -> [Batch; 2] {
 
 fn manifest() -> Manifest {
     let summary = Summary {
+        format: windlass_segment::SegmentFormat::FIRST,
         id: SegmentId { set: 0xabcd, part: 1 },
         bytes: 4000,
         root_bytes: 100,
@@ -103,7 +104,16 @@ fn requests() -> [Request; 5] {
 fn replies() -> [Reply; 9] {
     let frame = Some(Frame { time: vec![7], vectors: Vec::new() });
     let time = TimeRange { min: -5, max: 2000 };
-    let segment = SegmentInfo { shard: ShardId(5), key: "k".into(), bytes: 1, series: 2, points: 3, time };
+    let segment = SegmentInfo {
+        shard: ShardId(5),
+        key: "k".into(),
+        bytes: 1,
+        series: 2,
+        points: 3,
+        time,
+        format: 1,
+        segments: 1,
+    };
     [
         Reply::Page(Page { run: 0x33, stamp: Sequence(200), frame, last: true }),
         Reply::Working,

@@ -43,6 +43,7 @@ mod stream;
 mod sweep;
 mod takeover;
 mod tenure;
+mod volume;
 mod vouch;
 mod wal;
 mod write;

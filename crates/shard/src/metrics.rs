@@ -18,6 +18,7 @@ pub(crate) struct ShardMetrics {
     pub unflushed_bytes: Gauge,
     pub compaction_backlog: Gauge,
     pub segments: Gauge,
+    pub outdated_segments: Gauge,
     pub segment_bytes: Gauge,
     pub cache_bytes: Gauge,
     pub damaged_objects: Gauge,
@@ -43,6 +44,8 @@ impl ShardMetrics {
             unflushed_bytes: metrics.gauge("unflushed_bytes", "Bytes of writes that are in no segment yet"),
             compaction_backlog: metrics.gauge("compaction_backlog", "Bytes of segments waiting to be merged"),
             segments: metrics.gauge("segments", "Segments of this node's shards"),
+            outdated_segments: metrics
+                .gauge("outdated_segments", "Segments of an older format that are still to be rewritten"),
             segment_bytes: metrics.gauge("segment_bytes", "Bytes of the segments of this node's shards"),
             damaged_objects: metrics.gauge(
                 "damaged_objects",

@@ -196,11 +196,12 @@ impl Owner {
 
     pub fn refresh_gauges(&self) {
         let tenures = self.tenures();
-        let (mut count, mut bytes, mut backlog) = (0, 0, 0);
+        let (mut count, mut old, mut bytes, mut backlog) = (0, 0, 0, 0);
         let mut damaged = HashSet::default();
         for tenure in &tenures {
             let segments = tenure.segments();
-            count += segments.len();
+            count += segments.iter().map(|segment| segment.part.segments()).sum::<u64>();
+            old += segments.iter().filter(|segment| compact::is_outdated(segment)).count();
             bytes += segments.iter().map(|segment| segment.part.bytes_in(tenure.shard.range)).sum::<u64>();
             backlog += compact::backlog(&segments);
             damaged.extend(
@@ -214,6 +215,7 @@ impl Owner {
         self.metrics.damaged_objects.set(damaged.len() as i64);
         self.metrics.shards.set(tenures.len() as i64);
         self.metrics.segments.set(count as i64);
+        self.metrics.outdated_segments.set(old as i64);
         self.metrics.segment_bytes.set(bytes as i64);
         self.metrics.compaction_backlog.set(backlog as i64);
         self.metrics.unflushed_bytes.set(self.unflushed.used() as i64);

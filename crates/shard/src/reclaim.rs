@@ -15,7 +15,7 @@ use crate::cache::StoredSegment;
 use crate::layout::FileId;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
-use crate::{Error, compact};
+use crate::{Error, compact, sweep, volume};
 use windlass_manifest::Part;
 
 /// A segment is rewritten once one part in this many is waste, so freeing a byte costs at most three.
@@ -43,6 +43,8 @@ enum Fate {
     Keep,
     Rewrite,
     Unlist,
+    /// It is a volume, and something that it lists is not to be kept as it is.
+    Open,
     /// It is missing or damaged, and may hold rows that are wanted.
     Unknown,
 }
@@ -98,12 +100,28 @@ pub(crate) async fn reclaim(
     }
     let _alone = tenure.compacting.lock().await;
     *seen = tenure.segments().iter().map(|it| name(&it.part)).filter(|name| seen.contains(name)).collect();
+    let mut has_opened = false;
     while !tenure.has_ended() {
         let segments = tenure.segments();
-        let Some((fate, plan)) = first_wasteful_run(owner, tenure, &segments, seen).await? else { break };
+        let run = first_wasteful_run(owner, tenure, &segments, seen).await?;
+        // Otherwise a delete of one device would have the manifest list all of the history.
+        let done = segments.iter().take_while(|segment| seen.contains(&name(&segment.part))).count();
+        if has_opened && let Some(bound) = volume::bind(owner, tenure, done).await? {
+            seen.insert(name(&bound));
+            continue;
+        }
+        let Some((fate, plan)) = run else { break };
         let inputs = compact::inputs(&segments, &plan);
-        let rank = segments[plan.anchor].part.rank;
+        let rank = compact::rank_at(&segments, plan.anchor);
         drop(segments);
+        if fate == Fate::Open {
+            let parts = volume::contents(owner.cluster, &inputs[0], tenure.shard.range).await?;
+            let former = vec![Arc::downgrade(&inputs[0])];
+            compact::replace(owner, tenure, &plan, inputs, parts.clone()).await;
+            sweep::hand_over_scans(owner, tenure, former, &parts);
+            has_opened = true;
+            continue;
+        }
         let mut outputs = Vec::new();
         if fate == Fate::Rewrite {
             let _turn = owner.compactions.wait().await;
@@ -135,6 +153,9 @@ async fn first_wasteful_run(
         match &mut run {
             None if fate == Fate::Keep => drop(seen.insert(file)),
             None if fate == Fate::Unknown => {}
+            None if fate == Fate::Open => {
+                return Ok(Some((fate, Plan { inputs: vec![index], anchor: index })));
+            }
             None => run = Some((fate, Plan { inputs: vec![index], anchor: index })),
             Some((same, plan))
                 if fate == *same && (fate == Fate::Unlist || set_of(index) == set_of(plan.anchor)) =>
@@ -155,6 +176,13 @@ async fn judge(owner: &Owner, tenure: &Tenure, segment: &Arc<StoredSegment>) -> 
     if terms.invalidated <= summary.stamp && terms.shortest_retention.is_none_or(|period| age <= period) {
         return Ok(Fate::Keep);
     }
+    if segment.part.volume.is_some() {
+        return match volume::contents(owner.cluster, segment, tenure.shard.range).await {
+            Ok(parts) => Box::pin(judge_listed(owner, tenure, parts)).await,
+            // Unlisting it would leave nothing that names its segments.
+            Err(error) => blame(segment, error).await.map(|()| Fate::Unknown),
+        };
+    }
     let (engine, keep) = tenure.rewriter(owner);
     let waste = match segment.damage() {
         None => engine.waste(&segment.for_engine(), &keep).await,
@@ -163,10 +191,7 @@ async fn judge(owner: &Owner, tenure: &Tenure, segment: &Arc<StoredSegment>) -> 
     let waste = match waste {
         Ok(waste) => waste,
         Err(error) => {
-            StoredSegment::examine_suspects(std::slice::from_ref(segment))
-                .await
-                .or(segment.damage())
-                .ok_or(error)?;
+            blame(segment, error).await?;
             return Ok(if is_all_erased(owner, tenure, summary) { Fate::Unlist } else { Fate::Unknown });
         }
     };
@@ -175,6 +200,23 @@ async fn judge(owner: &Owner, tenure: &Tenure, segment: &Arc<StoredSegment>) -> 
         true => Fate::Rewrite,
         false => Fate::Keep,
     })
+}
+
+/// The fate of a volume that lists `parts`.
+async fn judge_listed(owner: &Owner, tenure: &Tenure, parts: Vec<Part>) -> Result<Fate, Error> {
+    for part in parts {
+        let segment = Arc::new(StoredSegment::new(owner.cache.clone(), tenure.shard.database, part));
+        if judge(owner, tenure, &segment).await? != Fate::Keep {
+            return Ok(Fate::Open);
+        }
+    }
+    Ok(Fate::Keep)
+}
+
+/// Passes `error` on, unless the segment is damaged.
+async fn blame(segment: &Arc<StoredSegment>, error: SegmentError) -> Result<(), Error> {
+    let damage = StoredSegment::examine_suspects(std::slice::from_ref(segment)).await.or(segment.damage());
+    Ok(damage.map(drop).ok_or(error)?)
 }
 
 /// Whether the summary alone shows that a segment holds nothing that is wanted.

@@ -7,9 +7,12 @@
 //!   fenced. This collects what a crash left behind, before or after a compare-and-set.
 //! - Its shard was split or merged, and every shard that descends from it has a manifest without it.
 //!
+//! A manifest lists all that its volumes do.
+//!
 //! A deletion that is missed costs only space, and the next takeover's sweep makes up for it.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -20,12 +23,15 @@ use crate::cache::StoredSegment;
 use crate::layout::{FileId, shard_directory};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
+use crate::volume::Met;
 use crate::{Error, damage};
 use windlass_base::insist;
 use windlass_manifest::Part;
 
 /// How often replaced segments are checked for scans that still read them.
 const SCAN_POLL: Duration = Duration::from_millis(500);
+/// Sweeping a shard with volumes reads them all, so it waits this many flush intervals for the shard to stay.
+const LONG_HISTORY_INTERVALS: u32 = 10;
 
 /// Deletes the inputs of a committed compaction, once no scan reads them.
 pub(crate) async fn after_compaction(owner: Arc<Owner>, shard: Arc<Shard>, inputs: Vec<Arc<StoredSegment>>) {
@@ -46,12 +52,32 @@ pub(crate) async fn after_compaction(owner: Arc<Owner>, shard: Arc<Shard>, input
     }
 }
 
+/// A scan that holds a volume reads its parts without their handles, and one that holds those does not hold the volume.
+/// So after a volume is made or opened, its successors among the `listed` count as read while scans hold the `former`.
+pub(crate) fn hand_over_scans(
+    owner: &Owner,
+    tenure: &Tenure,
+    former: Vec<Weak<StoredSegment>>,
+    listed: &[Part],
+) {
+    let listed: HashSet<_> = listed.iter().map(Part::file).collect();
+    let held: Vec<_> =
+        tenure.segments().iter().filter(|it| listed.contains(&it.part.file())).cloned().collect();
+    owner.env.spawn(async move {
+        while former.iter().any(|handle| handle.strong_count() > 0) {
+            sleep(SCAN_POLL).await;
+        }
+        drop(held);
+    });
+}
+
 /// Deletes what earlier owners left unlisted.
 pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let shard = &tenure.shard;
     // What this tenure removes later is left to `after_compaction`, which waits for its scans.
-    let listed: HashSet<_> = tenure.segments().iter().map(|segment| segment.part.file()).collect();
-    sleep(owner.config.deletion_delay + owner.env.jitter(owner.config.flush_interval)).await;
+    let listed: Vec<_> = tenure.segments().iter().map(|segment| segment.part.clone()).collect();
+    let intervals = if listed.iter().any(|part| part.volume.is_some()) { LONG_HISTORY_INTERVALS } else { 1 };
+    sleep(owner.config.deletion_delay + owner.env.jitter(owner.config.flush_interval * intervals)).await;
     let before = tenure.segments();
     let stored = insist(&owner.env, "list segments", || list(&owner, shard.database, shard.id)).await;
     // The manifest may then be an old copy, and what it does not list may be all that is left of those rows.
@@ -59,8 +85,10 @@ pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
         return;
     }
     drop(before);
-    let garbage = stored.into_iter().filter(|file| file.epoch < shard.epoch && !listed.contains(file));
-    delete_segments(&owner, shard.database, garbage).await;
+    let earlier: Vec<_> = stored.into_iter().filter(|file| file.epoch < shard.epoch).collect();
+    let unlisted = || unlisted(&owner, shard.database, earlier.clone(), listed.clone());
+    let garbage = insist(&owner.env, "read volumes", unlisted).await;
+    delete_segments(&owner, shard.database, garbage.into_iter()).await;
     for &ancestor in &shard.ancestors {
         sweep_ancestor(&owner, shard.database, ancestor).await;
     }
@@ -94,10 +122,25 @@ async fn released(owner: &Owner, database: DatabaseId, ancestor: ShardId) -> Res
             Ok(Some(stored)) => stored,
             Err(error) => return Err(error),
         };
-        let listed: HashSet<_> = stored.manifest.parts.iter().map(Part::file).collect();
-        files.retain(|file| !listed.contains(file));
+        files = unlisted(owner, database, files, stored.manifest.parts).await?;
     }
     Ok(files)
+}
+
+/// Those of `files` that are not among `parts` or in their volumes. None, if a volume is gone or damaged.
+async fn unlisted(
+    owner: &Owner,
+    database: DatabaseId,
+    files: Vec<FileId>,
+    parts: Vec<Part>,
+) -> Result<Vec<FileId>, Error> {
+    let mut files: BTreeSet<_> = files.into_iter().collect();
+    let mut strike = |part: Part, met| match met {
+        Met::Unreadable => files.clear(),
+        Met::Segment | Met::Opened => _ = files.remove(&part.file()),
+    };
+    owner.volumes(database).walk(parts, &mut strike).await?;
+    Ok(files.into_iter().collect())
 }
 
 pub(crate) async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, Error> {

@@ -159,6 +159,7 @@ fn serve(owner: &Arc<Owner>, tenure: &Arc<Tenure>, legacy: Legacy) {
     tenure.env.spawn(crate::stream::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(flush::upgrade(owner.clone(), tenure.clone()));
     tenure.env.spawn(compact::run(owner.clone(), tenure.clone()));
+    tenure.env.spawn(compact::renew(owner.clone(), tenure.clone()));
     tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));
     if legacy != Legacy::Nothing || !tenure.segments().is_empty() {
         tenure.env.spawn(sweep::after_takeover(owner.clone(), tenure.clone()));

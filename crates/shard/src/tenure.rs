@@ -254,8 +254,11 @@ impl Tenure {
 
     pub fn segment_infos(&self) -> Vec<SegmentInfo> {
         let info = |segment: &Arc<StoredSegment>| {
-            let Summary { bytes, series, points, time, .. } = segment.part.summary;
-            SegmentInfo { shard: self.shard.id, key: segment.key.clone(), bytes, series, points, time }
+            let Summary { points, time, .. } = segment.part.summary;
+            let (bytes, series) = (segment.part.stored_bytes(), segment.part.series());
+            let format = segment.part.formats().next().map_or(0, |(oldest, _)| oldest.0);
+            let (shard, key, segments) = (self.shard.id, segment.key.clone(), segment.part.segments());
+            SegmentInfo { shard, key, bytes, series, points, time, format, segments }
         };
         self.segments().iter().map(info).collect()
     }
@@ -275,7 +278,10 @@ impl Tenure {
     /// were dropped. Call this once the input is chosen, so that the catalog is at least as new.
     pub fn rewriter(&self, owner: &Owner) -> (Engine, Keep) {
         let (now, catalog, shard) = (owner.clock.for_destroying(), owner.log.current(), self.shard.clone());
-        let engine = owner.engine.erasing(erasures(&catalog, shard.database, now));
+        let engine = owner
+            .engine
+            .erasing(erasures(&catalog, shard.database, now))
+            .writing(crate::compact::format(&catalog));
         let keep = move |table| {
             shard.range.hashes_of(table).filter(|_| !catalog.is_table_dropped(shard.database, table))
         };
@@ -284,7 +290,7 @@ impl Tenure {
 
     /// The rank of the next flush's segments.
     pub fn next_rank(&self, owner: &Owner) -> Rank {
-        let highest = self.segments().last().map_or(Rank::NONE, |segment| segment.part.rank);
+        let highest = self.segments().iter().map(|segment| segment.part.rank).fold(Rank::NONE, Rank::max);
         let is_ranked = highest > Rank::NONE || owner.log.current().level() >= MANIFEST_V2.level();
         if is_ranked { highest.next(self.shard.epoch) } else { Rank::NONE }
     }
@@ -415,6 +421,6 @@ impl Contents {
             _ => Arc::new(StoredSegment::new(owner.cache.clone(), shard.database, part.clone())),
         };
         self.segments = manifest.parts.iter().map(handle).collect();
-        self.stamp = manifest.parts.iter().map(|part| part.summary.stamp).fold(self.stamp, Ord::max);
+        self.stamp = manifest.parts.iter().map(Part::newest_stamp).fold(self.stamp, Ord::max);
     }
 }

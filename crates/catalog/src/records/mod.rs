@@ -138,6 +138,8 @@ registry! {
     57 ROLLUPS_STATE   Snapshot(RollupsState)  "a checkpoint's rollups";
     58 DROP_ROLLUP     Event(DropRollup)       "dropping a rollup";
     59 PUT_ROLLUP      Event(PutRollup)        "a rollup";
+    60 SEGMENT_V2      Format                  "segments whose indexes are read in pieces";
+    61 VOLUMES         Format                  "manifests that list old segments in volumes";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

@@ -1,20 +1,26 @@
-//! The bytes of the second form. Those of the first are pinned beside the WAL's, in `windlass-shard`.
+//! The bytes of the second and third forms. Those of the first are pinned beside the WAL's, in `windlass-shard`.
 
 use windlass_base::{
     ClusterId, Epoch, Incarnation, Level, SEAL_HEADER_BYTES, Seal, SealError, Sequence, ShardId, StreamId,
     StreamPosition, TableId,
 };
-use windlass_catalog::records::{MANIFEST_V1, MANIFEST_V2};
+use windlass_catalog::records::{MANIFEST_V1, MANIFEST_V2, VOLUMES};
 use windlass_catalog::{Position, ShardRange};
-use windlass_manifest::{Manifest, Part, Rank, SegmentFormat, Slot, Tier, Unflushed};
+use windlass_manifest::{Manifest, Part, Rank, Slot, Tier, Unflushed, Volume};
 use windlass_scan::TimeRange;
-use windlass_segment::{SegmentId, Summary};
+use windlass_segment::{SegmentFormat, SegmentId, Summary};
 
 const CLUSTER: ClusterId = ClusterId(0x0102);
 const BODY: &str = "\
     050c0001043c031e011f0107080001043ccdab00000000000001a01f64010905000000000000000600000000000000010000\
     0000000000010000000000000001000000000000000100000000000000038407413d01070800020100000107080146020100\
     00010708090a";
+const THIRD_BODY: &str = "\
+    050c0001043c031e011f01070800020546cdab00000000000001a01f6401090500000000000000060000000000000001\
+    00000000000000010000000000000001000000000000000100000000000000008407413d00800001010a01c03e064101\
+    02020104043ccdab00000000000001a01f64010905000000000000000600000000000000010000000000000001000000\
+    0000000001000000000000000100000000000000038407413d010708000201000000010708014602010000010708090a\
+    00";
 
 fn seal(level: Level) -> Seal {
     Seal { magic: *b"WLMA", level, cluster: CLUSTER }
@@ -22,6 +28,7 @@ fn seal(level: Level) -> Seal {
 
 fn manifest() -> Manifest {
     let summary = Summary {
+        format: SegmentFormat::SECOND,
         id: SegmentId { set: 0xabcd, part: 1 },
         bytes: 4000,
         root_bytes: 100,
@@ -45,7 +52,7 @@ fn manifest() -> Manifest {
         claims_since_flush: 2,
         logs: vec![Unflushed { shard, epoch, incarnation, from: Slot(30), until: Some(Slot(31)), visible }],
         streamed: vec![(range, StreamPosition { stream: StreamId(9), slot: 10 })],
-        parts: vec![Part { visible, format: SegmentFormat(2), tier: Tier(1), ..part }],
+        parts: vec![Part { visible, tier: Tier(1), ..part }],
     }
 }
 
@@ -58,19 +65,41 @@ fn the_second_form_is_pinned_and_closed_to_older_releases() {
     assert_eq!(seal(supported).open(&object), Err(SealError::TooNew { needed, supported }));
 }
 
+fn with_a_volume() -> Manifest {
+    let mut manifest = manifest();
+    let listed = manifest.parts[0].clone();
+    let summary = Summary { format: SegmentFormat::VOLUME, series: 0, ..listed.summary.clone() };
+    let volume = Some(Volume::of([&listed, &listed].into_iter()).into());
+    manifest.parts.insert(0, Part { volume, ..Part::new(ShardId(5), Epoch(70), Rank(61), summary) });
+    manifest
+}
+
+#[test]
+fn the_third_form_is_pinned_and_closed_to_older_releases() {
+    let object = with_a_volume().encode(CLUSTER);
+    assert_eq!(hex::encode(&object[SEAL_HEADER_BYTES..]), THIRD_BODY);
+    assert_eq!(Manifest::decode(CLUSTER, ShardId(5), &object), Ok(with_a_volume()));
+    let (needed, supported) = (VOLUMES.level(), MANIFEST_V2.level());
+    assert_eq!(seal(supported).open(&object), Err(SealError::TooNew { needed, supported }));
+}
+
 #[test]
 fn a_list_of_parts_keeps_what_the_first_form_lacks() {
-    for parts in [vec![], manifest().parts] {
+    for parts in [vec![], manifest().parts, with_a_volume().parts] {
         assert_eq!(Part::decode_all(&Part::encode_all(parts.iter())), Ok(parts));
     }
 }
 
 #[test]
 fn any_changed_byte_gives_an_error_or_a_manifest_that_can_be_stored_again() {
-    let body = hex::decode(BODY).unwrap();
+    change_each_byte(&hex::decode(BODY).unwrap(), MANIFEST_V2.level());
+    change_each_byte(&hex::decode(THIRD_BODY).unwrap(), VOLUMES.level());
+}
+
+fn change_each_byte(body: &[u8], level: Level) {
     for (at, byte) in (0..body.len()).flat_map(|at| [0, 1, 2, 0x7f, 0x80, 0xff].map(|byte| (at, byte))) {
-        let object = seal(MANIFEST_V2.level()).wrap(|out| {
-            out.extend_from_slice(&body);
+        let object = seal(level).wrap(|out| {
+            out.extend_from_slice(body);
             out[SEAL_HEADER_BYTES + at] = byte;
         });
         if let Ok(manifest) = Manifest::decode(CLUSTER, ShardId(5), &object) {

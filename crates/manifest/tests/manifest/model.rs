@@ -88,6 +88,7 @@ impl World {
         let store = |(rows, part): (&[(Position, u64)], u32)| {
             let hashes = rows.iter().map(|row| row.0.hash);
             let summary = Summary {
+                format: windlass_segment::SegmentFormat::FIRST,
                 id: SegmentId { set, part },
                 bytes: 1000,
                 root_bytes: 1,

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use windlass_base::{ClusterId, ColumnId, ColumnKind, DecodeError, Sequence, TableId};
 
-use crate::format::{Root, TableEntry, TableIndex};
+use crate::format::{Root, TableEntry, TableIndex, bytes_at};
 use crate::{Keep, SegmentError, Summary};
 
 /// In place of a column's position, marks a run of times.
@@ -68,10 +68,7 @@ impl Input {
         self.table = None;
         for entry in self.remaining.by_ref() {
             let Some(hashes) = (self.keep)(entry.table) else { continue };
-            let index = TableIndex::decode(
-                &self.bytes[entry.index.start as usize..entry.index.end as usize],
-                &entry,
-            )?;
+            let index = TableIndex::decode(bytes_at(&self.bytes, entry.whole_index()), &entry)?;
             let (id, pages) = (entry.table, self.bytes.slice(entry.pages.start as usize..));
             let mut table = Table {
                 id,

@@ -12,6 +12,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 pub use plan::{Effort, Plan, plan_compaction};
+pub(crate) use plan::{SETTLED_BYTES, Set, sets};
 use windlass_base::{ClusterId, DecodeError, Env, Sequence, TableId};
 use windlass_scan::TimeRange;
 
@@ -63,8 +64,12 @@ impl Compaction {
         let Some(stamp) = engine.output_stamp(stamps().max().unwrap_or_default()) else {
             return Self { env, state: Err("the catalog is older than the segments") };
         };
+        if segments.iter().any(|segment| segment.summary.is_volume()) {
+            return Self { env, state: Err("a volume must be opened before its segments are merged") };
+        }
         let sets = plan::sets(segments.iter().map(|segment| &segment.summary));
-        let rewriter = Rewriter::new(plan::late_cut(&sets.iter().collect::<Vec<_>>(), segment_bytes));
+        let rewriter =
+            Rewriter::new(engine.layout(), plan::late_cut(&sets.iter().collect::<Vec<_>>(), segment_bytes));
         let input_set = |set: &plan::Set| {
             let mut unread: Vec<_> =
                 set.positions.iter().map(|&position| segments[position].clone()).collect();

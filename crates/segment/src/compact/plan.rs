@@ -22,6 +22,8 @@ const GROWTH_BY_SETS: [(usize, f64); 3] = [(MIN_SETS, 5.0), (12, 3.0), (MAX_SETS
 const MAX_SETS: usize = 16;
 /// The most that one compaction reads.
 const MAX_INPUT_BYTES: u64 = 512 << 20;
+/// Sets of this size are too large for a routine merge of their like.
+pub const SETTLED_BYTES: u64 = MAX_INPUT_BYTES / MIN_SETS as u64;
 /// A series is never divided among segments, so a merge holds all of it twice.
 const MAX_SERIES_BYTES: u64 = 64 << 20;
 /// A summary does not say how large the largest series is. It is taken to be this many times the mean.
@@ -49,14 +51,14 @@ pub enum Effort {
 }
 
 /// The segments of one set.
-pub(super) struct Set {
+pub struct Set {
     /// In the list that the set was found in.
     pub positions: Vec<usize>,
     id: u64,
-    bytes: u64,
+    pub bytes: u64,
     /// An estimate of the bytes of the largest series.
     heaviest: u64,
-    time: TimeRange,
+    pub time: TimeRange,
     bulk: TimeRange,
 }
 
@@ -65,7 +67,7 @@ pub(super) struct Set {
 /// Parts that are listed apart count as separate sets. Were `a0 b a1` taken for `a` and then `b`, a
 /// merge of `b` with newer sets could move those in front of `a1` unnoticed, and lose overwrites. So does a part
 /// that is listed again, for other series, since a set is read as one run of keys.
-pub(super) fn sets<'a>(segments: impl Iterator<Item = &'a Summary>) -> Vec<Set> {
+pub fn sets<'a>(segments: impl Iterator<Item = &'a Summary>) -> Vec<Set> {
     let mut sets: Vec<Set> = Vec::new();
     let mut parts = Vec::new();
     for (position, summary) in segments.enumerate() {

@@ -33,7 +33,7 @@ pub struct Chunk {
     pub irregular: bool,
 }
 
-/// One table in one segment. Series, chunks and groups are named by position.
+/// One table in one segment, or one piece of it. Series, chunks and groups are named by position.
 #[derive(Default)]
 pub struct TableIndex {
     /// The times of all rows.
@@ -69,16 +69,30 @@ pub struct ColumnPages {
     end: u32,
 }
 
+#[derive(Clone, Copy)]
 struct Page {
     group: u32,
-    /// The next page starts here.
+    start: u32,
     end: u32,
 }
 
+/// Where a list of pages starts.
+#[derive(Clone, Copy)]
+enum Starts {
+    /// After the list before it, as in an index of one piece.
+    Implied,
+    Given,
+}
+
 impl TableIndex {
-    /// `bytes` are those at `entry.index`.
+    /// All of a table's index. `bytes` are those at [`TableEntry::whole_index`].
     pub fn decode(bytes: &[u8], entry: &TableEntry) -> Result<Self, DecodeError> {
-        let mut index = Self { offset: entry.pages.start, time: entry.time, ..Self::default() };
+        if let Some((pieces, _)) = entry.pieces.as_deref() {
+            let at = |offset: u64| (offset - pieces.range().start) as usize;
+            let each = (0..pieces.len()).map(|piece| pieces.get(piece));
+            return Self::decode_pieces(each.map(|piece| &bytes[at(piece.start)..at(piece.end)]), entry);
+        }
+        let mut index = Self::empty(entry);
         let (mut reader, mut page_bytes) =
             (Reader::new(verified(bytes)?), entry.pages.end - entry.pages.start);
         if page_bytes == 0 {
@@ -86,23 +100,75 @@ impl TableIndex {
             (reader, page_bytes) = (Reader::new(body), u16::from_le_bytes(*size).into());
             index.inline = Some(reader.raw(page_bytes as usize)?.into());
         }
-        index.read_series(&mut reader)?;
-        index.read_groups(&mut reader)?;
-        index.times = index.read_pages(&mut reader)?;
-        index.read_columns(&mut reader)?;
-        reader.finish()?;
+        index.read_piece(&mut reader, Starts::Implied)?;
         if index.pages.last().map_or(0, |page| page.end.into()) != page_bytes {
             return Err(DecodeError("an index does not describe its pages"));
         }
-        index.keys.shrink_to_fit();
-        index.chunks.shrink_to_fit();
-        index.pages.shrink_to_fit();
-        Ok(index)
+        Ok(index.shrunk())
+    }
+
+    /// The index of the series in some of a table's pieces, which are in order.
+    pub fn decode_pieces<'a>(
+        pieces: impl Iterator<Item = &'a [u8]>,
+        entry: &TableEntry,
+    ) -> Result<Self, DecodeError> {
+        let (mut index, mut lists) = (Self::empty(entry), Vec::new());
+        for piece in pieces {
+            index.read_piece(&mut Reader::new(verified(piece)?), Starts::Given)?;
+            lists.push((None, index.times));
+            lists.extend(index.columns.drain(..).map(|(id, kind, pages)| (Some((id, kind)), pages)));
+        }
+        if index.pages.iter().any(|page| u64::from(page.end) > entry.pages.end - entry.pages.start) {
+            return Err(DecodeError("an index does not describe its pages"));
+        }
+        // Each piece lists its share of every column.
+        lists.sort_by_key(|list| list.0.map(|column| column.0));
+        let by_piece = std::mem::take(&mut index.pages);
+        for lists in lists.chunk_by(|a, b| a.0 == b.0) {
+            let start = index.pages.len() as u32;
+            index
+                .pages
+                .extend(lists.iter().flat_map(|(_, it)| &by_piece[it.start as usize..it.end as usize]));
+            let pages = ColumnPages { start, end: index.pages.len() as u32 };
+            match lists[0].0 {
+                None => index.times = pages,
+                Some((id, kind)) => index.columns.push((id, kind, pages)),
+            }
+        }
+        if !index.columns.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(DecodeError("a column has two kinds"));
+        }
+        Ok(index.shrunk())
+    }
+
+    fn empty(entry: &TableEntry) -> Self {
+        Self { offset: entry.pages.start, time: entry.time, group_starts: vec![0], ..Self::default() }
+    }
+
+    fn shrunk(mut self) -> Self {
+        self.keys.shrink_to_fit();
+        self.series.shrink_to_fit();
+        self.chunks.shrink_to_fit();
+        self.groups.shrink_to_fit();
+        self.pages.shrink_to_fit();
+        self
+    }
+
+    /// Adds a piece's series and groups to those before it. `times` and `columns` get its pages alone.
+    fn read_piece(&mut self, reader: &mut Reader<'_>, starts: Starts) -> Result<(), DecodeError> {
+        let first_group = self.group_count();
+        self.read_series(reader)?;
+        self.read_groups(reader)?;
+        self.times = self.read_pages(reader, first_group, starts)?;
+        self.read_columns(reader, first_group, starts)?;
+        reader.finish()
     }
 
     fn read_series(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
-        let (count, mut key, mut start_time) = (reader.count()?, 0..0, 0);
-        self.series.reserve_exact(count);
+        let (count, mut start_time) = (reader.count()?, 0);
+        let last = self.series.len().checked_sub(1).map_or(0, |last| self.key(last).len());
+        let mut key = self.keys.len() - last..self.keys.len();
+        self.series.reserve(count);
         for _ in 0..count {
             let (shared, start) = (usize::from(reader.u8()?).min(key.len()), self.keys.len());
             self.keys.extend_from_within(key.start..key.start + shared);
@@ -127,39 +193,53 @@ impl TableIndex {
     fn read_groups(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
         let sizes = reader.bytes()?;
         if sizes.iter().any(|&size| !(1..=MAX_GROUP_CHUNKS).contains(&size.into()))
-            || sizes.iter().map(|&size| usize::from(size)).sum::<usize>() != self.chunks.len()
+            || sizes.iter().map(|&size| usize::from(size)).sum::<usize>()
+                != self.chunks.len() - self.groups.len()
         {
             return Err(DecodeError("groups do not add up to the chunks"));
         }
-        self.groups.reserve_exact(self.chunks.len());
-        self.group_starts.push(0);
-        for (group, &size) in (0..).zip(sizes) {
+        self.groups.reserve(self.chunks.len() - self.groups.len());
+        for (group, &size) in (self.group_count() as u32..).zip(sizes) {
             self.groups.extend(std::iter::repeat_n(group, size.into()));
             self.group_starts.push(self.groups.len() as u32);
         }
         Ok(())
     }
 
-    fn read_columns(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+    fn read_columns(
+        &mut self,
+        reader: &mut Reader<'_>,
+        first_group: usize,
+        starts: Starts,
+    ) -> Result<(), DecodeError> {
         let count = reader.count()?;
         self.columns.reserve_exact(count);
         for _ in 0..count {
             let (header, previous): (u64, _) = (reader.varint()?, self.columns.last().map(|column| column.0));
             let id = ColumnId::try_from(previous.map_or(0, u64::from) + (header >> 3)).ok();
             let id = id.filter(|&id| Some(id) > previous).ok_or(DecodeError("columns are out of order"))?;
-            let column = (id, ColumnKind::from_code(header as u8 & 7)?, self.read_pages(reader)?);
+            let column =
+                (id, ColumnKind::from_code(header as u8 & 7)?, self.read_pages(reader, first_group, starts)?);
             self.columns.push(column);
         }
         Ok(())
     }
 
-    fn read_pages(&mut self, reader: &mut Reader<'_>) -> Result<ColumnPages, DecodeError> {
-        let (start, mut groups) = (self.pages.len() as u32, 0..self.group_count());
+    fn read_pages(
+        &mut self,
+        reader: &mut Reader<'_>,
+        first_group: usize,
+        starts: Starts,
+    ) -> Result<ColumnPages, DecodeError> {
+        let (start, mut groups) = (self.pages.len() as u32, first_group..self.group_count());
+        let mut next: u32 = match starts {
+            Starts::Implied => self.pages.last().map_or(0, |page| page.end),
+            Starts::Given => reader.varint()?,
+        };
         for _ in 0..reader.count()? {
             let (size, group) = page::sized(reader, &mut groups)?;
-            let end = self.pages.last().map_or(0, |page| page.end as usize) + size;
-            let end = u32::try_from(end).map_err(|_| DecodeError("a page is too large"))?;
-            self.pages.push(Page { group: group as u32, end });
+            let end = u32::try_from(next as usize + size).map_err(|_| DecodeError("a page is too large"))?;
+            self.pages.push(Page { group: group as u32, start: std::mem::replace(&mut next, end), end });
         }
         Ok(ColumnPages { start, end: self.pages.len() as u32 })
     }
@@ -234,8 +314,7 @@ impl TableIndex {
     }
 
     fn page_bytes(&self, page: usize) -> Range<usize> {
-        page.checked_sub(1).map_or(0, |previous| self.pages[previous].end as usize)
-            ..self.pages[page].end as usize
+        self.pages[page].start as usize..self.pages[page].end as usize
     }
 
     /// Checks the bytes of one of `group`'s pages.

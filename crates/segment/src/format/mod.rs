@@ -11,19 +11,26 @@
 //! kilobytes. A column has no page, and a page no run, where there is no value.
 //!
 //! A small table's pages count as part of its index: one read and one checksum fetch all of it.
+//!
+//! In the second format a large index is cut into *pieces*, and a [`guide`] tells which of them hold a tag's value.
 
 mod chunking;
+mod extents;
+mod guide;
 mod index;
 mod page;
 mod root;
 mod table_writer;
 mod writer;
 
+pub(crate) use extents::Extents;
+pub(crate) use guide::{Guide, GuideWriter};
 pub(crate) use index::{Chunk, ColumnPages, TableIndex};
 use page::PageRuns;
 pub(crate) use root::{Root, TableEntry};
+pub(crate) use table_writer::PIECE_BYTES;
 use windlass_base::DecodeError;
-pub(crate) use writer::SegmentWriter;
+pub(crate) use writer::{Layout, SegmentWriter};
 
 /// The most rows in a chunk. Readers refuse more.
 pub(crate) const MAX_CHUNK_ROWS: usize = 1024;
@@ -32,6 +39,11 @@ const MAX_GROUP_CHUNKS: usize = 64;
 const CHECKSUM_BYTES: usize = 4;
 /// Strings weigh one row for each so many bytes.
 pub(crate) const TEXT_BYTES_PER_ROW: usize = 256;
+
+/// Part of a whole segment.
+pub(crate) fn bytes_at(object: &[u8], range: std::ops::Range<u64>) -> &[u8] {
+    &object[range.start as usize..range.end as usize]
+}
 
 /// Appends the checksum of `bytes[start..]`.
 fn put_checksum(bytes: &mut Vec<u8>, start: usize) {

@@ -1,15 +1,22 @@
 //! The directory of tables that ends a segment.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use windlass_base::{ClusterId, DecodeError, Level, Reader, Seal, TableId, Writer};
+use bytes::Bytes;
+use windlass_base::{ClusterId, DecodeError, Reader, Seal, TableId, Writer};
 use windlass_scan::TimeRange;
 
-use crate::{SegmentError, SegmentId, Summary};
+use super::{Extents, Guide};
+use crate::{SegmentError, SegmentFormat, SegmentId, Summary};
 
 const MAGIC: [u8; 4] = *b"WLSG";
-/// The level that a reader of this format needs.
-const LEVEL: Level = Level(1);
+
+/// The tags of the second format's extras. A reader passes over any other.
+const PIECES: u64 = 1;
+const SPAN: u64 = 2;
+const LISTING: u64 = 3;
+const LISTING_GUIDE: u64 = 4;
 
 /// Where one table is.
 #[derive(Clone, Debug)]
@@ -17,23 +24,49 @@ pub struct TableEntry {
     pub table: TableId,
     /// Empty if the table is small, and its pages are in `index`.
     pub pages: Range<u64>,
-    /// Follows `pages`.
+    /// Follows `pages`, and includes the guides.
     pub index: Range<u64>,
     pub time: TimeRange,
+    /// If the index is in several pieces: where they are, and the guide to them.
+    pub pieces: Option<Arc<(Extents, Guide)>>,
+    /// If the table began in an earlier segment of the set and ends in this one: how many it spans, and the guide to
+    /// them.
+    pub span: Option<Arc<(u32, Guide)>>,
 }
 
-/// A segment's tables, by rising ID.
+impl TableEntry {
+    /// The index without the guides.
+    pub fn whole_index(&self) -> Range<u64> {
+        match (&self.pieces, &self.span) {
+            (Some(pieces), _) => pieces.0.range(),
+            (None, Some(span)) => self.index.start..span.1.range().start,
+            (None, None) => self.index.clone(),
+        }
+    }
+
+    pub fn guides(&self) -> impl Iterator<Item = &Guide> {
+        self.pieces.iter().map(|it| &it.1).chain(self.span.iter().map(|it| &it.1))
+    }
+}
+
+/// What a segment holds.
+#[derive(Default)]
 pub struct Root {
+    /// By rising ID. A volume has none.
     pub tables: Vec<TableEntry>,
+    /// The segments that a volume stands for, as its writer encoded them.
+    pub listing: Option<Bytes>,
+    /// Which tag values those have, unless there are too many.
+    pub guide: Option<Guide>,
 }
 
-fn seal(cluster: ClusterId) -> Seal {
-    Seal { magic: MAGIC, level: LEVEL, cluster }
+fn seal(cluster: ClusterId, format: SegmentFormat) -> Seal {
+    Seal { magic: MAGIC, level: format.level(), cluster }
 }
 
 impl Root {
-    pub fn encode(&self, cluster: ClusterId, id: SegmentId) -> Vec<u8> {
-        seal(cluster).wrap(|out| {
+    pub fn encode(&self, cluster: ClusterId, id: SegmentId, format: SegmentFormat) -> Vec<u8> {
+        seal(cluster, format).wrap(|out| {
             out.put_u64(id.set);
             out.put_varint(id.part);
             let (mut table, mut time) = (0, TimeRange::at(0));
@@ -45,9 +78,43 @@ impl Root {
                 out.put_signed(entry.time.max.wrapping_sub(time.max));
                 (table, time) = (entry.table.0, entry.time);
             });
+            if format != SegmentFormat::FIRST {
+                out.put_list(self.extras(), |out, (tag, body)| {
+                    out.put_varint(tag);
+                    out.put_bytes(&body);
+                });
+            }
             // Lets a segment be read from its end, should its manifest ever be lost.
             out.put_u32((out.len() + size_of::<u32>()) as u32);
         })
+    }
+
+    fn extras(&self) -> Vec<(u64, Vec<u8>)> {
+        let mut extras = Vec::new();
+        let mut add = |tag, put: &dyn Fn(&mut Vec<u8>)| {
+            let mut body = Vec::new();
+            put(&mut body);
+            extras.push((tag, body));
+        };
+        for (position, entry) in self.tables.iter().enumerate() {
+            if let Some((pieces, guide)) = entry.pieces.as_deref() {
+                add(PIECES, &|out| {
+                    out.put_count(position);
+                    pieces.put(out);
+                    guide.0.put(out);
+                });
+            }
+            if let Some((segments, guide)) = entry.span.as_deref() {
+                add(SPAN, &|out| {
+                    out.put_count(position);
+                    out.put_varint(*segments);
+                    guide.0.put(out);
+                });
+            }
+        }
+        self.listing.iter().for_each(|listing| add(LISTING, &|out| out.put_raw(listing)));
+        self.guide.iter().for_each(|guide| add(LISTING_GUIDE, &|out| guide.0.put(out)));
+        extras
     }
 
     /// The place of the root in its segment.
@@ -57,7 +124,20 @@ impl Root {
 
     /// Also checks that this is the segment that `summary` describes.
     pub fn decode(bytes: &[u8], cluster: ClusterId, summary: &Summary) -> Result<Self, SegmentError> {
-        let reader = &mut Reader::new(seal(cluster).open(bytes)?.1);
+        match Self::decode_any(bytes, cluster, summary)? {
+            (root, format) if format == summary.format => Ok(root),
+            _ => Err(DecodeError("the object is not of the format that its manifest says").into()),
+        }
+    }
+
+    /// As [`Self::decode`], but finds the format out.
+    pub fn decode_any(
+        bytes: &[u8],
+        cluster: ClusterId,
+        summary: &Summary,
+    ) -> Result<(Self, SegmentFormat), SegmentError> {
+        let (level, body) = seal(cluster, SegmentFormat::SECOND).open(bytes)?;
+        let reader = &mut Reader::new(body);
         if (SegmentId { set: reader.u64()?, part: reader.varint()? }) != summary.id {
             return Err(DecodeError("the object is another segment").into());
         }
@@ -68,24 +148,64 @@ impl Root {
             offset = pages.end.saturating_add(reader.varint::<u32>()?.into());
             time.min = time.min.wrapping_add(reader.signed()?);
             time.max = time.max.wrapping_add(reader.signed()?);
-            Ok(TableEntry { table: TableId(table), index: pages.end..offset, pages, time })
+            let index = pages.end..offset;
+            Ok(TableEntry { table: TableId(table), index, pages, time, pieces: None, span: None })
         })?;
+        let (mut root, mut format) = (Self { tables, ..Self::default() }, SegmentFormat::FIRST);
+        let after_tables = offset..Self::range(summary).start;
+        if level >= SegmentFormat::SECOND.level() {
+            for _ in 0..reader.count()? {
+                root.take_extra(reader.varint()?, &mut Reader::new(reader.bytes()?), &after_tables)?;
+            }
+            format = if root.listing.is_some() { SegmentFormat::VOLUME } else { SegmentFormat::SECOND };
+        }
         let size = reader.u32()?;
         reader.finish()?;
         if size != summary.root_bytes
-            || offset != Self::range(summary).start
-            || !tables.is_sorted_by(|a, b| a.table < b.table)
+            || root.guide.as_ref().map_or(offset..offset, Guide::range) != after_tables
+            || !root.tables.is_sorted_by(|a, b| a.table < b.table)
         {
             return Err(DecodeError("the directory does not describe its segment").into());
         }
-        Ok(Self { tables })
+        Ok((root, format))
+    }
+
+    fn take_extra(
+        &mut self,
+        tag: u64,
+        body: &mut Reader<'_>,
+        after_tables: &Range<u64>,
+    ) -> Result<(), DecodeError> {
+        match tag {
+            PIECES | SPAN => {
+                let entry = self.tables.get_mut(body.varint::<usize>()?);
+                let entry = entry.ok_or(DecodeError("the directory names a table that it lacks"))?;
+                if tag == PIECES {
+                    let pieces = Extents::take(body, &entry.index)?;
+                    entry.pieces = Some(Arc::new((pieces, Guide(Extents::take(body, &entry.index)?))));
+                } else {
+                    entry.span = Some(Arc::new((body.varint()?, Guide(Extents::take(body, &entry.index)?))));
+                }
+            }
+            LISTING => self.listing = Some(Bytes::copy_from_slice(body.rest())),
+            LISTING_GUIDE => self.guide = Some(Guide(Extents::take(body, after_tables)?)),
+            _ => {}
+        }
+        Ok(())
     }
 
     pub fn find(&self, table: TableId) -> Option<&TableEntry> {
         self.tables.binary_search_by_key(&table, |entry| entry.table).ok().map(|index| &self.tables[index])
     }
 
+    pub fn guides(&self) -> impl Iterator<Item = &Guide> {
+        self.tables.iter().flat_map(TableEntry::guides).chain(&self.guide)
+    }
+
     pub fn heap_bytes(&self) -> usize {
+        let pieces = self.tables.iter().filter_map(|entry| Some(&entry.pieces.as_ref()?.0));
         size_of_val(&self.tables[..])
+            + pieces.chain(self.guides().map(|guide| &guide.0)).map(Extents::heap_bytes).sum::<usize>()
+            + self.listing.as_ref().map_or(0, Bytes::len)
     }
 }

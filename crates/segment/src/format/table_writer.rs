@@ -1,20 +1,48 @@
 //! Writing one table's pages and index.
 
-use windlass_base::{ColumnId, ColumnKind, HashMap, Writer};
+use std::ops::Range;
+
+use windlass_base::{ColumnId, ColumnKind, HashMap, TableId, Writer};
 use windlass_scan::TimeRange;
 
 use super::index::{HEAVY, IRREGULAR, ROWS_SHIFT};
-use super::{CHECKSUM_BYTES, Chunk, MAX_GROUP_CHUNKS, page, put_checksum};
+use super::{CHECKSUM_BYTES, Chunk, Extents, GuideWriter, MAX_GROUP_CHUNKS, page, put_checksum};
 use crate::cpu::prefetch;
 
 /// A group ends at this weight, which makes a page about 4 kB: the least that a scan reads.
 const GROUP_WEIGHT: usize = 4096;
 /// A table with no more than this in its pages is read whole.
 const SMALL_TABLE_BYTES: usize = 16 << 10;
+/// A piece of an index ends once its series take this much, which is some hundreds of them.
+pub const PIECE_BYTES: usize = 16 << 10;
+
+/// Where a piece of the index begins.
+#[derive(Clone, Copy, Default)]
+struct Cut {
+    /// In the list of series.
+    bytes: usize,
+    series: usize,
+    group: usize,
+}
+
+/// What [`TableWriter::finish`] has appended.
+pub struct Written {
+    /// The size of the pages outside the index.
+    pub page_bytes: usize,
+    pub time: TimeRange,
+    /// If the index has several.
+    pub pieces: Option<Extents>,
+}
 
 /// The table being written. Reused from one table to the next.
 #[derive(Default)]
 pub struct TableWriter {
+    /// `None` in the first format, whose indexes are of one piece.
+    piece_bytes: Option<usize>,
+    /// Of each piece but the first.
+    cuts: Vec<Cut>,
+    /// In the second format, each series' key after its length.
+    keys: Vec<u8>,
     /// The index's list of series, up to the open one.
     series: Vec<u8>,
     series_count: usize,
@@ -44,9 +72,30 @@ struct Pages {
     starts: Vec<(usize, usize)>,
     /// The chunks of the last page's group that are accounted for.
     chunks: usize,
+    /// Once they are written, where the first is among the table's pages.
+    offset: usize,
 }
 
 impl TableWriter {
+    pub fn new(piece_bytes: Option<usize>) -> Self {
+        Self { piece_bytes, ..Self::default() }
+    }
+
+    pub fn is_in_pieces(&self) -> bool {
+        !self.cuts.is_empty()
+    }
+
+    /// Which pieces hold which tag values.
+    pub fn guide(&self, table: TableId) -> GuideWriter {
+        let (mut guide, mut keys, mut piece) =
+            (GuideWriter::default(), windlass_base::Reader::new(&self.keys), 0);
+        for series in 0..self.series_count {
+            piece += usize::from(self.cuts.get(piece).is_some_and(|cut| cut.series == series));
+            guide.add_series(table, keys.bytes().expect("each series has left its key"), piece as u32);
+        }
+        guide
+    }
+
     /// About the size so far.
     pub fn bytes(&self) -> usize {
         self.page_bytes + self.series.len()
@@ -93,6 +142,19 @@ impl TableWriter {
     fn start_series(&mut self, key: &[u8]) {
         assert!(self.series_count == 0 || key > &self.key[..], "series are written in key order");
         self.close_series();
+        if let Some(piece_bytes) = self.piece_bytes {
+            self.keys.put_bytes(key);
+            if self.series.len() - self.cuts.last().map_or(0, |cut| cut.bytes) >= piece_bytes {
+                self.cuts.push(Cut {
+                    bytes: self.series.len(),
+                    series: self.series_count,
+                    group: self.groups.len(),
+                });
+                // A piece refers to nothing before it, and has groups of its own.
+                self.key.clear();
+                (self.previous_start, self.group_weight) = (0, GROUP_WEIGHT);
+            }
+        }
         let shared = key.iter().zip(&self.key).take(u8::MAX.into()).take_while(|(a, b)| a == b).count();
         self.series.put_u8(shared as u8);
         self.series.put_bytes(&key[shared..]);
@@ -129,42 +191,62 @@ impl TableWriter {
         }
     }
 
-    /// Appends the table to `out`. Returns the size of its pages outside the index, and its times;
-    /// or `None` if it has no chunks.
-    pub fn finish(&mut self, out: &mut Vec<u8>) -> Option<(usize, TimeRange)> {
+    /// Appends the table to `out`, unless it has no chunks.
+    pub fn finish(&mut self, out: &mut Vec<u8>) -> Option<Written> {
         let time = self.time.take()?;
         self.close_series();
         self.positions.clear();
         self.columns.sort_unstable_by_key(|column| column.0);
-        let (start, small) = (out.len(), self.page_bytes <= SMALL_TABLE_BYTES);
+        let (start, small) = (out.len(), self.page_bytes <= SMALL_TABLE_BYTES && !self.is_in_pieces());
         out.reserve(self.bytes());
-        self.times.put_pages(out, small);
-        self.columns.iter().for_each(|(_, _, pages)| pages.put_pages(out, small));
+        self.times.put_pages(out, start, small);
+        self.columns.iter_mut().for_each(|(_, _, pages)| pages.put_pages(out, start, small));
         let page_bytes = out.len() - start;
 
-        out.put_count(self.series_count);
-        out.put_raw(&self.series);
-        out.put_bytes(&self.groups);
-        self.times.put_directory(out, small);
-        let mut previous = 0;
-        out.put_list(self.columns.drain(..), |out, (column, kind, mut pages)| {
-            out.put_varint(
-                u64::from(column.0 - std::mem::replace(&mut previous, column.0)) << 3
-                    | u64::from(kind.code()),
-            );
-            pages.put_directory(out, small);
-            self.spare.push(pages);
-        });
-        if small {
-            out.put_u16(page_bytes as u16);
+        let end = Cut { bytes: self.series.len(), series: self.series_count, group: self.groups.len() };
+        let mut pieces = self.is_in_pieces().then(|| Extents::at(out.len() as u64));
+        let mut from = Cut::default();
+        for &until in self.cuts.iter().chain([&end]) {
+            let piece_start = out.len();
+            self.put_piece(out, std::mem::replace(&mut from, until)..until, small);
+            if small {
+                out.put_u16(page_bytes as u16);
+            }
+            put_checksum(out, if small { start } else { piece_start });
+            pieces.iter_mut().for_each(|pieces| pieces.push(out.len() - piece_start));
         }
-        put_checksum(out, if small { start } else { start + page_bytes });
 
-        self.series.clear();
-        self.key.clear();
-        self.groups.clear();
+        self.times.clear();
+        for (_, _, mut pages) in self.columns.drain(..) {
+            pages.clear();
+            self.spare.push(pages);
+        }
+        [&mut self.series, &mut self.key, &mut self.keys, &mut self.groups].into_iter().for_each(Vec::clear);
+        self.cuts.clear();
         (self.series_count, self.previous_start, self.page_bytes) = (0, 0, 0);
-        Some((if small { 0 } else { page_bytes }, time))
+        Some(Written { page_bytes: if small { 0 } else { page_bytes }, time, pieces })
+    }
+
+    fn put_piece(&self, out: &mut Vec<u8>, Range { start, end }: Range<Cut>, small: bool) {
+        let groups = start.group..end.group;
+        let put_directory = |out: &mut Vec<u8>, pages: &Pages| {
+            let listed = pages.of(&groups);
+            if self.is_in_pieces() {
+                out.put_count(pages.offset_of(listed.start));
+            }
+            pages.put_directory(out, listed, groups.start, small);
+        };
+        out.put_count(end.series - start.series);
+        out.put_raw(&self.series[start.bytes..end.bytes]);
+        out.put_bytes(&self.groups[groups.clone()]);
+        put_directory(out, &self.times);
+        let (present, mut previous) = (self.columns.iter().filter(|it| !it.2.of(&groups).is_empty()), 0);
+        out.put_count(present.clone().count());
+        for (column, kind, pages) in present {
+            let step = column.0 - std::mem::replace(&mut previous, column.0);
+            out.put_varint(u64::from(step) << 3 | u64::from(kind.code()));
+            put_directory(out, pages);
+        }
     }
 }
 
@@ -185,28 +267,44 @@ impl Pages {
         self.bytes.len() - start
     }
 
-    fn iter(&self) -> impl ExactSizeIterator<Item = (usize, &[u8])> {
-        self.starts.iter().enumerate().map(|(index, &(group, start))| {
-            (group, &self.bytes[start..self.starts.get(index + 1).map_or(self.bytes.len(), |next| next.1)])
-        })
+    fn page(&self, position: usize) -> &[u8] {
+        &self.bytes
+            [self.starts[position].1..self.starts.get(position + 1).map_or(self.bytes.len(), |it| it.1)]
     }
 
-    fn put_pages(&self, out: &mut Vec<u8>, small: bool) {
-        for (_, page) in self.iter() {
+    /// The positions of the pages of `groups`.
+    fn of(&self, groups: &Range<usize>) -> Range<usize> {
+        let position = |group: usize| self.starts.partition_point(|page| page.0 < group);
+        position(groups.start)..position(groups.end)
+    }
+
+    /// Of a page that was written with its checksum.
+    fn offset_of(&self, position: usize) -> usize {
+        self.starts.get(position).map_or(0, |page| self.offset + page.1 + position * CHECKSUM_BYTES)
+    }
+
+    /// The table's pages begin at `start`.
+    fn put_pages(&mut self, out: &mut Vec<u8>, start: usize, small: bool) {
+        self.offset = out.len() - start;
+        if small {
+            return out.put_raw(&self.bytes);
+        }
+        for page in (0..self.starts.len()).map(|position| self.page(position)) {
             out.put_raw(page);
-            if !small {
-                put_checksum(out, out.len() - page.len());
-            }
+            put_checksum(out, out.len() - page.len());
         }
     }
 
-    /// Lists the pages in the index, and forgets them.
-    fn put_directory(&mut self, out: &mut Vec<u8>, small: bool) {
-        let mut next = 0;
-        out.put_list(self.iter(), |out, (group, page)| {
+    /// Lists some pages in a piece whose first group is `next`.
+    fn put_directory(&self, out: &mut Vec<u8>, positions: Range<usize>, mut next: usize, small: bool) {
+        out.put_list(positions, |out, position| {
+            let group = self.starts[position].0;
             let skipped = group - std::mem::replace(&mut next, group + 1);
-            page::put_sized(out, page.len() + if small { 0 } else { CHECKSUM_BYTES }, skipped);
+            page::put_sized(out, self.page(position).len() + if small { 0 } else { CHECKSUM_BYTES }, skipped);
         });
+    }
+
+    fn clear(&mut self) {
         self.bytes.clear();
         self.starts.clear();
     }

@@ -2,24 +2,41 @@
 
 use std::mem::take;
 use std::ops::Range;
+use std::sync::Arc;
 
 use windlass_base::{ClusterId, ColumnId, ColumnKind, Sequence, TableId};
 use windlass_batch::series_hash;
 use windlass_scan::TimeRange;
 
 use super::chunking::for_each_chunk;
-use super::table_writer::TableWriter;
-use super::{Chunk, MAX_CHUNK_ROWS, Root, TEXT_BYTES_PER_ROW, TableEntry};
+use super::table_writer::{TableWriter, Written};
+use super::{Chunk, GuideWriter, MAX_CHUNK_ROWS, Root, TEXT_BYTES_PER_ROW, TableEntry};
 use crate::cells::Sheet;
 use crate::codec::{integers, run};
-use crate::{Built, SegmentId, Summary};
+use crate::{Built, SegmentFormat, SegmentId, Sizes, Summary};
 
 /// Chunks with long strings have fewer rows, so that decoding one takes about this much memory.
 const CHUNK_TEXT_BYTES: usize = 1 << 20;
 
+/// How a set of segments is written.
+#[derive(Clone, Copy, Default)]
+pub struct Layout {
+    pub format: SegmentFormat,
+    pub sizes: Sizes,
+}
+
+/// A table that filled the segments before this one.
+struct Span {
+    table: TableId,
+    segments: u32,
+    guide: GuideWriter,
+}
+
 /// The segment being written.
 #[derive(Default)]
 pub struct SegmentWriter {
+    layout: Layout,
+    span: Option<Span>,
     out: Vec<u8>,
     entries: Vec<TableEntry>,
     table_id: TableId,
@@ -36,6 +53,11 @@ pub struct SegmentWriter {
 }
 
 impl SegmentWriter {
+    pub fn new(layout: Layout) -> Self {
+        let piece_bytes = (layout.format != SegmentFormat::FIRST).then_some(layout.sizes.piece_bytes);
+        Self { layout, table: TableWriter::new(piece_bytes), ..Self::default() }
+    }
+
     /// Makes room for a segment of about this size, which spares copying it each time it doubles.
     pub fn reserve(&mut self, bytes: usize) {
         self.out.reserve(bytes);
@@ -111,7 +133,7 @@ impl SegmentWriter {
     fn start_chunk(&mut self, table: TableId, key: &[u8], chunk: Chunk) {
         if table != self.table_id {
             assert!(table > self.table_id, "tables are written in order");
-            self.finish_table();
+            self.finish_table(false);
             self.table_id = table;
         }
         if self.table.start_chunk(key, chunk) {
@@ -123,26 +145,44 @@ impl SegmentWriter {
         self.spans.push((chunk.time, chunk.rows));
     }
 
-    fn finish_table(&mut self) {
-        let start = self.out.len() as u64;
-        if let Some((page_bytes, time)) = self.table.finish(&mut self.out) {
-            let (pages, end) = (start..start + page_bytes as u64, self.out.len() as u64);
-            assert!(end - start <= u32::MAX.into(), "a table's part of a segment is under 4 GiB");
-            self.entries.push(TableEntry { table: self.table_id, index: pages.end..end, pages, time });
+    /// A table that has filled its segment `may_go_on` in the next.
+    fn finish_table(&mut self, may_go_on: bool) {
+        let (table, start) = (self.table_id, self.out.len() as u64);
+        let is_spanning = may_go_on || self.span.as_ref().is_some_and(|span| span.table == table);
+        let guide = (is_spanning || self.table.is_in_pieces()).then(|| self.table.guide(table));
+        let Some(Written { page_bytes, time, pieces }) = self.table.finish(&mut self.out) else { return };
+        let mut span = self.span.take().filter(|span| span.table == table);
+        if let Some(guide) = guide.as_ref().filter(|_| is_spanning) {
+            let span = span.get_or_insert_with(|| Span { table, segments: 0, guide: GuideWriter::default() });
+            span.guide.add_all(guide, span.segments);
+            span.segments += 1;
         }
+        let pieces = pieces.zip(guide).map(|(pieces, guide)| Arc::new((pieces, guide.finish(&mut self.out))));
+        self.span = span.take_if(|_| may_go_on);
+        let span = span.map(|span| Arc::new((span.segments, span.guide.finish(&mut self.out))));
+        let (pages, end) = (start..start + page_bytes as u64, self.out.len() as u64);
+        assert!(end - start <= u32::MAX.into(), "a table's part of a segment is under 4 GiB");
+        self.entries.push(TableEntry { table, index: pages.end..end, pages, time, pieces, span });
     }
 
     /// `None` if nothing was written. The writer is then ready for the next segment.
     pub fn finish(&mut self, cluster: ClusterId, id: SegmentId, stamp: Sequence) -> Option<Built> {
-        self.finish_table();
+        self.finish_table(
+            self.layout.format != SegmentFormat::FIRST && self.bytes() >= self.layout.sizes.segment_bytes,
+        );
         let (low, high) = self.hashes.take()?;
         let tables = self.entries[0].table..=take(&mut self.table_id);
         let time = self.entries.iter().fold(TimeRange::EMPTY, |time, entry| time.union(entry.time));
-        let root = Root { tables: take(&mut self.entries) }.encode(cluster, id);
+        let root = Root { tables: take(&mut self.entries), ..Root::default() }.encode(
+            cluster,
+            id,
+            self.layout.format,
+        );
         self.out.extend_from_slice(&root);
 
         let summary = Summary {
             id,
+            format: self.layout.format,
             bytes: self.out.len() as u64,
             root_bytes: root.len() as u32,
             tables,

@@ -1,9 +1,12 @@
 //! Deciding what a scan reads. Most scans have one round, which covers their whole time range. One
 //! that wants only the newest or oldest of something has several, and stops when it has enough.
 
+use std::borrow::Cow;
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use futures::future::{join, join_all, try_join_all};
+use smallvec::{SmallVec, smallvec};
 use windlass_scan::{Frame, Output, SortKey, TimeRange};
 
 use super::MAX_SLICES_IN_FLIGHT;
@@ -13,6 +16,7 @@ use super::query::Query;
 use super::settled::Settled;
 use super::slice::{self, Slice};
 use super::source::{Origin, Source};
+use crate::lookup::{Sought, sets};
 use crate::{Engine, Segment, SegmentError, Snapshot};
 
 /// Choosing among more series than this runs on a compute thread.
@@ -24,6 +28,8 @@ const GROUPED_HORIZON_ROWS: usize = 4096;
 /// A further round costs as much as 256 values for each series in each source. Series that are so
 /// short that this many fit in a slice are simply read in full.
 const SERIES_PER_SLICE_WITHOUT_ROUNDS: usize = 1024;
+/// Each time that the sets which were opened together have nothing, so many times more are opened.
+const SEARCH_GROWTH: usize = 4;
 /// Each round looks at this many times the rows of the one before.
 const HORIZON_GROWTH: usize = 8;
 /// Beyond this many rows no guess is made, and the rest of the time range is read.
@@ -43,6 +49,23 @@ pub struct Planner {
     horizon_rows: usize,
 }
 
+/// A place in the write order: a position among the scan's segments, and then one in each volume on the way.
+type Path = SmallVec<[u32; 4]>;
+
+/// The segments of one set, or a volume, that have not been looked into.
+struct Unopened<'a> {
+    path: Path,
+    segments: Cow<'a, [Segment]>,
+    time: TimeRange,
+}
+
+impl<'a> Unopened<'a> {
+    fn new(within: &[u32], position: u32, segments: Cow<'a, [Segment]>) -> Self {
+        let time = segments.iter().fold(TimeRange::EMPTY, |time, it| time.union(it.summary.time));
+        Self { path: within.iter().copied().chain([position]).collect(), segments, time }
+    }
+}
+
 /// When a scan has enough.
 enum Goal {
     Everything,
@@ -58,11 +81,7 @@ impl Planner {
         mut segments: Vec<Segment>,
         memtables: Vec<Snapshot>,
     ) -> Self {
-        segments.retain(|Segment { summary, .. }| {
-            summary.may_hold(query.table, time)
-                && summary.hashes.start() <= query.hashes.end()
-                && query.hashes.start() <= summary.hashes.end()
-        });
+        segments.retain(|segment| segment.summary.tables.contains(&query.table));
         let (goal, descending, horizon_rows) = match (&query.output, Settled::new(&query.output)) {
             (Output::Top(top), _) if top.key == SortKey::Time => {
                 (Goal::Rows { missing: top.limit as usize }, top.descending, top.limit as usize)
@@ -134,20 +153,20 @@ impl Planner {
 
     async fn select_all(&self) -> Result<Vec<Source>, SegmentError> {
         let stored = async {
-            let mut sources = Vec::new();
-            for segments in self.segments.chunks(MAX_INDEX_READS) {
-                let found =
-                    try_join_all(segments.iter().map(|segment| self.select_stored(segment, self.unplanned)));
-                sources.extend(found.await?.into_iter().flatten());
+            let (mut unopened, mut sources) = (self.unopened(), Vec::new());
+            unopened.retain(|set| set.time.overlaps(self.unplanned));
+            while !unopened.is_empty() {
+                sources.extend(self.open(&mut unopened, MAX_INDEX_READS, self.unplanned).await?);
             }
-            Ok::<_, SegmentError>(sources)
+            sources.sort_by(|a, b| a.0.cmp(&b.0));
+            Ok::<_, SegmentError>(sources.into_iter().map(|source| source.1))
         };
         let in_memory = self
             .memtables
             .iter()
             .map(|snapshot| self.select(Origin::Memory(snapshot.clone()), self.unplanned));
         let (stored, in_memory) = join(stored, join_all(in_memory)).await;
-        Ok(stored?.into_iter().chain(in_memory).collect())
+        Ok(stored?.chain(in_memory).collect())
     }
 
     /// Any segment may hold a group that no newer one has, so all are opened, and at once.
@@ -180,27 +199,34 @@ impl Planner {
 
     /// Opens the most promising segments first, and none that lies beyond the horizon by then.
     async fn select_near(&self, mut horizon: Horizon) -> Result<(Vec<Source>, Horizon), SegmentError> {
-        let mut segments: Vec<_> = self.segments.iter().enumerate().collect();
-        segments.sort_by_key(|(_, segment)| horizon.promise(segment.summary.time));
-        let mut sources = Vec::new();
+        let (mut unopened, mut sources, mut at_once) = (self.unopened(), Vec::new(), 1);
         for snapshot in &self.memtables {
             let source = self.select(Origin::Memory(snapshot.clone()), horizon.near()).await;
-            horizon = self.observe_source(horizon, (usize::MAX, source), &mut sources).await;
+            horizon = self.observe_source(horizon, (smallvec![u32::MAX], source), &mut sources).await;
         }
-        for (position, segment) in segments {
-            if let Some(source) = self.select_stored(segment, horizon.near()).await? {
-                horizon = self.observe_source(horizon, (position, source), &mut sources).await;
+        loop {
+            unopened.retain(|set| set.time.overlaps(horizon.near()));
+            if unopened.is_empty() {
+                break;
+            }
+            unopened.sort_by_key(|set| Reverse(horizon.promise(set.time)));
+            let found = self.open(&mut unopened, at_once, horizon.near()).await?;
+            if found.is_empty() {
+                at_once = (at_once * SEARCH_GROWTH).min(MAX_INDEX_READS);
+            }
+            for source in found {
+                horizon = self.observe_source(horizon, source, &mut sources).await;
             }
         }
-        sources.sort_by_key(|source| source.0);
+        sources.sort_by(|a, b| a.0.cmp(&b.0));
         Ok((sources.into_iter().map(|source| source.1).collect(), horizon))
     }
 
     async fn observe_source(
         &self,
         mut horizon: Horizon,
-        source: (usize, Source),
-        sources: &mut Vec<(usize, Source)>,
+        source: (Path, Source),
+        sources: &mut Vec<(Path, Source)>,
     ) -> Horizon {
         let heavy = source.1.len().max(self.horizon_rows) > INLINE_SERIES;
         let observe = move || {
@@ -212,17 +238,59 @@ impl Planner {
         horizon
     }
 
+    fn unopened(&self) -> Vec<Unopened<'_>> {
+        sets(&self.segments).zip(0..).map(|(set, at)| Unopened::new(&[], at, set.into())).collect()
+    }
+
+    /// Takes up to `count` from the end of `unopened`, and puts back the sets of any volumes among them. Returns the
+    /// sources that have series, of which those with one path share none.
+    async fn open(
+        &self,
+        unopened: &mut Vec<Unopened<'_>>,
+        count: usize,
+        time: TimeRange,
+    ) -> Result<Vec<(Path, Source)>, SegmentError> {
+        let Query { table, hashes, tags, .. } = &*self.query;
+        let sought = Sought { table: *table, hashes, time, probes: &tags.probes };
+        let taken = unopened.split_off(unopened.len().saturating_sub(count));
+        let (mut segments, mut sources) = (Vec::new(), Vec::new());
+        for set in taken.iter().filter(|set| !sought.needs_guide(&set.segments)) {
+            let reached = set.segments.iter().filter(|segment| sought.may_be_in(&segment.summary));
+            segments.extend(reached.map(|segment| (&set.path, Cow::Borrowed(segment))));
+        }
+        let guided = || taken.iter().filter(|set| sought.needs_guide(&set.segments));
+        if guided().next().is_some() {
+            let narrowed = try_join_all(guided().map(|set| self.engine.narrow(&set.segments, &sought)));
+            for (set, found) in guided().zip(Box::pin(narrowed).await?) {
+                if set.segments[0].summary.is_volume() {
+                    let inner = sets(&found).zip(0..);
+                    unopened.extend(inner.map(|(it, at)| Unopened::new(&set.path, at, it.to_vec().into())));
+                } else {
+                    segments.extend(found.into_iter().map(|segment| (&set.path, Cow::Owned(segment))));
+                }
+            }
+        }
+        for segments in segments.chunks(MAX_INDEX_READS) {
+            let found =
+                try_join_all(segments.iter().map(|(_, segment)| self.select_stored(segment, &sought)));
+            for ((path, _), found) in segments.iter().zip(found.await?) {
+                sources.extend(found.into_iter().map(|source| (Path::from_slice(path), source)));
+            }
+        }
+        Ok(sources)
+    }
+
     async fn select_stored(
         &self,
         segment: &Segment,
-        time: TimeRange,
-    ) -> Result<Option<Source>, SegmentError> {
-        if segment.summary.time.overlaps(time)
-            && let Some(index) = self.engine.index(segment, self.query.table, time).await?
-        {
-            return Ok(Some(self.select(Origin::Stored(segment.clone(), index), time).await));
+        sought: &Sought<'_>,
+    ) -> Result<SmallVec<[Source; 1]>, SegmentError> {
+        let mut sources = SmallVec::new();
+        for index in self.engine.indexes(segment, sought).await? {
+            let source = self.select(Origin::Stored(segment.clone(), index), sought.time).await;
+            sources.extend((source.len() > 0).then_some(source));
         }
-        Ok(None)
+        Ok(sources)
     }
 
     async fn select(&self, origin: Origin, time: TimeRange) -> Source {

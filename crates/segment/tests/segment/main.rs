@@ -3,6 +3,7 @@
 mod cases;
 mod damage;
 mod generate;
+mod guides;
 mod model;
 mod packing;
 mod pinned;

@@ -130,7 +130,8 @@ async fn a_memtable_of_slow_readings_takes_under_half_of_its_rows() {
 #[tokio::test]
 async fn a_large_flush_is_one_set_of_several_segments() {
     let (mut shard, mut model, rows) = (Shard::new(1), Model::default(), walks(20, 60));
-    shard.engine = shard.engine.with_sizes(Sizes { segment_bytes: 8 << 10, slice_cost: 1 << 20 });
+    shard.engine =
+        shard.engine.with_sizes(Sizes { segment_bytes: 8 << 10, slice_cost: 1 << 20, ..Sizes::default() });
     model.write(&rows);
     shard.write(rows);
     shard.flush().await;

@@ -5,6 +5,7 @@ use rand::{RngExt, SeedableRng};
 use windlass_base::{ColumnId, Sequence, TableId};
 use windlass_batch::{RowsBuilder, SeriesKey, Value};
 use windlass_scan::TimeRange;
+use windlass_segment::{Binding, VolumePlan, plan_volume};
 use windlass_segment::{Effort, Plan, SegmentId, Summary, plan_compaction};
 
 use crate::shard::Shard;
@@ -14,6 +15,7 @@ const MEGABYTE: u64 = 1 << 20;
 fn summary(set: u64, bytes: u64, time: TimeRange) -> Summary {
     let (id, tables, hashes) = (SegmentId { set, part: 0 }, TableId(1)..=TableId(1), 0..=u64::MAX);
     Summary {
+        format: windlass_segment::SegmentFormat::SECOND,
         id,
         bytes,
         root_bytes: 0,
@@ -78,6 +80,50 @@ fn flush_each_minute(minutes: u64, late: i64, mut size: impl FnMut(u64) -> u64) 
         }
     }
     (most, rewritten as f64 / flushed as f64)
+}
+
+/// A settled set an hour, each after a thin one whose rows are up to a month late.
+#[test]
+fn a_year_of_sets_keeps_a_short_list_and_its_write_order() {
+    // Each entry has its depth, and the hours and times of the sets within it.
+    type Entry = (Summary, u8, Vec<(u64, TimeRange)>);
+    let (mut list, mut most) = (Vec::<Entry>::new(), 0);
+    let join = |inputs: &[Entry], id, bytes, depth| {
+        let time = inputs.iter().fold(TimeRange::EMPTY, |time, it| time.union(it.0.time));
+        (summary(id, bytes, time), depth, inputs.iter().flat_map(|it| it.2.clone()).collect())
+    };
+    for hour in 0..365 * 24 {
+        let (late, timely) =
+            (TimeRange { min: hour as i64 - 720, max: hour as i64 - 1 }, TimeRange::at(hour as i64));
+        list.push((summary(hour * 100, 2 * MEGABYTE, late), 0, vec![(hour, late)]));
+        for part in 0..8 {
+            let whole = summary(hour * 100 + 1, 16 * MEGABYTE, timely);
+            let within = Vec::from_iter((part == 0).then_some((hour, timely)));
+            list.push((Summary { id: SegmentId { part, ..whole.id }, ..whole }, 0, within));
+        }
+        let start = list.iter().rposition(|it| it.1 > 0).map_or(0, |volume| volume + 1);
+        let open: Vec<_> = list[start..].iter().map(|it| &it.0).collect();
+        if let Some(Plan { inputs, anchor }) = plan_compaction(&open, Effort::Routine) {
+            let merged: Vec<_> = inputs.iter().map(|&at| list[start + at].clone()).collect();
+            list[start + anchor] = join(&merged, hour * 100 + 2, merged.iter().map(|it| it.0.bytes).sum(), 0);
+            inputs.iter().rev().filter(|&&at| at != anchor).for_each(|&at| _ = list.remove(start + at));
+        }
+        while let Some(VolumePlan { inputs, place }) =
+            plan_volume(&list.iter().map(|it| (&it.0, it.1)).collect::<Vec<_>>(), Binding::default())
+        {
+            let mut bound: Vec<_> = inputs.iter().rev().map(|&at| list.remove(at)).collect();
+            bound.reverse();
+            let depth = bound.iter().map(|it| it.1).max().unwrap() + 1;
+            list.insert(place, join(&bound, hour * 100 + 2 + u64::from(depth), 0, depth));
+        }
+        most = most.max(list.len());
+    }
+    let order: Vec<_> = list.iter().flat_map(|it| &it.2).collect();
+    assert_eq!(order.len(), 2 * 365 * 24);
+    for (position, (hour, time)) in order.iter().enumerate() {
+        assert!(order[position..].iter().take(200).all(|later| later.0 >= *hour || !later.1.overlaps(*time)));
+    }
+    assert!(most <= 160, "{most} parts");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use rand::RngExt;
 use windlass_base::{Reader, Sequence, TableId};
 use windlass_batch::series_hash;
 use windlass_scan::{Frame, Scan};
-use windlass_segment::{Effort, Erase, Erasures, Plan, Sizes, Waste};
+use windlass_segment::{Effort, Erase, Erasures, Plan, SegmentFormat, Sizes, Waste};
 
 use crate::generate::{Generator, TABLES, column};
 use crate::model::Model;
@@ -30,6 +30,7 @@ impl History {
             let sizes = Sizes {
                 segment_bytes: 1 << generator.rng.random_range(9..17),
                 slice_cost: 1 << generator.rng.random_range(6..15),
+                piece_bytes: 1 << (seed % 8),
             };
             shard.engine = shard.engine.with_sizes(sizes);
         }
@@ -132,6 +133,9 @@ impl History {
                     self.sweep().await;
                 }
                 10..22 => {
+                    let formats = [SegmentFormat::FIRST, SegmentFormat::SECOND, SegmentFormat::SECOND];
+                    let format = formats[self.shard.slot as usize / 2 % 3];
+                    self.shard.engine = self.shard.engine.clone().writing(format);
                     self.write();
                     self.shard.flush().await;
                     self.shard.compact(Effort::Routine).await;

@@ -90,6 +90,10 @@ impl Census {
         Manifests { bucket: &self.bucket, cluster: self.catalog.cluster(), database }
     }
 
+    pub fn volumes(&self, database: DatabaseId) -> crate::volume::Volumes<'_> {
+        crate::volume::Volumes { bucket: &self.bucket, cluster: self.catalog.cluster(), database }
+    }
+
     /// Each manifest that could be read, with the shard that depends on it.
     pub fn sound(&self) -> impl Iterator<Item = (&Arc<Shard>, &Manifest)> {
         self.contents

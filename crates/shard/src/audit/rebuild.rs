@@ -3,13 +3,13 @@
 //! A segment's key gives its rank, and its bytes give nearly all of its summary. What they do not give is filled in so
 //! that no row is lost, and each way in which an answer could then differ is a *doubt*.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use windlass_base::{Epoch, Sequence, ShardId};
 use windlass_catalog::{Shard, ShardRange};
 use windlass_manifest::{FileId, Manifest, Part, Rank, Unflushed};
-use windlass_segment::{Summary, inspect};
+use windlass_segment::{SegmentFormat, Summary, inspect};
 
 use super::census::Census;
 use crate::Error;
@@ -26,7 +26,7 @@ pub(super) struct Rebuilt {
 pub(super) async fn rebuild(census: &Census, shard: &Shard, older: Option<Bytes>) -> Result<Rebuilt, Error> {
     let cluster = census.catalog.cluster();
     let older = older.and_then(|object| Manifest::decode(cluster, shard.id, &object).ok());
-    let known = older.map(|manifest| manifest.parts).unwrap_or_default();
+    let known = census.volumes(shard.database).flatten(older.map(|it| it.parts).unwrap_or_default()).await?;
     let place = |part: &Part| known.iter().position(|it| it.file() == part.file());
     let (mut doubts, mut parts) = (Vec::new(), Vec::new());
     let lineage = [&shard.ancestors[..], &[shard.id]].concat();
@@ -37,6 +37,7 @@ pub(super) async fn rebuild(census: &Census, shard: &Shard, older: Option<Bytes>
             let summary = known.iter().find(|it| it.file() == file).map(|it| it.summary.clone());
             let inspected = census.env.compute(move || inspect(&object.body, cluster, file.segment)).await;
             match summary.map_or(inspected.map(|it| Summary { stamp: Sequence(file.epoch.0), ..it }), Ok) {
+                Ok(summary) if summary.is_volume() => {}
                 Ok(summary) => {
                     parts.push((Part::new(writer, file.epoch, file.rank, summary), object.modified))
                 }
@@ -77,10 +78,29 @@ pub(super) async fn rebuild(census: &Census, shard: &Shard, older: Option<Bytes>
     let mut manifest =
         Manifest { claimed: logs.last().map(|log| log.epoch), logs, parts, ..Manifest::empty(shard.id) };
     upgrade(&mut manifest, shard, &census.catalog);
-    if manifest.parts.iter().any(|part| part.rank > Rank::NONE) {
+    if manifest.parts.iter().any(|part| part.rank > Rank::NONE || part.summary.format != SegmentFormat::FIRST)
+    {
         manifest.range = Some(shard.range);
     }
     Ok(Rebuilt { manifest, doubts })
+}
+
+/// The segments that a lost volume may have listed, in order. `listed` are the other parts of its manifest.
+pub(super) async fn contents(
+    census: &Census,
+    shard: &Shard,
+    volume: &Part,
+    listed: &[Part],
+) -> Result<Vec<Part>, Error> {
+    let listed: BTreeSet<_> = listed.iter().map(Part::file).collect();
+    let mut parts = rebuild(census, shard, None).await?.manifest.parts;
+    parts.retain(|part| {
+        !listed.contains(&part.file())
+            && part.rank <= volume.rank
+            && volume.summary.time.covers(part.summary.time)
+            && volume.writers().any(|writer| writer == part.shard)
+    });
+    Ok(parts.into_iter().map(|part| Part { visible: volume.visible, ..part }).collect())
 }
 
 fn may_share_rows(a: &Summary, b: &Summary) -> bool {

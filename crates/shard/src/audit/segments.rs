@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{DatabaseId, HashMap, TableId};
-use windlass_manifest::{Edit, Part};
+use windlass_manifest::{Edit, Manifest, Part};
 use windlass_scan::TimeRange;
 use windlass_segment::{Built, Engine, inspect, inspect_tables};
 
@@ -23,7 +23,9 @@ pub(super) async fn check(
 ) -> Result<(), Error> {
     let mut by_database = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (shard, manifest) in census.sound() {
-        let parts = manifest.parts.iter().filter(|part| part.may_reach(shard.range));
+        let mut parts = Vec::new();
+        census.volumes(shard.database).walk(manifest.parts.clone(), &mut |part, _| parts.push(part)).await?;
+        let parts = parts.into_iter().filter(|part| part.may_reach(shard.range));
         let keyed = parts.map(|part| (part.file().key(shard.database), part));
         let wanted = keyed.filter(|(key, _)| only.is_none_or(|only| only.contains(key)));
         by_database.entry(shard.database).or_default().extend(wanted);
@@ -36,7 +38,7 @@ pub(super) async fn check(
             let sizes: HashMap<_, _> = listed.into_iter().map(|it| (it.key, it.size)).collect();
             parts.retain(|key, part| sizes.get(key) != Some(&part.summary.bytes));
         }
-        let checks: Vec<_> = parts.into_values().map(|part| check_one(census, database, part)).collect();
+        let checks: Vec<_> = parts.values().map(|part| check_one(census, database, part)).collect();
         let findings: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
         report.findings.extend(findings.into_iter().flatten());
     }
@@ -53,7 +55,7 @@ async fn check_one(census: &Census, database: DatabaseId, part: &Part) -> Result
             None => return Ok(None),
         },
     };
-    let holds = match tables_in(census, part, body.as_ref()) {
+    let holds = match tables_in(census, part, body.as_ref()).filter(|_| part.volume.is_none()) {
         Some(tables) => {
             let lost = tables.into_iter().filter(|table| !table.2);
             lost.filter_map(|(id, time, _)| census.rows(database, |table| table == id, Some(time))).collect()
@@ -82,25 +84,33 @@ fn tables_in(
     inspect_tables(object?, census.catalog.cluster(), &part.summary).ok()
 }
 
-/// Has every manifest list, in place of a segment, a copy of those of its tables that are intact.
+/// Has every manifest list, in place of a segment, a copy of those of its tables that are intact, and in place
+/// of a volume the segments that it may have listed.
 pub(super) async fn give_up(census: &mut Census, database: DatabaseId, lost: &Part) -> Result<(), Error> {
     let body = census.bucket.get(&lost.file().key(database)).await?.map(|object| object.body);
     let tables = tables_in(census, lost, body.as_ref()).unwrap_or_default();
     let intact: Arc<BTreeSet<_>> =
         Arc::new(tables.iter().filter(|table| table.2).map(|table| table.0).collect());
-    let engine = Engine::new(census.env.clone(), census.catalog.cluster(), 0);
+    let engine = Engine::new(census.env.clone(), census.catalog.cluster(), 0)
+        .writing(crate::compact::format(&census.catalog));
     loop {
-        let listing = |(_, manifest): (_, &windlass_manifest::Manifest)| {
-            manifest.parts.iter().any(|part| part.file() == lost.file()).then_some(manifest.shard)
-        };
-        let holders: BTreeSet<_> = census.sound().filter_map(listing).collect();
+        let (volumes, mut holders) = (census.volumes(database), BTreeMap::new());
+        for (shard, manifest) in
+            census.sound().filter(|(shard, _)| shard.database == database).collect::<Vec<_>>()
+        {
+            if volumes.flatten(manifest.parts.clone()).await?.iter().any(|part| part.file() == lost.file()) {
+                holders.insert(manifest.shard, shard.clone());
+            }
+        }
         if holders.is_empty() {
             return Ok(());
         }
-        for holder in holders {
+        for (holder, shard) in holders {
             let Some(stored) = census.manifests(database).read(holder).await? else { continue };
-            let mut next = stored.manifest.clone();
-            for part in stored.manifest.parts.iter().filter(|part| part.file() == lost.file()) {
+            // Its owner makes the volumes anew.
+            let parts = volumes.flatten(stored.manifest.parts.clone()).await?;
+            let mut next = Manifest { parts: parts.clone(), ..stored.manifest.clone() };
+            for part in parts.iter().filter(|part| part.file() == lost.file()) {
                 let mut outputs = Vec::new();
                 if let Some(bytes) = body.clone().filter(|_| !intact.is_empty()) {
                     let (intact, visible) = (intact.clone(), part.visible);
@@ -117,6 +127,9 @@ pub(super) async fn give_up(census: &mut Census, database: DatabaseId, lost: &Pa
                     }
                 }
                 outputs.sort_by_key(|part| part.summary.id);
+                if part.volume.is_some() {
+                    outputs = super::rebuild::contents(census, &shard, part, &parts).await?;
+                }
                 next.apply(&Edit::Replace { inputs: vec![part.clone()], anchor: 0, outputs })
                     .expect("it lists the part");
             }

@@ -20,7 +20,9 @@ impl StoredSegment {
     /// have replaced the segment.
     pub async fn blame(segments: &[Arc<Self>]) -> Option<Damage> {
         let damage = Self::examine_suspects(segments).await?;
-        let is_listed = segments.iter().any(|it| it.key == damage.key && it.is_still_listed.load(Relaxed));
+        let is_listed = segments.iter().any(|it| {
+            it.damage().is_some_and(|own| own.key == damage.key) && it.is_still_listed.load(Relaxed)
+        });
         (is_listed || damage.fault == Fault::Missing).then_some(damage)
     }
 
@@ -37,8 +39,26 @@ impl StoredSegment {
         found
     }
 
-    /// Checks the store's copy, and drops a cached one that is not whole and sound.
+    /// Checks the store's copy, and drops a cached one that is not whole and sound. A volume answers for the part
+    /// within it that was last suspected.
     pub async fn examine(&self) -> Result<Option<Damage>, StoreError> {
+        let mut damage = None;
+        if let Some(culprit) = self.culprit() {
+            damage = culprit.examine_alone().await?;
+            self.culprit.lock().take_if(|part| damage.is_none() && *part == culprit.part);
+        }
+        if damage.is_none() {
+            damage = self.examine_alone().await?;
+        }
+        *self.damage.lock() = damage.clone();
+        Ok(damage)
+    }
+
+    fn culprit(&self) -> Option<Self> {
+        Some(Self::new(self.cache.clone(), self.database, self.culprit.lock().clone()?))
+    }
+
+    async fn examine_alone(&self) -> Result<Option<Damage>, StoreError> {
         let _alone = self.cache.examining.lock().await;
         let damage = match self.cache.bucket.get(&self.key).await? {
             Some(object) => self.check(object.body).await.err(),
@@ -47,13 +67,16 @@ impl StoredSegment {
         if self.cached_copy().await.is_none() {
             self.cache.remove(&self.key).await;
         }
-        *self.damage.lock() = damage.clone();
         Ok(damage)
     }
 
     /// Puts the cache's copy in the store, if it has a good one. Only for a segment that its manifest still lists.
     pub async fn restore(&self) -> Result<(), StoreError> {
         self.is_still_listed.store(true, Relaxed);
+        self.culprit().as_ref().unwrap_or(self).restore_alone().await
+    }
+
+    async fn restore_alone(&self) -> Result<(), StoreError> {
         let _alone = self.cache.examining.lock().await;
         if let Some(copy) = self.cached_copy().await {
             self.cache.bucket.put(&self.key, copy).await?;

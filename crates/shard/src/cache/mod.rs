@@ -19,10 +19,10 @@ use parking_lot::Mutex;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use windlass_base::metrics::Counter;
-use windlass_base::{ClusterId, DatabaseId, Env, Hasher};
+use windlass_base::{ClusterId, DatabaseId, DecodeError, Env, Hasher};
 use windlass_blob::Bucket;
 use windlass_catalog::ShardRange;
-use windlass_segment::{Keep, RangeReader, Segment, SegmentError};
+use windlass_segment::{Keep, RangeReader, Segment, SegmentError, Summary};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use self::disk::{Disk, Name, PAGE_CONTENT, Wait};
@@ -150,6 +150,10 @@ pub(crate) struct StoredSegment {
     damage: Mutex<Option<Damage>>,
     /// The manifest has been read since damage was found.
     is_still_listed: AtomicBool,
+    /// The manifest's volume through which a scan found it.
+    within: Option<Arc<Self>>,
+    /// The part within this volume that it is suspected for.
+    culprit: Mutex<Option<Part>>,
 }
 
 /// The ranges of one read, each with its bytes once they are found.
@@ -168,6 +172,8 @@ impl StoredSegment {
             suspected: false.into(),
             damage: Mutex::default(),
             is_still_listed: false.into(),
+            within: None,
+            culprit: Mutex::default(),
         }
     }
 
@@ -247,7 +253,26 @@ impl RangeReader for StoredSegment {
         self.finish(self.look_up(ranges, usize::MAX))
     }
 
+    fn unpack(
+        self: Arc<Self>,
+        listing: &[u8],
+        wanted: &dyn Fn(&Summary) -> bool,
+    ) -> Result<Vec<Segment>, DecodeError> {
+        let parts =
+            self.part.listed(listing, ShardRange::ALL)?.into_iter().filter(|part| wanted(&part.summary));
+        let within = self.within.as_ref().unwrap_or(&self);
+        let listed = |part| Self {
+            within: Some(within.clone()),
+            ..Self::new(self.cache.clone(), self.database, part)
+        };
+        Ok(parts.map(|part| Arc::new(listed(part)).for_engine()).collect())
+    }
+
     fn suspect(&self) {
+        if let Some(volume) = &self.within {
+            *volume.culprit.lock() = Some(self.part.clone());
+            volume.suspect();
+        }
         self.suspected.store(true, Relaxed);
     }
 }

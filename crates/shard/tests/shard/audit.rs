@@ -23,11 +23,11 @@ impl Cluster {
         Bucket::new(&self.client.env, Arc::clone(&self.store) as Arc<dyn Backend>)
     }
 
-    async fn verify(&self) -> Report {
+    pub async fn verify(&self) -> Report {
         verify(&self.client.env, &self.bucket(), Depth::Contents).await.unwrap()
     }
 
-    async fn repair(&self, backup: Option<&Bucket>, accept_loss: bool) -> (Vec<Outcome>, Report) {
+    pub async fn repair(&self, backup: Option<&Bucket>, accept_loss: bool) -> (Vec<Outcome>, Report) {
         let (env, bucket, mut outcomes) = (&self.client.env, &self.bucket(), Vec::new());
         let repair = Repair { env, bucket, backup, depth: Depth::Contents, accept_loss };
         let report = repair.run(|_, _, outcome| outcomes.push(outcome.clone())).await.unwrap();

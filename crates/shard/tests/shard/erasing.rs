@@ -12,7 +12,7 @@ use crate::harness::{Cluster, Node, Table, fleet, pass, points, scan, settle};
 
 pub const SECOND: i64 = 1_000_000_000;
 
-fn delete_device(table: Table, device: u32) -> Change {
+pub fn delete_device(table: Table, device: u32) -> Change {
     let rows = RowFilter { first: i64::MIN, last: i64::MAX, tags: vec![(ColumnId(0), device.to_string())] };
     Change::DeleteRows { database: table.database, table: table.id, rows, nonce: device.into() }
 }

@@ -14,4 +14,5 @@ mod queries;
 mod splits;
 mod store;
 mod streams;
+mod volumes;
 mod writes;

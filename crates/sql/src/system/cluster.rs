@@ -52,6 +52,8 @@ pub(super) static TABLES: [Definition; 6] = [
             ("points", UInt64),
             ("min_time", TIME_TYPE),
             ("max_time", TIME_TYPE),
+            ("format", UInt64),
+            ("segments", UInt64),
         ],
         rows: segments,
     },
@@ -160,6 +162,8 @@ fn segments(session: Arc<Session>, _: &Asked) -> Rows {
                 number(segment.points),
                 first,
                 last,
+                number(u64::from(segment.format)),
+                number(segment.segments),
             ]
         });
         Ok(rows.collect())

@@ -1,0 +1,162 @@
+//! A guide tells which *places* hold a tag's value, and is read a page at a time.
+//!
+//! The places are the pieces of one index, or the segments that one table spans in its set. A volume's guide has one
+//! place, and so only tells whether a value occurs.
+//!
+//! ```text
+//! page   for each entry, by rising hash and place:  varint: hash less the previous one;  varint: place
+//!        checksum
+//! ```
+//!
+//! The pages divide the range of hashes evenly, so the root need only give their sizes.
+
+use std::ops::Range;
+
+use windlass_base::{DecodeError, Reader, TableId, Writer};
+
+use super::{extents::Extents, put_checksum, verified};
+use crate::tags::{Probes, pair_hashes};
+
+/// A page then has about 2 kB.
+const PAGE_ENTRIES: usize = 512;
+/// How many recent entries are remembered, so that the values which many series share are not all sorted.
+const RECENT: usize = 1024;
+
+/// What a pair's hash is filed under. A volume's guide holds many tables.
+fn filed(table: TableId, pair: u32) -> u32 {
+    pair.wrapping_add(table.0.wrapping_mul(0x9e37_79b1))
+}
+
+fn page_of(hash: u32, pages: usize) -> usize {
+    ((u64::from(hash) * pages as u64) >> 32) as usize
+}
+
+/// The entries of a guide that is being made.
+#[derive(Default)]
+pub struct GuideWriter {
+    /// Each is `hash << 32 | place`.
+    entries: Vec<u64>,
+    recent: Vec<Option<u64>>,
+    /// How many entries were left when repeats were last removed.
+    distinct: usize,
+}
+
+impl GuideWriter {
+    /// Notes that `place` holds the series with `key`.
+    pub fn add_series(&mut self, table: TableId, key: &[u8], place: u32) {
+        pair_hashes(key).for_each(|pair| self.add(filed(table, pair), place));
+    }
+
+    /// Notes that `place` holds all that `other` knows of.
+    pub fn add_all(&mut self, other: &Self, place: u32) {
+        other.entries.iter().for_each(|entry| self.add((entry >> 32) as u32, place));
+    }
+
+    /// The same for the `bytes` of all of a stored guide.
+    pub fn add_stored(&mut self, guide: &Guide, bytes: &[u8], place: u32) -> Result<(), DecodeError> {
+        let start = guide.0.range().start;
+        (0..guide.0.len()).map(|page| guide.0.get(page)).try_for_each(|page| {
+            let page = &bytes[(page.start - start) as usize..(page.end - start) as usize];
+            for_each_entry(page, |hash, _| self.add(hash, place))
+        })
+    }
+
+    fn add(&mut self, hash: u32, place: u32) {
+        let entry = u64::from(hash) << 32 | u64::from(place);
+        self.recent.resize(RECENT, None);
+        if self.recent[hash as usize % RECENT].replace(entry) != Some(entry) {
+            self.entries.push(entry);
+        }
+    }
+
+    /// The number of entries, or up to twice that. Calling this keeps repeats from piling up.
+    pub fn size(&mut self) -> usize {
+        if self.entries.len() > 2 * self.distinct {
+            self.settle();
+        }
+        self.entries.len()
+    }
+
+    fn settle(&mut self) {
+        self.entries.sort_unstable();
+        self.entries.dedup();
+        self.distinct = self.entries.len();
+    }
+
+    /// Appends the pages to a segment.
+    pub fn finish(mut self, out: &mut Vec<u8>) -> Guide {
+        self.settle();
+        let (count, mut rest) = (self.entries.len().div_ceil(PAGE_ENTRIES).max(1), &self.entries[..]);
+        let mut pages = Extents::at(out.len() as u64);
+        for page in 0..count {
+            let end = rest.partition_point(|entry| page_of((entry >> 32) as u32, count) <= page);
+            let (start, mut previous) = (out.len(), 0);
+            for entry in rest.split_off(..end).unwrap_or_default() {
+                let hash = (entry >> 32) as u32;
+                out.put_varint(hash - std::mem::replace(&mut previous, hash));
+                out.put_varint(*entry as u32);
+            }
+            put_checksum(out, start);
+            pages.push(out.len() - start);
+        }
+        Guide(pages)
+    }
+}
+
+/// Where a guide's pages are. There is at least one.
+#[derive(Clone, Debug)]
+pub struct Guide(pub(super) Extents);
+
+impl Guide {
+    pub fn range(&self) -> Range<u64> {
+        self.0.range()
+    }
+
+    /// What has to be read to find the places of `probes`.
+    pub fn lookup(&self, table: TableId, probes: &Probes) -> Lookup {
+        let lists = probes.lists().zip(0..);
+        let mut wanted: Vec<_> = lists
+            .flat_map(|(pairs, list)| pairs.iter().map(move |&pair| (filed(table, pair), list)))
+            .collect();
+        wanted.sort_unstable();
+        let mut pages: Vec<_> = wanted.iter().map(|it| self.0.get(page_of(it.0, self.0.len()))).collect();
+        pages.dedup();
+        Lookup { wanted, lists: probes.lists().len(), pages }
+    }
+}
+
+/// One use of a guide.
+pub struct Lookup {
+    /// By rising hash, each with the position of its list.
+    wanted: Vec<(u32, usize)>,
+    lists: usize,
+    pub pages: Vec<Range<u64>>,
+}
+
+impl Lookup {
+    /// The rising places that have a pair from every list. `pages` are the bytes at [`Self::pages`].
+    pub fn places(&self, pages: &[impl AsRef<[u8]>]) -> Result<Vec<u32>, DecodeError> {
+        let (mut found, mut wanted) = (Vec::new(), &self.wanted[..]);
+        for page in pages {
+            for_each_entry(page.as_ref(), |hash, place| {
+                while wanted.first().is_some_and(|next| next.0 < hash) {
+                    wanted = &wanted[1..];
+                }
+                found.extend(wanted.iter().take_while(|it| it.0 == hash).map(|it| (place, it.1)));
+            })?;
+        }
+        found.sort_unstable();
+        found.dedup();
+        let in_all = found.chunk_by(|a, b| a.0 == b.0).filter(|lists| lists.len() == self.lists);
+        Ok(in_all.map(|lists| lists[0].0).collect())
+    }
+}
+
+fn for_each_entry(page: &[u8], mut visit: impl FnMut(u32, u32)) -> Result<(), DecodeError> {
+    let (mut reader, mut hash) = (Reader::new(verified(page)?), 0u32);
+    while !reader.is_empty() {
+        hash = hash.checked_add(reader.varint()?).ok_or(DecodeError("a guide's hashes are out of order"))?;
+        visit(hash, reader.varint()?);
+    }
+    Ok(())
+}

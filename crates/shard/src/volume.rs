@@ -1,0 +1,147 @@
+//! Putting old parts in volumes, and finding them there.
+//!
+//! A manifest lists its newest hundred or so segments, and a few dozen volumes for all the rest. So a flush, a
+//! takeover and an owner's memory cost the same after a year as after a day. Scans read volumes as they need them.
+//! To change what one lists, its owner *opens* it: the manifest lists those parts again, until they are bound anew.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use windlass_base::{ClusterId, DatabaseId};
+use windlass_blob::Bucket;
+use windlass_catalog::ShardRange;
+use windlass_catalog::records::{SEGMENT_V2, VOLUMES};
+use windlass_manifest::{Edit, Part, Volume};
+use windlass_segment::{RangeReader, SegmentError, SegmentFormat, VolumePlan, listing_of, plan_volume};
+
+use crate::cache::StoredSegment;
+use crate::owner::Owner;
+use crate::tenure::Tenure;
+use crate::{Error, compact, sweep};
+
+const READS_AT_ONCE: usize = 8;
+
+const _: () = assert!(SegmentFormat::SECOND.level().0 == SEGMENT_V2.level().0);
+
+/// Makes the next volume, if one is due among the first `count` of the shard's parts. The caller holds
+/// [`Tenure::compacting`].
+pub(crate) async fn bind(owner: &Owner, tenure: &Tenure, count: usize) -> Result<Option<Part>, Error> {
+    if owner.log.current().level() < VOLUMES.level() {
+        return Ok(None);
+    }
+    let segments = tenure.segments();
+    // A segment of an old format is still to be rewritten.
+    let stays_out = |it: &StoredSegment| it.damage().is_some() || compact::is_outdated(it);
+    let due = compact::runs(&segments[..count.min(segments.len())], stays_out).find_map(|(start, run)| {
+        let listed: Vec<_> = run.iter().map(|it| (&it.part.summary, it.part.depth())).collect();
+        Some((start, plan_volume(&listed, owner.config.binding)?))
+    });
+    let Some((start, VolumePlan { inputs, place })) = due else { return Ok(None) };
+    let last = start + inputs[inputs.len() - 1];
+    let bound: Vec<_> = inputs.iter().map(|&position| segments[start + position].clone()).collect();
+    let parts = || bound.iter().map(|segment| &segment.part);
+    let for_engine: Vec<_> = bound.iter().map(StoredSegment::for_engine).collect();
+    let built = match owner.engine.bind(&for_engine, Part::encode_all(parts()).into()).await {
+        Ok(built) => built,
+        Err(error) => return Err(compact::explain(&bound, error).await),
+    };
+    let stored = tenure.store(owner, built, compact::rank_at(&segments, last)).await;
+    let volume = Part { volume: Some(Volume::of(parts()).into()), ..stored };
+
+    let passed = (start + place..last).filter(|position| inputs.binary_search(&(position - start)).is_err());
+    let outputs = [volume.clone()].into_iter().chain(passed.map(|at| segments[at].part.clone())).collect();
+    let inputs = segments[start + place..=last].iter().map(|segment| segment.part.clone()).collect();
+    let is_listed = tenure.commit(owner, Edit::Replace { inputs, anchor: 0, outputs }, |_| {}).await;
+    sweep::hand_over_scans(
+        owner,
+        tenure,
+        bound.iter().map(Arc::downgrade).collect(),
+        std::slice::from_ref(&volume),
+    );
+    Ok((is_listed == Ok(true)).then_some(volume))
+}
+
+/// The parts that a volume lists and that may have rows in `range`.
+pub(crate) async fn contents(
+    cluster: ClusterId,
+    volume: &StoredSegment,
+    range: ShardRange,
+) -> Result<Vec<Part>, SegmentError> {
+    let root = volume.read(std::slice::from_ref(&root_of(&volume.part))).await?;
+    decode(cluster, &volume.part, &root[0], range).inspect_err(|_| volume.suspect())
+}
+
+fn root_of(volume: &Part) -> std::ops::Range<u64> {
+    volume.summary.bytes - u64::from(volume.summary.root_bytes)..volume.summary.bytes
+}
+
+fn decode(
+    cluster: ClusterId,
+    volume: &Part,
+    root: &[u8],
+    range: ShardRange,
+) -> Result<Vec<Part>, SegmentError> {
+    Ok(volume.listed(&listing_of(root, cluster, &volume.summary)?, range)?)
+}
+
+/// How [`Volumes::walk`] came upon a part.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Met {
+    Segment,
+    /// A volume, whose parts follow.
+    Opened,
+    /// A volume that is missing or damaged.
+    Unreadable,
+}
+
+/// The volumes of one database, as the store has them.
+#[derive(Clone, Copy)]
+pub(crate) struct Volumes<'a> {
+    pub bucket: &'a Bucket,
+    pub cluster: ClusterId,
+    pub database: DatabaseId,
+}
+
+impl Volumes<'_> {
+    /// Visits `parts` and all that they list, in order.
+    pub async fn walk(
+        self,
+        parts: Vec<Part>,
+        visit: &mut (impl FnMut(Part, Met) + Send),
+    ) -> Result<(), Error> {
+        let mut read = stream::iter(parts).map(|part| self.read(part)).buffered(READS_AT_ONCE);
+        while let Some((part, root)) = read.next().await.transpose()? {
+            match root.and_then(|root| decode(self.cluster, &part, &root, ShardRange::ALL).ok()) {
+                Some(listed) => {
+                    visit(part, Met::Opened);
+                    Box::pin(self.walk(listed, visit)).await?;
+                }
+                None if part.volume.is_some() => visit(part, Met::Unreadable),
+                None => visit(part, Met::Segment),
+            }
+        }
+        Ok(())
+    }
+
+    /// `parts`, with each volume that can be read replaced by what it lists.
+    pub async fn flatten(self, parts: Vec<Part>) -> Result<Vec<Part>, Error> {
+        let mut flat = Vec::new();
+        self.walk(parts, &mut |part, met| flat.extend((met != Met::Opened).then_some(part))).await?;
+        Ok(flat)
+    }
+
+    async fn read(self, part: Part) -> Result<(Part, Option<Bytes>), Error> {
+        if part.volume.is_none() {
+            return Ok((part, None));
+        }
+        let root = self.bucket.get_range(&part.file().key(self.database), root_of(&part)).await?;
+        Ok((part, root))
+    }
+}
+
+impl Owner {
+    pub fn volumes(&self, database: DatabaseId) -> Volumes<'_> {
+        Volumes { bucket: &self.bucket, cluster: self.cluster, database }
+    }
+}
