@@ -10,6 +10,7 @@ mod daemon;
 mod flags;
 mod log_queue;
 mod logging;
+mod sandbox;
 mod serve;
 mod stores;
 mod up;
@@ -65,6 +66,9 @@ enum Command {
     Verify(verify::Args),
     /// Mend the objects that `verify` finds missing or damaged, while the cluster runs
     Repair(verify::RepairArgs),
+    /// Apply the rows on standard input and store nothing, for a node that suspects them of felling its peers
+    #[command(hide = true)]
+    TryRows,
 }
 
 /// `upgrade roll` reads the levels here before it stops any process.
@@ -93,6 +97,7 @@ fn main() -> ExitCode {
         Command::Restore(args) => on_this_thread(backup::restore(args)),
         Command::Verify(args) => on_this_thread(verify::verify(args)),
         Command::Repair(args) => on_this_thread(verify::repair(args)),
+        Command::TryRows => on_this_thread(sandbox::try_rows()),
     };
     outcome.map_or_else(report, |()| ExitCode::SUCCESS)
 }

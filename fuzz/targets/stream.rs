@@ -25,7 +25,8 @@ fn slot(seed: u64) -> Bytes {
     let (batches, parts) = (vec![(Incarnation(4), 5)], rows.iter().map(part).collect());
     let own = SlotIndex { slot: ID.slot, stamp: Sequence(200), settled: 299, rows_at: 0, batches, parts };
     let earlier = vec![SlotIndex { slot: ID.slot - 1, ..own.clone() }];
-    let mut head = Head { stream: ID.stream, generation: ID.generation, salvaged: false, earlier, own };
+    let trail = Some(windlass_stream::slot::Trail { since: 1, ranges: vec![((DatabaseId(1), ShardRange::ALL), 2)] });
+    let mut head = Head { stream: ID.stream, generation: ID.generation, salvaged: false, earlier, own, trail };
     Head::encode(&mut head, CLUSTER, rows.iter().map(|rows| &rows[..]))
 }
 

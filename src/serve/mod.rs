@@ -69,6 +69,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
         args.name.clone().unwrap_or_else(|| url.split_once("://").map_or(&*url, |(_, rest)| rest).into());
     tracing::info!(name, url, version = VERSION, memory = %memory.total, "starting");
     let mut config = NodeConfig::new(name, url, VERSION.into(), memory.node);
+    config.shards.sandbox = Some(std::sync::Arc::new(crate::sandbox::ChildProcess::default()));
     config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));
     let identity = Identity::recall(args.cluster_id, args.dir.as_deref());
     (config.log.cluster, config.log.create) = (identity.expected, identity.may_found);

@@ -2,6 +2,7 @@
 //!
 //! Timers come from `tokio::time`, which a simulation pauses.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -133,11 +134,15 @@ impl Env {
         let (sender, result) = oneshot::channel();
         let job = move || {
             if !sender.is_closed() {
-                let _ = sender.send(work());
+                let _ = sender.send(catch_unwind(AssertUnwindSafe(work)));
             }
         };
         pool(&*self.0.host, Box::new(job));
-        result.await.expect("a host runs every job that is still awaited")
+        // A panic goes on in the caller's task, which stops the node unless it can set the work's input aside.
+        result
+            .await
+            .expect("a host runs every job that is still awaited")
+            .unwrap_or_else(|panic| resume_unwind(panic))
     }
 
     /// How many [`Self::compute`] jobs run at once.

@@ -178,7 +178,7 @@ impl Catalog {
                 return Err(DecodeError("a record names a table that does not exist"));
             }
         }
-        if ![CREATE_TABLE, ADD_COLUMNS, records::RAISE_FLOOR].contains(&record.id) {
+        if ![CREATE_TABLE, ADD_COLUMNS, records::RAISE_FLOOR, records::FREE_SLOTS].contains(&record.id) {
             self.topology = self.sequence;
         }
         records::apply(record, Target::Catalog(self))

@@ -214,6 +214,12 @@ pub enum Change {
         writer: Incarnation,
         handoffs: Vec<Handoff>,
     },
+    /// The writer of the open generation says that every row in these runs of slots is in a segment.
+    FreeSlots {
+        stream: StreamId,
+        generation: u64,
+        runs: Vec<(u64, u64)>,
+    },
     /// The writer of the open generation says that every row before `floor` is in a segment.
     RaiseFloor {
         stream: StreamId,

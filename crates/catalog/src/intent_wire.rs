@@ -47,6 +47,7 @@ wire_enum!(Change {
     41 => EndGeneration { stream, generation, end, sealed, writer, handoffs },
     42 => RaiseFloor { stream, generation, floor },
     43 => CloseStream { stream },
+    44 => FreeSlots { stream, generation, runs },
     50 => Reshard { parents, forgotten, children },
     66 => Rollup { database, change },
 });
@@ -97,6 +98,7 @@ impl Change {
             | Self::EndGeneration { .. }
             | Self::RaiseFloor { .. }
             | Self::CloseStream { .. } => Some(STREAM_V1),
+            Self::FreeSlots { .. } => Some(crate::records::FREE_SLOTS),
             Self::Reshard { .. } => Some(RESHARD),
             Self::Rollup { .. } => Some(PUT_ROLLUP),
             Self::DropFields { .. } => Some(DROP_FIELDS),

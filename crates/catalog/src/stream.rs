@@ -15,6 +15,9 @@ pub struct Stream {
     pub floor: u64,
     /// Oldest first, less those that lie wholly below the floor. The last is open.
     pub generations: Vec<Generation>,
+    /// Runs of slots above the floor whose rows are all in segments, so that they may be gone too. There are some while
+    /// a shard that cannot be flushed holds the floor. Each is its first slot and its end; they rise and do not touch.
+    pub freed: Vec<(u64, u64)>,
 }
 
 /// One writer's stretch of a stream. It ends where the next begins.
@@ -73,6 +76,39 @@ impl Stream {
 
     pub fn writer(&self) -> Incarnation {
         self.current().writer
+    }
+
+    /// Whether a slot may be gone.
+    pub fn is_trimmed(&self, slot: u64) -> bool {
+        let run = self.freed.get(self.freed.partition_point(|&(_, end)| end <= slot));
+        slot < self.floor || run.is_some_and(|&(first, _)| first <= slot)
+    }
+
+    /// No slot from this one on is trimmed, and all before it have settled.
+    pub fn trimmed_to(&self) -> u64 {
+        self.freed.last().map_or(self.floor, |&(_, end)| end)
+    }
+
+    /// The slots before `end` that are not trimmed.
+    pub fn kept(&self, end: u64) -> impl Iterator<Item = u64> {
+        let firsts = [self.floor].into_iter().chain(self.freed.iter().map(|&(_, end)| end));
+        let ends = self.freed.iter().map(|&(first, _)| first).chain([end]);
+        firsts.zip(ends).flat_map(move |(first, until)| first..until.min(end))
+    }
+
+    /// Adds runs to those that are freed, and forgets what lies below the floor.
+    pub(crate) fn free(&mut self, runs: &[(u64, u64)]) {
+        self.freed.extend(runs);
+        self.freed.iter_mut().for_each(|(first, _)| *first = self.floor.max(*first));
+        self.freed.retain(|(first, end)| first < end);
+        self.freed.sort_unstable();
+        self.freed.dedup_by(|later, earlier| {
+            let touches = later.0 <= earlier.1;
+            if touches {
+                earlier.1 = earlier.1.max(later.1);
+            }
+            touches
+        });
     }
 
     /// The generation that has a slot at or above the floor.

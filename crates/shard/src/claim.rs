@@ -117,6 +117,8 @@ impl Manifests<'_> {
             }
             upgrade(&mut next, shard, catalog);
             next.apply(&Edit::Claim { epoch: shard.epoch, log }).expect("a claim names no part");
+            // A shard's first claim follows no owner's death.
+            next.claims_since_flush -= u32::from(base.is_none());
             if let Some(stored) = self.write(base.as_ref(), next).await? {
                 return Ok(Ok(stored));
             }

@@ -1,7 +1,10 @@
 //! What an operator may tune.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
+
+use crate::Sandbox;
 
 /// The settings of one node's shards. No promise depends on any of them.
 #[derive(Clone, Debug)]
@@ -35,6 +38,10 @@ pub struct Config {
     /// A slow scan is shared with other nodes if the segments that it may read hold this many points.
     pub shared_scan_points: u64,
     pub binding: windlass_segment::Binding,
+    /// Where rows are tried that may have felled a shard's earlier owners.
+    pub sandbox: Option<Arc<dyn Sandbox>>,
+    /// Sees the size of each piece of a slot as it is applied. A test makes it panic, as a bug would.
+    pub on_apply: fn(usize),
 }
 
 impl Config {
@@ -55,6 +62,8 @@ impl Config {
             deletion_delay: Duration::from_secs(30),
             shared_scan_points: 1 << 30,
             binding: Default::default(),
+            sandbox: None,
+            on_apply: |_| {},
         }
     }
 }

@@ -41,6 +41,9 @@ pub enum Fault {
     Missing,
     #[error("cannot be read ({0})")]
     Unreadable(String),
+    /// It is intact, and a bug is to blame.
+    #[error("holds rows that this release cannot apply ({0})")]
+    Poison(String),
 }
 
 impl Damage {
@@ -61,7 +64,12 @@ impl Damage {
 
     /// The message for a client or the log.
     pub fn with_advice(&self) -> String {
-        format!("{self}; `windlass verify` says what it held, and `windlass repair` mends it")
+        match self.fault {
+            Fault::Poison(_) => {
+                format!("{self}; they are kept, and are tried again by the shard's next owner")
+            }
+            _ => format!("{self}; `windlass verify` says what it held, and `windlass repair` mends it"),
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use windlass_base::Task;
 
 use crate::error::Fenced;
 use crate::owner::Owner;
+use crate::stream::poison;
 use crate::takeover::Legacy;
 use crate::tenure::{Phase, Tenure};
 use windlass_base::insist;
@@ -70,8 +71,8 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
     let (watermark, places, memtables) = {
         let holds = owner.holds.lock();
         let mut contents = tenure.contents.lock();
-        if contents.frozen.is_some() {
-            // Only the tenure's end leaves a flush half done.
+        if contents.frozen.is_some() || contents.poison.is_some() {
+            // Only the tenure's end, or poison, leaves a flush half done.
             return Err(Fenced);
         }
         contents.frozen = contents.live.take();
@@ -85,7 +86,7 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
     };
     // An urge that came while this flush waited for its turn was about the memtable just frozen.
     let _ = futures::FutureExt::now_or_never(tenure.urged.notified());
-    let parts = write(owner, tenure, memtables).await;
+    let parts = poison::guard_flush(owner, tenure, write(owner, tenure, memtables)).await?;
     let bytes: u64 = parts.iter().map(|part| part.summary.bytes).sum();
     let edit = Edit::Flush { parts, wal: (!is_streamed).then_some(watermark), streamed: places.to_store() };
     let mut flushed = [None, None];

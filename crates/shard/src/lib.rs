@@ -53,4 +53,5 @@ pub use damage::{Damage, Fault};
 pub(crate) use error::Error;
 pub use meter::Samples;
 pub use shards::{CompactionFailed, ShardLoad, Shards, TimeUnknown};
+pub use stream::poison::{Sandbox, try_rows};
 pub use windlass_stream::PutBudget;

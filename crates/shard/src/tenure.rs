@@ -21,7 +21,7 @@ use crate::error::Fenced;
 use crate::layout::manifest_key;
 use crate::meter::Meter;
 use crate::owner::Owner;
-use crate::stream::{Follower, Places};
+use crate::stream::{Follower, Places, poison};
 use crate::wal::farewell::Farewell;
 use windlass_base::insist;
 use windlass_manifest::{Edit, Manifest, Part, Rank};
@@ -78,6 +78,10 @@ pub(crate) struct Contents {
     pub meter: Meter,
     /// How far all of these go in the shard's streams.
     pub places: Places,
+    /// Its rows may be what felled its earlier owners.
+    pub is_on_probation: bool,
+    /// Some rows could not be applied or flushed. Nothing more is, and the memtables may be half changed.
+    pub poison: Option<Damage>,
 }
 
 /// A memtable and its share of memory.
@@ -112,6 +116,8 @@ impl Tenure {
                 stamp,
                 meter,
                 places: Places::default(),
+                is_on_probation: false,
+                poison: None,
             }),
             follower: Follower::default(),
             manifest: Default::default(),
@@ -407,7 +413,7 @@ impl Contents {
     }
 
     fn unfrozen(&self) -> impl Iterator<Item = &Buffer> {
-        self.replayed.iter().chain(&self.live)
+        self.replayed.iter().chain(&self.live).filter(|_| self.poison.is_none())
     }
 
     /// Takes the manifest's list of parts. Those that stay keep their handles, whose counts tell
@@ -420,6 +426,7 @@ impl Contents {
             Some(&segment) if segment.part == *part => segment.clone(),
             _ => Arc::new(StoredSegment::new(owner.cache.clone(), shard.database, part.clone())),
         };
+        self.is_on_probation = manifest.claims_since_flush >= poison::SUSPICIOUS_CLAIMS;
         self.segments = manifest.parts.iter().map(handle).collect();
         self.stamp = manifest.parts.iter().map(Part::newest_stamp).fold(self.stamp, Ord::max);
     }

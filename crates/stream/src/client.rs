@@ -73,7 +73,7 @@ impl Streams {
             receiver: node.me,
             id: sender.id.0,
             low_water: sender.low_water.0,
-            not_before: node.links.settled(stream).max(first.floor).max(first.current().first_slot),
+            not_before: node.links.settled(stream).max(first.trimmed_to()).max(first.current().first_slot),
             waited: sender.waited,
             database: batch.database,
             stamp: catalog.sequence(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use windlass_base::{DatabaseId, Sequence};
-use windlass_catalog::ShardRange;
+use windlass_catalog::{ShardRange, Stream};
 
 use crate::config::ROWS_WAIT;
 use crate::message::Want;
@@ -218,10 +218,17 @@ impl Index {
         if due.is_empty() { Err(next) } else { Ok(due) }
     }
 
-    /// The first slot from `from` on that has rows for a range.
-    pub fn first_slot(&self, database: DatabaseId, range: ShardRange, from: u64) -> Option<u64> {
-        let lanes = self.databases.get(&database)?.iter().filter(|lane| lane.range.overlaps(&range));
-        lanes.filter_map(|lane| Some(lane.from(from).next()?.slot)).min()
+    /// The slots from `from` on that have rows for a range, in rising runs.
+    pub fn slots(
+        &self,
+        database: DatabaseId,
+        range: ShardRange,
+        from: u64,
+    ) -> impl Iterator<Item = impl Iterator<Item = u64>> {
+        let lanes = self.databases.get(&database).into_iter().flatten();
+        lanes
+            .filter(move |lane| lane.range.overlaps(&range))
+            .map(move |lane| lane.from(from).map(|it| it.slot))
     }
 
     /// The first slot of the newest `bytes`, if there are more than that.
@@ -234,14 +241,14 @@ impl Index {
         beyond.map(|(slot, _)| slot + 1)
     }
 
-    /// Forgets the slots before `floor`, and the databases that are not `kept`.
-    pub fn trim(&mut self, floor: u64, kept: impl Fn(DatabaseId) -> bool) {
-        self.sizes = self.sizes.split_off(&floor);
+    /// Forgets the slots that are trimmed, and the databases that are not `kept`.
+    pub fn trim(&mut self, stream: &Stream, kept: impl Fn(DatabaseId) -> bool) {
+        let end = stream.trimmed_to();
+        self.sizes.retain(|&slot, _| !stream.is_trimmed(slot));
         self.databases.retain(|&database, lanes| {
-            for lane in lanes.iter_mut().filter(|lane| lane.entries.front().is_some_and(|it| it.slot < floor))
-            {
-                lane.fetch_through(floor);
-                lane.entries.drain(..lane.entries.partition_point(|entry| entry.slot < floor));
+            for lane in lanes.iter_mut().filter(|lane| lane.entries.front().is_some_and(|it| it.slot < end)) {
+                lane.entries.retain(|entry| !stream.is_trimmed(entry.slot));
+                lane.waiting_bytes = lane.from(lane.fetched).map(|entry| u64::from(entry.length)).sum();
             }
             lanes.retain(|lane| !lane.entries.is_empty());
             kept(database) && !lanes.is_empty()

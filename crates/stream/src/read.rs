@@ -1,5 +1,6 @@
 //! Fetching the rows of settled slots: from their writer or, where it no longer has them, from the store.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -88,7 +89,17 @@ impl Streams {
         if obeys("An owner catches up with a slot's stamp") {
             node.log.learn(news).await.map_err(passing)?;
         }
-        let runs = wants.iter().zip(answers).map(|(want, answer)| self.read(stream.id, want, answer, &reply));
+        // The caller has seen that its tenure lasts in `catalog`. Slots that were freed later may have gone on a
+        // successor's flush, and the writer says nothing of them.
+        let now = node.log.current().stream(stream.id).cloned();
+        let has_changed = |now: &&Arc<Stream>| (now.floor, &now.freed) != (stream.floor, &stream.freed);
+        let unseen = now
+            .as_ref()
+            .map_or(u64::MAX, |now| Some(now).filter(has_changed).map_or(0, |it| it.trimmed_to()));
+        let runs = wants.iter().zip(answers).map(|(want, answer)| {
+            let is_outrun = want.from < unseen && obeys("Only a tenure that lasts passes over freed slots");
+            self.read(stream.id, want, if is_outrun { Answer::Trimmed } else { answer }, &reply)
+        });
         Ok(Fetched { settled, runs: join_all(runs).await })
     }
 
@@ -144,7 +155,7 @@ impl Streams {
             Err(damage) => damage,
         };
         let catalog = node.log.fresh().await.map_err(passing)?;
-        if catalog.stream(id.stream).is_none_or(|stream| id.slot < stream.floor) {
+        if catalog.stream(id.stream).is_none_or(|stream| stream.is_trimmed(id.slot)) {
             return Err(passing("its stream has been trimmed"));
         }
         if let Some(object) = node.bucket.get(&id.key()).await.map_err(passing)?

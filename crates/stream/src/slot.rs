@@ -3,7 +3,8 @@
 //! ```text
 //! key     wal/sSTREAM/GENERATION-SLOT
 //! slot    header | head length u32 | head | the rows of each part, back to back
-//! head    stream | generation | salvaged | indexes of earlier slots | its own index
+//! head    stream | generation | salvaged | indexes of earlier slots | its own index | [trail]
+//! trail   since | for each range: database | range | its last slot
 //! index   slot | stamp | settled | where its rows begin | batch IDs | parts
 //! part    database | range | length | CRC-32 of its rows
 //! seal    header alone
@@ -11,18 +12,19 @@
 //!
 //! The header's checksum ends with the head, and each part has its own, so a flipped bit stops one shard. Every slot
 //! repeats the index of the one before, so that it is known whose rows a lost slot held. One slot in
-//! [`SUMMARY_SLOTS`] repeats all those since the last such, so that a new writer reads few heads.
+//! [`SUMMARY_SLOTS`] repeats all those since the last such, so that a new writer reads few heads. The second
+//! form adds the [`Trail`], which tells whose rows a longer run of lost slots held.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Reader, SEAL_HEADER_BYTES, Seal};
-use windlass_base::{SealError, Sequence, StreamId, Writer};
+use windlass_base::{Level, SealError, Sequence, StreamId, Writer};
 use windlass_batch::Rows;
 use windlass_blob::{Bucket, StoreError};
-use windlass_catalog::records::STREAM_V1;
+use windlass_catalog::records::{SLOT_V2, STREAM_V1};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{ShardRange, wire_struct};
+use windlass_catalog::{ShardRange, Stream, wire_struct};
 
 pub const SUMMARY_SLOTS: u64 = 64;
 /// The length of a seal. Every slot is longer.
@@ -72,11 +74,22 @@ pub struct Head {
     pub salvaged: bool,
     pub earlier: Vec<SlotIndex>,
     pub own: SlotIndex,
+    /// With this, it is stored in the second form.
+    pub trail: Option<Trail>,
+}
+
+/// The ranges that the slots before one had rows for.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Trail {
+    /// It leaves out no range that has rows in this slot or a later one.
+    pub since: u64,
+    /// Each with the last of those slots.
+    pub ranges: Vec<((DatabaseId, ShardRange), u64)>,
 }
 
 wire_struct!(SlotIndex { slot, stamp, settled, rows_at, batches, parts });
 wire_struct!(Part { database, range, length, checksum });
-wire_struct!(Head { stream, generation, salvaged, earlier, own });
+wire_struct!(Trail { since, ranges });
 
 /// Why an object is not the slot that its key names.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,6 +108,11 @@ pub fn directory(stream: StreamId) -> String {
 }
 
 impl SlotId {
+    /// A settled slot that is not below the stream's floor.
+    pub fn of(stream: &Stream, slot: u64) -> Self {
+        Self { stream: stream.id, generation: stream.generation_of(slot).number, slot }
+    }
+
     pub fn key(&self) -> String {
         format!("wal/s{}/{:010}-{:016}", self.stream, self.generation, self.slot)
     }
@@ -138,13 +156,13 @@ impl SlotId {
     }
 }
 
-fn header(magic: &[u8; 4], cluster: ClusterId) -> Seal {
-    Seal { magic: *magic, level: STREAM_V1.level(), cluster }
+fn header(magic: &[u8; 4], level: Level, cluster: ClusterId) -> Seal {
+    Seal { magic: *magic, level, cluster }
 }
 
 /// The body of a seal. All are alike, so rivals both succeed.
 pub fn seal(cluster: ClusterId) -> Bytes {
-    header(b"WLSE", cluster).wrap(|_| {}).into()
+    header(b"WLSE", STREAM_V1.level(), cluster).wrap(|_| {}).into()
 }
 
 fn head_length(start: &[u8]) -> Result<usize, DecodeError> {
@@ -157,8 +175,12 @@ impl Head {
     /// The whole slot, given the rows of its parts in order. This sets where they begin.
     pub fn encode<'a>(&mut self, cluster: ClusterId, rows: impl Iterator<Item = &'a [u8]>) -> Bytes {
         self.own.rows_at = 0;
-        let head = Wire::encode(self);
-        let mut object = header(b"WLSL", cluster).wrap(|out| {
+        let mut head = ((self.stream, self.generation), self.salvaged).encode();
+        self.earlier.put(&mut head);
+        self.own.put(&mut head);
+        self.trail.iter().for_each(|trail| trail.put(&mut head));
+        let form = if self.trail.is_some() { SLOT_V2 } else { STREAM_V1 };
+        let mut object = header(b"WLSL", form.level(), cluster).wrap(|out| {
             out.put_u32(head.len() as u32);
             out.put_raw(&head);
         });
@@ -170,13 +192,26 @@ impl Head {
 
     pub fn decode(cluster: ClusterId, id: SlotId, start: &[u8]) -> Result<Self, Damage> {
         let length = head_length(start)?;
-        let (_, body) = header(b"WLSL", cluster).open(Reader::new(start).raw(length)?)?;
-        let mut head = <Self as Wire>::decode(&body[size_of::<u32>()..])?;
+        let (level, body) =
+            header(b"WLSL", SLOT_V2.level(), cluster).open(Reader::new(start).raw(length)?)?;
+        let mut input = Reader::new(&body[size_of::<u32>()..]);
+        let (((stream, generation), salvaged), (earlier, own)) = Wire::take(&mut input)?;
+        let trail = (level > STREAM_V1.level()).then(|| Trail::take(&mut input)).transpose()?;
+        input.finish()?;
+        let mut head = Self { stream, generation, salvaged, earlier, own, trail };
         if (SlotId { stream: head.stream, generation: head.generation, slot: head.own.slot }) != id {
             return Err(DecodeError("a slot is filed under another's key").into());
         }
         head.own.rows_at = length as u32;
         Ok(head)
+    }
+}
+
+impl Trail {
+    /// The ranges that an earlier slot may have had rows for, if it reaches back that far.
+    pub fn suspects(&self, slot: u64) -> Option<Vec<(DatabaseId, ShardRange)>> {
+        let later = self.ranges.iter().filter(|&&(_, last)| last >= slot);
+        (self.since <= slot).then(|| later.map(|&(range, _)| range).collect())
     }
 }
 

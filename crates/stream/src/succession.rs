@@ -70,7 +70,7 @@ pub(crate) async fn take_over(node: &Node, id: (StreamId, u64), settled: u64) {
 async fn seal(node: &Node, catalog: &Catalog, stream: &Stream, settled: u64) -> Result<u64, StoreError> {
     let (generation, cluster) = (stream.current(), catalog.cluster());
     let id = |slot| SlotId { stream: stream.id, generation: generation.number, slot };
-    let mut next = settled.max(stream.floor).max(generation.first_slot);
+    let mut next = settled.max(stream.trimmed_to()).max(generation.first_slot);
     let before = next.checked_sub(1).map(|before| id(before).key());
     let listed = node.bucket.list(&directory(stream.id), before.as_deref()).await?;
     let listed = listed.iter().filter_map(|it| Some((SlotId::parse(&it.key)?, it.size == SEAL_BYTES)));

@@ -11,7 +11,7 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Position, ShardRange};
 use windlass_log::News;
 use windlass_stream::message::{Answer, Append, Ask, Offer, Reply, Request, Source};
-use windlass_stream::slot::{self, Head, Part, SEAL_BYTES, SlotId, SlotIndex};
+use windlass_stream::slot::{self, Head, Part, SEAL_BYTES, SlotId, SlotIndex, Trail};
 use windlass_stream::{Report, Want};
 
 const CLUSTER: ClusterId = ClusterId(7);
@@ -35,7 +35,8 @@ fn slot() -> (Head, Bytes) {
     };
     let (earlier, own) =
         (vec![index(299, vec![PART])], index(300, vec![part, Part { database: DatabaseId(7), ..part }]));
-    let mut head = Head { stream: ID.stream, generation: ID.generation, salvaged: false, earlier, own };
+    let mut head =
+        Head { stream: ID.stream, generation: ID.generation, salvaged: false, earlier, own, trail: None };
     let object = Head::encode(&mut head, CLUSTER, [&rows[..]; 2].into_iter());
     (head, object)
 }
@@ -55,6 +56,16 @@ fn keys_slots_and_seals_keep_their_bytes() {
     );
     assert_eq!((&object[..4], &slot::seal(CLUSTER)[..4]), (&b"WLSL"[..], &b"WLSE"[..]));
     assert_eq!(slot::seal(CLUSTER).len() as u64, SEAL_BYTES);
+}
+
+#[test]
+fn the_second_form_ends_its_head_with_a_trail() {
+    let (mut head, first) = slot();
+    let rows_at = head.own.rows_at as usize;
+    head.trail = Some(Trail { since: 290, ranges: vec![((DatabaseId(6), RANGE), 299)] });
+    let object = head.encode(CLUSTER, [&first[rows_at..]].into_iter());
+    assert_eq!(hex::encode(&object[rows_at..head.own.rows_at as usize]), "a20201060000010405ab02");
+    assert_eq!(Head::decode(CLUSTER, ID, &object), Ok(head));
 }
 
 #[test]

@@ -42,7 +42,7 @@ impl Sim {
     pub async fn mend(&self, Spoiled { key, intact, garbled }: Spoiled) {
         let objects = &self.world.store.objects;
         let catalog = self.catalog();
-        let is_trimmed = |id: SlotId| catalog.stream(id.stream).is_none_or(|it| id.slot < it.floor);
+        let is_trimmed = |id: SlotId| catalog.stream(id.stream).is_none_or(|it| it.is_trimmed(id.slot));
         if !SlotId::parse(&key).is_some_and(is_trimmed)
             && objects.get(&key, None).await.ok().map(|it| it.body) == garbled
         {

@@ -200,6 +200,7 @@ impl<'a> Draft<'a> {
                 self.end_generation(stream, generation, next, handoffs)
             }
             Change::RaiseFloor { stream, generation, floor } => self.raise_floor(stream, generation, floor),
+            Change::FreeSlots { stream, generation, ref runs } => self.free_slots(stream, generation, runs),
             Change::CloseStream { stream } => self.close_stream(stream),
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use windlass_base::{Epoch, Incarnation, ShardId, StreamId, obeys};
 
 use super::{Draft, Step};
-use crate::records::{CloseStream, OpenGeneration, RaiseFloor, RouteShard, STREAM_V1};
+use crate::records::{CloseStream, FreeSlots, OpenGeneration, RaiseFloor, RouteShard, STREAM_V1};
 use crate::{Catalog, Destination, Generation, Handoff, Member, MemberState, Refusal, Scope, Stream};
 
 impl Catalog {
@@ -66,7 +66,7 @@ impl Draft<'_> {
         let stream = self.stream_at(id, ended)?;
         // A seal below the floor lies in a hole that trimming made.
         let lowest = stream.current().first_slot.max(if obeys("No end is below the floor") {
-            stream.floor
+            stream.trimmed_to()
         } else {
             0
         });
@@ -102,6 +102,16 @@ impl Draft<'_> {
     pub(super) fn raise_floor(&mut self, stream: StreamId, generation: u64, floor: u64) -> Step {
         if floor > self.stream_at(stream, generation)?.floor {
             self.write(Scope::Cluster, &RaiseFloor { stream, floor });
+        }
+        Ok(())
+    }
+
+    pub(super) fn free_slots(&mut self, stream: StreamId, generation: u64, runs: &[(u64, u64)]) -> Step {
+        let known = self.stream_at(stream, generation)?;
+        let mut freed = known.clone();
+        freed.free(runs);
+        if freed != *known {
+            self.write(Scope::Cluster, &FreeSlots { stream, runs: runs.to_vec() });
         }
         Ok(())
     }

@@ -31,8 +31,8 @@ pub(crate) use self::rollups::{DropRollup, PutRollup};
 use self::rules::DatabaseRules;
 pub(crate) use self::rules::{DeleteRows, DropField, RenameField, RetireDeletes, SetRetention};
 use self::snapshot::{ClusterState, DatabaseState, MemberEntry, RosterName};
-use self::streams::StreamsState;
-pub(crate) use self::streams::{CloseStream, OpenGeneration, RaiseFloor, RouteShard};
+pub(crate) use self::streams::{CloseStream, FreeSlots, OpenGeneration, RaiseFloor, RouteShard};
+use self::streams::{FreedSlots, StreamsState};
 pub(crate) use self::tables::{AddColumns, CreateTable, DropTable};
 pub(crate) use self::undo::{Hide, Purge, UndoState, Unhide};
 use crate::wire::Wire;
@@ -140,6 +140,9 @@ registry! {
     59 PUT_ROLLUP      Event(PutRollup)        "a rollup";
     60 SEGMENT_V2      Format                  "segments whose indexes are read in pieces";
     61 VOLUMES         Format                  "manifests that list old segments in volumes";
+    62 SLOT_V2         Format                  "slots that tell whose rows the ones before them held";
+    63 FREED_SLOTS     Snapshot(FreedSlots)    "a checkpoint's freed slots";
+    64 FREE_SLOTS      Event(FreeSlots)        "trimming a stream past a shard that cannot be flushed";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

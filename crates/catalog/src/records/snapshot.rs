@@ -6,8 +6,8 @@ use windlass_base::{DecodeError, Incarnation, Sequence, TableId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    DROPPED_FIELDS, DatabaseRules, DroppedFields, Effect, Event, RollupsState, StreamsState, UndoState,
-    WRONG_SCOPE, ensure, write,
+    DROPPED_FIELDS, DatabaseRules, DroppedFields, Effect, Event, FreedSlots, RollupsState, StreamsState,
+    UndoState, WRONG_SCOPE, ensure, write,
 };
 use crate::database::UpperBound;
 use crate::dropped::DroppedTables;
@@ -59,6 +59,7 @@ impl Catalog {
             }
         }
         StreamsState::of(&self.streams).inspect(|streams| write(out, Scope::Cluster, streams));
+        FreedSlots::of(&self.streams).for_each(|freed| write(out, Scope::Cluster, &freed));
     }
 
     /// Takes the dropped fields out of the rules, if the level allows them a record of their own.

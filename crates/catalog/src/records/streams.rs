@@ -7,6 +7,7 @@ use windlass_base::{ColumnId, DatabaseId, DecodeError, Incarnation, Sequence, Sh
 use super::{Effect, Event, ensure};
 use crate::state::NO_SHARD;
 use crate::stream::{Routes, Streams};
+use crate::wire::{Reader, Wire};
 use crate::{
     Catalog, Destination, Generation, Handoff, Position, Route, Scope, Stream, wire_enum, wire_struct,
 };
@@ -14,11 +15,23 @@ use crate::{
 const NO_STREAM: DecodeError = DecodeError("a record names a stream that does not exist");
 
 wire_struct!(windlass_base::StreamPosition { stream, slot });
-wire_struct!(Stream { id, floor, generations });
 wire_struct!(Generation { number, first_slot, writer, follows_seal });
 wire_struct!(Route { stream, earlier });
 wire_struct!(Handoff { shards, to });
 wire_enum!(Destination { 1 => Existing(stream), 2 => New(writer) });
+
+/// Without the freed slots, which a checkpoint keeps as [`FreedSlots`].
+impl<'a> Wire<'a> for Stream {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.id, self.floor).put(out);
+        self.generations.put(out);
+    }
+
+    fn take(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let ((id, floor), generations) = Wire::take(reader)?;
+        Ok(Self { id, floor, generations, freed: Vec::new() })
+    }
+}
 
 fn stream_mut(catalog: &mut Catalog, id: StreamId) -> Result<&mut Stream, DecodeError> {
     catalog.streams.open.get_mut(&id).map(Arc::make_mut).ok_or(NO_STREAM)
@@ -38,7 +51,8 @@ impl Event for OpenGeneration {
         let Self { stream: id, generation } = self;
         if id == catalog.streams.last.next() {
             catalog.streams.last = id;
-            let stream = Stream { id, floor: generation.first_slot, generations: vec![generation] };
+            let stream =
+                Stream { id, floor: generation.first_slot, generations: vec![generation], freed: Vec::new() };
             catalog.streams.open.insert(id, Arc::new(stream));
             return Ok(());
         }
@@ -92,11 +106,48 @@ impl Event for RaiseFloor {
         let stream = stream_mut(catalog, self.stream)?;
         ensure(self.floor >= stream.floor, "a stream's floor falls")?;
         stream.floor = self.floor;
+        stream.free(&[]);
         // One that ends at the floor stays, so that a batch in doubt can still be told that it is in none of its slots.
         let past = stream.generations[1..].partition_point(|next| next.first_slot < self.floor);
         stream.generations.drain(..past);
         catalog.streams.trim_routes(self.stream, self.floor);
         Ok(())
+    }
+}
+
+/// Says that every row in some runs of slots above the floor is in a segment.
+#[derive(Debug)]
+pub(crate) struct FreeSlots {
+    pub stream: StreamId,
+    pub runs: Vec<(u64, u64)>,
+}
+
+wire_struct!(FreeSlots { stream, runs });
+
+/// In a checkpoint's root, after its [`StreamsState`]: the freed runs of one stream.
+#[derive(Debug)]
+pub(crate) struct FreedSlots {
+    all: FreeSlots,
+}
+
+wire_struct!(FreedSlots { all });
+
+impl Event for FreedSlots {
+    fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
+        self.all.apply(scope, catalog)
+    }
+}
+
+impl FreedSlots {
+    pub fn of(streams: &Streams) -> impl Iterator<Item = Self> {
+        let with_some = streams.open.values().filter(|stream| !stream.freed.is_empty());
+        with_some.map(|stream| Self { all: FreeSlots { stream: stream.id, runs: stream.freed.clone() } })
+    }
+}
+
+impl Event for FreeSlots {
+    fn apply(self, _: Scope, catalog: &mut Catalog) -> Effect {
+        stream_mut(catalog, self.stream).map(|stream| stream.free(&self.runs))
     }
 }
 

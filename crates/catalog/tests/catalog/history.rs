@@ -309,6 +309,11 @@ fn release_0_5_0() -> History {
     };
     commit(&mut model, ensure("wind", "turbine", &[("kw", ColumnKind::Float)]));
     roll_up(&mut model, &mut commit);
+    let stream = StreamId(1);
+    commit(&mut model, Change::FreeSlots { stream, generation: 1, runs: vec![(3, 5), (9, 20)] });
+    commit(&mut model, Change::FreeSlots { stream, generation: 1, runs: vec![(5, 7)] });
+    commit(&mut model, Change::RaiseFloor { stream, generation: 1, floor: 4 });
+    assert_eq!(Vec::from_iter(model.catalog.stream(stream).unwrap().kept(21)), [7, 8, 20]);
     History { release: "0.5.0", level, model, changes, refusals: Vec::new() }
 }
 

@@ -1,11 +1,13 @@
 //! Checking streams, from their floors on.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{StreamId, StreamPosition};
 use windlass_catalog::{Shard, ShardRange, Stream};
+use windlass_stream::history::Holes;
 use windlass_stream::slot::{self, Head, SlotId, SlotIndex};
 
 use super::census::{Census, READS_AT_ONCE};
@@ -22,8 +24,7 @@ pub(super) async fn check(
     report: &mut Report,
 ) -> Result<(), Error> {
     for stream in census.catalog.streams() {
-        let id = |slot| SlotId { stream: stream.id, generation: stream.generation_of(slot).number, slot };
-        let ids = (stream.floor..known_end(census, stream).await?).map(id);
+        let ids = stream.kept(known_end(census, stream).await?).map(|slot| SlotId::of(stream, slot));
         let ids = ids.filter(|id| only.is_none_or(|only| only.contains(&id.key())));
         let checks: Vec<_> = ids.map(|id| check_slot(census, id)).collect();
         report.wal_objects += checks.len();
@@ -50,7 +51,7 @@ async fn known_end(census: &Census, stream: &Stream) -> Result<u64, Error> {
     let slots =
         listed.iter().filter(|it| it.size != slot::SEAL_BYTES).filter_map(|it| SlotId::parse(&it.key));
     let slots: Vec<_> = slots.filter(|id| id.generation == open.number).collect();
-    let mut end = open.first_slot.max(stream.floor);
+    let mut end = open.first_slot.max(stream.trimmed_to());
     for id in slots.iter().rev().take(LAST_HEADS) {
         let head = id.read_head(&census.bucket, census.catalog.cluster()).await?;
         end = end.max(head.map_or(0, |head| head.own.settled));
@@ -102,11 +103,15 @@ pub(super) async fn salvage(
             database.shards_in(part.range).iter().for_each(|shard| lose(shard, part.range));
         }
     }
-    if index.is_none() {
-        census.catalog.shards().for_each(|shard| lose(shard, ShardRange::ALL));
+    if let Some(stream) = census.catalog.stream(id.stream).filter(|_| index.is_none()) {
+        let end = known_end(census, stream).await?;
+        let hole = Holes::trace(&census.bucket, cluster, stream, &[id.slot].into(), end).await?;
+        let may_have_rows = |it: &&Arc<Shard>| hole.of(it.database, it.range, 0).next().is_some();
+        census.catalog.shards().filter(may_have_rows).for_each(|shard| lose(shard, ShardRange::ALL));
     }
     let own = SlotIndex { slot: id.slot, parts, ..index.unwrap_or_default() };
-    let mut head = Head { stream: id.stream, generation: id.generation, salvaged: true, earlier, own };
+    let mut head =
+        Head { stream: id.stream, generation: id.generation, salvaged: true, earlier, own, trail: None };
     Ok((head.encode(cluster, rows.iter().map(|rows| &rows.as_bytes()[..])), lost))
 }
 

@@ -12,10 +12,10 @@ use windlass_catalog::Catalog;
 use windlass_segment::WriteOrder;
 use windlass_stream::{Piece, Run, Setback, Want};
 
-use super::switch;
-use crate::damage::{Damage, LOOK_AGAIN};
+use super::{poison, switch};
+use crate::damage::{Damage, Fault, LOOK_AGAIN};
 use crate::owner::Owner;
-use crate::tenure::Tenure;
+use crate::tenure::{Contents, Tenure};
 
 /// Other tasks get a turn after this many bytes of rows: about a millisecond.
 const BYTES_PER_TURN: usize = 256 << 10;
@@ -25,7 +25,7 @@ const BUSY_BYTES: usize = 1 << 20;
 const KEPT_FOR_QUERIES: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// Streamed rows rank above those of the owner's WAL, and among themselves by the order in which they are applied.
-const STREAMED: WriteOrder = WriteOrder { epoch: Epoch(1 << 62), slot: 0, position: 0 };
+pub(super) const STREAMED: WriteOrder = WriteOrder { epoch: Epoch(1 << 62), slot: 0, position: 0 };
 
 /// One tenure's fetching.
 #[derive(Default)]
@@ -72,7 +72,7 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     switch::switch(&owner, &tenure).await;
     loop {
         let caught_up = catch_up(&owner, &tenure, Goal::Upkeep).await;
-        if caught_up.is_ok() && tenure.damage().is_some() {
+        if caught_up.is_ok() && tenure.damage().is_some_and(|it| !matches!(it.fault, Fault::Poison(_))) {
             tenure.mended();
         }
         match caught_up {
@@ -117,7 +117,9 @@ pub(crate) async fn catch_up(owner: &Owner, tenure: &Tenure, goal: Goal) -> Resu
         mark = mark.or(is_last.then_some(StreamPosition { stream: stream.id, slot: fetched.settled }));
         for (want, run) in wants.iter().zip(fetched.runs) {
             match run {
-                Ok(run) => bytes += apply(owner, tenure, stream.id, want, run).await,
+                Ok(run) => {
+                    bytes += apply(owner, tenure, stream.id, want, run).await.map_err(Stuck::Damaged)?
+                }
                 Err(Setback::Passing(_)) => sleep(owner.env.jitter(RETRY_PAUSE)).await,
                 Err(Setback::Damaged { key, damage }) => {
                     follower.poked.notify_one();
@@ -156,7 +158,7 @@ pub(super) async fn fetch_together(owner: Arc<Owner>, stream: StreamId, tenures:
             tenure.follower.poked.notify_one();
         }
         if let Ok(run) = run {
-            apply(&owner, tenure, stream.id, want, run).await;
+            let _ = apply(&owner, tenure, stream.id, want, run).await;
         }
     }
 }
@@ -166,7 +168,8 @@ fn next_wants(owner: &Owner, catalog: &Catalog, tenure: &Tenure) -> Result<(Stre
     let lasts =
         owner.holds_in(catalog, tenure.id()) || !obeys("Only a tenure that lasts passes over a floor");
     let route = catalog.route(&tenure.shard).filter(|_| lasts).ok_or(Stuck::Moved)?;
-    let places = &mut tenure.contents.lock().places;
+    let Contents { places, poison, .. } = &mut *tenure.contents.lock();
+    poison.clone().map_or(Ok(()), |poison| Err(Stuck::Damaged(poison)))?;
     places.skip_trimmed(catalog, route);
     let (stream, database) = (places.least().stream, tenure.shard.database);
     let behind = places.applied().iter().filter(|(_, position)| position.stream == stream);
@@ -174,11 +177,18 @@ fn next_wants(owner: &Owner, catalog: &Catalog, tenure: &Tenure) -> Result<(Stre
 }
 
 /// Each slot is applied together with the move past it, so a flush or a cancellation never cuts one in two.
-async fn apply(owner: &Owner, tenure: &Tenure, stream: StreamId, want: &Want, run: Run) -> usize {
+async fn apply(
+    owner: &Owner,
+    tenure: &Tenure,
+    stream: StreamId,
+    want: &Want,
+    run: Run,
+) -> Result<usize, Damage> {
+    poison::screen(owner, tenure, stream, &run.pieces).await;
     let (is_current, mut bytes, mut turn_ends) = (tenure.follower.is_current.load(SeqCst), 0, BYTES_PER_TURN);
-    let advance = |pieces: &[Piece], to| {
-        let contents = &mut *tenure.contents.lock();
+    let advance = |contents: &mut Contents, pieces: &[Piece], to| {
         for Piece { stamp, fresh, rows, .. } in pieces.iter().filter(|piece| !piece.rows.is_empty()) {
+            (owner.config.on_apply)(rows.as_bytes().len());
             tenure.add(owner, contents, STREAMED, *stamp, rows, is_current || *fresh);
         }
         contents.places.advance(want.range, to);
@@ -187,17 +197,18 @@ async fn apply(owner: &Owner, tenure: &Tenure, stream: StreamId, want: &Want, ru
         }
     };
     for pieces in run.pieces.chunk_by(|a, b| a.slot == b.slot) {
-        let next = StreamPosition { stream, slot: pieces[0].slot + 1 };
-        advance(pieces, next);
+        let [at, next] = [0, 1].map(|step| StreamPosition { stream, slot: pieces[0].slot + step });
+        poison::guard_apply(owner, tenure, at, |contents| advance(contents, pieces, next))?;
         bytes += pieces.iter().map(|piece| piece.rows.as_bytes().len()).sum::<usize>();
         if bytes > turn_ends {
             turn_ends = bytes + BYTES_PER_TURN;
             yield_now().await;
         }
     }
-    advance(&[], StreamPosition { stream, slot: run.through });
+    let end = StreamPosition { stream, slot: run.through };
+    poison::guard_apply(owner, tenure, end, |contents| advance(contents, &[], end))?;
     owner.relieve_memory();
-    bytes
+    Ok(bytes)
 }
 
 fn has_memory(owner: &Owner, goal: Goal) -> bool {

@@ -7,6 +7,7 @@
 mod attend;
 mod follow;
 mod places;
+pub(crate) mod poison;
 mod switch;
 
 pub(crate) use attend::attend_streams;

@@ -14,5 +14,6 @@ mod queries;
 mod splits;
 mod store;
 mod streams;
+mod stuck;
 mod volumes;
 mod writes;

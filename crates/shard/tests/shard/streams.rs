@@ -13,7 +13,7 @@ use windlass_stream::slot::SlotId;
 use crate::harness::{Cluster, Node, Point, Table, fleet, pass, settle};
 
 /// Three nodes and a table, whose owner is the first of them and whose stream's writer is the second.
-async fn trio(config: Config) -> (Cluster, [Node; 3], Table) {
+pub async fn trio(config: Config) -> (Cluster, [Node; 3], Table) {
     let cluster = Cluster::streamed(config).await;
     let nodes = [cluster.node("a").await, cluster.node("b").await, cluster.node("c").await];
     let table = cluster.table("db", &nodes[0]).await;
@@ -21,12 +21,12 @@ async fn trio(config: Config) -> (Cluster, [Node; 3], Table) {
     (cluster, nodes, table)
 }
 
-fn rows(times: std::ops::Range<i64>) -> Vec<Point> {
+pub fn rows(times: std::ops::Range<i64>) -> Vec<Point> {
     times.map(|time| (1, time, time)).collect()
 }
 
 impl Cluster {
-    fn writers(&self) -> Vec<String> {
+    pub fn writers(&self) -> Vec<String> {
         let catalog = self.client.log.current();
         catalog.streams().map(|stream| catalog.member(stream.writer()).unwrap().name.clone()).collect()
     }
@@ -38,7 +38,7 @@ impl Cluster {
         }
     }
 
-    async fn write_singly(&self, table: Table, points: &[Point]) {
+    pub async fn write_singly(&self, table: Table, points: &[Point]) {
         for point in points {
             self.write(table, &[*point]).await;
         }

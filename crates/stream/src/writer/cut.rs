@@ -5,12 +5,16 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use windlass_base::{Reservation, TableId, obeys};
 use windlass_batch::{Cause, Rows};
+use windlass_catalog::records::SLOT_V2;
 use windlass_catalog::{Catalog, ShardRange};
 
 use super::Writer;
 use super::queue::Waiting;
 use crate::ledger::Judge;
-use crate::slot::{Head, Part, SUMMARY_SLOTS, SlotIndex};
+use crate::slot::{Head, Part, SUMMARY_SLOTS, SlotIndex, Trail};
+
+/// A trail has at most this many ranges, of about ten bytes each.
+const TRAIL_RANGES: usize = 128;
 
 /// A slot that has its number, and the batches that wait for it to settle.
 pub(super) struct Slot {
@@ -25,6 +29,8 @@ pub(super) struct Slot {
 pub(super) struct Cutter {
     /// The last slot's, and all since the last summary.
     recent: Vec<SlotIndex>,
+    /// For the next slot, with the newest ranges last. `None` before the first.
+    trail: Option<Trail>,
 }
 
 impl Cutter {
@@ -72,11 +78,31 @@ impl Cutter {
             false => self.recent.last().cloned().into_iter().collect(),
         };
         let (stream, generation) = writer.id();
-        let mut head = Head { stream, generation, salvaged: false, earlier, own };
+        let trail = Some(self.extend_trail(&own)).filter(|_| catalog.level() >= SLOT_V2.level());
+        let mut head = Head { stream, generation, salvaged: false, earlier, own, trail };
         let object = head.encode(catalog.cluster(), ranges.into_values().flatten());
         self.recent.push(head.own.clone());
         let (judges, _memory) = passed.into_iter().map(|batch| (batch.judge, batch.memory)).unzip();
         Some(Slot { index: head.own, object, judges, _memory })
+    }
+
+    /// Returns the trail as it was before this slot.
+    fn extend_trail(&mut self, slot: &SlotIndex) -> Trail {
+        let trail = self.trail.get_or_insert(Trail { since: slot.slot, ranges: Vec::new() });
+        let before = trail.clone();
+        let order = |database, range: ShardRange| (database, range.start, range.end);
+        trail.ranges.retain(|&((database, range), _)| {
+            slot.parts
+                .binary_search_by_key(&order(database, range), |it| order(it.database, it.range))
+                .is_err()
+        });
+        trail.ranges.extend(slot.parts.iter().map(|part| ((part.database, part.range), slot.slot)));
+        if let Some((_, last)) =
+            trail.ranges.drain(..trail.ranges.len().saturating_sub(TRAIL_RANGES)).next_back()
+        {
+            trail.since = last + 1;
+        }
+        before
     }
 }
 

@@ -129,7 +129,7 @@ impl Writer {
                 if want.from < feed.floor {
                     return Err(Answer::Trimmed);
                 }
-                if let Some(&slot) = holes.range(want.from..).next() {
+                if let Some(slot) = holes.of(want.database, want.range, want.from).next() {
                     return Err(Answer::Hole { generation: self.stream.generation_of(slot).number, slot });
                 }
                 let (parts, through) = feed.index.fetch(want, settled, &mut room);

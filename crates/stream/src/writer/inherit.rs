@@ -9,14 +9,16 @@ use windlass_batch::{Cause, Verdict};
 
 use super::Writer;
 use crate::config::AFTERLIFE;
-use crate::history;
+use crate::history::{self, Holes};
 use crate::message::Append;
 use crate::slot::SlotId;
 
 /// What was found between the floor and this generation's first slot.
 pub(super) struct Inheritance {
-    /// Slots of which nothing is known. Every shard that has not got past one waits for it to be repaired.
-    pub holes: Arc<BTreeSet<u64>>,
+    /// A shard that may have had rows in one of these, and has not got past it, waits for it to be repaired.
+    pub holes: Arc<Holes>,
+    /// The last slot whose batches are not known. It may since have been trimmed.
+    last_lost: Option<u64>,
     /// The batches in the other slots, for as long as a receiver may ask.
     batches: Option<HashSet<(Incarnation, u64)>>,
 }
@@ -24,25 +26,30 @@ pub(super) struct Inheritance {
 impl Writer {
     /// Reads the indexes of earlier generations, and goes on trying those that are damaged. Writes do not wait.
     pub(super) async fn inherit(&self) {
-        let (node, mut missing) = (&*self.node, (self.stream.floor..self.generation.first_slot).collect());
-        let batches = self.load(&mut missing).await;
-        self.inheritance
-            .send_replace(Some(Inheritance { holes: Arc::new(missing.clone()), batches: Some(batches) }));
+        let (node, mut missing) = (&*self.node, self.stream.kept(self.generation.first_slot).collect());
+        let (batches, holes) = self.load(&mut missing).await;
+        self.inheritance.send_replace(Some(Inheritance {
+            holes,
+            last_lost: missing.last().copied(),
+            batches: Some(batches),
+        }));
         let forget = async {
             sleep(AFTERLIFE).await;
             self.inheritance.send_modify(|it| it.iter_mut().for_each(|it| it.batches = None));
         };
         let retry = async {
             while let Some(&slot) = missing.first() {
-                let generation = self.stream.generation_of(slot).number;
-                let key = SlotId { stream: self.stream.id, generation, slot }.key();
+                let key = SlotId::of(&self.stream, slot).key();
                 tracing::error!(key, others = missing.len() - 1, "a slot of a stream is missing or damaged");
                 node.metrics.holes.set(missing.len() as i64);
                 sleep(node.config.trim_interval).await;
-                let batches = self.load(&mut missing).await;
+                if let Some(stream) = node.log.current().stream(self.stream.id) {
+                    missing.retain(|&slot| !stream.is_trimmed(slot));
+                }
+                let (batches, holes) = self.load(&mut missing).await;
                 self.inheritance.send_modify(|inheritance| {
                     let inheritance = inheritance.as_mut().expect("it was set above");
-                    inheritance.holes = Arc::new(missing.clone());
+                    inheritance.holes = holes;
                     inheritance.batches.iter_mut().for_each(|known| known.extend(&batches));
                 });
                 node.metrics.holes.set(missing.len() as i64);
@@ -51,24 +58,26 @@ impl Writer {
         futures::join!(forget, retry);
     }
 
-    async fn load(&self, missing: &mut BTreeSet<u64>) -> HashSet<(Incarnation, u64)> {
+    async fn load(&self, missing: &mut BTreeSet<u64>) -> (HashSet<(Incarnation, u64)>, Arc<Holes>) {
         let (node, cluster) = (&*self.node, self.node.log.current().cluster());
         let load = || async {
             let mut missing = missing.clone();
-            let found = history::load(&node.bucket, cluster, &self.stream, &mut missing).await;
-            found.map(|found| (found, missing))
+            let found = history::load(&node.bucket, cluster, &self.stream, &mut missing).await?;
+            let holes =
+                Holes::trace(&node.bucket, cluster, &self.stream, &missing, self.generation.first_slot).await;
+            holes.map(|holes| (found, missing, holes))
         };
-        let (found, holes) = insist(&self.env, "read a stream's indexes", load).await;
+        let (found, lost, holes) = insist(&self.env, "read a stream's indexes", load).await;
         // A successor may have trimmed them, and then this generation is about to be ended here.
-        if !holes.is_empty()
+        if !lost.is_empty()
             && !self.is_open_in(&*insist(&self.env, "read the catalog tail", || node.log.fresh()).await)
         {
             std::future::pending::<()>().await;
         }
-        *missing = holes;
+        *missing = lost;
         let (now, mut feed) = (Instant::now(), self.feed.lock());
         found.values().for_each(|slot| feed.index.inherit(slot, now));
-        found.into_values().flat_map(|slot| slot.batches).collect()
+        (found.into_values().flat_map(|slot| slot.batches).collect(), Arc::new(holes))
     }
 
     /// Looks at the inheritance once it is there. `None` if the generation ends first.
@@ -82,9 +91,9 @@ impl Writer {
 
     /// What became of a batch that was sent to an earlier generation. That one's end is committed, so this is final.
     pub async fn look_for(&self, batch: &Append<'_>) -> Option<Verdict> {
-        self.inherited(|Inheritance { holes, batches }| {
+        self.inherited(|Inheritance { last_lost, batches, .. }| {
             let is_covered =
-                batch.not_before >= self.stream.floor && holes.range(batch.not_before..).next().is_none();
+                batch.not_before >= self.stream.trimmed_to() && *last_lost < Some(batch.not_before);
             match batches.as_ref().map(|batches| batches.contains(&(batch.receiver, batch.id))) {
                 Some(true) if obeys("A batch in doubt is looked for before it is sent again") => {
                     Verdict::Saved

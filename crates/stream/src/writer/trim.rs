@@ -2,48 +2,75 @@
 //!
 //! The floor is the first slot that is unsettled or has rows that are not reported as flushed. So an idle shard holds
 //! nothing. It is committed before anything is deleted, which is how a reader tells a trimmed slot from a lost one.
+//!
+//! A shard that cannot be flushed holds the floor, but only its own slots: the runs between and after them are *freed*,
+//! in the same way. Its slots stay under their keys, where its next owner, `verify` and `repair` look for them.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use windlass_base::obeys;
-use windlass_catalog::{Catalog, Change};
+use windlass_catalog::records::FREE_SLOTS;
+use windlass_catalog::{Catalog, Change, Stream};
 
 use super::Writer;
-use crate::slot::{SEAL_BYTES, SlotId, directory};
+use crate::history::Holes;
+use crate::slot::{SEAL_BYTES, SUMMARY_SLOTS, SlotId, directory};
 
 /// A put that was given up for a copy, or whose node was paused, can land after its slot was deleted. So the folder
 /// is also listed this often.
 const PATROL_EVERY: Duration = Duration::from_secs(240);
+/// A shard counts as stuck once it holds this many times the bytes at which it was told to flush.
+const STUCK_AT: u64 = 2;
+/// Once a stream has this many freed runs only the newest are added, and then none.
+const MANY_RUNS: usize = 64;
+const MAX_RUNS: usize = 1024;
+
+/// The slots that hold unflushed rows, as far as that is known.
+struct Needed {
+    /// All from this one on may.
+    from: u64,
+    /// Those of stuck shards.
+    stuck: BTreeSet<u64>,
+}
 
 impl Writer {
     pub(super) async fn trim(&self) {
         let (node, (stream, generation)) = (&*self.node, self.id());
         // The last writer may have failed between raising the floor and deleting.
-        let (mut deleted, mut patrol_due) = (self.stream.floor, Instant::now());
+        let (mut deleted, mut patrol_due) = (self.stream.clone(), Instant::now());
         loop {
             sleep(self.env.jitter(node.config.trim_interval)).await;
             self.forget_departed_receivers();
-            let Some(hole) = self.inherited(|it| it.holes.first().copied()).await else { return };
-            let (floor, catalog) = self.floor(hole);
-            if catalog.stream(stream).is_some_and(|it| floor > it.floor)
-                && let Err(error) = node.log.commit(Change::RaiseFloor { stream, generation, floor }).await
+            let Some(holes) = self.inherited(|it| it.holes.clone()).await else { return };
+            let (needed, catalog) = self.needed(&holes);
+            let Some(known) = catalog.stream(stream) else { return };
+            let (floor, runs) = (needed.floor(), needed.runs_to_free(known));
+            let raise = (floor > known.floor).then_some(Change::RaiseFloor { stream, generation, floor });
+            let may_free = !runs.is_empty() && catalog.level() >= FREE_SLOTS.level();
+            let free = may_free.then_some(Change::FreeSlots { stream, generation, runs });
+            let changes: Vec<_> = raise.into_iter().chain(free).collect();
+            if !changes.is_empty()
+                && let Err(error) = node.log.commit(changes).await
             {
                 tracing::info!(%stream, %error, "cannot raise a stream's floor yet");
             }
             let catalog = node.log.current();
-            let Some(committed) = catalog.stream(stream).map(|it| it.floor) else { return };
-            let floor =
-                if obeys("Slots are deleted only below the committed floor") { committed } else { floor };
-            self.forget_below(floor, &catalog);
-            let key = |slot| SlotId { stream, generation: self.generation_of(slot), slot }.key();
-            if self.delete((deleted..floor).map(key).collect()).await {
-                deleted = floor;
+            let Some(mut now) = catalog.stream(stream).cloned() else { return };
+            if !obeys("Slots are deleted only below the committed floor") {
+                Arc::make_mut(&mut now).floor = floor;
+            }
+            self.forget_trimmed(&now, &catalog);
+            let trimmed = deleted.kept(now.trimmed_to()).filter(|&slot| now.is_trimmed(slot));
+            if self.delete(trimmed.map(|slot| SlotId::of(&self.stream, slot).key()).collect()).await {
+                deleted = now.clone();
             }
             let is_spent = !catalog.is_stream_used(stream)
                 && catalog.streams().any(|other| other.id > stream)
-                && floor == self.intake.lock().next_slot;
-            if (is_spent || patrol_due <= Instant::now()) && self.patrol(floor).await {
+                && now.floor == self.intake.lock().next_slot;
+            if (is_spent || patrol_due <= Instant::now()) && self.patrol(&now).await {
                 patrol_due = Instant::now() + PATROL_EVERY;
                 if is_spent && node.log.commit(Change::CloseStream { stream }).await.is_ok() {
                     return tracing::info!(%stream, "closed a stream");
@@ -52,25 +79,29 @@ impl Writer {
         }
     }
 
-    fn generation_of(&self, slot: u64) -> u64 {
-        self.stream.generation_of(slot).number
-    }
-
-    /// The floor that may be committed now. Has the shards flushed that hold it too far back.
-    fn floor(&self, first_hole: Option<u64>) -> (u64, std::sync::Arc<Catalog>) {
+    /// What may not be trimmed now. Has the shards flushed that hold too much.
+    fn needed(&self, holes: &Holes) -> (Needed, Arc<Catalog>) {
         let feed = &mut *self.feed.lock();
         // Taken under the lock, so that it knows every shard that a settled slot has rows for.
         let (catalog, stream) = (self.node.log.current(), self.stream.id);
-        let mut floor = first_hole.unwrap_or(*self.settled.borrow());
-        let overdue_before = feed.index.newest(self.node.config.kept_bytes).unwrap_or(0);
+        let mut needed = Needed { from: *self.settled.borrow(), stuck: BTreeSet::new() };
+        let [overdue_before, stuck_before] =
+            [1, STUCK_AT].map(|times| feed.index.newest(self.node.config.kept_bytes * times).unwrap_or(0));
         for shard in catalog.shards().filter(|_| obeys("The floor waits for flushes")) {
             let from = match feed.flushed.get(&shard.id) {
                 Some(flushed) if flushed.stream > stream => continue,
                 Some(flushed) if flushed.stream == stream => flushed.slot,
                 _ => 0,
             };
-            let Some(held) = feed.index.first_slot(shard.database, shard.range, from) else { continue };
-            floor = floor.min(held);
+            if catalog.route(shard).is_some_and(|route| route.uses(stream)) {
+                needed.stuck.extend(holes.of(shard.database, shard.range, from));
+            }
+            let slots = || feed.index.slots(shard.database, shard.range, from);
+            let Some(held) = slots().filter_map(|mut rising| rising.next()).min() else { continue };
+            match held < stuck_before || feed.halted.iter().any(|it| it.id == shard.id) {
+                true => needed.stuck.extend(slots().flatten()),
+                false => needed.from = needed.from.min(held),
+            }
             if let Some(owner) =
                 shard.owner.filter(|_| held < overdue_before).and_then(|it| feed.owners.get_mut(&it))
                 && !owner.overdue.contains(&shard.id)
@@ -79,13 +110,13 @@ impl Writer {
                 owner.stirred.notify_one();
             }
         }
-        (floor, catalog)
+        (needed, catalog)
     }
 
-    fn forget_below(&self, floor: u64, catalog: &Catalog) {
+    fn forget_trimmed(&self, stream: &Stream, catalog: &Catalog) {
         let mut feed = self.feed.lock();
-        feed.floor = floor;
-        feed.index.trim(floor, |database| !catalog.is_database_dropped(database));
+        feed.floor = stream.floor;
+        feed.index.trim(stream, |database| !catalog.is_database_dropped(database));
         let newest = catalog.shards().map(|shard| shard.id).max();
         feed.flushed.retain(|&shard, _| catalog.shard(shard).is_some() || Some(shard) > newest);
         feed.halted.retain(|halted| catalog.shard(halted.id) == Some(halted));
@@ -93,17 +124,42 @@ impl Writer {
         feed.drop_old_slots(Instant::now());
     }
 
-    /// Deletes whatever lies below the floor, but for seals: a stalled writer could win a key that was freed.
-    async fn patrol(&self, floor: u64) -> bool {
+    /// Deletes whatever is trimmed, but for seals: a stalled writer could win a key that was freed.
+    async fn patrol(&self, stream: &Stream) -> bool {
         let Ok(listed) = self.node.bucket.list(&directory(self.stream.id), None).await else { return false };
         let slots =
             listed.into_iter().filter(|it| it.size != SEAL_BYTES || !obeys("A seal is never deleted"));
-        let late = slots.map(|it| it.key).filter(|key| SlotId::parse(key).is_some_and(|id| id.slot < floor));
+        let late = slots
+            .map(|it| it.key)
+            .filter(|key| SlotId::parse(key).is_some_and(|id| stream.is_trimmed(id.slot)));
         self.delete(late.collect()).await
     }
 
     async fn delete(&self, keys: Vec<String>) -> bool {
         let deleted = self.node.bucket.delete_all(&keys).await;
         deleted.inspect_err(|error| tracing::warn!(%error, "cannot delete a stream's old slots yet")).is_ok()
+    }
+}
+
+impl Needed {
+    fn floor(&self) -> u64 {
+        self.stuck.first().map_or(self.from, |&first| first.min(self.from))
+    }
+
+    /// The runs above the floor that are not needed, and not freed yet.
+    fn runs_to_free(&self, stream: &Stream) -> Vec<(u64, u64)> {
+        // The slots that repeat a needed one's index stay too, or its loss would stop other shards.
+        let with_copies = |&slot: &u64| [slot, slot + 1, slot + 2, slot | (SUMMARY_SLOTS - 1)];
+        let kept: BTreeSet<_> =
+            self.stuck.iter().flat_map(with_copies).filter(|&it| it < self.from).collect();
+        let ends = kept.iter().skip(1).chain([&self.from]);
+        let is_new = |&(first, end): &(u64, u64)| {
+            first < end && !stream.freed.iter().any(|&(from, until)| from <= first && end <= until)
+        };
+        let mut runs: Vec<_> =
+            kept.iter().zip(ends).map(|(slot, &end)| (slot + 1, end)).filter(is_new).collect();
+        let known = stream.freed.len();
+        let room = MANY_RUNS.saturating_sub(known).max(usize::from(known < MAX_RUNS));
+        runs.split_off(runs.len().saturating_sub(room))
     }
 }
