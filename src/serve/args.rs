@@ -132,6 +132,10 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_WAL_PUTS", value_name = "RATE", value_parser = put_budget)]
     wal_puts: Option<PutBudget>,
 
+    /// Write streams that stay open however light they are [default: the square root of nodes / cores]
+    #[arg(long, env = "WINDLASS_STREAMS", value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=256))]
+    streams: Option<u32>,
+
     /// A shard that takes fewer points a second is never split
     #[arg(long, env = "WINDLASS_SPLIT_ABOVE", value_name = "POINTS")]
     split_above: Option<u64>,
@@ -185,6 +189,8 @@ impl Tuning {
         set(&mut config.shards.wal_linger, self.wal_linger);
         set(&mut config.shards.streams.linger, self.wal_linger);
         set(&mut config.shards.streams.budget, self.wal_puts);
+        config.shards.streams.standing = self.streams;
+        config.shards.streams.cores = std::thread::available_parallelism().map_or(1, usize::from);
         set(&mut config.shards.disk_cache_bytes, self.disk_cache.map(|size| size.as_u64()));
     }
 }

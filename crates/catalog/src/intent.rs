@@ -214,6 +214,8 @@ pub enum Change {
         writer: Incarnation,
         handoffs: Vec<Handoff>,
     },
+    /// Records the plan, and opens as many streams as it lacks.
+    PlanStreams(crate::StreamPlan),
     /// The writer of the open generation says that every row in these runs of slots is in a segment.
     FreeSlots {
         stream: StreamId,

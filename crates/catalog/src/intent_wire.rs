@@ -48,6 +48,7 @@ wire_enum!(Change {
     42 => RaiseFloor { stream, generation, floor },
     43 => CloseStream { stream },
     44 => FreeSlots { stream, generation, runs },
+    45 => PlanStreams(plan),
     50 => Reshard { parents, forgotten, children },
     66 => Rollup { database, change },
 });
@@ -99,6 +100,7 @@ impl Change {
             | Self::RaiseFloor { .. }
             | Self::CloseStream { .. } => Some(STREAM_V1),
             Self::FreeSlots { .. } => Some(crate::records::FREE_SLOTS),
+            Self::PlanStreams(_) => Some(crate::records::STREAM_PLAN),
             Self::Reshard { .. } => Some(RESHARD),
             Self::Rollup { .. } => Some(PUT_ROLLUP),
             Self::DropFields { .. } => Some(DROP_FIELDS),

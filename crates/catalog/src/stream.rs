@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use imbl::OrdMap;
 use windlass_base::{ColumnId, DatabaseId, Incarnation, Sequence, StreamId, TableId};
 
-use crate::{Catalog, Database, Position, Shard, ShardRange};
+use crate::records::STREAM_PLAN;
+use crate::wire::Wire;
+use crate::{Catalog, Database, Position, Scope, Shard, ShardRange, wire_struct};
 
 /// A numbered run of slots that holds the writes of whole shards.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +55,29 @@ pub enum Destination {
     Existing(StreamId),
     /// A new stream with this writer.
     New(Incarnation),
+}
+
+/// What the cluster keeps ready for load and for hand-overs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StreamPlan {
+    /// This many of the newest streams are *standing*: they share the new databases, and are never folded.
+    pub standing: u32,
+    /// The next members to become writers, in order. All the others keep a connection to them.
+    pub reserves: Vec<Incarnation>,
+    /// For later releases: values by their tags, which may be passed over.
+    pub extras: Vec<(u32, Bytes)>,
+}
+
+wire_struct!(StreamPlan { standing, reserves, extras });
+
+impl StreamPlan {
+    pub const MAX_STANDING: u32 = 256;
+}
+
+impl Default for StreamPlan {
+    fn default() -> Self {
+        Self { standing: 1, reserves: Vec::new(), extras: Vec::new() }
+    }
 }
 
 /// The routes of a database: each holds from its position to the next. Every position is where a shard begins.
@@ -152,6 +178,17 @@ impl Catalog {
 
     pub fn stream(&self, id: StreamId) -> Option<&Arc<Stream>> {
         self.streams.open.get(&id)
+    }
+
+    pub fn stream_plan(&self) -> StreamPlan {
+        let body = self.attachments.get(STREAM_PLAN, Scope::Cluster, &[]);
+        body.and_then(|body| StreamPlan::decode(body).ok()).unwrap_or_default()
+    }
+
+    /// The streams that stay open however light they are, in ID order.
+    pub fn standing_streams(&self) -> impl ExactSizeIterator<Item = &Arc<Stream>> {
+        self.streams()
+            .skip(self.streams.open.len().saturating_sub(self.stream_plan().standing.max(1) as usize))
     }
 
     /// Where a shard's writes go. `None` until it has been switched to a stream.

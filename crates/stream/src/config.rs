@@ -19,6 +19,10 @@ pub struct Config {
     pub kept_bytes: u64,
     /// A stream that takes more bytes a second is divided.
     pub divide_above: u64,
+    /// How many streams stay open however light they are. `None` goes by the members and their `cores`.
+    pub standing: Option<u32>,
+    /// Those of this machine, which the others are taken to be like.
+    pub cores: usize,
 }
 
 /// A limit on the puts of a log, which are most of the bill on a store that charges by the request.
@@ -41,6 +45,8 @@ impl Config {
             trim_interval: Duration::from_secs(5),
             kept_bytes: 3 << 29,
             divide_above: 32 << 20,
+            standing: None,
+            cores: 8,
         }
     }
 }
@@ -50,6 +56,12 @@ impl Default for Config {
         Self::with_memory(256 << 20)
     }
 }
+
+/// On a store that charges by the request, a stream puts this many slots a second: $130 a month on S3 Standard.
+pub(crate) const BILLED_PUTS_PER_SECOND: f64 = 10.0;
+/// No more streams than this stand there. If the load opens more they share the puts of this many, down to a least rate.
+pub(crate) const BILLED_STREAMS: u32 = 4;
+pub(crate) const LEAST_BILLED_PUTS_PER_SECOND: f64 = 4.0;
 
 /// No slot is cut while an earlier one has been unsettled this long: it would have to wait for that one, and a
 /// batch that has no slot can still be refused cleanly.

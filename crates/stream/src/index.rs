@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use windlass_base::{DatabaseId, Sequence};
+use windlass_catalog::wire::Wire;
 use windlass_catalog::{ShardRange, Stream};
 
 use crate::config::ROWS_WAIT;
@@ -26,8 +27,8 @@ pub(crate) struct Index {
     databases: BTreeMap<DatabaseId, Vec<Lane>>,
     /// The databases that may have rows waiting.
     waiting: BTreeSet<DatabaseId>,
-    /// The bytes of rows in each slot.
-    sizes: BTreeMap<u64, u64>,
+    /// The bytes of rows in each slot, and its index, encoded for the next writer.
+    slots: BTreeMap<u64, (u64, Vec<u8>)>,
     /// The batches settled since the load was last measured.
     pub recent_batches: usize,
     /// How long the last slot stayed in memory, if it had to go early to make room.
@@ -108,7 +109,8 @@ impl Index {
     }
 
     fn add(&mut self, slot: &SlotIndex, now: Instant, mut count: impl FnMut(&mut Lane, &Part)) {
-        self.sizes.insert(slot.slot, slot.parts.iter().map(|part| u64::from(part.length)).sum());
+        self.slots
+            .insert(slot.slot, (slot.parts.iter().map(|part| u64::from(part.length)).sum(), slot.encode()));
         for (part, place) in slot.places() {
             let Part { database, range, length, checksum } = *part;
             let lanes = self.databases.entry(database).or_default();
@@ -231,10 +233,15 @@ impl Index {
             .map(move |lane| lane.from(from).map(|it| it.slot))
     }
 
+    /// Each slot's index, encoded, the newest first.
+    pub fn encoded(&self) -> impl Iterator<Item = &[u8]> {
+        self.slots.values().rev().map(|(_, index)| &index[..])
+    }
+
     /// The first slot of the newest `bytes`, if there are more than that.
     pub fn newest(&self, bytes: u64) -> Option<u64> {
         let mut total = 0;
-        let beyond = self.sizes.iter().rev().find(|&(_, size)| {
+        let beyond = self.slots.iter().rev().find(|&(_, (size, _))| {
             total += size;
             total > bytes
         });
@@ -244,7 +251,7 @@ impl Index {
     /// Forgets the slots that are trimmed, and the databases that are not `kept`.
     pub fn trim(&mut self, stream: &Stream, kept: impl Fn(DatabaseId) -> bool) {
         let end = stream.trimmed_to();
-        self.sizes.retain(|&slot, _| !stream.is_trimmed(slot));
+        self.slots.retain(|&slot, _| !stream.is_trimmed(slot));
         self.databases.retain(|&database, lanes| {
             for lane in lanes.iter_mut().filter(|lane| lane.entries.front().is_some_and(|it| it.slot < end)) {
                 lane.entries.retain(|entry| !stream.is_trimmed(entry.slot));

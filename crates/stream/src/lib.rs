@@ -26,6 +26,7 @@ pub mod ledger;
 mod link;
 pub mod message;
 mod pace;
+mod plan;
 mod read;
 pub mod slot;
 mod streams;

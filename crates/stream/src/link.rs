@@ -170,7 +170,12 @@ impl Node {
         }
     }
 
-    async fn send_to(&self, catalog: &Catalog, to: Incarnation, request: Bytes) -> Result<Bytes, CallError> {
+    pub async fn send_to(
+        &self,
+        catalog: &Catalog,
+        to: Incarnation,
+        request: Bytes,
+    ) -> Result<Bytes, CallError> {
         let member =
             catalog.member(to).ok_or_else(|| CallError::NotSent("it has left the cluster".into()))?;
         self.network.call(&member.peer_address.as_str().into(), Service::Stream, request).await

@@ -40,6 +40,9 @@ pub enum Ask<'a> {
     Appeal { settled: u64 },
     /// Asks a peer to pass a request on to the writer, and its reply back.
     Forward { request: &'a [u8] },
+    /// Asks the writer of a generation that has ended for the indexes of settled slots. Answered with [`Reply::Indexes`],
+    /// and sent from the level of `PEER_V3`.
+    Indexes,
 }
 
 /// Rows of one database, saved all together or not at all.
@@ -92,6 +95,8 @@ pub enum Reply<'a> {
     Due { waiting: Vec<(ShardId, u64)>, overdue: Vec<ShardId> },
     /// With the stream's load. It is divided above 100.
     Alive { load_percent: u64 },
+    /// Any of them, each an encoded [`crate::slot::SlotIndex`].
+    Indexes(Vec<&'a [u8]>),
     /// There is no answer here, and the catalog at this sequence may say why.
     Elsewhere(Sequence),
 }
@@ -138,6 +143,7 @@ wire_enum!(Ask<'a> {
     4 => Ping,
     5 => Appeal { settled },
     6 => Forward { request },
+    20 => Indexes,
 });
 wire_enum!(Reply<'a> {
     1 => Judged { verdict, sequence, settled, congested },
@@ -145,6 +151,7 @@ wire_enum!(Reply<'a> {
     3 => Due { waiting, overdue },
     4 => Alive { load_percent },
     5 => Elsewhere(sequence),
+    20 => Indexes(indexes),
 });
 
 /// Encodes a message that holds about `payload` bytes of rows, without growing its buffer.

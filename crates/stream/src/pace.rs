@@ -35,8 +35,8 @@ pub struct Pacing {
 /// The policy, as a state machine with no I/O.
 #[derive(Debug)]
 pub struct Pace {
-    pacing: Pacing,
-    /// Whether the store charges by the request. Its owner keeps this up to date.
+    /// Its owner keeps this up to date, and likewise whether the store charges by the request.
+    pub pacing: Pacing,
     pub is_billed: bool,
     linger_until: Instant,
     /// When the puts so far will have been paid for.

@@ -13,12 +13,12 @@ use windlass_catalog::wire::Wire;
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
 
-use crate::Config;
 use crate::config::AFTERLIFE;
 use crate::link::Links;
 use crate::message::{Ask, Reply, Request, bytes_of};
 use crate::succession::succeed_departed;
 use crate::writer::Writer;
+use crate::{Config, plan};
 
 /// How one incarnation writes to streams and reads from them. Clones share everything.
 #[derive(Clone)]
@@ -98,6 +98,8 @@ impl Streams {
                 writers.reconcile();
             }
         });
+        env.spawn(plan::review(node.clone()));
+        env.spawn(plan::stay_connected(node.clone()));
         Self(node)
     }
 }
@@ -186,6 +188,7 @@ impl Writers {
             }
             Ask::Due { owner, report } => self.find(id, sequence).await?.due(owner, report).await?,
             Ask::Ping => Reply::Alive { load_percent: self.find(id, sequence).await?.load_percent() },
+            Ask::Indexes => return self.state.lock().writers.get(&id).map(|writer| writer.indexes()),
             Ask::Appeal { settled } => {
                 node.log.catch_up(sequence).await.ok()?;
                 node.hear_appeal(id, settled).await

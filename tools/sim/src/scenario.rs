@@ -77,6 +77,7 @@ fn choose_settings(sim: &Sim) {
     streams.cache_bytes = world.pick(&[1, 1 << 20]);
     streams.kept_bytes = world.pick(&[1 << 10, 1 << 30, 1 << 30]);
     streams.divide_above = world.pick(&[300, 1 << 30, 1 << 30]);
+    streams.standing = world.pick(&[None, None, Some(3)]);
     config.cluster.split_above = world.pick(&[1, 50_000]);
     let mut weather = Weather { lax_swaps: world.chance(0.3), ..Weather::default() };
     weather.store_latency = world.pick(&[0..=2, 1..=10, 5..=40]);

@@ -201,6 +201,7 @@ impl<'a> Draft<'a> {
             }
             Change::RaiseFloor { stream, generation, floor } => self.raise_floor(stream, generation, floor),
             Change::FreeSlots { stream, generation, ref runs } => self.free_slots(stream, generation, runs),
+            Change::PlanStreams(ref plan) => self.plan_streams(plan),
             Change::CloseStream { stream } => self.close_stream(stream),
         }
     }

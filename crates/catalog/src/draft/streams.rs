@@ -3,25 +3,34 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use windlass_base::{Epoch, Incarnation, ShardId, StreamId, obeys};
 
 use super::{Draft, Step};
-use crate::records::{CloseStream, FreeSlots, OpenGeneration, RaiseFloor, RouteShard, STREAM_V1};
-use crate::{Catalog, Destination, Generation, Handoff, Member, MemberState, Refusal, Scope, Stream};
+use crate::records::{
+    CloseStream, FreeSlots, OpenGeneration, RaiseFloor, RouteShard, STREAM_PLAN, STREAM_V1,
+};
+use crate::wire::Wire;
+use crate::{
+    Catalog, Destination, Generation, Handoff, Member, MemberState, Record, Refusal, Scope, Stream,
+    StreamPlan,
+};
 
 impl Catalog {
     /// The members in the order in which they would become a stream's writer.
     ///
     /// The coordinator comes late, and so does the member that would succeed it: a failover takes a commit, which
-    /// must not wait for the node that has just failed. Then the newest go first, since a roll has passed them.
+    /// must not wait for the node that has just failed. Then the reserves go first, and then the newest, since a
+    /// roll has passed them.
     pub fn possible_writers(&self) -> Vec<&Arc<Member>> {
         let heir = self.successors().map(|it| it.incarnation).find(|&it| Some(it) != self.coordinator);
-        let mut members: Vec<_> = self.members().collect();
+        let (mut members, reserves) = (self.members().collect::<Vec<_>>(), self.stream_plan().reserves);
         members.sort_by_cached_key(|member| {
             let id = member.incarnation;
             let streams = self.streams().filter(|stream| stream.writer() == id).count();
             let roles = (Some(id) == self.coordinator, streams, Some(id) == heir);
-            (member.state != MemberState::Active, roles, Reverse(id))
+            let turn = reserves.iter().position(|&it| it == id).unwrap_or(usize::MAX);
+            (member.state != MemberState::Active, roles, turn, Reverse(id))
         });
         members
     }
@@ -48,12 +57,28 @@ impl Draft<'_> {
             return;
         }
         let database = self.catalog.shard(id).expect("the caller has seen it").database;
-        // The newest stream is the one into which others are folded.
-        let stream = match self.catalog.streams.open.get_max() {
-            Some(&(newest, _)) => newest,
-            None => self.open_stream(self.catalog.possible_writers()[0].incarnation),
+        let standing: Vec<_> = self.catalog.standing_streams().map(|stream| stream.id).collect();
+        let stream = match standing.len() {
+            0 => self.open_stream(self.catalog.possible_writers()[0].incarnation),
+            count => standing[database.0 as usize % count],
         };
         self.write(Scope::Database(database), &RouteShard { shard: id, stream });
+    }
+
+    pub(super) fn plan_streams(&mut self, plan: &StreamPlan) -> Step {
+        if !(1..=StreamPlan::MAX_STANDING).contains(&plan.standing) {
+            return Err(Refusal::Invalid(format!("{} streams cannot be kept open", plan.standing)).into());
+        }
+        let (scope, key, body) = (Scope::Cluster, Bytes::new(), plan.encode().into());
+        self.attach(
+            &Record { id: STREAM_PLAN, skip_safe: false, tombstone: false, scope, key, body }.as_raw(),
+        )?;
+        while self.catalog.streams().len() < plan.standing as usize
+            && let Some(writer) = self.catalog.possible_writers().first().map(|it| it.incarnation)
+        {
+            self.open_stream(writer);
+        }
+        Ok(())
     }
 
     pub(super) fn end_generation(

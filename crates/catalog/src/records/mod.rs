@@ -143,6 +143,7 @@ registry! {
     62 SLOT_V2         Format                  "slots that tell whose rows the ones before them held";
     63 FREED_SLOTS     Snapshot(FreedSlots)    "a checkpoint's freed slots";
     64 FREE_SLOTS      Event(FreeSlots)        "trimming a stream past a shard that cannot be flushed";
+    65 STREAM_PLAN     Setting                 "streams that are opened ahead of the load";
 }
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

@@ -314,6 +314,10 @@ fn release_0_5_0() -> History {
     commit(&mut model, Change::FreeSlots { stream, generation: 1, runs: vec![(5, 7)] });
     commit(&mut model, Change::RaiseFloor { stream, generation: 1, floor: 4 });
     assert_eq!(Vec::from_iter(model.catalog.stream(stream).unwrap().kept(21)), [7, 8, 20]);
+    let plan =
+        windlass_catalog::StreamPlan { standing: 2, reserves: vec![Incarnation(2)], extras: Vec::new() };
+    commit(&mut model, Change::PlanStreams(plan));
+    assert_eq!(model.catalog.standing_streams().len(), 2);
     History { release: "0.5.0", level, model, changes, refusals: Vec::new() }
 }
 

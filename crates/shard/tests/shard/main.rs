@@ -12,6 +12,7 @@ mod harness;
 mod merges;
 mod queries;
 mod splits;
+mod standing;
 mod store;
 mod streams;
 mod stuck;

@@ -21,7 +21,9 @@ use windlass_blob::Created;
 use super::cut::{Cutter, Slot};
 use super::queue::{Queue, Waiting};
 use super::{Retirement, Writer};
-use crate::config::{MAX_QUEUED, STALLED};
+use crate::config::{
+    BILLED_PUTS_PER_SECOND, BILLED_STREAMS, LEAST_BILLED_PUTS_PER_SECOND, MAX_QUEUED, STALLED,
+};
 use crate::ledger::{Awaited, Judge, Ledger, Sighting};
 use crate::message::Append;
 use crate::slot::SlotId;
@@ -35,8 +37,6 @@ const MAX_IN_FLIGHT: usize = 8;
 const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
 /// What a waiting batch takes besides its rows.
 const BATCH_OVERHEAD_BYTES: usize = 256;
-/// On a store that charges by the request: $130 a month on S3 Standard.
-const BILLED_PUTS_PER_SECOND: f64 = 10.0;
 /// With more streams than this, each gathers its batches for longer.
 const UNHURRIED_STREAMS: f64 = 4.0;
 const COPY_AFTER: Duration = Duration::from_millis(100);
@@ -169,13 +169,20 @@ impl Writer {
         intake.ledger.forget(|receiver| catalog.has_departed(receiver));
     }
 
+    /// Many streams would otherwise make as many puts as a WAL on each node did.
+    fn pacing(&self) -> Pacing {
+        let (config, streams) = (&self.node.config, self.node.log.current().streams().len() as f64);
+        let share = BILLED_PUTS_PER_SECOND * f64::from(BILLED_STREAMS) / streams;
+        Pacing {
+            linger: config.linger.mul_f64((streams / UNHURRIED_STREAMS).max(1.0).sqrt()),
+            budget: config.budget,
+            billed_puts: share.clamp(LEAST_BILLED_PUTS_PER_SECOND, BILLED_PUTS_PER_SECOND),
+            billed_full_bytes: MAX_SLOT_BYTES,
+        }
+    }
+
     pub(super) async fn append(&self) -> Stop {
-        let node = &*self.node;
-        // Many streams would otherwise make as many puts as a WAL on each node did.
-        let crowd = (node.log.current().streams().len() as f64 / UNHURRIED_STREAMS).max(1.0);
-        let (linger, budget) = (node.config.linger.mul_f64(crowd.sqrt()), node.config.budget);
-        let pacing =
-            Pacing { linger, budget, billed_puts: BILLED_PUTS_PER_SECOND, billed_full_bytes: MAX_SLOT_BYTES };
+        let (node, pacing) = (&*self.node, self.pacing());
         let (mut pace, hedge) = (Pace::new(pacing, Instant::now()), Mutex::new(Hedge::new(COPY_AFTER, 2)));
         let (mut cutter, mut reads, mut puts) =
             (Cutter::default(), FuturesOrdered::new(), FuturesOrdered::new());
@@ -207,6 +214,7 @@ impl Writer {
                         continue;
                     }
                     let batches = intake.queue.take(now, MAX_SLOT_BYTES);
+                    pace.pacing = self.pacing();
                     pace.began(now);
                     in_flight.push_back((now, batches.iter().map(|batch| batch.memory.bytes()).sum()));
                     reads.push_back(async move { (self.read_tail().await, batches) });

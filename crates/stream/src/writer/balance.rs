@@ -1,12 +1,14 @@
-//! Deciding when a writer ends its own generation: to leave the stream to another member, to divide it, or to fold
-//! it into a newer one.
+//! Deciding when a writer ends its own generation: to leave the stream to another member, to divide it, to share
+//! it with standing streams that are empty, or to fold it into a newer one.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use windlass_base::{DatabaseId, HashMap, Incarnation, ShardId};
-use windlass_catalog::{Catalog, Destination, Handoff, MemberState, ShardRange};
+use windlass_catalog::{Catalog, Database, Destination, Handoff, MemberState, ShardRange};
 
 use super::{Retirement, Writer};
 use crate::config::PING_PATIENCE;
@@ -16,6 +18,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A stream is also divided when its writer's threads run, or wait for a core, for this share of the time. A small
 /// machine, or one whose network costs it much, gets there long before the stream has many bytes.
 const STRAINED: f64 = 0.45;
+/// The same where each stream adds to the bill, or takes puts from the others.
+const STRAINED_IF_BILLED: f64 = 0.75;
 /// Below this many bytes a second, the stream is not what strains its writer.
 const SMALLEST_DIVIDED: f64 = (4 << 20) as f64;
 /// Towards that, each batch counts as this many bytes more: a storm of one-line writes strains a writer too.
@@ -67,7 +71,8 @@ impl Writer {
             node.note_backlog(self.stream.id, waiting);
             let bytes = loads.iter().map(|&(.., bytes)| bytes as f64).sum::<f64>();
             let before = std::mem::replace(&mut demand, node.env.cpu_demand());
-            let strain = demand.saturating_sub(before).as_secs_f64() / seconds / STRAINED;
+            let strained = if node.bucket.kind().is_billed() { STRAINED_IF_BILLED } else { STRAINED };
+            let strain = demand.saturating_sub(before).as_secs_f64() / seconds / strained;
             // Over two looks, since a flush takes a whole core for a moment.
             let lasting = strain.min(std::mem::replace(&mut last_strain, strain));
             let (rate, work) = (bytes / seconds, (bytes + batches as f64 * BATCH_BYTES) / seconds);
@@ -77,13 +82,15 @@ impl Writer {
             let load = (rate / node.config.divide_above as f64).max(lasting.min(work / smallest));
             usual = load.max(usual * 0.8 + load * 0.2);
             self.load_percent.store((usual * 100.0) as u64, Relaxed);
-            if load > 1.0 {
-                let handoffs = self.divide(&catalog, &loads, bytes / load);
-                if !handoffs.is_empty() {
-                    return handoffs;
-                }
+            let handoffs = if load > 1.0 {
+                self.divide(&catalog, &loads, bytes / load)
+            } else {
+                self.share(&catalog, &loads)
+            };
+            if !handoffs.is_empty() {
+                return handoffs;
             }
-            if usual > FOLD_BELOW {
+            if usual > FOLD_BELOW || catalog.standing_streams().any(|it| it.id == self.stream.id) {
                 calm_until = looked + CALM;
             } else if calm_until <= looked {
                 calm_until = looked + self.env.jitter(CALM / 2);
@@ -106,7 +113,7 @@ impl Writer {
             .collect()
     }
 
-    /// Cuts the shards into runs of about half of `limit` bytes each, for members that write no stream yet.
+    /// Cuts the shards into runs of about half of `limit` bytes each, for empty streams and then for members that write none.
     fn divide(&self, catalog: &Catalog, loads: &[(DatabaseId, ShardRange, u64)], limit: f64) -> Vec<Handoff> {
         let mut by_shard = HashMap::<ShardId, f64>::default();
         for &(database, range, bytes) in loads {
@@ -124,9 +131,43 @@ impl Writer {
         free[..others].rotate_left(rank * others / catalog.streams().len().max(1));
         let shards =
             self.shards(catalog).into_iter().map(|id| (id, by_shard.get(&id).copied().unwrap_or(0.0)));
-        let runs = runs(shards.collect(), limit / 2.0, limit * WORTH_A_STREAM, free.len() + 1);
-        let to_others = runs.into_iter().skip(1).zip(free);
-        to_others.map(|(shards, writer)| Handoff { shards, to: Destination::New(writer) }).collect()
+        let empty = self.empty_streams(catalog);
+        let runs = runs(shards.collect(), limit / 2.0, limit * WORTH_A_STREAM, empty.len() + free.len() + 1);
+        let to_others =
+            runs.into_iter().skip(1).zip(empty.into_iter().chain(free.into_iter().map(Destination::New)));
+        to_others.map(|(shards, to)| Handoff { shards, to }).collect()
+    }
+
+    /// The standing streams that carry nothing, and may take shards from this one.
+    fn empty_streams(&self, catalog: &Catalog) -> Vec<Destination> {
+        let newer = catalog.standing_streams().map(|stream| stream.id).filter(|&id| id > self.stream.id);
+        newer.filter(|&id| !catalog.is_stream_used(id)).map(Destination::Existing).collect()
+    }
+
+    /// Gives whole databases to the empty streams, if this stream has the most. That is how a cluster that has grown
+    /// comes to use them before the load divides it.
+    fn share(&self, catalog: &Catalog, loads: &[(DatabaseId, ShardRange, u64)]) -> Vec<Handoff> {
+        let empty = self.empty_streams(catalog);
+        if empty.is_empty() {
+            return Vec::new();
+        }
+        let mut carried = BTreeMap::<_, Vec<_>>::new();
+        for database in catalog.databases() {
+            let stream = catalog.route(&database.shards()[0]).map(|route| route.stream);
+            carried.entry(stream).or_default().push(database);
+        }
+        let fullest = carried.iter().max_by_key(|(_, databases)| databases.len());
+        let Some((_, mine)) = fullest.filter(|it| *it.0 == Some(self.stream.id)) else { return Vec::new() };
+        // Half by their bytes and half by their number, since the load may be yet to come.
+        let (mut bytes, total) =
+            (HashMap::<_, u64>::default(), loads.iter().map(|it| it.2).sum::<u64>().max(1));
+        loads.iter().for_each(|&(database, _, load)| *bytes.entry(database).or_default() += load);
+        let weight = |id| 1.0 + (bytes.get(&id).unwrap_or(&0) * mine.len() as u64) as f64 / total as f64;
+        let weighted: Vec<_> = mine.iter().map(|&database| (database, weight(database.id))).collect();
+        let runs = runs(weighted, 1.0, 1.0, empty.len() + 1).into_iter().skip(1);
+        let shards =
+            |run: Vec<&Arc<Database>>| run.iter().flat_map(|it| it.shards()).map(|it| it.id).collect();
+        runs.map(shards).zip(empty).map(|(shards, to)| Handoff { shards, to }).collect()
     }
 
     /// Gives everything to the next stream, if its load is below `room`.

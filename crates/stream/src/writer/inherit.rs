@@ -1,17 +1,25 @@
 //! Answering for earlier generations: where their rows lie, and which batches they saved.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use bytes::Bytes;
+use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{HashSet, Incarnation, insist, obeys};
 use windlass_batch::{Cause, Verdict};
+use windlass_catalog::records::PEER_V3;
+use windlass_catalog::wire::Wire;
 
 use super::Writer;
 use crate::config::AFTERLIFE;
 use crate::history::{self, Holes};
-use crate::message::Append;
-use crate::slot::SlotId;
+use crate::message::{Append, Ask, Reply, Request, bytes_of};
+use crate::slot::{SlotId, SlotIndex};
+
+/// What the last writer does not give in this time, or within this many bytes, is read from the store.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_millis(500);
+const MAX_HANDED_ON_BYTES: usize = 16 << 20;
 
 /// What was found between the floor and this generation's first slot.
 pub(super) struct Inheritance {
@@ -27,7 +35,9 @@ impl Writer {
     /// Reads the indexes of earlier generations, and goes on trying those that are damaged. Writes do not wait.
     pub(super) async fn inherit(&self) {
         let (node, mut missing) = (&*self.node, self.stream.kept(self.generation.first_slot).collect());
-        let (batches, holes) = self.load(&mut missing).await;
+        let handed_on = self.ask_predecessor(&mut missing).await;
+        let (mut batches, holes) = self.load(&mut missing).await;
+        batches.extend(self.adopt(handed_on));
         self.inheritance.send_replace(Some(Inheritance {
             holes,
             last_lost: missing.last().copied(),
@@ -75,9 +85,42 @@ impl Writer {
             std::future::pending::<()>().await;
         }
         *missing = lost;
+        (self.adopt(found), Arc::new(holes))
+    }
+
+    /// Adds slots to the index, and returns their batches.
+    fn adopt(&self, slots: BTreeMap<u64, SlotIndex>) -> HashSet<(Incarnation, u64)> {
         let (now, mut feed) = (Instant::now(), self.feed.lock());
-        found.values().for_each(|slot| feed.index.inherit(slot, now));
-        (found.into_values().flat_map(|slot| slot.batches).collect(), Arc::new(holes))
+        slots.values().for_each(|slot| feed.index.inherit(slot, now));
+        slots.into_values().flat_map(|slot| slot.batches).collect()
+    }
+
+    /// A writer that ended its own generation has the indexes in memory. In the store they are spread over hundreds of slots.
+    async fn ask_predecessor(&self, missing: &mut BTreeSet<u64>) -> BTreeMap<u64, SlotIndex> {
+        let (node, catalog) = (&*self.node, self.node.log.current());
+        let may_ask =
+            !self.generation.follows_seal && !missing.is_empty() && catalog.level() >= PEER_V3.level();
+        let Some(last) = self.stream.generations.iter().nth_back(1).filter(|_| may_ask) else {
+            return BTreeMap::new();
+        };
+        let (stream, sequence) = (self.stream.id, catalog.sequence());
+        let request = bytes_of(&Request { stream, generation: last.number, sequence, ask: Ask::Indexes }, 0);
+        let reply = timeout(PREDECESSOR_PATIENCE, node.send_to(&catalog, last.writer, request)).await;
+        let reply = reply.ok().and_then(Result::ok).unwrap_or_default();
+        let Ok(Reply::Indexes(indexes)) = Reply::decode(&reply) else { return BTreeMap::new() };
+        let indexes = indexes.into_iter().filter_map(|index| SlotIndex::decode(index).ok());
+        indexes.filter(|index| missing.remove(&index.slot)).map(|index| (index.slot, index)).collect()
+    }
+
+    /// The answer to [`Ask::Indexes`].
+    pub fn indexes(&self) -> Bytes {
+        let (feed, mut bytes) = (self.feed.lock(), 0);
+        let fits = |index: &&[u8]| {
+            bytes += index.len();
+            bytes <= MAX_HANDED_ON_BYTES
+        };
+        let reply = Reply::Indexes(feed.index.encoded().take_while(fits).collect());
+        bytes_of(&reply, bytes)
     }
 
     /// Looks at the inheritance once it is there. `None` if the generation ends first.

@@ -68,7 +68,7 @@ impl Writer {
                 deleted = now.clone();
             }
             let is_spent = !catalog.is_stream_used(stream)
-                && catalog.streams().any(|other| other.id > stream)
+                && catalog.standing_streams().all(|standing| standing.id != stream)
                 && now.floor == self.intake.lock().next_slot;
             if (is_spent || patrol_due <= Instant::now()) && self.patrol(&now).await {
                 patrol_due = Instant::now() + PATROL_EVERY;
