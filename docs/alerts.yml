@@ -33,6 +33,20 @@ groups:
         annotations:
           summary: The p99 of writes is over a second; Telegraf gives up at five
 
+      - alert: WindlassQueriesFailing
+        expr: |
+          sum by (instance) (rate(windlass_http_requests_total{kind="query",status=~"5.."}[5m]))
+            / sum by (instance) (rate(windlass_http_requests_total{kind="query"}[5m])) > 0.01
+        for: 5m
+        annotations:
+          summary: "Over 1% of queries fail at {{ $labels.instance }}; windlass_build_info shows its release"
+
+      - alert: WindlassSlowQueries
+        expr: histogram_quantile(0.9, sum by (le) (rate(windlass_http_query_seconds_bucket[5m]))) > 2
+        for: 10m
+        annotations:
+          summary: A tenth of queries take over two seconds; see `windlass queries list`
+
       - alert: WindlassNearOverload
         expr: avg_over_time(windlass_request_bytes[5m]) / windlass_request_limit_bytes > 0.7
         annotations:

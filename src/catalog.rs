@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use windlass_base::Sequence;
 use windlass_blob::Bucket;
 use windlass_catalog::checkpoint::Root;
-use windlass_catalog::records::{TYPES, describe};
+use windlass_catalog::records::{NOTES, TYPES, describe};
 use windlass_catalog::{PartState, Records, SUPPORTED_LEVEL};
 use windlass_log::stored::{read_blocks, read_entries, read_root};
 
@@ -148,10 +148,10 @@ async fn verify(bucket: &Bucket, out: &mut impl Write) -> Result<()> {
 }
 
 fn print_types(out: &mut impl Write) -> Result<()> {
-    TYPES.iter().try_for_each(|row| {
+    TYPES.iter().chain(NOTES).try_for_each(|row| {
         Ok(writeln!(
             out,
-            "{:>3}  {:<18} {:<9} {}",
+            "{:>5}  {:<18} {:<9} {}",
             row.id.0,
             row.name,
             format!("{:?}", row.class),

@@ -84,7 +84,11 @@ pub struct Client {
 
 impl Client {
     pub fn local(url: &str, token: &str) -> Self {
-        Self { http: windlass_local::http_client(), url: url.into(), token: token.into() }
+        Self::new(windlass_local::http_client(), url, token)
+    }
+
+    pub fn new(http: reqwest::Client, url: &str, token: &str) -> Self {
+        Self { http, url: url.into(), token: token.into() }
     }
 
     /// Another node of the same cluster.

@@ -68,15 +68,23 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     let name =
         args.name.clone().unwrap_or_else(|| url.split_once("://").map_or(&*url, |(_, rest)| rest).into());
     tracing::info!(name, url, version = VERSION, memory = %memory.total, "starting");
-    let mut config = NodeConfig::new(name, url, VERSION.into(), memory.node);
+    let mut config = NodeConfig::new(name, url.clone(), VERSION.into(), memory.node);
     config.shards.sandbox = Some(std::sync::Arc::new(crate::sandbox::ChildProcess::default()));
     config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));
     let identity = Identity::recall(args.cluster_id, args.dir.as_deref());
     (config.log.cluster, config.log.create) = (identity.expected, identity.may_found);
     let familiar = Familiar::new(args.dir.as_deref());
     config.familiar = familiar.take();
+    config.cluster.oldest_level = windlass_cluster::OLDEST_RELEASE.1;
     args.tuning.apply(&mut config);
     let node = Node::start(&env, bucket, network.clone(), config);
+    let trusted = [&args.tls.tls_cert, &args.tls.peer_ca].into_iter().flatten().cloned().collect();
+    // While a token is being replaced, every node knows the last one.
+    let token = args.token.last().cloned().unwrap_or_default();
+    env.spawn(crate::upgrade::watch::run(
+        node.clone(),
+        crate::upgrade::watch::Access { url, token, trusted },
+    ));
     let stop = async {
         let grace = stop.await;
         node.session().inspect(|session| familiar.keep(&session.log.loaded_parts()));

@@ -1,14 +1,20 @@
 //! `windlass upgrade`.
 
+mod counters;
+mod fleet;
 mod levels;
+mod local;
+mod observer;
+mod questions;
 mod restart;
 mod roll;
+pub mod watch;
 
 use std::fmt::Write;
 
 use anyhow::Result;
 use reqwest::Method;
-use windlass_server::api::ClusterView;
+use windlass_server::api::{ClusterView, HoldView};
 
 use crate::client::{Client, Connection};
 use crate::columns::align;
@@ -30,12 +36,18 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Restart the nodes one at a time, waiting for health in between
-    Roll(roll::Args),
+    /// Restart the nodes in widening steps, judge the release as it spreads, and turn a bad one back
+    Roll(Box<roll::Args>),
     /// Keep the feature level from rising by itself, so that a rollback stays possible
-    Hold,
-    /// End a hold
-    Resume,
+    Hold {
+        /// Gives the hold a name. Only `resume NAME` ends it, and until then `finalize` is refused too
+        name: Option<String>,
+        /// What the named hold is for
+        #[arg(long, requires = "name")]
+        reason: Option<String>,
+    },
+    /// End the hold that has this name, or the one that has none
+    Resume { name: Option<String> },
     /// Raise the feature level now. Older releases can never join again
     Finalize,
     /// Stop expecting a retired node back
@@ -45,14 +57,21 @@ enum Command {
 pub async fn run(args: Args) -> Result<()> {
     let open = || args.connection.open();
     let view = match args.command {
-        Command::Roll(roll) => return roll::run(roll, &args.connection).await,
+        Command::Roll(roll) => return roll::run(*roll, &args.connection).await,
         Command::Status { json: true } => {
             println!("{:#}", open()?.get::<serde_json::Value>("/api/cluster").await?);
             return Ok(());
         }
         Command::Status { json: false } => open()?.best_informed().await?.get("/api/cluster").await?,
-        Command::Hold => order(&open()?, "hold", &[]).await?,
-        Command::Resume => order(&open()?, "resume", &[]).await?,
+        Command::Hold { name: None, .. } => order(&open()?, "hold", &[]).await?,
+        Command::Resume { name: None } => order(&open()?, "resume", &[]).await?,
+        Command::Hold { name: Some(name), reason } => {
+            named_hold(open()?, Method::PUT, &[("name", &name), ("reason", &reason.unwrap_or_default())])
+                .await?
+        }
+        Command::Resume { name: Some(name) } => {
+            named_hold(open()?, Method::DELETE, &[("name", &name)]).await?
+        }
         Command::Finalize => order(&open()?, "finalize", &[]).await?,
         Command::Forget { name } => order(&open()?, "forget", &[("name", &name)]).await?,
     };
@@ -62,6 +81,11 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn order(client: &Client, action: &str, parameters: &[(&str, &str)]) -> Result<ClusterView> {
     client.json(client.request(Method::POST, &format!("/api/upgrade/{action}")).query(parameters)).await
+}
+
+async fn named_hold(client: Client, method: Method, parameters: &[(&str, &str)]) -> Result<ClusterView> {
+    let client = client.best_informed().await?;
+    client.json(client.request(method, "/api/upgrade/holds").query(parameters)).await
 }
 
 fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
@@ -81,7 +105,11 @@ fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
     let mut text = align(&rows);
 
     let (committed, upgrade) = (view.committed_level, &view.upgrade);
-    writeln!(text, "\nCommitted level: {committed}{}", if view.held { ", on hold" } else { "" })?;
+    writeln!(
+        text,
+        "\nCommitted level: {committed}{}",
+        if view.held || !upgrade.holds.is_empty() { ", on hold" } else { "" }
+    )?;
     if upgrade.newest_level > committed {
         let unlocks =
             if upgrade.unlocks.is_empty() { "nothing named".into() } else { upgrade.unlocks.join(", ") };
@@ -91,6 +119,15 @@ fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
         writeln!(text, "Rollback: not possible to a release below level {committed}")?;
     }
     writeln!(text, "{}", upgrade.summary)?;
+    for HoldView { name, owner, since, reason } in &upgrade.holds {
+        let owner = if owner.is_empty() { String::new() } else { format!(", by {owner}") };
+        let reason = if reason.is_empty() { String::new() } else { format!(": {reason}") };
+        writeln!(text, "Hold `{name}`, since {since}{owner}{reason}")?;
+    }
+    if let Some(roll) = &upgrade.roll {
+        writeln!(text, "{}", roll.summary)?;
+        roll.evidence.iter().try_for_each(|line| writeln!(text, "  {line}"))?;
+    }
     if view.stale {
         writeln!(text, "The store is not answering, so this may be out of date.")?;
     }

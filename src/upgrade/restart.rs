@@ -1,145 +1,136 @@
-//! The two ways in which a roll restarts a process.
+//! Restarting nodes, in either of two ways, and waiting until they are back.
 
-use std::path::{Path, PathBuf};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use parking_lot::Mutex;
 use tokio::process::Command;
-use windlass_local::{Cluster, Lifetime, Process, Role, http_client};
-use windlass_server::api::{ClusterView, NodeView};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::levels::Levels;
-use crate::client::Client;
+use super::fleet::Fleet;
+use super::local::Local;
+
+pub const POLL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Release {
+    New,
+    Earlier,
+}
 
 pub enum Restarter {
-    /// The operator's shell command.
-    Command(String),
+    /// The operator's shell commands.
+    Commands {
+        exec: String,
+        undo: Option<String>,
+    },
     Local(Local),
 }
 
+/// How long a restart may take in all, and how long once the old run has gone and the command has returned.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub whole: Duration,
+    pub start: Duration,
+}
+
+pub enum Restart {
+    Back(Duration),
+    /// The node runs on as it did, or is still down.
+    Untouched(String),
+    Failed(String),
+}
+
+/// Runs an operator's command about one node.
+pub async fn shell(command: &str, name: &str, url: Option<&str>, patience: Duration) -> Result<()> {
+    // Unless it is given one, a node's name is its address.
+    let url = url.map_or_else(|| format!("http://{name}"), String::from);
+    let host = reqwest::Url::parse(&url).ok().and_then(|url| url.host_str().map(String::from));
+    // Variables, not substitution: a node chooses its own name, and must not choose what runs here.
+    let variables = [("NODE_NAME", name), ("NODE_URL", &url), ("NODE_HOST", host.as_deref().unwrap_or(name))];
+    let mut shell = Command::new("sh");
+    let ran = shell.args(["-c", command]).envs(variables).stdin(Stdio::null()).kill_on_drop(true).status();
+    let status = timeout(patience, ran)
+        .await
+        .with_context(|| format!("the command for {name} took over {patience:?}"))??;
+    ensure!(status.success(), "the command for {name} ended with {status}");
+    Ok(())
+}
+
 impl Restarter {
-    pub async fn restart(&self, node: &NodeView) -> Result<()> {
-        let command = match self {
-            Self::Local(local) => return local.restart(&node.name).await,
-            Self::Command(command) => command,
+    pub fn can_undo(&self) -> bool {
+        !matches!(self, Self::Commands { undo: None, .. })
+    }
+
+    async fn order(&self, name: &str, url: Option<&str>, release: Release, patience: Patience) -> Result<()> {
+        match (self, release) {
+            (Self::Local(local), _) => local.restart(name, release, patience).await,
+            (Self::Commands { exec, .. }, Release::New) => shell(exec, name, url, patience.whole).await,
+            (Self::Commands { undo, .. }, Release::Earlier) => {
+                shell(undo.as_deref().context("there is no --undo-exec")?, name, url, patience.whole).await
+            }
+        }
+    }
+
+    /// Restarts the nodes side by side, and says how each fared.
+    pub async fn restart(
+        &self,
+        fleet: &mut Fleet,
+        names: &[String],
+        release: Release,
+        patience: Patience,
+    ) -> Vec<Restart> {
+        let began = Instant::now();
+        // A command may return while the old run is still serving, so only a new join counts.
+        let newest = fleet.view.nodes.iter().map(|node| node.incarnation).max().unwrap_or(0);
+        let was_up: Vec<_> = names.iter().map(|name| fleet.member(name).is_some()).collect();
+        let urls: Vec<_> = names.iter().map(|name| fleet.url_of(name).map(String::from)).collect();
+        let orders = RefCell::new(BTreeMap::new());
+        let ordering = join_all(names.iter().zip(&urls).map(async |(name, url)| {
+            let outcome = self.order(name, url.as_deref(), release, patience).await;
+            orders.borrow_mut().insert(name, outcome.map_err(|error| format!("{error:#}")));
+        }));
+        let waiting = async {
+            let mut fared: Vec<Option<Restart>> = names.iter().map(|_| None).collect();
+            let mut awaited_since = BTreeMap::new();
+            while fared.iter().any(Option::is_none) {
+                sleep(POLL).await;
+                let ordered = orders.borrow().clone();
+                let is_seen = fleet.look().await.is_ok();
+                for (index, name) in names.iter().enumerate() {
+                    let Some(order) = ordered.get(name).filter(|_| fared[index].is_none()) else { continue };
+                    let member = fleet.member(name).filter(|_| is_seen);
+                    let old_run = member.filter(|node| node.incarnation <= newest);
+                    let is_ready =
+                        async || member.is_some() && fleet.is_ready(member.expect("a member")).await;
+                    let late = match old_run {
+                        Some(_) => began.elapsed() > patience.whole,
+                        None => {
+                            awaited_since.entry(name).or_insert_with(Instant::now).elapsed() > patience.start
+                        }
+                    };
+                    let fault = match order {
+                        Ok(()) if old_run.is_none() && is_ready().await => {
+                            fared[index] = Some(Restart::Back(began.elapsed()));
+                            continue;
+                        }
+                        Ok(()) if !late => continue,
+                        Ok(()) if old_run.is_some() => {
+                            format!("{name} has not restarted within {:?}", patience.whole)
+                        }
+                        Ok(()) => format!("{name} was not ready within {:?} of its start", patience.start),
+                        Err(error) => error.clone(),
+                    };
+                    let is_untouched = !was_up[index] || (old_run.is_some() && is_ready().await);
+                    fared[index] =
+                        Some(if is_untouched { Restart::Untouched(fault) } else { Restart::Failed(fault) });
+                }
+            }
+            fared.into_iter().flatten().collect()
         };
-        let url = reqwest::Url::parse(&node.url).with_context(|| format!("{} has a bad URL", node.name))?;
-        // Variables, not substitution: a node chooses its own name, and must not choose what runs here.
-        let variables = [
-            ("NODE_NAME", &*node.name),
-            ("NODE_URL", &node.url),
-            ("NODE_HOST", url.host_str().unwrap_or("")),
-        ];
-        let mut shell = Command::new("sh");
-        let status = shell
-            .args(["-c", command])
-            .envs(variables)
-            .stdin(Stdio::null())
-            .kill_on_drop(true)
-            .status()
-            .await?;
-        ensure!(status.success(), "the command for {} ended with {status}", node.name);
-        Ok(())
-    }
-}
-
-/// A cluster started with `up`.
-pub struct Local {
-    dir: PathBuf,
-    cluster: Mutex<Cluster>,
-    binary: Option<PathBuf>,
-    levels: Option<Levels>,
-    patience: Duration,
-}
-
-impl Local {
-    pub fn open(dir: &Path, binary: Option<&Path>, patience: Duration) -> Result<Self> {
-        let cluster =
-            Cluster::read(dir).context("no cluster started with `up` was found: pass --dir, or --exec")?;
-        let binary = binary.map(std::path::absolute).transpose()?;
-        let mut levels = None;
-        if let Some(binary) = &binary {
-            // Found out before any node is stopped.
-            let version = std::process::Command::new(binary).arg("--version").output();
-            let version = version.with_context(|| format!("cannot run {}", binary.display()))?.stdout;
-            let version = version.strip_prefix(b"windlass ");
-            let version =
-                version.with_context(|| format!("{} is not a windlass binary", binary.display()))?;
-            levels = Levels::of(&String::from_utf8_lossy(version));
-        }
-        Ok(Self { dir: dir.into(), cluster: Mutex::new(cluster), binary, levels, patience })
-    }
-
-    /// Fails if the cluster's level, or its store's, keeps the binary out.
-    pub async fn check_levels(&self, view: &ClusterView) -> Result<()> {
-        let Some(levels) = self.levels else { return Ok(()) };
-        let stores: Vec<_> = self.cluster.lock().with_role(Role::Store).cloned().collect();
-        let store_level = async |store: &Process| {
-            let metrics =
-                http_client().get(format!("{}/metrics", store.url)).send().await.ok()?.text().await.ok()?;
-            let line = metrics.lines().find(|line| line.starts_with("windlass_store_committed_level"))?;
-            line.rsplit(' ').next()?.parse().ok()
-        };
-        let store = join_all(stores.iter().map(store_level)).await.into_iter().flatten().max().unwrap_or(1);
-        levels.reach(Levels { database: view.committed_level, store })
-    }
-
-    pub fn client(&self) -> Result<Client> {
-        let cluster = self.cluster.lock();
-        let node = cluster.with_role(Role::Node).find(|node| node.running_pid().is_some());
-        Ok(Client::local(&node.context("no node is running")?.url, &cluster.token))
-    }
-
-    pub fn names(&self, role: Role) -> Vec<String> {
-        self.cluster.lock().with_role(role).map(|process| process.name.clone()).collect()
-    }
-
-    /// Starts what an earlier roll, or a crash, left down: `up` does not. A node that was forgotten stays down.
-    pub async fn start_stopped(&self, view: &ClusterView) -> Result<()> {
-        let expected: Vec<_> = view
-            .nodes
-            .iter()
-            .map(|node| &node.name)
-            .chain(view.absent.iter().map(|node| &node.name))
-            .collect();
-        let mut stopped = self.cluster.lock().processes.clone();
-        stopped.retain(|process| {
-            process.running_pid().is_none()
-                && (process.role == Role::Store || expected.contains(&&process.name))
-        });
-        let start = async |process: &Process| {
-            self.restart(&process.name)
-                .await
-                .map(|()| println!("{}: was down, and is ready again", process.name))
-        };
-        join_all(stopped.iter().map(start)).await.into_iter().collect()
-    }
-
-    /// Stopping a store process while another is behind would stop the store.
-    pub async fn wait_for_store(&self) -> Result<()> {
-        let stores: Vec<_> = self.cluster.lock().with_role(Role::Store).cloned().collect();
-        for store in stores {
-            store.wait_ready(&http_client(), self.patience, || store.running_pid().is_none()).await?;
-        }
-        Ok(())
-    }
-
-    /// Drains the process, starts it again and waits until it is ready.
-    pub async fn restart(&self, name: &str) -> Result<()> {
-        let mut process = self.cluster.lock().process(name)?.clone();
-        process.stop(self.patience).await?;
-        if let Some(binary) = &self.binary {
-            process.set_binary(binary);
-        }
-        let mut child = process.spawn(Lifetime::Detached)?;
-        {
-            let mut cluster = self.cluster.lock();
-            *cluster.process_mut(name)? = process.clone();
-            cluster.write(&self.dir)?;
-        }
-        process.wait_ready(&http_client(), self.patience, || !matches!(child.try_wait(), Ok(None))).await
+        tokio::join!(ordering, waiting).1
     }
 }

@@ -1,7 +1,4 @@
-//! `windlass upgrade roll`: restarts the nodes in turn, and only while all the others are healthy.
-//!
-//! A roll keeps no state of its own. Joins are numbered, so the newest number at its start, the *mark*,
-//! tells the nodes that have restarted since from those that have not, on any machine.
+//! `windlass upgrade roll`: carries out what [`windlass_roll::step`] decides, and keeps its state in the catalog.
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -9,24 +6,33 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use reqwest::Method;
 use tokio::time::{Instant, sleep};
-use windlass_local::Role;
-use windlass_server::api::{ClusterView, NodeView};
+use windlass_roll::{Action, Node, Observation, Outcome, Phase, Plan, Roll, judge, step};
 
-use super::restart::{Local, Restarter};
-use crate::client::{Client, Connection};
+use super::fleet::Fleet;
+use super::local::Local;
+use super::observer::Observer;
+use super::restart::{POLL, Patience, Release, Restart, Restarter, shell};
+use crate::client::Connection;
 use crate::up::DEFAULT_DIR;
 
-const POLL: Duration = Duration::from_millis(100);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PATIENCE: Patience = Patience { whole: Duration::from_secs(300), start: Duration::from_secs(40) };
+const SHORTEST_WINDOW: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A shell command that restarts one node. It is given $NODE_NAME, $NODE_HOST and $NODE_URL.
+    /// A shell command that restarts one node into the new release. It is given $NODE_NAME, $NODE_HOST and $NODE_URL.
     /// Without it, the cluster that `up` runs in --dir is restarted, its store included
     #[arg(long, value_name = "COMMAND", conflicts_with_all = ["binary", "dir"])]
     exec: Option<String>,
+
+    /// The same for the earlier release. After a bad verdict it is run for each node that was restarted
+    #[arg(long, value_name = "COMMAND", requires = "exec")]
+    undo_exec: Option<String>,
+
+    /// A shell command that is run for each restarted node before the next step. If it fails, the verdict is bad
+    #[arg(long, value_name = "COMMAND")]
+    check: Option<String>,
 
     /// The folder of a cluster started with `up`
     #[arg(long, default_value = DEFAULT_DIR)]
@@ -40,157 +46,345 @@ pub struct Args {
     #[arg(long, value_name = "VERSION")]
     to: Option<String>,
 
-    /// How many nodes restart at once
-    #[arg(long, value_name = "N", default_value = "1")]
-    batch: NonZeroUsize,
+    /// The most nodes that restart at once [default: a sixth of them]
+    #[arg(long, value_name = "N")]
+    batch: Option<NonZeroUsize>,
 
-    /// Time to wait after each batch, to watch it carry load
+    /// The least time for which each step is watched before the next
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     pause: Duration,
 
-    /// How long a node may take to come back
-    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
-    timeout: Duration,
+    /// The time over which figures are compared. Three bad windows make a verdict
+    #[arg(long, default_value = "4s", value_parser = humantime::parse_duration)]
+    window: Duration,
 
-    /// Carry on a roll that stopped, given the mark that it printed
+    /// Compare nothing: only a node that does not come back, or --check, makes a bad verdict
+    #[arg(long)]
+    no_judge: bool,
+
+    /// How long a node may take to come back [default: 5m, of which 40s once it has stopped and its command has ended]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+
+    /// Carry on a roll that stopped, or its turning back. A MARK passes over the nodes that have joined since it was printed
     #[arg(long, value_name = "MARK")]
-    resume: Option<u64>,
+    resume: Option<Option<u64>>,
 }
 
-struct Roll<'a> {
+struct Driver<'a> {
     args: &'a Args,
-    client: Client,
+    patience: Patience,
     restarter: Restarter,
-    /// The members at the start, all of which must be healthy before each step.
-    fleet: Vec<NodeView>,
+    fleet: Fleet,
+    observer: Observer,
+    roll: Roll,
+    /// The driver of the roll in the catalog, once that has been read. Only a node of 0.5.0 or later can read it.
+    follows: Option<String>,
+    saved: String,
+    /// Why the roll cannot go on, if not for its verdict.
+    obstacle: Option<String>,
 }
 
 pub async fn run(args: Args, connection: &Connection) -> Result<()> {
+    ensure!(args.window >= SHORTEST_WINDOW, "--window must be at least {SHORTEST_WINDOW:?}");
+    let patience = args.timeout.map_or(PATIENCE, |whole| Patience { whole, start: whole });
     let (restarter, client) = match &args.exec {
-        Some(command) => (Restarter::Command(command.clone()), connection.open()?),
+        Some(exec) => {
+            (Restarter::Commands { exec: exec.clone(), undo: args.undo_exec.clone() }, connection.open()?)
+        }
         None => {
-            let local = Local::open(&args.dir, args.binary.as_deref(), args.timeout)?;
-            let client = local.client()?;
+            let local = Local::open(&args.dir, args.binary.as_deref())?;
+            let client = local.start_essentials(patience).await?;
             (Restarter::Local(local), client)
         }
     };
-    let mut view: ClusterView = client.get("/api/cluster").await?;
-    let mark = args.resume.or(view.nodes.iter().map(|node| node.incarnation).max()).unwrap_or(0);
-    if let Restarter::Local(local) = &restarter {
-        local.check_levels(&view).await?;
-        local.start_stopped(&view).await?;
-        view = client.get("/api/cluster").await?;
-    }
-    if let Some(absent) = view.absent.first() {
-        bail!("{0} is down. Start it, or if it is retired run `windlass upgrade forget {0}`", absent.name);
-    }
-    let fleet = view.nodes;
-    ensure!(fleet.len() == 1 || args.batch.get() < fleet.len(), "--batch must leave a node running");
-    let mut due: Vec<_> = fleet.iter().filter(|node| node.incarnation <= mark).cloned().collect();
-    due.retain(|node| args.to.as_ref() != Some(&node.version));
-    // Last, so that the role moves once and not at every step.
-    due.sort_by_key(|node| Some(&node.name) == view.coordinator.as_ref());
-
-    println!(
-        "restarting {} of {} nodes; if this stops, carry on with --resume {mark}",
-        due.len(),
-        fleet.len()
+    let fleet = Fleet::open(client).await?;
+    let size = fleet.view.nodes.len() + fleet.view.absent.len();
+    ensure!(
+        size == 1 || args.batch.is_none_or(|batch| batch.get() < size),
+        "--batch must leave a node running"
     );
-    let roll = Roll { args: &args, client, restarter, fleet };
-    roll.all(&due).await.with_context(|| {
-        format!("the roll has stopped; mend the cause and run it again with --resume {mark}")
-    })?;
-    println!("done; `windlass upgrade status` says when the feature level will rise");
-    Ok(())
+    let observer = Observer::new(args.window);
+    let (roll, follows, saved, obstacle) = Default::default();
+    let mut driver =
+        Driver { args: &args, patience, restarter, fleet, observer, roll, follows, saved, obstacle };
+    driver.begin().await?;
+    driver.drive().await.context("the roll has stopped; mend the cause and run it again with --resume")?;
+    driver.conclude().await
 }
 
-impl Roll<'_> {
-    async fn all(&self, due: &[NodeView]) -> Result<()> {
-        let mut done = 0;
-        for batch in due.chunks(self.args.batch.get()) {
-            if done > 0 {
-                sleep(self.args.pause).await;
-            }
-            self.wait_healthy(&self.fleet).await?;
-            for outcome in join_all(batch.iter().map(|node| self.one(node))).await {
-                done += 1;
-                println!("[{done}/{}] {}", due.len(), outcome?);
-            }
+impl Driver<'_> {
+    /// Takes up the stored roll or makes a new one, and holds the level.
+    async fn begin(&mut self) -> Result<()> {
+        let (args, stored) = (self.args, self.fleet.read_roll().await);
+        self.follows =
+            stored.as_ref().map(|roll| roll.as_ref().map(|it| it.driver.clone()).unwrap_or_default());
+        let binary = args.binary.as_deref().map(std::path::absolute).transpose()?;
+        let target = args.to.clone().or(binary.map(|path| path.display().to_string())).unwrap_or_default();
+        let unfinished = stored.flatten().filter(|roll| roll.phase != Phase::Passed).unwrap_or_default();
+        let resumes = !unfinished.driver.is_empty()
+            && match unfinished.phase {
+                Phase::Rolling => {
+                    args.resume.is_some() || (!target.is_empty() && target == unfinished.target)
+                }
+                Phase::RollingBack | Phase::Rejected => args.resume.is_some(),
+                _ => false,
+            };
+        if let Restarter::Local(local) = &mut self.restarter {
+            local.check_levels(&self.fleet.view).await?;
+            local.note_binaries(if resumes { &unfinished.on_trial } else { &[] })?;
         }
-        self.wait_healthy(&self.fleet).await?;
-        if let Restarter::Local(local) = &self.restarter {
-            for name in local.names(Role::Store) {
-                local.wait_for_store().await?;
-                let started = Instant::now();
-                local.restart(&name).await?;
-                println!("{name}: ready again after {:.1?}", started.elapsed());
-            }
+        if resumes {
+            println!("carrying on. {}", unfinished.summary());
+            self.roll = unfinished;
+        } else {
+            (self.roll.target, self.roll.took_hold) = (target, unfinished.took_hold);
+        }
+        let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+        self.roll.driver = format!("{} {:08x}", host.trim(), rand::random::<u32>());
+        if !self.fleet.view.held {
+            // Every release honours this hold, and it is in place before any node could raise the level.
+            self.fleet.order("hold").await?;
+            self.roll.took_hold = true;
+        }
+        if !args.no_judge {
+            let canary =
+                self.nodes().into_iter().filter(|it| !it.is_done).min_by_key(|it| (it.is_member, it.leads));
+            let first: Vec<_> = self.roll.on_trial.iter().cloned().chain(canary.map(|it| it.name)).collect();
+            self.observer.choose(&self.fleet.client, &first).await;
         }
         Ok(())
     }
 
-    /// Restarts one node and describes the result.
-    async fn one(&self, before: &NodeView) -> Result<String> {
-        let (name, started) = (&before.name, Instant::now());
-        let restart = tokio::time::timeout(self.args.timeout, self.restarter.restart(before));
-        restart.await.with_context(|| format!("restarting {name} took over {:?}", self.args.timeout))??;
-        // The command may return while the old run is still serving, so only a new join counts.
-        let after = self.wait_ready(name, before.incarnation + 1).await?;
-        if let Some(wanted) = &self.args.to {
-            ensure!(&after.version == wanted, "{name} came back as version {}, not {wanted}", after.version);
-        }
-        Ok(format!(
-            "{name}: {} -> {}, ready again after {:.1?}",
-            before.version,
-            after.version,
-            started.elapsed()
-        ))
+    fn nodes(&self) -> Vec<Node> {
+        let (view, mark) = (&self.fleet.view, self.args.resume.flatten());
+        let members = view.nodes.iter().map(|node| Node {
+            name: node.name.clone(),
+            version: node.version.clone(),
+            is_member: true,
+            leads: view.coordinator.as_ref() == Some(&node.name) || view.writers.contains(&node.name),
+            is_done: self.args.to.as_ref() == Some(&node.version)
+                || mark.is_some_and(|mark| node.incarnation > mark),
+        });
+        let absent = view.absent.iter().map(|it| Node {
+            name: it.name.clone(),
+            version: it.version.clone(),
+            ..Node::default()
+        });
+        members.chain(absent).collect()
     }
 
-    async fn wait_healthy(&self, nodes: &[NodeView]) -> Result<()> {
-        join_all(nodes.iter().map(|node| self.wait_ready(&node.name, 0)))
+    async fn drive(&mut self) -> Result<()> {
+        let plan = Plan {
+            batch: self.args.batch.map(NonZeroUsize::get),
+            pause: self.args.pause.div_duration_f64(self.args.window).ceil() as u32,
+            judges: !self.args.no_judge,
+            can_undo: self.restarter.can_undo(),
+        };
+        let mut outcome = Outcome::None;
+        loop {
+            let (was, nodes) = (self.roll.phase, self.nodes());
+            let action = step(&mut self.roll, &plan, Observation { nodes, outcome });
+            match self.roll.phase {
+                phase if phase == was => {}
+                Phase::Rejected => println!(
+                    "the verdict is bad: {}",
+                    self.roll.evidence[0].lines().next().unwrap_or_default()
+                ),
+                Phase::RollingBack => println!("this is an earlier release, so it is not judged"),
+                _ => {}
+            }
+            self.save().await?;
+            outcome = match action {
+                Action::Watch => self.watch().await,
+                Action::Restart(names) => self.restart(&names).await?,
+                Action::Check(names) => Outcome::Checked { faults: self.check(&names).await },
+                Action::Finish => Outcome::Finished { faults: self.finish().await? },
+                Action::Undo(names) => self.undo(names).await?,
+                Action::End => return Ok(()),
+            };
+        }
+    }
+
+    /// A roll goes on while no node can save it: the unnamed hold then keeps the level down.
+    async fn save(&mut self) -> Result<()> {
+        if self.follows.is_none() {
+            let Some(stored) = self.fleet.read_roll().await else { return Ok(()) };
+            // A roll that was turned back to 0.4.0 or earlier could not be read when this one began.
+            self.roll.took_hold |= stored.as_ref().is_some_and(|it| it.took_hold && it.holds_level());
+            self.follows = Some(stored.map(|it| it.driver).unwrap_or_default());
+        }
+        let text = serde_json::to_string(&self.roll)?;
+        if text != self.saved
+            && self.fleet.save_roll(&self.roll, self.follows.as_deref().unwrap_or("")).await?
+        {
+            (self.saved, self.follows) = (text, Some(self.roll.driver.clone()));
+        }
+        Ok(())
+    }
+
+    async fn watch(&mut self) -> Outcome {
+        let on_trial = &self.roll.on_trial;
+        let mut window = self.observer.watch(&mut self.fleet, |node| on_trial.contains(&node.name)).await;
+        // Whoever stopped a node on trial, it cannot pass while it is down.
+        let is_lost = |name: &&String| self.fleet.member(name).is_none() && !window.crashed.contains(name);
+        let lost: Vec<_> = on_trial.iter().filter(is_lost).cloned().collect();
+        window.crashed.extend(lost);
+        if !on_trial.is_empty() && !self.args.no_judge && self.roll.phase == Phase::Rolling {
+            judge(&window, on_trial, &self.roll.before)
+                .iter()
+                .for_each(|it| println!("  doubt: {}", it.evidence));
+        }
+        Outcome::Watched(window)
+    }
+
+    async fn restart(&mut self, names: &[String]) -> Result<Outcome> {
+        // A node that is down is started whatever state the others are in.
+        if names.iter().any(|name| self.fleet.member(name).is_some()) && !self.others_are_ready(names).await?
+        {
+            return Ok(Outcome::Postponed);
+        }
+        let before = self.nodes();
+        let fared = self.restarter.restart(&mut self.fleet, names, Release::New, self.patience).await;
+        let (mut untouched, mut faults, mut done) = (Vec::new(), Vec::new(), self.roll.restarted());
+        let due = before.iter().filter(|it| !it.is_done || self.roll.on_trial.contains(&it.name)).count();
+        for (name, fared) in names.iter().zip(fared) {
+            let was = before.iter().find(|node| &node.name == name).cloned().unwrap_or_default();
+            let version = self.fleet.member(name).map(|node| node.version.clone()).unwrap_or_default();
+            let obstacle = match (fared, &self.args.to) {
+                (Restart::Back(_), Some(wanted)) if &version != wanted => {
+                    format!("{name} came back as version {version}, not {wanted}")
+                }
+                (Restart::Back(took), _) => {
+                    done += 1;
+                    let state = if was.is_member { "" } else { "was down; " };
+                    println!(
+                        "[{done}/{due}] {name}: {state}{} -> {version}, ready again after {took:.1?}",
+                        was.version
+                    );
+                    continue;
+                }
+                (Restart::Failed(fault), _) => {
+                    faults.push(fault);
+                    continue;
+                }
+                (Restart::Untouched(why), _) if was.is_member => why,
+                (Restart::Untouched(why), _) => {
+                    format!(
+                        "{name} is down, and if it is retired run `windlass upgrade forget {name}`: {why}"
+                    )
+                }
+            };
+            self.obstacle = Some(obstacle);
+            untouched.push(name.clone());
+        }
+        self.observer.expect(&self.fleet, names).await;
+        Ok(Outcome::Restarted { untouched, faults })
+    }
+
+    /// Waits until every other member is ready. Returns false if a node has gone down, which changes what comes next.
+    async fn others_are_ready(&mut self, restarting: &[String]) -> Result<bool> {
+        let deadline = Instant::now() + self.patience.whole;
+        loop {
+            let looked = self.fleet.look().await;
+            if self.fleet.view.absent.iter().any(|node| !restarting.contains(&node.name)) {
+                return Ok(false);
+            }
+            let members = &self.fleet.view.nodes;
+            let ready = join_all(members.iter().map(|node| self.fleet.is_ready(node))).await;
+            let unready =
+                members.iter().zip(ready).find(|(node, ready)| !ready && !restarting.contains(&node.name));
+            match (looked, unready) {
+                (Ok(()), None) => return Ok(true),
+                _ if Instant::now() < deadline => sleep(POLL).await,
+                (Err(error), _) => return Err(error),
+                (_, Some((node, _))) => {
+                    bail!("{} was not ready at {} within {:?}", node.name, node.url, self.patience.whole)
+                }
+            }
+        }
+    }
+
+    async fn check(&self, names: &[String]) -> Vec<String> {
+        let Some(command) = &self.args.check else { return Vec::new() };
+        let checks =
+            names.iter().map(|name| shell(command, name, self.fleet.url_of(name), self.patience.whole));
+        join_all(checks)
             .await
             .into_iter()
-            .try_for_each(|node| node.map(drop))
+            .filter_map(|it| Some(format!("--check failed: {:#}", it.err()?)))
+            .collect()
     }
 
-    /// Waits until a run of the node no older than `incarnation` is an active member and answers `/ready`.
-    async fn wait_ready(&self, name: &str, incarnation: u64) -> Result<NodeView> {
-        let deadline = Instant::now() + self.args.timeout;
-        loop {
-            match self.probe(name, incarnation).await {
-                Ok(node) => return Ok(node),
-                Err(error) if Instant::now() > deadline => {
-                    return Err(error.context(format!("{name} was not ready within {:?}", self.args.timeout)));
+    async fn finish(&mut self) -> Result<Vec<String>> {
+        self.fleet.look().await?;
+        let lost: Vec<_> =
+            self.fleet.view.absent.iter().map(|node| format!("{} has gone down", node.name)).collect();
+        Ok(match &self.restarter {
+            Restarter::Local(local) if lost.is_empty() => local
+                .restart_stores(self.patience)
+                .await
+                .err()
+                .map(|error| format!("{error:#}"))
+                .into_iter()
+                .collect(),
+            _ => lost,
+        })
+    }
+
+    async fn undo(&mut self, names: Vec<String>) -> Result<Outcome> {
+        let fared = self.restarter.restart(&mut self.fleet, &names, Release::Earlier, self.patience).await;
+        for (name, fared) in names.iter().zip(fared) {
+            match fared {
+                Restart::Back(took) => {
+                    let version = self.fleet.member(name).map_or("", |node| &node.version);
+                    println!("{name}: turned back to {version}, ready again after {took:.1?}");
                 }
-                Err(_) => sleep(POLL).await,
+                Restart::Untouched(why) | Restart::Failed(why) => {
+                    bail!("{}\nbut turning back failed: {why}", self.rejection())
+                }
             }
         }
+        Ok(Outcome::Undone(names))
     }
 
-    async fn probe(&self, name: &str, incarnation: u64) -> Result<NodeView> {
-        let node = self.view(name).await?.nodes.into_iter().find(|node| node.name == name);
-        let node = node.context("it is not a member")?;
-        ensure!(node.incarnation >= incarnation, "it has not restarted");
-        ensure!(node.state == "active", "it is {}", node.state);
-        let client = self.client.at(&node.url);
-        client.send(client.request(Method::GET, "/ready").timeout(PROBE_TIMEOUT)).await?;
-        Ok(node)
+    fn rejection(&self) -> String {
+        format!("the release was rejected:\n  {}", self.roll.evidence.join("\n  "))
     }
 
-    /// Asks the node itself, then the URL we were given, then a few others: its address may have changed.
-    async fn view(&self, name: &str) -> Result<ClusterView> {
-        let (named, others): (Vec<_>, Vec<_>) = self.fleet.iter().partition(|node| node.name == name);
-        let at = |node: &NodeView| self.client.at(&node.url);
-        let spare = others.into_iter().take(self.args.batch.get()).map(at);
-        let mut outcome = Err(anyhow::anyhow!("there is no node to ask"));
-        for client in named.into_iter().map(at).chain([self.client.clone()]).chain(spare) {
-            let request = client.request(Method::GET, "/api/cluster").timeout(PROBE_TIMEOUT);
-            outcome = async { Ok(client.send(request).await?.json().await?) }.await;
-            if outcome.is_ok() {
-                break;
+    async fn conclude(&mut self) -> Result<()> {
+        const HELD: &str =
+            "The level is held until a roll passes, or until you run `windlass upgrade resume roll`.";
+        match self.roll.phase {
+            Phase::Passed => {}
+            Phase::TurnedBack if self.follows.is_none() || self.fleet.read_roll().await.is_none() => bail!(
+                "{}\nEvery node runs the earlier release again. The level is held until `windlass upgrade resume`.",
+                self.rejection()
+            ),
+            Phase::TurnedBack => {
+                bail!("{}\nEvery node runs the earlier release again. {HELD}", self.rejection())
             }
+            Phase::Rejected => bail!(
+                "{}\nThese nodes still run it: {}. To turn them back, run this command again with\n  \
+                 --resume --undo-exec 'A COMMAND THAT RESTARTS $NODE_HOST INTO THE EARLIER RELEASE'\n{HELD}",
+                self.rejection(),
+                self.roll.on_trial.join(", ")
+            ),
+            _ => bail!(
+                "the roll has stopped; mend the cause and run it again with --resume: {}",
+                self.obstacle.take().unwrap_or_default()
+            ),
         }
-        outcome
+        // The node that saves a pass ends the hold, but a roll back may have left none that can.
+        if self.roll.took_hold && self.saved != serde_json::to_string(&self.roll)? {
+            self.fleet.order("resume").await?;
+        }
+        let passed = if self.args.no_judge || self.roll.before.fleet.seconds == 0.0 {
+            ""
+        } else {
+            "the release passed; "
+        };
+        println!("done; {passed}`windlass upgrade status` says when the feature level will rise");
+        Ok(())
     }
 }

@@ -17,6 +17,7 @@ mod queries;
 mod releases;
 mod repairing;
 mod restarts;
+mod rolls;
 mod settings;
 mod support;
 mod tenants;

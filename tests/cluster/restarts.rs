@@ -7,7 +7,7 @@ use futures::future::join_all;
 use reqwest::Method;
 use windlass_harness::Signal;
 
-use crate::support::{BINARY, Fixture, send};
+use crate::support::{BINARY, Fixture};
 
 const DATABASES: usize = 6;
 
@@ -101,7 +101,7 @@ async fn a_roll_restarts_every_process_and_fails_no_request() {
         || cluster.processes().iter().map(|process| process.running_pid().unwrap()).collect::<Vec<_>>();
     let (before, done) = (pids(), AtomicBool::new(false));
     let roll = async {
-        let ran = cluster.command(&["upgrade", "roll", "--dir", "."], b"").await;
+        let ran = cluster.command(&["upgrade", "roll", "--dir", ".", "--window", "2s"], b"").await;
         done.store(true, Relaxed);
         ran.ok()
     };
@@ -112,7 +112,7 @@ async fn a_roll_restarts_every_process_and_fails_no_request() {
 }
 
 #[tokio::test]
-async fn a_local_roll_into_a_broken_binary_costs_one_node_and_the_next_roll_brings_it_back() {
+async fn a_local_roll_into_a_broken_binary_is_turned_back_and_the_next_roll_starts_what_is_down() {
     let cluster = Fixture::start(3, &["--grace", "0s"]).await;
     write_round(&cluster, 1).await;
     let broken = cluster.dir().join("broken");
@@ -125,40 +125,11 @@ async fn a_local_roll_into_a_broken_binary_costs_one_node_and_the_next_roll_brin
     assert!(cluster.typed("upgrade roll --dir . --binary old").await.failed().contains("has only level 31"));
     assert!(cluster.processes().iter().all(|process| process.running_pid().is_some()));
     assert!(cluster.typed("upgrade roll --dir . --binary broken").await.failed().contains("cannot start"));
-    assert_eq!(cluster.processes().iter().filter(|process| process.running_pid().is_none()).count(), 1);
+    assert!(cluster.processes().iter().all(|process| process.running_pid().is_some()));
 
-    let progress = cluster.command(&["upgrade", "roll", "--dir", ".", "--binary", BINARY], b"").await.ok();
-    assert!(progress.contains("was down") && progress.contains("[2/2]"), "{progress}");
+    cluster.drain("node2").await.unwrap();
+    let progress =
+        cluster.command(&["upgrade", "roll", "--dir", ".", "--no-judge", "--binary", BINARY], b"").await.ok();
+    assert!(progress.contains("was down") && progress.contains("[3/3]"), "{progress}");
     assert_rounds(&cluster, 1).await;
-}
-
-#[tokio::test]
-async fn a_roll_stops_at_a_failure_and_resumes_where_it_was() {
-    let cluster = Fixture::start(3, &["--grace", "0s"]).await;
-    // The command asks this test to restart the node, and fails for the second one.
-    let command = "echo $NODE_NAME >> asked; [ $(wc -l < asked) != 2 ]";
-    let asked = || std::fs::read_to_string(cluster.dir().join("asked")).unwrap_or_default();
-    let restart_number = async |number: usize| {
-        while asked().lines().count() <= number {
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-        }
-        cluster.restart(asked().lines().nth(number).unwrap()).await.unwrap();
-    };
-
-    let first = ["upgrade", "roll", "--exec", command];
-    let error = tokio::join!(cluster.command(&first, b""), restart_number(0)).0.failed();
-    let mark = error.split("--resume ").nth(1).unwrap().split(':').next().unwrap();
-    let second = ["upgrade", "roll", "--exec", command, "--resume", mark];
-    let rest = async {
-        restart_number(2).await;
-        restart_number(3).await;
-    };
-    assert!(tokio::join!(cluster.command(&second, b""), rest).0.ok().contains("[2/2]"));
-    let order: Vec<_> = asked().lines().map(String::from).collect();
-    assert!(order.len() == 4 && !order[1..].contains(&order[0]), "{order:?}");
-
-    cluster.drain("node3").await.unwrap();
-    assert!(cluster.command(&first, b"").await.failed().contains("node3 is down"));
-    send(cluster.request(0, Method::POST, "/api/upgrade/forget?name=node2")).await.expect(409);
-    assert!(!cluster.command(&["upgrade", "forget", "node3"], b"").await.ok().contains("node3"));
 }

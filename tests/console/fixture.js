@@ -16,7 +16,7 @@ import { chromium } from 'playwright-core';
 const BINARY = process.env.WINDLASS_BINARY ?? fileURLToPath(new URL('../../target/debug/windlass', import.meta.url));
 const PORT = process.env.WINDLASS_TEST_PORT ?? '15050';
 
-const dir = mkdtempSync(join(tmpdir(), 'windlass-console-'));
+export const dir = mkdtempSync(join(tmpdir(), 'windlass-console-'));
 const restarted = [];
 export const problems = [];
 export let cluster, url, page;
@@ -28,6 +28,12 @@ export function restart(name) {
   const { argv: [program, ...flags], env } = named(name);
   restarted.push(spawn(program, flags, { env, stdio: 'ignore' }));
   named(name).pid = restarted.at(-1).pid;
+}
+
+/** Runs `windlass upgrade roll` on the cluster, and resolves to its exit code. */
+export async function roll(...flags) {
+  const [code] = await once(spawn(BINARY, ['upgrade', 'roll', '--dir', dir, ...flags], { cwd: dir, stdio: 'ignore' }), 'exit');
+  return code;
 }
 
 export const post = (path, body, node = url) => fetch(`${node}/${path}`, { method: 'POST', headers: { Authorization: `Bearer ${cluster.token}` }, body });

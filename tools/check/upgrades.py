@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Upgrades from the release before this checkout's, under the history checker.
+"""Upgrades from each of the two releases before this checkout's, under the history checker.
 
 Usage: tools/check/upgrades.py BINARY_FOLDER [FLAGS FOR windlass-check upgrade]
        tools/check/upgrades.py --build
 
-BINARY_FOLDER holds this checkout's windlass and windlass-check. That release is built once from its
+BINARY_FOLDER holds this checkout's windlass and windlass-check. Each release is built once from its
 commit and kept as target/releases/COMMIT/windlass; --build does only that.
 """
 
@@ -23,6 +23,10 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 RELEASES = TARGET / "releases"
 # A story is a cluster under load. It mostly waits, but needs this much to answer in time.
 CORES_PER_STORY = 4
+# How many releases a roll may start from.
+WINDOW = 2
+# The other stories test the raise, which does not depend on how old the release is.
+OF_EARLIER_RELEASES = ["roll"]
 
 Release = dict[str, Any]
 
@@ -64,7 +68,7 @@ def build(release: Release) -> Path:
     return binary
 
 
-def tell(command: list[str], story: str) -> bool:
+def tell(command: list[str], version: str, story: str) -> bool:
     """Runs one story, and prints its output whole."""
     ran = subprocess.run(
         [*command, "--stories", story],
@@ -73,38 +77,38 @@ def tell(command: list[str], story: str) -> bool:
         text=True,
         check=False,
     )
-    print(f"== {story}\n{ran.stdout}", flush=True)
+    print(f"== {story}, from {version}\n{ran.stdout}", flush=True)
     return ran.returncode == 0
 
 
-def previous_release() -> Release:
-    """The newest that is not this checkout's own."""
+def previous_releases() -> list[Release]:
+    """Those that this checkout rolls from, the newest first."""
     releases: list[Release] = tomllib.loads((ROOT / "releases.toml").read_text())[
         "release"
     ]
     version = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"][
         "version"
     ]
-    return [release for release in releases if release["version"] != version][-1]
+    return [it for it in reversed(releases) if it["version"] != version][:WINDOW]
 
 
 def main(arguments: list[str]) -> int:
-    old = build(previous_release())
+    binaries = {release["version"]: build(release) for release in previous_releases()}
     if arguments == ["--build"]:
         return 0
     folder, *flags = arguments
-    command = [
-        str(Path(folder, "windlass-check")),
-        "upgrade",
-        "--from",
-        str(old),
-        *flags,
-    ]
-    stories = subprocess.check_output([*command, "--list"], text=True).split()
-    assert stories, "no story suits the two binaries"
+    check = str(Path(folder, "windlass-check"))
+    runs: list[tuple[list[str], str, str]] = []
+    for version, old in binaries.items():
+        command = [check, "upgrade", "--from", str(old), *flags]
+        stories = subprocess.check_output([*command, "--list"], text=True).split()
+        if runs:
+            stories = [it for it in stories if it in OF_EARLIER_RELEASES] or stories
+        assert stories, f"no story suits release {version}"
+        runs += [(command, version, story) for story in stories]
     cores = len(os.sched_getaffinity(0))
     with ThreadPoolExecutor(max(1, cores // CORES_PER_STORY)) as tellers:
-        passed = list(tellers.map(lambda story: tell(command, story), stories))
+        passed = list(tellers.map(lambda run: tell(*run), runs))
     return int(not all(passed))
 
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use windlass_base::Level;
+
 /// How a node behaves towards the rest of the cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct ClusterConfig {
@@ -10,6 +12,8 @@ pub struct ClusterConfig {
     pub failure_timeout: Duration,
     /// How long every member must have run a new level before it is committed.
     pub soak: Duration,
+    /// Below this committed level, the node joins no running member of an older release. The binary sets it.
+    pub oldest_level: Level,
     /// How long a drop or a shortened retention that this node is asked for can be undone.
     pub undo_window: Duration,
     /// A shard that takes fewer points a second than this is never split.
@@ -23,6 +27,7 @@ impl Default for ClusterConfig {
         Self {
             failure_timeout: Duration::from_millis(1200),
             soak: Duration::from_secs(3600),
+            oldest_level: Level(0),
             undo_window: Duration::from_secs(24 * 3600),
             split_above: 50_000,
             balance_interval: Duration::from_secs(5),

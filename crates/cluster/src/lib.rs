@@ -21,5 +21,5 @@ mod waves;
 pub use admission::Arrival;
 pub use config::ClusterConfig;
 pub use membership::Membership;
-pub use upgrade::{Outlook, UpgradeStatus};
+pub use upgrade::{OLDEST_RELEASE, Outlook, UpgradeStatus};
 pub use watched::Watched;

@@ -14,6 +14,7 @@ use crate::heartbeat::Heartbeat;
 use crate::probe::{Prober, Standing};
 use crate::steward::Steward;
 use crate::undo::finalize_overdue;
+use crate::upgrade::check_window;
 use crate::watched::Watched;
 use crate::{Arrival, ClusterConfig, survey};
 
@@ -50,6 +51,7 @@ impl Membership {
         [name, url, version]: [&str; 3],
         arrival: Arrival,
     ) -> Result<Incarnation, CommitError> {
+        check_window(self, log).await?;
         let dead = await_admission(env, self, log, name, arrival).await;
         // Once sent, a join may land at any time. Until we know how it ended, we prove nobody's death.
         self.prober.set_standing(Standing::Joining);

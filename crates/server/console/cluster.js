@@ -94,7 +94,7 @@ function showNodes(cluster, now) {
 /** The nodes that have been seen to stop or to come back, and when the last one was. */
 const roll = { names: new Set(), incarnations: new Map(), at: -Infinity };
 
-/** A roll leaves no record of itself, so this follows the members. It must see every view, on any page. */
+/** Only `upgrade roll` leaves a record of itself, so this follows the members. It must see every view, on any page. */
 export function follow({ nodes, absent }) {
   if (performance.now() - roll.at > ROLL_PAUSE_MS) roll.names.clear();
   const hasRestarted = ({ name, incarnation }) => roll.names.has(name) && incarnation > roll.incarnations.get(name);
@@ -117,12 +117,33 @@ function progress({ nodes, absent, upgrade }, versions) {
   return lines.length && upgrade.outlook === 'current' ? lines : [...lines, upgrade.summary];
 }
 
+const PHASES = {
+  rolling: ['under way', 'warn'],
+  rolling_back: ['rolling back', 'warn'],
+  passed: ['passed', ''],
+  rejected: ['rejected', 'bad'],
+  turned_back: ['turned back', 'bad'],
+};
+
+const isUnderWay = (record) => record?.phase === 'rolling';
+
+/** What `upgrade roll` has recorded. A node of release 0.4.0 or earlier gives none. */
+function recordedRoll({ phase, summary, restarted, nodes, restarting, evidence }) {
+  const [word, tone] = PHASES[phase] ?? [phase, 'plain'];
+  const now = restarting.length ? `Restarting ${restarting.join(', ')}.` : 'Comparing the restarted nodes with the others.';
+  return html('div', { id: 'roll' },
+    html('h2', {}, 'Roll ', html('span', { class: `badge ${tone}` }, word)),
+    isUnderWay({ phase }) && html('progress', { value: restarted, max: nodes }),
+    html('p', { class: 'note' }, isUnderWay({ phase }) ? `${summary} ${now}` : summary),
+    evidence.map((line) => html('p', { class: 'note error' }, line)));
+}
+
 function showUpgrade(cluster) {
   const { nodes, committed_level: committed, held, upgrade } = cluster;
   const newestFirst = nodes.toSorted((a, b) => b.level - a.level || b.version.localeCompare(a.version, 'en', { numeric: true }));
   const versions = [...Map.groupBy(newestFirst, (node) => node.version)];
   const fact = (name, value) => [html('dt', {}, name), html('dd', {}, value)];
-  const pending = upgrade.newest_level > committed;
+  const [pending, holds] = [upgrade.newest_level > committed, upgrade.holds ?? []];
   $('upgrade').replaceChildren(
     html('h2', {}, 'Upgrade'),
     html('div', { class: 'versions' }, versions.flatMap(([, members], index) =>
@@ -131,9 +152,12 @@ function showUpgrade(cluster) {
       html('span', {}, swatch(index), `${version} on ${format.plural(members.length, 'node')}`))),
     html('dl', {},
       fact('Feature level', pending ? `${committed} → ${upgrade.newest_level}` : committed),
-      fact('Rises', held ? 'on hold' : 'automatically'),
+      fact('Rises', held || holds.length ? 'on hold' : 'automatically'),
+      holds.length > 0 && fact('Held by', holds.map(({ name }) => name).join(', ')),
       pending && fact('Rollback', 'still possible'),
       pending && fact('Unlocks', upgrade.unlocks.join(', ') || 'nothing named')),
-    ...progress(cluster, versions).map((line) => html('p', { class: 'note' }, line)),
+    ...(isUnderWay(upgrade.roll) ? [] : progress(cluster, versions)).map((line) => html('p', { class: 'note' }, line)),
+    ...holds.filter(({ reason }) => reason).map(({ name, reason }) => html('p', { class: 'note' }, `Hold ${name}: ${reason}`)),
+    ...(upgrade.roll ? [recordedRoll(upgrade.roll)] : []),
   );
 }

@@ -16,6 +16,7 @@ pub struct ClusterView {
     /// The store did not answer, so there may be newer entries.
     pub stale: bool,
     pub committed_level: u16,
+    /// Whether the unnamed hold is set. `upgrade.holds` lists the others.
     pub held: bool,
     pub coordinator: Option<String>,
     /// The members that write streams, by stream.
@@ -71,4 +72,31 @@ pub struct UpgradeView {
     pub blockers: Vec<String>,
     /// What `newest_level` adds, as far as the answering node's release knows.
     pub unlocks: Vec<String>,
+    /// The named holds.
+    pub holds: Vec<HoldView>,
+    /// The latest roll.
+    pub roll: Option<RollView>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct HoldView {
+    pub name: String,
+    pub owner: String,
+    pub since: String,
+    /// For operators only, since it may quote data.
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RollView {
+    pub phase: windlass_roll::Phase,
+    pub summary: String,
+    /// How many of all the `nodes` are back, and which are on their way.
+    pub restarted: usize,
+    pub nodes: usize,
+    pub restarting: Vec<String>,
+    /// Why the verdict is bad. For operators only, since it may quote data.
+    pub evidence: Vec<String>,
 }

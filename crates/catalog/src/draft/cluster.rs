@@ -134,7 +134,7 @@ impl Draft<'_> {
         if level <= self.catalog.level {
             return Ok(());
         }
-        if self.catalog.held && !despite_hold {
+        if (self.catalog.has_hold() && !despite_hold) || self.catalog.firm_holds().next().is_some() {
             return Err(Refusal::Held.into());
         }
         let blockers = self.catalog.blockers(level);

@@ -146,6 +146,17 @@ registry! {
     65 STREAM_PLAN     Setting                 "streams that are opened ahead of the load";
 }
 
+/// The ID of a named hold on the level.
+pub const HOLD: RecordId = RecordId(32_768);
+/// The ID of the state of a roll.
+pub const ROLL: RecordId = RecordId(32_769);
+
+/// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
+pub const NOTES: &[RecordType] = &[
+    RecordType { id: HOLD, name: "HOLD", class: Class::Note, feature: "a named hold on the level" },
+    RecordType { id: ROLL, name: "ROLL", class: Class::Note, feature: "the state of a roll" },
+];
+
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
@@ -185,7 +196,7 @@ pub enum Class {
 
 /// Looks a type up. `None` for one newer than this binary.
 pub fn record_type(id: RecordId) -> Option<&'static RecordType> {
-    TYPES.get(usize::from(id.0).checked_sub(1)?)
+    TYPES.get(usize::from(id.0).checked_sub(1)?).or_else(|| NOTES.iter().find(|row| row.id == id))
 }
 
 /// The features that raising the level from `from` to `to` would allow.

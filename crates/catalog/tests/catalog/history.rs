@@ -318,6 +318,8 @@ fn release_0_5_0() -> History {
         windlass_catalog::StreamPlan { standing: 2, reserves: vec![Incarnation(2)], extras: Vec::new() };
     commit(&mut model, Change::PlanStreams(plan));
     assert_eq!(model.catalog.standing_streams().len(), 2);
+    commit(&mut model, windlass_catalog::Hold::new("audit", "ann", "until Friday", 1_800_000_000).put());
+    commit(&mut model, Change::set_roll(Some(br#"{"phase":"passed"}"#.into())));
     History { release: "0.5.0", level, model, changes, refusals: Vec::new() }
 }
 

@@ -84,3 +84,15 @@ async fn a_release_whose_nodes_keep_restarting_is_never_committed() {
     }
     assert_eq!(fleet.catalog().level(), BASE_LEVEL);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_release_outside_the_window_is_not_joined_while_it_runs_but_its_bucket_opens() {
+    let later = |config: &mut NodeConfig| config.cluster.oldest_level = windlass_cluster::OLDEST_RELEASE.1;
+    let mut fleet = fleet(0).await;
+    let refusal = fleet.start(7, later).fatal().await.to_string();
+    assert!(refusal.contains("to release 0.3.0"), "{refusal}");
+    (0..3).for_each(|node| fleet.kill(node));
+    for node in 3..5 {
+        fleet.start(node, later).joined().await.unwrap();
+    }
+}

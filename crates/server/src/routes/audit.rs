@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use windlass_base::{ColumnId, DatabaseId, TableId};
-use windlass_catalog::records::{DATABASE_LIMIT, DEED, DEFAULT_POLICY};
+use windlass_catalog::records::{DATABASE_LIMIT, DEED, DEFAULT_POLICY, HOLD, ROLL};
 use windlass_catalog::{Catalog, Change, Deed, Intent, Quota, Scope, Token};
 use windlass_log::Log;
 
@@ -154,6 +154,14 @@ fn describe(change: &Change, catalog: &Catalog) -> Described {
         }
         Change::Attach(ref record) if record.id == DEFAULT_POLICY => {
             ("set default policy", record.scope, String::new())
+        }
+        Change::Attach(ref record) if record.id == HOLD => {
+            let action = if record.tombstone { "resume upgrade" } else { "hold upgrade" };
+            (action, Scope::Cluster, String::from_utf8_lossy(&record.key).into())
+        }
+        Change::Attach(ref record) if record.id == ROLL => {
+            let roll = serde_json::from_slice(&record.body).ok();
+            ("roll", Scope::Cluster, roll.as_ref().map(windlass_roll::Roll::summary).unwrap_or_default())
         }
         Change::Attach(ref record) if record.skip_safe => ("describe", record.scope, String::new()),
         Change::Hold => ("hold upgrade", Scope::Cluster, String::new()),

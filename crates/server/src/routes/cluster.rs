@@ -2,25 +2,34 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use tokio::time::timeout;
 use windlass_catalog::{Catalog, Departure};
 use windlass_node::Session;
 
 use super::{Shared, upgrade};
+use crate::access::Caller;
 use crate::api::{AbsentView, ClusterView, NodeView};
 use crate::error::{ApiError, ApiResult};
 
 /// In a store outage, an old view helps an operator more than an error does.
 const FRESH_PATIENCE: Duration = Duration::from_secs(1);
 
-pub(super) async fn view(State(server): Shared) -> ApiResult<Json<ClusterView>> {
+pub(super) async fn view(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+) -> ApiResult<Json<ClusterView>> {
     let session = server.session().await?;
-    Ok(Json(match timeout(FRESH_PATIENCE, session.log.fresh()).await {
+    let mut view = match timeout(FRESH_PATIENCE, session.log.fresh()).await {
         Ok(Ok(catalog)) => describe(&session, &catalog),
         _ => ClusterView { stale: true, ..describe(&session, &session.log.current()) },
-    }))
+    };
+    if caller.check_operator().is_err() {
+        view.upgrade.holds.iter_mut().for_each(|hold| hold.reason.clear());
+        view.upgrade.roll.iter_mut().for_each(|roll| roll.evidence.clear());
+    }
+    Ok(Json(view))
 }
 
 pub(super) fn describe(session: &Session, catalog: &Catalog) -> ClusterView {

@@ -6,6 +6,7 @@ mod configure;
 mod console;
 mod flight;
 mod front;
+mod holds;
 mod input;
 mod legacy;
 mod observe;
@@ -53,6 +54,8 @@ fn router(server: Arc<Server>) -> Router {
         .route("/metrics", get(observe::metrics));
     let for_the_operator = configure::changes()
         .route("/api/upgrade/{action}", post(upgrade::act))
+        .route("/api/upgrade/holds", axum::routing::put(holds::put).delete(holds::end))
+        .route("/api/upgrade/roll", get(holds::roll).put(holds::save_roll))
         .route("/api/console/activity", get(console::activity))
         .route("/api/console/store", get(console::store))
         .route("/api/queries", get(queries::list))
@@ -101,12 +104,18 @@ async fn unknown_method(server: Shared, request: Request) -> ApiError {
 }
 
 async fn commit(session: &Session, intent: impl Into<Intent>) -> ApiResult<Arc<Catalog>> {
+    outcome(async { session.log.commit(audit::sign(&session.log, intent.into()).await).await }).await
+}
+
+async fn commit_unsigned(session: &Session, intent: impl Into<Intent>) -> ApiResult<Arc<Catalog>> {
+    outcome(session.log.commit(intent.into())).await
+}
+
+async fn outcome(commit: impl Future<Output = Result<Arc<Catalog>, CommitError>>) -> ApiResult<Arc<Catalog>> {
     let unknown = |cause: &dyn std::fmt::Display| {
         ApiError::unknown_outcome(format!("the change may or may not have been made: {cause}"))
     };
-    let intent = intent.into();
-    let signed = async { session.log.commit(audit::sign(&session.log, intent).await).await };
-    match timeout(CATALOG_PATIENCE, signed).await {
+    match timeout(CATALOG_PATIENCE, commit).await {
         Ok(Ok(catalog)) => Ok(catalog),
         Ok(Err(CommitError::Refused(refusal))) => Err(match refusal {
             Refusal::Invalid(_) | Refusal::Limit(_) => ApiError::invalid(refusal),

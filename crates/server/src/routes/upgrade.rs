@@ -1,15 +1,16 @@
 //! Where an upgrade stands, and the operator's orders about it.
 
-use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::Uri;
+use axum::{Extension, Json};
 use serde::Deserialize;
-use windlass_catalog::{Catalog, Change, records};
+use windlass_catalog::{Catalog, Change, Hold, records};
 use windlass_cluster::{Outlook, UpgradeStatus};
 use windlass_node::Session;
 
 use super::input::parameters;
-use super::{Shared, cluster, commit};
+use super::{Shared, cluster, commit, holds};
+use crate::access::Caller;
 use crate::api::{ClusterView, UpgradeView};
 use crate::error::{ApiError, ApiResult};
 
@@ -23,23 +24,32 @@ struct Named {
 /// Carries out an order, and answers with the cluster as it then is.
 pub(super) async fn act(
     State(server): Shared,
+    Extension(caller): Extension<Caller>,
     Path(action): Path<String>,
     uri: Uri,
 ) -> ApiResult<Json<ClusterView>> {
     let (session, catalog) = server.fresh().await?;
-    let change = match &*action {
-        "hold" => Change::Hold,
-        "resume" => Change::Resume,
-        // The newest level and not the one all support, so that a mixed cluster refuses and names the laggards.
-        "finalize" => Change::Raise {
-            level: UpgradeStatus::of(&session.log, &catalog, session.soak).newest,
-            despite_hold: true,
-        },
-        "forget" => forget(&catalog, parameters::<Named>(&uri)?.name)?,
+    let changes = match &*action {
+        "hold" => holds::hold_unnamed(&server, &caller, &catalog),
+        "resume" => holds::resume_unnamed(&catalog),
+        "finalize" => vec![finalize(&session, &catalog)?],
+        "forget" => vec![forget(&catalog, parameters::<Named>(&uri)?.name)?],
         _ => return Err(ApiError::not_found("the actions are hold, resume, finalize and forget")),
     };
-    let catalog = commit(&session, change).await?;
+    let catalog = commit(&session, changes).await?;
     Ok(Json(cluster::describe(&session, &catalog)))
+}
+
+fn finalize(session: &Session, catalog: &Catalog) -> ApiResult<Change> {
+    // The newest level and not the one all support, so that a mixed cluster refuses and names the laggards.
+    let UpgradeStatus { committed, newest, blockers, .. } =
+        UpgradeStatus::of(&session.log, catalog, session.soak);
+    match catalog.firm_holds().next().filter(|_| newest > committed && blockers.is_empty()) {
+        Some(Hold { name, .. }) => Err(ApiError::conflict(format!(
+            "the level is under the hold `{name}`: `windlass upgrade status` says why, and `windlass upgrade resume {name}` ends it"
+        ))),
+        None => Ok(Change::Raise { level: newest, despite_hold: true }),
+    }
 }
 
 fn forget(catalog: &Catalog, name: String) -> ApiResult<Change> {
@@ -65,7 +75,10 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
         }
         Outlook::Mixed => ("mixed", format!("Level {newest} is held back by {}.", some_of(&blockers))),
         Outlook::Held => {
-            ("held", format!("Every node supports level {supported}, but it is on hold. {FINALIZE}"))
+            let firm = catalog.firm_holds().next();
+            let way = firm
+                .map_or(FINALIZE.into(), |it| format!("`windlass upgrade resume {}` ends that.", it.name));
+            ("held", format!("Every node supports level {supported}, but it is on hold. {way}"))
         }
         Outlook::AwaitingOperator { absent } => (
             "awaiting_operator",
@@ -86,6 +99,8 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
         rises_at,
         blockers,
         unlocks: records::unlocked_between(committed, newest).map(|record| record.feature.into()).collect(),
+        holds: holds::describe_holds(catalog),
+        roll: holds::describe_roll(catalog),
     }
 }
 

@@ -17,27 +17,35 @@ use crate::workload::Erasure;
 const PATIENCE: Duration = Duration::from_secs(30);
 const DESCRIPTION: &str = "written while versions were mixed";
 
-/// Asks for each feature that needs a level above that of release 0.3.0, and gives its name and the answer.
-async fn ask_for_gated(driver: &Driver, node: usize) -> Result<Vec<(&'static str, Result<(), Failure>)>> {
+/// That of release 0.4.0.
+const LEVEL_OF_0_4: u64 = 55;
+
+/// Asks for each feature of a release whose level is above `level`, and gives its name and the answer.
+async fn ask_for_gated(
+    driver: &Driver,
+    node: usize,
+    level: u64,
+) -> Result<Vec<(&'static str, Result<(), Failure>)>> {
     let (nodes, database) = (&driver.workload.nodes, format!("gated_{node}"));
     nodes.write(node, &database, &Body::plain("t kept=1,junk_1=1,junk_2=1"), QUERY_TIMEOUT).await?;
     let pattern = format!("/api/v3/configure/field?db={database}&table=t&match=junk_*");
     let limit = json!({ "db": database, "columns": 100 });
     let requests = [
-        ("dropping fields by a pattern", nodes.request(node, Method::DELETE, &pattern)),
+        (LEVEL_OF_0_4, "dropping fields by a pattern", nodes.request(node, Method::DELETE, &pattern)),
         (
+            LEVEL_OF_0_4,
             "limiting a database",
             nodes.request(node, Method::PUT, "/api/v3/configure/database/limits").json(&limit),
         ),
     ];
-    let ask = async |(name, request)| (name, send(request, 200).await.map(drop));
-    Ok(join_all(requests.map(ask)).await)
+    let ask = async |(_, name, request)| (name, send(request, 200).await.map(drop));
+    Ok(join_all(requests.into_iter().filter(|request| request.0 > level).map(ask)).await)
 }
 
 /// A new node must refuse each gated feature, and name both levels and a node that holds the level back.
 pub(super) async fn expect_refusals(driver: &Driver, node: usize, laggard: &str) -> Result<()> {
     let level = driver.view().await?.committed_level;
-    for (feature, outcome) in ask_for_gated(driver, node).await? {
+    for (feature, outcome) in ask_for_gated(driver, node, level).await? {
         let clear = outcome.as_ref().is_err_and(|Failure { status, detail, .. }| {
             let levels = numbers(detail).any(|n| n == level) && numbers(detail).any(|n| n > level);
             *status == Some(503) && levels && detail.contains(laggard)
@@ -54,7 +62,7 @@ pub(super) async fn expect_refusals(driver: &Driver, node: usize, laggard: &str)
 pub(super) async fn use_all(driver: &Driver, nodes: &[String]) -> Result<()> {
     let use_on = async |name: &String| {
         let node = driver.rig.node_number(name).context("no such node")?;
-        for (feature, outcome) in ask_for_gated(driver, node).await? {
+        for (feature, outcome) in ask_for_gated(driver, node, 0).await? {
             outcome.with_context(|| format!("{feature} fails on {name} after the raise"))?;
         }
         let erase = async |erasure: Erasure| {

@@ -16,13 +16,15 @@ use windlass_load::client::{Nodes, send};
 use crate::event::{Promise, View};
 use crate::faults::{Driver, Fault};
 use crate::network::Network;
-use crate::rig::{Harm, Rig};
+use crate::rig::{Harm, Rig, STORE_KEYS};
 use crate::run::{CheckArgs, RESTLESS_FLAGS, Verdict, check_with};
 
 const SOAK: Duration = Duration::from_secs(3);
 /// Long enough for a raise that is wrongly automatic to have happened.
 const WATCH: Duration = Duration::from_secs(10);
 const EXIT_WITHIN: Duration = Duration::from_secs(30);
+const SECRETS: [&str; 4] =
+    ["WINDLASS_PEER_SECRET", "WINDLASS_STORE_REPLICA_SECRET", STORE_KEYS[0], STORE_KEYS[1]];
 const MOST_RACES: u32 = 40;
 /// That of release 0.3.0.
 const LAST_LEVEL_THAT_RESENDS: u64 = 32;
@@ -37,6 +39,8 @@ pub enum Story {
     Race,
     /// Forward and back amid faults, for two binaries of the same level
     SameLevel,
+    /// The later binary alone, while every secret between its processes is replaced
+    Rotate,
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -63,7 +67,8 @@ impl UpgradeArgs {
             return Ok(self.stories.clone());
         }
         let same = level_of(&self.from).await? == level_of(&self.check.cluster.binary()?).await?;
-        Ok(if same { vec![Story::SameLevel] } else { vec![Story::Roll, Story::Stale, Story::Race] })
+        let upgrades = if same { &[Story::SameLevel][..] } else { &[Story::Roll, Story::Stale, Story::Race] };
+        Ok([upgrades, &[Story::Rotate]].concat())
     }
 }
 
@@ -77,6 +82,7 @@ async fn level_of(binary: &Path) -> Result<u64> {
 
 pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> Result<Verdict> {
     let (old, new) = (args.from.canonicalize().context("no binary at --from")?, args.check.cluster.binary()?);
+    let old = if story == Story::Rotate { new.clone() } else { old };
     let mut check = args.check.clone();
     check.cluster.binary = Some(old.clone());
     check.starts_old = level_of(&old).await? <= LAST_LEVEL_THAT_RESENDS;
@@ -91,6 +97,7 @@ pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> 
             Story::Stale => upgrade.stale_story().await?,
             Story::Race => upgrade.race_story().await?,
             Story::SameLevel => return upgrade.same_level_story().await,
+            Story::Rotate => return upgrade.rotate_story().await,
         }
         upgrade.old_binary_is_refused().await
     })
@@ -143,6 +150,27 @@ impl Upgrade<'_> {
     async fn same_level_story(&mut self) -> Result<()> {
         self.roll(&self.new.clone()).await?;
         self.roll(&self.old.clone()).await
+    }
+
+    /// No fault is inflicted, so no request may fail.
+    async fn rotate_story(&mut self) -> Result<()> {
+        let cluster = &self.driver.rig.cluster;
+        // MinIO's keys are not ours to change.
+        let secrets = if self.driver.rig.on_minio() { &SECRETS[..1] } else { &SECRETS[..] };
+        for keeps_old in [true, false] {
+            for name in cluster.processes().into_iter().map(|process| process.name) {
+                cluster.edit(&name, |process| {
+                    for (variable, value) in
+                        process.env.iter_mut().filter(|it| secrets.contains(&it.0.as_str()))
+                    {
+                        let new = format!("the-next-{variable}");
+                        *value = if keeps_old { format!("{new},{value}") } else { new };
+                    }
+                })?;
+                self.driver.restart(&name).await?;
+            }
+        }
+        Ok(())
     }
 
     /// One new node outlives all the old ones. It must not lock them out. Returns its name.

@@ -1,0 +1,159 @@
+//! What is measured. Every figure can be added up across nodes, so a fleet's take no more room than one node's.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// Latencies are kept to within 19%.
+const BUCKETS_PER_DOUBLING: u8 = 4;
+/// A quantile is given only if this many requests lie above it.
+const LEAST_ABOVE: f64 = 3.0;
+
+/// Requests by latency: those of bucket N took at most 2^(N/4) microseconds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Latencies(BTreeMap<u8, f64>);
+
+impl Latencies {
+    fn bucket(seconds: f64) -> u8 {
+        ((seconds * 1e6).log2() * f64::from(BUCKETS_PER_DOUBLING)).ceil() as u8
+    }
+
+    pub fn record(&mut self, seconds: f64) {
+        *self.0.entry(Self::bucket(seconds)).or_default() += 1.0;
+    }
+
+    /// Adds requests of which it is only known that they took between half of `seconds` and all of it.
+    pub fn record_doubling(&mut self, seconds: f64, requests: f64) {
+        for below in (0..BUCKETS_PER_DOUBLING).filter(|_| requests > 0.0) {
+            *self.0.entry(Self::bucket(seconds).saturating_sub(below)).or_default() +=
+                requests / f64::from(BUCKETS_PER_DOUBLING);
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&bucket, count)| *self.0.entry(bucket).or_default() += count);
+    }
+
+    /// Takes out requests that were timed from further away, each from the nearest bucket that has one.
+    pub fn remove(&mut self, other: &Self) {
+        for (&timed, &count) in &other.0 {
+            let mut nearest: Vec<_> = self.0.iter_mut().collect();
+            nearest.sort_by_key(|(bucket, _)| {
+                (**bucket >= timed.saturating_add(BUCKETS_PER_DOUBLING), bucket.abs_diff(timed))
+            });
+            nearest.into_iter().fold(count, |left, (_, held)| {
+                let taken = left.min(*held);
+                *held -= taken;
+                left - taken
+            });
+        }
+    }
+
+    /// In seconds, or `None` if there are too few requests to tell.
+    pub fn quantile(&self, share: f64) -> Option<f64> {
+        let mut above = self.0.values().sum::<f64>() * (1.0 - share);
+        if above < LEAST_ABOVE {
+            return None;
+        }
+        let (&bucket, _) = self.0.iter().rev().find(|(_, count)| {
+            above -= **count;
+            above < 0.0
+        })?;
+        Some((f64::from(bucket) / f64::from(BUCKETS_PER_DOUBLING)).exp2() / 1e6)
+    }
+}
+
+/// The requests of one kind.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Tally {
+    pub requests: u64,
+    /// Those with no answer, or one of 500 or above.
+    pub failed: u64,
+    /// Those with an answer from 400 to 499.
+    pub refused: u64,
+    pub latencies: Latencies,
+}
+
+impl Tally {
+    fn add(&mut self, other: &Self) {
+        self.requests += other.requests;
+        self.failed += other.failed;
+        self.refused += other.refused;
+        self.latencies.add(&other.latencies);
+    }
+}
+
+/// What some nodes did in some time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Figures {
+    /// Clients' requests, as the nodes count them.
+    pub writes: Tally,
+    pub queries: Tally,
+    /// The judge's own requests, as it saw them. They mean something only to the process that chose them.
+    #[serde(skip)]
+    pub test_writes: Tally,
+    #[serde(skip)]
+    pub test_queries: Tally,
+    /// Requests for `/health`, which show how slow the machines and the network are.
+    #[serde(skip)]
+    pub pings: Latencies,
+    pub cpu_seconds: f64,
+    /// The time measured, summed over the nodes.
+    pub seconds: f64,
+}
+
+impl Figures {
+    pub fn add(&mut self, other: &Self) {
+        self.writes.add(&other.writes);
+        self.queries.add(&other.queries);
+        self.test_writes.add(&other.test_writes);
+        self.test_queries.add(&other.test_queries);
+        self.pings.add(&other.pings);
+        self.cpu_seconds += other.cpu_seconds;
+        self.seconds += other.seconds;
+    }
+
+    pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut sum = Self::default();
+        parts.into_iter().for_each(|part| sum.add(part));
+        sum
+    }
+
+    /// The cores that the average node kept busy.
+    pub(crate) fn cores(&self) -> Option<f64> {
+        (self.seconds > 0.0).then(|| self.cpu_seconds / self.seconds)
+    }
+
+    /// Requests a second at the average node.
+    pub(crate) fn rate(&self) -> Option<f64> {
+        (self.seconds > 0.0).then(|| (self.writes.requests + self.queries.requests) as f64 / self.seconds)
+    }
+}
+
+/// Figures from the earlier release.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Baseline {
+    /// Of every node, before the first restart.
+    pub fleet: Figures,
+    /// Of the nodes that are now on trial, each just before its restart.
+    pub own: Figures,
+}
+
+/// A few seconds of the whole cluster.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Window {
+    pub nodes: BTreeMap<String, Figures>,
+    /// Test queries that other nodes were asked about shards of the nodes on trial: now, and the same ones before the roll.
+    pub owned: [Latencies; 2],
+    /// A sentence for each answer of a node on trial that differed from two equal ones, before and after, of another node.
+    pub differing: Vec<String>,
+    /// A sentence for each answer about rows from before the roll that has changed since a node on trial took them over.
+    pub changed: Vec<String>,
+    /// Nodes whose process has ended, whether or not it was started again.
+    pub crashed: Vec<String>,
+    /// Nodes that ran on, but had to join again.
+    pub evicted: Vec<String>,
+}

@@ -1,0 +1,19 @@
+//! How a roll proceeds, and how it judges a release.
+//!
+//! ```text
+//! Roll + Observation ──step──► Action ──(the caller acts, and looks again)──► Observation
+//!                       └── judge: one Window of figures, against the other nodes and against the Baseline
+//! ```
+//!
+//! This crate does no I/O and has no clock. `windlass upgrade roll` drives [`step`], and a node that watches
+//! somebody else's roll calls [`judge`] alone.
+
+mod figures;
+mod judge;
+mod state;
+mod step;
+
+pub use figures::{Baseline, Figures, Latencies, Tally, Window};
+pub use judge::{Fault, Finding, Strikes, judge};
+pub use state::{Phase, Roll};
+pub use step::{Action, Node, Observation, Outcome, Plan, step};

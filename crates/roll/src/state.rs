@@ -1,0 +1,90 @@
+//! What the catalog remembers of a roll.
+
+use serde::{Deserialize, Serialize};
+
+use crate::judge::some_of;
+use crate::{Baseline, Strikes, Window};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    #[default]
+    Rolling,
+    /// To an earlier release, which is not judged against the one that it replaces.
+    RollingBack,
+    Passed,
+    /// The verdict is bad, and the nodes on trial still run the release.
+    Rejected,
+    TurnedBack,
+    /// One that a later release has added.
+    #[serde(other)]
+    Unknown,
+}
+
+/// Stored as JSON, and read by other releases: fields are added and never removed, and each has a default.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Roll {
+    /// The command that runs it, in words that no other run shares.
+    pub driver: String,
+    pub phase: Phase,
+    /// The version or binary that was asked for, if any.
+    pub target: String,
+    /// The newest version that the nodes ran, and the one that they came back with.
+    pub from: String,
+    pub to: String,
+    /// Whether the unnamed hold is this roll's to end.
+    pub took_hold: bool,
+    /// How many nodes the cluster has.
+    pub fleet: usize,
+    /// The nodes that have been told to restart, in order. Those that were turned back are taken out.
+    pub on_trial: Vec<String>,
+    /// Those of them that have not been seen to come back.
+    pub restarting: Vec<String>,
+    /// How many of the last of them have yet to pass their step.
+    pub unproven: usize,
+    /// Nodes that crashed before their turn.
+    pub bystanders: Vec<String>,
+    pub before: Baseline,
+    /// Why the verdict is bad.
+    pub evidence: Vec<String>,
+    #[serde(skip)]
+    pub(crate) strikes: Strikes,
+    /// The windows that the latest step has been watched for, and the last of them.
+    #[serde(skip)]
+    pub(crate) watched: u32,
+    #[serde(skip)]
+    pub(crate) latest: Option<Window>,
+}
+
+impl Roll {
+    /// Whether the level must stay where it is. A roll back needs no hold: its own nodes keep the level down.
+    pub fn holds_level(&self) -> bool {
+        !matches!(self.phase, Phase::Passed | Phase::RollingBack)
+    }
+
+    /// The nodes that have come back since their restart.
+    pub fn restarted(&self) -> usize {
+        self.on_trial.len().saturating_sub(self.restarting.len())
+    }
+
+    /// One sentence, which names no database.
+    pub fn summary(&self) -> String {
+        let release =
+            if self.to.is_empty() { "the new release".into() } else { format!("release {}", self.to) };
+        let progress = format!("{} of {} nodes have restarted", self.restarted(), self.fleet);
+        match self.phase {
+            Phase::Rolling => format!("A roll to {release} is under way: {progress}."),
+            Phase::RollingBack => format!("A roll back to {release} has begun: {progress}."),
+            Phase::Passed => format!("The last roll, to {release}, passed."),
+            Phase::Rejected => {
+                format!(
+                    "The last roll rejected {release}, and had yet to turn back {}.",
+                    some_of(&self.on_trial)
+                )
+            }
+            Phase::TurnedBack => format!("The last roll rejected {release}, and turned it back."),
+            Phase::Unknown => "A later release has begun a roll.".into(),
+        }
+    }
+}

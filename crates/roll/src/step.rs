@@ -1,0 +1,248 @@
+//! What a roll does next.
+
+use crate::judge::some_of;
+use crate::{Figures, Phase, Roll, Strikes, Window, judge};
+
+/// The clean windows that a step needs. The watch is longest while few nodes are at risk, and after the last step,
+/// when no later one will catch what it missed.
+const CANARY_WINDOWS: u32 = 4;
+const EARLY_WINDOWS: u32 = 4;
+const LAST_WINDOWS: u32 = 2;
+/// By default one node in this many restarts at a time, and the others carry its load.
+const WIDEST_STEP: usize = 6;
+/// A release is blamed once this many nodes have crashed before their turn.
+const MOST_BYSTANDERS: usize = 2;
+
+/// What the operator asked for.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// The most nodes to restart at once.
+    pub batch: Option<usize>,
+    /// The least number of windows between two steps.
+    pub pause: u32,
+    pub judges: bool,
+    pub can_undo: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Node {
+    pub name: String,
+    pub version: String,
+    pub is_member: bool,
+    /// Whether it coordinates or writes a stream. Such a node goes last, so that its role moves once.
+    pub leads: bool,
+    /// Whether it needs no restart, unless it is down.
+    pub is_done: bool,
+}
+
+/// The cluster as it is now, and what came of the last action.
+#[derive(Clone, Debug, Default)]
+pub struct Observation {
+    pub nodes: Vec<Node>,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, Default)]
+pub enum Outcome {
+    /// There has been no action yet.
+    #[default]
+    None,
+    Watched(Window),
+    /// `untouched` nodes run on as they were, because the command to restart them failed.
+    Restarted {
+        untouched: Vec<String>,
+        faults: Vec<String>,
+    },
+    /// The restart was not begun, because another node had gone down.
+    Postponed,
+    Checked {
+        faults: Vec<String>,
+    },
+    Finished {
+        faults: Vec<String>,
+    },
+    Undone(Vec<String>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Measure one window.
+    Watch,
+    /// Restart these into the new release, and wait for them.
+    Restart(Vec<String>),
+    /// Run the operator's check on these.
+    Check(Vec<String>),
+    /// Every node has passed: restart whatever else there is.
+    Finish,
+    /// Restart these into the earlier release, and wait for them.
+    Undo(Vec<String>),
+    /// There is no more to do here. The phase says how it stands.
+    End,
+}
+
+/// Takes in what was observed, and decides.
+pub fn step(roll: &mut Roll, plan: &Plan, Observation { nodes, outcome }: Observation) -> Action {
+    roll.fleet = nodes.len();
+    let (mut checked, mut stopped) = (false, false);
+    let faults = match outcome {
+        Outcome::None => {
+            adopt(roll, &nodes);
+            Vec::new()
+        }
+        Outcome::Watched(window) => weigh(roll, plan, window),
+        Outcome::Restarted { untouched, faults } => {
+            stopped = !untouched.is_empty();
+            note_restart(roll, &nodes, &untouched);
+            faults
+        }
+        Outcome::Postponed => {
+            let postponed = std::mem::take(&mut roll.restarting);
+            roll.on_trial.retain(|name| !postponed.contains(name));
+            roll.unproven = 0;
+            let lost = roll.on_trial.iter().filter(|name| !is_member(&nodes, name));
+            lost.map(|name| format!("{name} has gone down")).collect()
+        }
+        Outcome::Checked { faults } => {
+            checked = true;
+            faults
+        }
+        Outcome::Finished { faults } => {
+            roll.phase = Phase::Passed;
+            faults
+        }
+        Outcome::Undone(names) => {
+            roll.on_trial.retain(|name| !names.contains(name));
+            Vec::new()
+        }
+    };
+    if !faults.is_empty() {
+        (roll.phase, roll.evidence) = (Phase::Rejected, faults);
+        roll.restarting.clear();
+    }
+    match roll.phase {
+        Phase::Rolling | Phase::RollingBack if !stopped => advance(roll, plan, &nodes, checked),
+        Phase::Rejected if roll.on_trial.is_empty() => {
+            roll.phase = Phase::TurnedBack;
+            Action::End
+        }
+        Phase::Rejected if plan.can_undo => {
+            let (down, up): (Vec<_>, Vec<_>) =
+                roll.on_trial.iter().cloned().partition(|name| !is_member(&nodes, name));
+            Action::Undo(down.into_iter().chain(up.into_iter().take(widest(plan, nodes.len()))).collect())
+        }
+        _ => Action::End,
+    }
+}
+
+fn is_member(nodes: &[Node], name: &str) -> bool {
+    nodes.iter().any(|node| node.name == name && node.is_member)
+}
+
+fn judges(roll: &Roll, plan: &Plan) -> bool {
+    plan.judges && roll.phase == Phase::Rolling
+}
+
+fn numbers(version: &str) -> Vec<u64> {
+    version.split(['.', '-']).map_while(|it| it.parse().ok()).collect()
+}
+
+/// Notes where a new roll starts from. Nodes that already run the new release are no measure of it, and go on trial.
+fn adopt(roll: &mut Roll, nodes: &[Node]) {
+    let (done, due): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.is_done);
+    let Some(newest) =
+        due.iter().map(|node| &node.version).max_by_key(|it| numbers(it)).filter(|_| roll.from.is_empty())
+    else {
+        return;
+    };
+    roll.from.clone_from(newest);
+    let ahead = done.iter().filter(|node| numbers(&node.version) > numbers(newest));
+    roll.on_trial.extend(ahead.map(|node| node.name.clone()));
+    roll.unproven = roll.on_trial.len();
+}
+
+fn note_restart(roll: &mut Roll, nodes: &[Node], untouched: &[String]) {
+    roll.on_trial.retain(|name| !untouched.contains(name));
+    roll.unproven = roll.unproven.saturating_sub(untouched.len());
+    let restarted = std::mem::take(&mut roll.restarting);
+    let came_back =
+        |node: &&Node| node.is_member && restarted.contains(&node.name) && !untouched.contains(&node.name);
+    if let Some(node) = nodes.iter().find(came_back) {
+        roll.to.clone_from(&node.version);
+        if numbers(&roll.to) < numbers(&roll.from) {
+            roll.phase = Phase::RollingBack;
+        }
+    }
+}
+
+/// Returns the evidence for a bad verdict, if there now is one.
+fn weigh(roll: &mut Roll, plan: &Plan, window: Window) -> Vec<String> {
+    let mut faults = Vec::new();
+    roll.watched += 1;
+    if roll.on_trial.is_empty() || roll.before.fleet.seconds == 0.0 {
+        let earlier = window.nodes.iter().filter(|(name, _)| !roll.on_trial.contains(name));
+        roll.before.fleet = Figures::sum(earlier.map(|(_, figures)| figures));
+    }
+    if !roll.on_trial.is_empty() && judges(roll, plan) {
+        let proven = roll.strikes.count(&judge(&window, &roll.on_trial, &roll.before));
+        faults.extend(proven.into_iter().map(|finding| finding.evidence));
+        let is_news = |name: &&String| !roll.on_trial.contains(name) && !roll.bystanders.contains(name);
+        let bystanders: Vec<_> = window.crashed.iter().filter(is_news).cloned().collect();
+        roll.bystanders.extend(bystanders);
+        if roll.bystanders.len() >= MOST_BYSTANDERS {
+            faults.push(format!("{} crashed beside the new release", some_of(&roll.bystanders)));
+        }
+    }
+    roll.latest = Some(window);
+    faults
+}
+
+fn advance(roll: &mut Roll, plan: &Plan, nodes: &[Node], checked: bool) -> Action {
+    if !roll.restarting.is_empty() {
+        // An earlier command was cut short, and nobody knows how far it got with these.
+        return Action::Restart(roll.restarting.clone());
+    }
+    let mut due: Vec<_> = nodes.iter().filter(|node| !node.is_member || !node.is_done).collect();
+    due.retain(|node| !roll.on_trial.contains(&node.name));
+    due.sort_by_key(|node| (node.is_member, node.leads));
+    if roll.unproven > 0 && !checked {
+        let needed = match roll.on_trial.len() {
+            _ if !judges(roll, plan) => 0,
+            1 => CANARY_WINDOWS,
+            tried if tried * 10 < nodes.len() => EARLY_WINDOWS,
+            _ if due.is_empty() => LAST_WINDOWS,
+            _ => 1,
+        };
+        let paused = due.is_empty() || roll.watched >= plan.pause;
+        return match paused && roll.strikes.clean_windows() >= needed {
+            true => {
+                Action::Check(roll.on_trial[roll.on_trial.len().saturating_sub(roll.unproven)..].to_vec())
+            }
+            false => Action::Watch,
+        };
+    }
+    roll.unproven = 0;
+    let Some(first) = due.first() else { return Action::Finish };
+    if judges(roll, plan) && roll.latest.is_none() {
+        return Action::Watch;
+    }
+    let under_a_tenth = nodes.len().saturating_sub(1) / 10;
+    let width = match roll.on_trial.len() {
+        _ if !judges(roll, plan) => usize::MAX,
+        0 => 1,
+        tried if tried < under_a_tenth => under_a_tenth - tried,
+        _ => usize::MAX,
+    };
+    // Nothing that runs is stopped while another node is down.
+    let alike = due.iter().take_while(|node| node.is_member == first.is_member);
+    roll.restarting =
+        alike.take(width.min(widest(plan, nodes.len()))).map(|node| node.name.clone()).collect();
+    let figures = roll.restarting.iter().filter_map(|name| roll.latest.as_ref()?.nodes.get(name));
+    roll.before.own.add(&Figures::sum(figures));
+    roll.on_trial.extend(roll.restarting.iter().cloned());
+    (roll.unproven, roll.watched, roll.strikes) = (roll.restarting.len(), 0, Strikes::default());
+    Action::Restart(roll.restarting.clone())
+}
+
+fn widest(plan: &Plan, fleet: usize) -> usize {
+    plan.batch.unwrap_or(fleet / WIDEST_STEP).max(1)
+}

@@ -1,0 +1,157 @@
+//! Whole rolls of imagined fleets.
+
+use windlass_roll::{Action, Figures, Node, Observation, Outcome, Phase, Plan, Roll, Window, step};
+
+const JUDGED: Plan = Plan { batch: None, pause: 0, judges: true, can_undo: true };
+
+/// One node's window: how long its requests take, how many in a hundred fail, and its cores.
+#[derive(Clone, Copy)]
+struct Health(f64, u64, f64);
+
+const SOUND: Health = Health(0.002, 0, 0.5);
+
+fn figures(Health(seconds, failed, cores): Health) -> Figures {
+    let mut figures = Figures { seconds: 4.0, cpu_seconds: cores * 4.0, ..Figures::default() };
+    for tally in [&mut figures.writes, &mut figures.test_queries] {
+        (tally.requests, tally.failed) = (100, failed);
+        (0..100).for_each(|_| tally.latencies.record(seconds));
+    }
+    (0..100).for_each(|_| figures.pings.record(0.001));
+    figures
+}
+
+/// Returns the roll and its actions. `watch` is given the window's number and the nodes on trial, and edits a sound window.
+fn run(fleet: usize, plan: &Plan, watch: impl Fn(usize, &[String], &mut Window)) -> (Roll, Vec<Action>) {
+    let node = |n| Node {
+        name: format!("n{n}"),
+        version: "1.0.0".into(),
+        is_member: true,
+        leads: n == 0,
+        is_done: false,
+    };
+    let nodes: Vec<_> = (0..fleet).map(node).collect();
+    let (mut roll, mut outcome, mut actions) = (Roll::default(), Outcome::None, Vec::new());
+    loop {
+        let action = step(&mut roll, plan, Observation { nodes: nodes.clone(), outcome });
+        outcome = match &action {
+            Action::Watch => {
+                let nodes = nodes.iter().map(|node| (node.name.clone(), figures(SOUND))).collect();
+                let mut window = Window { nodes, ..Window::default() };
+                watch(actions.iter().filter(|it| **it == Action::Watch).count(), &roll.on_trial, &mut window);
+                Outcome::Watched(window)
+            }
+            Action::Restart(_) => Outcome::Restarted { untouched: Vec::new(), faults: Vec::new() },
+            Action::Check(_) => Outcome::Checked { faults: Vec::new() },
+            Action::Finish => Outcome::Finished { faults: Vec::new() },
+            Action::Undo(names) => Outcome::Undone(names.clone()),
+            Action::End => return (roll, actions),
+        };
+        actions.push(action);
+    }
+}
+
+fn steps(actions: &[Action]) -> Vec<usize> {
+    actions
+        .iter()
+        .filter_map(|it| if let Action::Restart(names) = it { Some(names.len()) } else { None })
+        .collect()
+}
+
+fn set(window: &mut Window, health: Health, affected: impl Fn(&String) -> bool) {
+    window.nodes.iter_mut().filter(|(name, _)| affected(name)).for_each(|(_, it)| *it = figures(health));
+}
+
+#[test]
+fn steps_widen_from_one_canary_and_the_leader_goes_last() {
+    let (roll, actions) = run(150, &JUDGED, |_, _, _| ());
+    assert_eq!((roll.phase, roll.on_trial.last().unwrap().as_str()), (Phase::Passed, "n0"));
+    assert_eq!(steps(&actions), [1, 13, 25, 25, 25, 25, 25, 11]);
+    assert_eq!(steps(&run(3, &JUDGED, |_, _, _| ()).1), [1, 1, 1]);
+    assert_eq!(steps(&run(1, &JUDGED, |_, _, _| ()).1), [1]);
+    assert_eq!(steps(&run(12, &Plan { batch: Some(5), ..JUDGED }, |_, _, _| ()).1), [1, 5, 5, 1]);
+}
+
+#[test]
+fn each_fault_is_turned_back_at_the_canary() {
+    type Fault = fn(&[String], &mut Window);
+    let faults: [(Fault, &str); 8] = [
+        (|tried, it| set(it, Health(0.002, 5, 0.5), |name| tried.contains(name)), "at n1 failed"),
+        (|tried, it| set(it, Health(0.030, 0, 0.5), |name| tried.contains(name)), "at n1 took"),
+        (|tried, it| set(it, Health(0.002, 0, 1.6), |name| tried.contains(name)), "cores"),
+        // As a relay or an owner, the canary harms the others and not itself.
+        (|tried, it| set(it, Health(0.032, 0, 0.5), |name| !tried.contains(name)), "at the other nodes took"),
+        (
+            |tried, it| set(it, Health(0.002, 2, 0.5), |name| !tried.contains(name)),
+            "at the other nodes failed",
+        ),
+        (|tried, it| it.crashed = tried.into(), "n1 crashed"),
+        (|_, it| it.crashed = vec!["n7".into(), "n8".into()], "beside the new release"),
+        (|_, it| it.differing = vec!["another answer".into()], "another answer"),
+    ];
+    for (fault, evidence) in faults {
+        let (roll, actions) = run(150, &JUDGED, |number, tried, window| {
+            if number > 0 {
+                fault(tried, window);
+            }
+        });
+        assert_eq!((roll.phase, steps(&actions)), (Phase::TurnedBack, vec![1]), "{evidence}");
+        assert!(roll.holds_level() && roll.evidence.concat().contains(evidence), "{:?}", roll.evidence);
+    }
+}
+
+#[test]
+fn a_fault_that_comes_and_goes_is_found_before_a_tenth_run_it() {
+    let (roll, actions) = run(150, &Plan { can_undo: false, ..JUDGED }, |number, tried, window| {
+        set(window, Health(0.002, 40, 0.5), |name| number > 5 && number % 3 == 0 && tried.contains(name));
+    });
+    assert_eq!((roll.phase, steps(&actions), roll.on_trial.len()), (Phase::Rejected, vec![1, 13], 14));
+}
+
+#[test]
+fn noise_is_not_held_against_a_release() {
+    let hiccups = run(20, &JUDGED, |number, tried, window| {
+        set(window, Health(0.5, 30, 3.0), |name| number % 9 > 6 && tried.contains(name));
+    });
+    let slow_machines = run(20, &JUDGED, |number, _, window| {
+        set(window, Health(0.1, 0, 0.5), |_| number > 0);
+        let pings = window.nodes.values_mut().filter(|_| number > 0).map(|it| &mut it.pings);
+        pings.for_each(|pings| (0..1000).for_each(|_| pings.record(0.04)));
+    });
+    let always_failing = run(20, &JUDGED, |_, _, window| set(window, Health(0.002, 10, 0.5), |_| true));
+    assert_eq!([hiccups, slow_machines, always_failing].map(|it| it.0.phase), [Phase::Passed; 3]);
+}
+
+#[test]
+fn what_is_down_starts_first_and_an_earlier_release_is_not_judged() {
+    let nodes = |versions: [&str; 3], down| {
+        let node = |(n, version): (usize, &&str)| Node {
+            name: format!("n{n}"),
+            version: version.to_string(),
+            is_member: n != down,
+            ..Node::default()
+        };
+        versions.iter().enumerate().map(node).collect()
+    };
+    let mut roll = Roll::default();
+    let mut next = |nodes, outcome| step(&mut roll, &JUDGED, Observation { nodes, outcome });
+    assert_eq!(next(nodes(["0.10.0"; 3], 2), Outcome::None), Action::Watch);
+    assert_eq!(
+        next(nodes(["0.10.0"; 3], 2), Outcome::Watched(Window::default())),
+        Action::Restart(vec!["n2".into()])
+    );
+    let back = Outcome::Restarted { untouched: Vec::new(), faults: Vec::new() };
+    assert_eq!(next(nodes(["0.10.0", "0.10.0", "0.9.0"], 3), back), Action::Check(vec!["n2".into()]));
+    assert!(roll.phase == Phase::RollingBack && !roll.holds_level());
+}
+
+#[test]
+fn the_stored_form_is_pinned_and_may_grow() {
+    let tally = r#"{"requests":2,"failed":1,"refused":0,"latencies":{"40":2.0}}"#;
+    let figures = format!(r#"{{"writes":{tally},"queries":{tally},"cpu_seconds":1.5,"seconds":4.0}}"#);
+    let text = format!(
+        r#"{{"driver":"d","phase":"rejected","target":"2","from":"1","to":"2","took_hold":true,"fleet":3,"on_trial":["a"],"restarting":[],"unproven":1,"bystanders":["b"],"before":{{"fleet":{figures},"own":{figures}}},"evidence":["e"]}}"#
+    );
+    assert_eq!(serde_json::to_string(&serde_json::from_str::<Roll>(&text).unwrap()).unwrap(), text);
+    let later: Roll = serde_json::from_str(r#"{"phase":"pondering","more":1}"#).unwrap();
+    assert!(later.phase == Phase::Unknown && later.holds_level());
+}

@@ -1,0 +1,160 @@
+//! Named holds on the level, and the state that `windlass upgrade roll` keeps here.
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use serde::Deserialize;
+use serde_json::Value;
+use windlass_catalog::{Catalog, Change, Hold, MAX_HOLDS, MAX_NAME_BYTES};
+use windlass_roll::{Phase, Roll};
+
+use super::input::{Document, Parameters};
+use super::{Shared, cluster, commit};
+use crate::Server;
+use crate::access::Caller;
+use crate::api::{ClusterView, HoldView, RollView};
+use crate::error::{ApiError, ApiResult};
+
+const MAX_REASON_BYTES: usize = 1024;
+const RESERVED: [&str; 4] = [Hold::ROLL, Hold::FIGURES, Hold::ANSWERS, Hold::UNNAMED];
+
+#[derive(Deserialize)]
+pub(super) struct Named {
+    name: String,
+    #[serde(default)]
+    reason: String,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Follows {
+    /// The driver of the roll that the sender takes to be the latest. Empty if it knows of none.
+    follows: String,
+}
+
+fn new_hold(server: &Server, caller: &Caller, name: &str, reason: &str) -> Change {
+    let owner = if let Caller::Scoped(token) = caller { &token.name } else { "the operator" };
+    Hold::new(name, owner, reason, server.env.wall_nanos() / 1_000_000_000).put()
+}
+
+fn stored_roll(catalog: &Catalog) -> Option<Roll> {
+    serde_json::from_slice(catalog.roll()?).ok()
+}
+
+/// Whether a roll has set the unnamed hold, and will end it.
+fn is_lent_to_roll(catalog: &Catalog) -> bool {
+    catalog.hold_named(Hold::ROLL).is_some() && stored_roll(catalog).is_some_and(|roll| roll.took_hold)
+}
+
+/// Begins the unnamed hold, in such a way that the end of a roll does not end it.
+pub(super) fn hold_unnamed(server: &Server, caller: &Caller, catalog: &Catalog) -> Vec<Change> {
+    let stand_in = is_lent_to_roll(catalog).then(|| new_hold(server, caller, Hold::UNNAMED, ""));
+    [Change::Hold].into_iter().chain(stand_in).collect()
+}
+
+pub(super) fn resume_unnamed(catalog: &Catalog) -> Vec<Change> {
+    let stand_in = catalog.hold_named(Hold::UNNAMED).map(|_| Hold::end(Hold::UNNAMED));
+    [Change::Resume].into_iter().chain(stand_in).collect()
+}
+
+pub(super) async fn put(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    Parameters(Named { name, reason }): Parameters<Named>,
+) -> ApiResult<Json<ClusterView>> {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if !(1..=MAX_NAME_BYTES).contains(&name.len())
+        || !name.bytes().all(is_plain)
+        || RESERVED.contains(&&*name)
+    {
+        return Err(ApiError::invalid(format!(
+            "a hold's name takes 1 to {MAX_NAME_BYTES} letters, digits, dots, hyphens or underscores, and is none of {}",
+            RESERVED.join(", ")
+        )));
+    }
+    if reason.len() > MAX_REASON_BYTES || reason.contains(char::is_control) {
+        return Err(ApiError::invalid(format!("a reason is one line of at most {MAX_REASON_BYTES} bytes")));
+    }
+    let (session, catalog) = server.fresh().await?;
+    if catalog.holds().filter(|hold| hold.name != name).count() >= MAX_HOLDS {
+        return Err(ApiError::invalid(format!("there may be at most {MAX_HOLDS} holds")));
+    }
+    let catalog = commit(&session, new_hold(&server, &caller, &name, &reason)).await?;
+    Ok(Json(cluster::describe(&session, &catalog)))
+}
+
+/// Ending a roll's hold ends the roll, and its command stops at its next step.
+pub(super) async fn end(
+    State(server): Shared,
+    Parameters(Named { name, .. }): Parameters<Named>,
+) -> ApiResult<Json<ClusterView>> {
+    let (session, catalog) = server.fresh().await?;
+    catalog.hold_named(&name).ok_or_else(|| ApiError::not_found(format!("there is no hold named {name}")))?;
+    let mut changes = vec![Hold::end(&name)];
+    if name == Hold::ROLL {
+        changes.push(Change::set_roll(None));
+        changes.extend(is_lent_to_roll(&catalog).then_some(Change::Resume));
+    }
+    let catalog = commit(&session, changes).await?;
+    Ok(Json(cluster::describe(&session, &catalog)))
+}
+
+pub(super) async fn roll(State(server): Shared) -> ApiResult<Json<Option<Value>>> {
+    let (_, catalog) = server.fresh().await?;
+    Ok(Json(catalog.roll().and_then(|json| serde_json::from_slice(json).ok())))
+}
+
+/// The body is kept whole, since it may come from a later release. The holds change in the same commit.
+pub(super) async fn save_roll(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    Parameters(Follows { follows }): Parameters<Follows>,
+    Document(body): Document<Value>,
+) -> ApiResult<()> {
+    let roll = Roll::deserialize(&body).map_err(ApiError::invalid)?;
+    let (session, catalog) = server.fresh().await?;
+    let stored = stored_roll(&catalog);
+    let driver = stored.as_ref().map_or("", |it| &it.driver);
+    if driver != follows && driver != roll.driver {
+        return Err(ApiError::conflict("another command has taken the roll over, or it was ended"));
+    }
+    let mut changes = vec![Change::set_roll(Some(body.to_string().into_bytes()))];
+    match (roll.holds_level(), catalog.hold_named(Hold::ROLL)) {
+        (true, None) => changes.push(new_hold(&server, &caller, Hold::ROLL, "")),
+        (false, Some(_)) => changes.push(Hold::end(Hold::ROLL)),
+        _ => {}
+    }
+    let is_news = stored.as_ref().is_none_or(|it| (it.phase, &it.driver) != (roll.phase, &roll.driver));
+    if is_news && !roll.holds_level() {
+        // The release that the nodes judged has been replaced, or has now been judged in full.
+        let judged =
+            [Hold::FIGURES, Hold::ANSWERS].into_iter().filter(|name| catalog.hold_named(name).is_some());
+        changes.extend(judged.map(Hold::end));
+        changes.extend((roll.took_hold && roll.phase == Phase::Passed).then_some(Change::Resume));
+    }
+    match is_news {
+        true => commit(&session, changes).await.map(drop),
+        // Mere progress is kept out of the audit trail.
+        false => super::commit_unsigned(&session, changes).await.map(drop),
+    }
+}
+
+pub(super) fn describe_holds(catalog: &Catalog) -> Vec<HoldView> {
+    let view = |Hold { name, owner, reason, since }| HoldView {
+        name,
+        owner,
+        reason,
+        since: cluster::timestamp(since.saturating_mul(1_000_000_000)),
+    };
+    catalog.holds().map(view).collect()
+}
+
+pub(super) fn describe_roll(catalog: &Catalog) -> Option<RollView> {
+    let roll = stored_roll(catalog)?;
+    Some(RollView {
+        phase: roll.phase,
+        summary: roll.summary(),
+        restarted: roll.restarted(),
+        nodes: roll.fleet,
+        restarting: roll.restarting,
+        evidence: roll.evidence,
+    })
+}

@@ -1,0 +1,201 @@
+//! The test queries: cheap ones about the cluster's own newest rows, which every release must answer alike.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use rand::seq::SliceRandom;
+use reqwest::{Method, RequestBuilder};
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::client::Client;
+
+/// A request that takes longer has failed.
+pub const PATIENCE: Duration = Duration::from_secs(3);
+/// A query that takes longer would be a burden to ask many times a second.
+const CHEAP: Duration = Duration::from_millis(250);
+const DATABASES: &str = "/api/v3/configure/database?format=json";
+/// How many databases are looked at to find those with shards on given nodes.
+const MOST_SEARCHED: usize = 256;
+const AT_ONCE: usize = 8;
+/// The queries cover this many seconds, which end this long before a table's newest row, where writes still arrive.
+const SPAN_SECONDS: u32 = 10;
+const SETTLED_SECONDS: u32 = 5;
+/// Floats are summed in another order by each node, so they may differ by this share of the largest in their row.
+const FLOAT_TOLERANCE: f64 = 1e-6;
+const MOST_QUOTED: usize = 200;
+
+pub struct Question {
+    pub database: String,
+    pub table: String,
+    pub sql: String,
+}
+
+/// What came of one request.
+pub struct Reply {
+    /// `None` if there was no whole answer in time.
+    pub status: Option<u16>,
+    pub seconds: f64,
+    /// The JSON of a successful one. Anything else that it held is a string.
+    pub rows: Option<Value>,
+}
+
+pub async fn timed(request: RequestBuilder) -> Reply {
+    let began = Instant::now();
+    let answer = async {
+        let response = request.timeout(PATIENCE).send().await.ok()?;
+        Some((response.status(), response.bytes().await.ok()?))
+    };
+    let (answer, seconds) = (answer.await, began.elapsed().as_secs_f64());
+    let rows = answer.as_ref().filter(|(status, _)| status.is_success()).map(|(_, body)| {
+        serde_json::from_slice(body).unwrap_or_else(|_| String::from_utf8_lossy(body).into_owned().into())
+    });
+    Reply { status: answer.map(|(status, _)| status.as_u16()), seconds, rows }
+}
+
+async fn ask(client: &Client, database: &str, sql: &str) -> Reply {
+    timed(client.request(Method::POST, "/api/v3/query_sql").json(&json!({"db": database, "q": sql}))).await
+}
+
+/// The texts in one column of an answer.
+fn column(reply: &Reply, name: &str) -> Vec<String> {
+    let rows = reply.rows.iter().filter_map(Value::as_array).flatten();
+    rows.filter_map(|row| Some(row[name].as_str()?.into())).collect()
+}
+
+/// Stands in for the test queries in a cluster that has no rows.
+pub async fn list_databases(client: &Client) -> Reply {
+    timed(client.request(Method::GET, DATABASES)).await
+}
+
+/// Some databases in random order, each with the owners of its shards.
+pub async fn databases(client: &Client) -> Vec<(String, Vec<String>)> {
+    let mut names = column(&list_databases(client).await, "iox::database");
+    names.shuffle(&mut rand::rng());
+    names.truncate(MOST_SEARCHED);
+    let with_owners = async |name: String| {
+        let owners = owners(client, &name).await;
+        (name, owners)
+    };
+    stream::iter(names).map(with_owners).buffered(AT_ONCE).collect().await
+}
+
+pub async fn owners(client: &Client, database: &str) -> Vec<String> {
+    column(&ask(client, database, "SELECT owner FROM system.shards").await, "owner")
+}
+
+impl Question {
+    /// Aggregates, groups and plain rows of one of the database's tables. None if it has no rows or cannot be read.
+    pub async fn about(client: &Client, database: &str) -> Vec<Self> {
+        let mut cheap = Vec::new();
+        for question in Self::compose(client, database).await.into_iter().flatten() {
+            // The first asking fills the caches.
+            if question.ask(client).await.rows.is_some()
+                && question.ask(client).await.seconds < CHEAP.as_secs_f64()
+            {
+                cheap.push(question);
+            }
+        }
+        cheap
+    }
+
+    async fn compose(client: &Client, database: &str) -> Option<Vec<Self>> {
+        let pick = |mut names: Vec<String>| {
+            names.shuffle(&mut rand::rng());
+            names.pop()
+        };
+        let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+        let tables = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'iox' LIMIT 1000";
+        let table = pick(column(&ask(client, database, tables).await, "table_name"))?;
+        let columns = async |kind: &str| {
+            let name = table.replace('\'', "''");
+            let filter = format!("table_schema = 'iox' AND table_name = '{name}' AND {kind}");
+            let sql = format!("SELECT column_name FROM information_schema.columns WHERE {filter} LIMIT 8");
+            pick(column(&ask(client, database, &sql).await, "column_name")).map(|name| quoted(&name))
+        };
+        let (field, mean) = match columns("column_kind = 'field' AND data_type = 'Float64'").await {
+            Some(field) => (field.clone(), format!(", avg({field}) AS mean")),
+            None => (columns("column_kind = 'field'").await?, String::new()),
+        };
+        let from = quoted(&table);
+        let bounds =
+            ask(client, database, &format!("SELECT min(time) AS first, max(time) AS last FROM {from}")).await;
+        let time =
+            |name| column(&bounds, name).pop()?.trim_end_matches('Z').parse::<chrono::NaiveDateTime>().ok();
+        let seconds = |count: u32| chrono::TimeDelta::seconds(count.into());
+        let end = (time("last")? - seconds(SETTLED_SECONDS)).max(time("first")?);
+        let [start, end] = [end - seconds(SPAN_SECONDS), end].map(|it| it.format("%Y-%m-%dT%H:%M:%S%.9fZ"));
+        let rows = format!("FROM {from} WHERE time >= '{start}' AND time <= '{end}'");
+        let aggregates = format!("count({field}) AS n, min({field}) AS least, max({field}) AS most{mean}");
+        let mut queries = vec![
+            format!("SELECT {aggregates} {rows}"),
+            format!(
+                "SELECT time, {field} {rows} AND {field} IS NOT NULL ORDER BY time DESC, {field} LIMIT 20"
+            ),
+        ];
+        if let Some(tag) = columns("column_kind = 'tag'").await {
+            queries.push(format!(
+                "SELECT {tag} AS \"group\", {aggregates} {rows} GROUP BY 1 ORDER BY 1 LIMIT 20"
+            ));
+        }
+        Some(
+            queries
+                .into_iter()
+                .map(|sql| Self { database: database.into(), table: table.clone(), sql })
+                .collect(),
+        )
+    }
+
+    pub async fn ask(&self, client: &Client) -> Reply {
+        ask(client, &self.database, &self.sql).await
+    }
+
+    /// A write of no lines, which takes a write's way into the node and stores nothing.
+    pub async fn write_nothing(&self, client: &Client) -> Reply {
+        timed(client.write_request(&self.database, "# a test by `windlass upgrade`\n".into())).await
+    }
+}
+
+/// How many values an answer has counted. More than before means that late rows have arrived.
+pub fn counted(rows: &Value) -> Option<u64> {
+    rows.as_array()?.iter().map(|row| row["n"].as_u64()).sum()
+}
+
+/// The first rows in which two answers differ, short enough to quote.
+pub fn difference(one: &Value, other: &Value) -> Option<[String; 2]> {
+    let quote = |value: &Value| {
+        let text = value.to_string();
+        text[..text.floor_char_boundary(MOST_QUOTED)].to_owned()
+    };
+    let (Some(ones), Some(others)) = (one.as_array(), other.as_array()) else {
+        return (one != other).then(|| [one, other].map(quote));
+    };
+    let unequal = ones.iter().zip(others).find(|(one, other)| !is_same_row(one, other));
+    let lengths =
+        (ones.len() != others.len()).then(|| [ones, others].map(|rows| format!("{} rows", rows.len())));
+    unequal.map(|(one, other)| [one, other].map(quote)).or(lengths)
+}
+
+fn is_same_row(one: &Value, other: &Value) -> bool {
+    let (Some(one), Some(other)) = (one.as_object(), other.as_object()) else { return one == other };
+    let float = |value: &Value| value.as_f64().filter(|_| value.is_f64());
+    let scale = one.values().filter_map(float).fold(0.0, |scale: f64, it| scale.max(it.abs()));
+    let is_same = |name: &String| {
+        let [one, other] = [one, other].map(|row| row.get(name).unwrap_or(&Value::Null));
+        let gap = float(one).zip(float(other)).filter(|_| name == "mean").map(|(a, b)| (a - b).abs());
+        gap.map_or(one == other, |gap| gap <= scale * FLOAT_TOLERANCE)
+    };
+    one.keys().chain(other.keys()).all(is_same)
+}
+
+#[test]
+fn only_a_mean_may_differ_and_only_by_rounding() {
+    let rows = |n: u64, most: f64, mean: f64| json!([{"n": n, "most": most, "mean": mean}]);
+    let differs = |other: Value| difference(&rows(3, 100.0, 0.0), &other).is_some();
+    assert!(!differs(rows(3, 100.0, 1e-12)));
+    assert!(
+        [rows(4, 100.0, 0.0), rows(3, 100.000_001, 0.0), rows(3, 100.0, 0.01), json!([]), json!("x")]
+            .map(differs)
+            == [true; 5]
+    );
+}

@@ -1,0 +1,125 @@
+//! The judgement of a roll, for upgrades that something else carries out, such as Kubernetes.
+//!
+//! While any member supports more than is committed, the first of the newest ones measures the cluster as
+//! `upgrade roll` would. It restarts nothing. It only keeps the level from rising, so that a rollback stays possible.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use reqwest::Certificate;
+use tokio::time::{Instant, sleep};
+use windlass_catalog::{Catalog, Hold};
+use windlass_node::{Node, Session};
+use windlass_roll::{Baseline, Fault, Figures, Finding, Roll, Strikes, judge};
+use windlass_server::api::NodeView;
+
+use super::fleet::Fleet;
+use super::observer::{Observer, names};
+use crate::client::Client;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_secs(30);
+/// A window is an eighth of the soak, within these bounds.
+const WINDOWS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)];
+
+/// How this node reaches itself and the others, as their clients do.
+pub struct Access {
+    pub url: String,
+    pub token: String,
+    /// PEM certificates to trust beside the system's.
+    pub trusted: Vec<PathBuf>,
+}
+
+impl Access {
+    async fn open(&self) -> anyhow::Result<Fleet> {
+        let mut roots = Vec::new();
+        for path in &self.trusted {
+            roots.extend(Certificate::from_pem_bundle(&std::fs::read(path)?)?);
+        }
+        let http = reqwest::Client::builder().no_proxy();
+        let http = if self.url.starts_with("https:") {
+            http.tls_certs_merge(roots)
+        } else {
+            http.tls_certs_only(roots)
+        };
+        Fleet::open(Client::new(http.build()?, &self.url, &self.token)).await
+    }
+}
+
+/// Runs for as long as the node does.
+pub async fn run(node: Node, access: Access) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Some(session) = node.session().filter(|session| is_judge(session)) else { continue };
+        match access.open().await {
+            Ok(fleet) => watch(&session, fleet).await,
+            Err(error) => {
+                tracing::warn!(%error, "cannot judge the new release: this node does not reach its own URL");
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+}
+
+fn is_judge(session: &Session) -> bool {
+    let catalog = session.log.current();
+    // Of equals, `max_by_key` takes the last, which here is the first to have joined.
+    let first = catalog.members().rev().max_by_key(|member| member.level);
+    first.is_some_and(|it| it.incarnation == session.incarnation && it.level > catalog.level())
+        && catalog.hold_named(Hold::ROLL).is_none()
+}
+
+async fn watch(session: &Session, mut fleet: Fleet) {
+    let catalog = session.log.current();
+    let Some(level) = catalog.member(session.incarnation).map(|me| me.level.0) else { return };
+    let is_new = |node: &NodeView| node.level >= level;
+    let mut observer = Observer::new((session.soak / 8).clamp(WINDOWS[0], WINDOWS[1]));
+    let mut before = baseline_of_roll(&catalog);
+    let (mut strikes, mut doubted_at) = (Strikes::default(), Instant::now());
+    while is_judge(session) {
+        if !observer.has_questions() {
+            observer.choose(&fleet.client, &names(&fleet.view, is_new)).await;
+        }
+        let mut window = observer.watch(&mut fleet, is_new).await;
+        // Restarts cannot be told from those of the upgrade, and each begins the soak anew in any case.
+        window.crashed.clear();
+        window.evicted.clear();
+        // Nodes need not be able to reach each other's URLs.
+        window.nodes.retain(|_, figures| figures.seconds > 0.0);
+        let on_trial = names(&fleet.view, is_new);
+        let old =
+            Figures::sum(window.nodes.iter().filter(|(name, _)| !on_trial.contains(name)).map(|it| it.1));
+        if before.fleet.test_queries.requests == 0 && old.test_queries.requests > 0 {
+            before.fleet = old;
+        }
+        let proven = strikes.count(&judge(&window, &on_trial, &before));
+        let catalog = session.log.current();
+        let change = match proven.iter().min_by_key(|finding| finding.fault != Fault::Answers) {
+            Some(Finding { fault, evidence }) => {
+                doubted_at = Instant::now();
+                // Once the last old node has gone, wrong answers no longer show. So that hold never ends by itself.
+                let name = if *fault == Fault::Answers { Hold::ANSWERS } else { Hold::FIGURES };
+                let is_news = catalog.hold_named(name).is_none();
+                is_news.then(|| {
+                    tracing::warn!(evidence, "the new release looks bad, so the feature level is held");
+                    Hold::new(name, "", evidence, chrono::Utc::now().timestamp()).put()
+                })
+            }
+            None if doubted_at.elapsed() >= session.soak && strikes.clean_windows() > 0 => {
+                catalog.hold_named(Hold::FIGURES).map(|_| Hold::end(Hold::FIGURES))
+            }
+            None => None,
+        };
+        if let Some(change) = change
+            && let Err(error) = session.log.commit(change).await
+        {
+            tracing::warn!(%error, "cannot record the judgement of the new release");
+        }
+    }
+}
+
+/// What a roll to this release measured before it began.
+fn baseline_of_roll(catalog: &Catalog) -> Baseline {
+    let roll = catalog.roll().and_then(|json| serde_json::from_slice::<Roll>(json).ok());
+    roll.filter(|roll| roll.to == env!("CARGO_PKG_VERSION")).map(|roll| roll.before).unwrap_or_default()
+}

@@ -1,0 +1,237 @@
+//! A roll turns bad releases back under load, and passes a sound one.
+//!
+//! A release here is a script that runs this binary. Every node is reached through a proxy, which misbehaves for as
+//! long as the node runs a script that is named after a fault.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use axum::response::{IntoResponse, Response};
+use reqwest::{Method, StatusCode};
+use serde_json::Value;
+use tokio::time::sleep;
+use windlass_harness::Role;
+
+use crate::support::{BINARY, Fixture, Ran, send};
+
+const ROLL: &str = "upgrade roll --dir . --window 2s";
+
+fn release(cluster: &Fixture, name: &str) -> PathBuf {
+    let crash = if name == "crashing" { "[ $1 = serve ] && (sleep 4; kill -9 $$) &" } else { "" };
+    let path = cluster.dir().join(name);
+    std::fs::write(&path, format!("#!/bin/sh\n{crash}\nexec {BINARY} \"$@\"\n")).unwrap();
+    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o755)).unwrap();
+    path
+}
+
+async fn relay(http: reqwest::Client, dir: PathBuf, name: String, count: u64, request: Request) -> Response {
+    let node = windlass_local::Cluster::read(&dir).unwrap().process(&name).unwrap().clone();
+    let (head, body) = request.into_parts();
+    let runs = |release: &str| head.uri.path().contains("query") && node.argv[0].ends_with(release);
+    if runs("failing") && count.wrapping_mul(0x9e37_79b9) % 100 < 40 {
+        return StatusCode::INTERNAL_SERVER_ERROR.into_response();
+    } else if runs("slow") {
+        sleep(Duration::from_millis(400)).await;
+    }
+    let onward =
+        http.request(head.method.clone(), format!("{}{}", node.url, head.uri)).headers(head.headers.clone());
+    let Ok(answer) = onward.body(to_bytes(body, usize::MAX).await.unwrap_or_default()).send().await else {
+        return StatusCode::BAD_GATEWAY.into_response();
+    };
+    let (status, text) = (answer.status(), answer.text().await.unwrap_or_default());
+    (status, Body::from(if runs("wrong") { text.replace("\"n\":", "\"n\":1") } else { text })).into_response()
+}
+
+async fn proxied_cluster() -> Fixture {
+    let cluster = Fixture::start(3, &["--grace", "500ms"]).await;
+    for name in cluster.names(Role::Node) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (http, dir, node) = (cluster.client().clone(), cluster.dir().to_owned(), name.clone());
+        let count = Arc::new(AtomicU64::new(0));
+        let proxy = move |request| {
+            relay(http.clone(), dir.clone(), node.clone(), count.fetch_add(1, Relaxed), request)
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(proxy)).into_future());
+        cluster.edit(&name, |node| node.set_flag("--advertise-url", url)).unwrap();
+        cluster.restart(&name).await.unwrap();
+    }
+    for database in 0..3 {
+        let lines: String =
+            (0..60).map(|second| format!("t,id=a{} v={second}.5 {second}000000000\n", second % 3)).collect();
+        cluster.write(database, &format!("db{database}"), lines).await.expect(204);
+    }
+    cluster
+}
+
+/// Runs a command while rows are written to ready nodes, and checks that every acknowledged one is there afterwards.
+async fn under_load(cluster: &Fixture, arguments: &[&str]) -> Ran {
+    let (done, table) = (AtomicBool::new(false), format!("load{}", rand::random::<u32>()));
+    let load = async {
+        let mut acknowledged = Vec::new();
+        for time in (0..).take_while(|_| !done.load(Relaxed)) {
+            let write = cluster
+                .request(time, Method::POST, "/api/v3/write_lp?db=db0")
+                .body(format!("{table} v={time}i {time}"));
+            acknowledged
+                .extend(write.send().await.is_ok_and(|answer| answer.status() == 204).then_some(time));
+            sleep(Duration::from_millis(20)).await;
+        }
+        acknowledged
+    };
+    let command = async {
+        let ran = cluster.command(arguments, b"").await;
+        done.store(true, Relaxed);
+        ran
+    };
+    let (ran, acknowledged) = tokio::join!(command, load);
+    let rows = cluster.sql(0, "db0", &format!("SELECT v FROM {table}")).await.expect(200).json();
+    let saved: Vec<_> =
+        rows.as_array().unwrap().iter().map(|row| row["v"].as_u64().unwrap() as usize).collect();
+    assert!(!acknowledged.is_empty() && acknowledged.iter().all(|time| saved.contains(time)));
+    ran
+}
+
+async fn roll_to(cluster: &Fixture, name: &str, flags: &[&str]) -> Ran {
+    let binary = release(cluster, name);
+    let arguments =
+        [&ROLL.split(' ').collect::<Vec<_>>(), &["--binary", binary.to_str().unwrap()][..], flags];
+    under_load(cluster, &arguments.concat()).await
+}
+
+fn running(cluster: &Fixture, binary: &Path) -> usize {
+    // The roll has changed the file behind the fixture's back.
+    let processes = windlass_local::Cluster::read(cluster.dir()).unwrap().processes;
+    processes.iter().filter(|it| Path::new(&it.argv[0]) == binary && it.running_pid().is_some()).count()
+}
+
+async fn view(cluster: &Fixture) -> Value {
+    cluster.get(0, "/api/cluster").await.expect(200).json()
+}
+
+async fn assert_turned_back(cluster: &Fixture, ran: Ran, evidence: &str) {
+    assert!(ran.stdout.contains("turned back") && !ran.stdout.contains("[2/3]"), "{ran:?}");
+    assert!(!ran.succeeded && ran.stderr.contains(evidence), "{ran:?}");
+    assert_eq!(running(cluster, Path::new(BINARY)), cluster.processes().len());
+    let upgrade = &view(cluster).await["upgrade"];
+    assert_eq!(
+        (&upgrade["roll"]["phase"], &upgrade["holds"][0]["name"]),
+        (&"turned_back".into(), &"roll".into())
+    );
+    assert!(cluster.typed("upgrade status").await.ok().contains(evidence));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failing_and_a_slow_release_are_turned_back_and_then_a_sound_one_passes() {
+    let cluster = proxied_cluster().await;
+    for (name, evidence) in [("failing", "failed, where"), ("slow", "ms or more, where")] {
+        assert_turned_back(&cluster, roll_to(&cluster, name, &[]).await, evidence).await;
+    }
+    let progress = roll_to(&cluster, "sound", &["--check", "echo $NODE_NAME >> checked"]).await.ok();
+    assert!(progress.contains("the release passed"), "{progress}");
+    assert_eq!(running(&cluster, &cluster.dir().join("sound")), cluster.processes().len());
+    assert_eq!(std::fs::read_to_string(cluster.dir().join("checked")).unwrap().lines().count(), 3);
+    let view = view(&cluster).await;
+    assert_eq!((&view["held"], &view["upgrade"]["holds"]), (&false.into(), &Value::Array(Vec::new())));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_a_crashing_and_a_disowned_release_are_turned_back() {
+    let cluster = proxied_cluster().await;
+    assert_turned_back(&cluster, roll_to(&cluster, "wrong", &[]).await, "SELECT").await;
+    // The evidence quotes rows, which not every token may read.
+    let token = cluster.typed("token create reader --read other").await.ok();
+    let token = token.split_whitespace().max_by_key(|word| word.len()).unwrap();
+    let seen = send(cluster.anonymous(0, Method::GET, "/api/cluster").bearer_auth(token)).await.expect(200);
+    assert!(seen.text.contains("turned_back") && !seen.text.contains("SELECT"), "{seen:?}");
+
+    assert_turned_back(&cluster, roll_to(&cluster, "crashing", &[]).await, "crashed").await;
+    let disowned = roll_to(&cluster, "sound", &["--no-judge", "--check", "exit 3"]).await;
+    assert_turned_back(&cluster, disowned, "--check failed").await;
+
+    cluster.typed("upgrade resume roll").await.ok();
+    let view = view(&cluster).await;
+    assert_eq!((&view["held"], &view["upgrade"]["roll"]), (&false.into(), &Value::Null));
+}
+
+/// Plays the machines for a roll with `--exec`, whose commands leave orders in a file.
+async fn obey(cluster: &Fixture, arguments: &[&str]) -> (Ran, Vec<String>) {
+    let (orders, mut obeyed) = (cluster.dir().join("orders"), Vec::new());
+    std::fs::write(&orders, "").unwrap();
+    let machines = async {
+        loop {
+            let text = std::fs::read_to_string(&orders).unwrap();
+            let Some(order) = text.lines().nth(obeyed.len()) else {
+                sleep(Duration::from_millis(20)).await;
+                continue;
+            };
+            obeyed.push(order.to_owned());
+            let (name, node) = order.split_once(' ').unwrap();
+            cluster.edit(node, |node| node.set_binary(&release(cluster, name))).unwrap();
+            if cluster.is_running(node) {
+                cluster.drain(node).await.unwrap();
+            }
+            cluster.launch(node).await.unwrap();
+        }
+    };
+    let ran = tokio::select! { ran = cluster.command(arguments, b"") => ran, never = machines => never };
+    (ran, obeyed)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_a_way_back_a_roll_says_what_to_run_and_any_machine_can_finish_it() {
+    let cluster = proxied_cluster().await;
+    let roll = ["upgrade", "roll", "--window", "2s", "--exec", "echo failing $NODE_NAME >> orders"];
+    let (ran, orders) = obey(&cluster, &roll).await;
+    assert!(ran.failed().contains("--resume --undo-exec") && orders.len() == 1, "{orders:?}");
+
+    let undo = ["--resume", "--undo-exec", "echo earlier $NODE_NAME >> orders"];
+    let (ran, undone) = obey(&cluster, &[&roll[..], &undo].concat()).await;
+    assert!(ran.failed().contains("runs the earlier release again"));
+    assert_eq!(undone, [orders[0].replace("failing", "earlier")]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_roll_starts_what_is_down_stops_at_a_failed_command_and_resumes_where_it_was() {
+    let cluster = Fixture::start(3, &["--grace", "0s"]).await;
+    cluster.drain("node3").await.unwrap();
+    let refused = cluster.command(&["upgrade", "roll", "--no-judge", "--exec", "false"], b"").await.failed();
+    assert!(refused.contains("upgrade forget node3"), "{refused}");
+
+    let roll = |command| ["upgrade", "roll", "--no-judge", "--resume", "--exec", command];
+    let (ran, first) = obey(&cluster, &roll("[ ! -s orders ] && echo sound $NODE_NAME >> orders")).await;
+    assert!(ran.failed().contains("--resume") && first == ["sound node3"], "{first:?}");
+    // A hold that is made during a roll outlasts it.
+    cluster.typed("upgrade hold").await.ok();
+    let (ran, mut rest) = obey(&cluster, &roll("echo sound $NODE_NAME >> orders")).await;
+    rest.sort();
+    assert!(ran.ok().contains("[3/3]") && rest == ["sound node1", "sound node2"], "{rest:?}");
+    assert!(cluster.typed("upgrade status").await.ok().contains("on hold"));
+    assert!(!cluster.typed("upgrade resume").await.ok().contains("on hold"));
+
+    cluster.drain("node3").await.unwrap();
+    send(cluster.request(0, Method::POST, "/api/upgrade/forget?name=node2")).await.expect(409);
+    assert!(!cluster.typed("upgrade forget node3").await.ok().contains("node3"));
+}
+
+#[tokio::test]
+async fn each_named_hold_is_ended_by_its_name() {
+    let cluster = Fixture::start(1, &[]).await;
+    cluster.typed("upgrade hold audit --reason until-friday").await.ok();
+    cluster.typed("upgrade hold backup").await.ok();
+    cluster.typed("upgrade resume").await.ok();
+    let status = cluster.typed("upgrade resume backup").await.ok();
+    assert!(
+        status.contains("Hold `audit`") && status.contains("until-friday") && !status.contains("backup"),
+        "{status}"
+    );
+    assert!(cluster.typed("upgrade resume backup").await.failed().contains("no hold named"));
+    for name in ["roll", "a/b", &"x".repeat(2000)] {
+        assert!(cluster.typed(&format!("upgrade hold {name}")).await.failed().contains("a hold's name"));
+    }
+}
