@@ -10,7 +10,7 @@ use windlass_base::{DecodeError, TableId};
 use windlass_scan::TimeRange;
 
 use crate::engine::INLINE_INDEX_BYTES;
-use crate::format::{Guide, TableIndex};
+use crate::format::{Guide, Root, TableEntry, TableIndex};
 use crate::tags::Probes;
 use crate::{Engine, Segment, SegmentError, SegmentFormat, Summary};
 
@@ -58,9 +58,7 @@ impl Engine {
         let last = &set[set.len() - 1];
         let root = self.root(last).await?;
         if let Some(listing) = &root.listing {
-            if let Some(guide) = root.guide.as_ref().filter(|_| !sought.probes.is_empty())
-                && self.places(last, guide, sought).await?.is_empty()
-            {
+            if !self.may_list(last, &root, sought).await? {
                 return Ok(Vec::new());
             }
             return Ok(last.unpack(listing, &|summary| summary.tables.contains(&sought.table))?);
@@ -75,6 +73,22 @@ impl Engine {
             });
         }
         Ok(found.into_iter().cloned().collect())
+    }
+
+    /// False if nothing that is sought is in the segments that a volume lists.
+    pub(crate) async fn may_list(
+        &self,
+        volume: &Segment,
+        root: &Root,
+        sought: &Sought<'_>,
+    ) -> Result<bool, SegmentError> {
+        if !root.listed_time(sought.table).is_some_and(|time| time.overlaps(sought.time)) {
+            return Ok(false);
+        }
+        match root.guide.as_ref().filter(|_| !sought.probes.is_empty()) {
+            Some(guide) => Ok(!self.places(volume, guide, sought).await?.is_empty()),
+            None => Ok(true),
+        }
     }
 
     /// Indexes that share no series, and together have all of a segment's that are sought.
@@ -99,7 +113,7 @@ impl Engine {
     async fn read_indexes(
         &self,
         segment: &Segment,
-        entry: &crate::format::TableEntry,
+        entry: &TableEntry,
         sought: &Sought<'_>,
     ) -> Result<SmallVec<[Arc<TableIndex>; 1]>, SegmentError> {
         if let Some((pieces, guide)) = entry.pieces.as_deref().filter(|_| !sought.probes.is_empty()) {

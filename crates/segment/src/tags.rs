@@ -32,6 +32,11 @@ pub fn tag(key: &[u8], column: ColumnId) -> Datum<'_> {
 pub struct Probes(SmallVec<[SmallVec<[u32; 2]>; 2]>);
 
 impl Probes {
+    /// For the series that have all of `tags`.
+    pub fn all_of(tags: &[(ColumnId, String)]) -> Self {
+        Self(tags.iter().map(|(column, value)| [pair_hash(*column, value)].into_iter().collect()).collect())
+    }
+
     /// The rising positions of the series under the most selective list, or `None` if there is no list.
     pub fn candidates<'a>(&self, postings: impl Fn(u32) -> &'a [u32]) -> Option<Vec<u32>> {
         let size = |pairs: &[u32]| pairs.iter().map(|&pair| postings(pair).len()).sum::<usize>();

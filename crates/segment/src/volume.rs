@@ -4,15 +4,18 @@
 //! volumes. Its summary covers theirs, and its guide holds their tag values, so a scan opens only the volumes that it
 //! needs.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use windlass_base::{ClusterId, DecodeError};
+use windlass_base::{ClusterId, DecodeError, TableId};
 use windlass_scan::TimeRange;
 
 use crate::compact::{SETTLED_BYTES, Set, sets};
 use crate::format::{GuideWriter, Root};
-use crate::{Built, Engine, Segment, SegmentError, SegmentFormat, SegmentId, Summary};
+use crate::lookup::Sought;
+use crate::tags::Probes;
+use crate::{Built, Engine, Erasures, Keep, Segment, SegmentError, SegmentFormat, SegmentId, Summary};
 
 /// A volume of more distinct tag values than this gets no guide. Making one takes 16 bytes for each.
 const MAX_GUIDE_ENTRIES: usize = 8 << 20;
@@ -120,15 +123,69 @@ impl Engine {
     /// [`crate::RangeReader`] of the volume will find them by. This reads all their indexes.
     pub async fn bind(&self, segments: &[Segment], listing: Bytes) -> Result<Built, SegmentError> {
         let mut bytes = Vec::new();
+        let listed_tables = self.tables_of(segments).await?;
         let entries = self.guide_to(segments).await?;
         let guide;
         (guide, bytes) = self.env.compute(move || (entries.map(|it| it.finish(&mut bytes)), bytes)).await;
         let (id, format) = (SegmentId { set: self.env.random(), part: 0 }, SegmentFormat::VOLUME);
-        let root =
-            Root { tables: Vec::new(), listing: Some(listing), guide }.encode(self.cluster, id, format);
+        let root = Root { tables: Vec::new(), listing: Some(listing), listed_tables, guide }.encode(
+            self.cluster,
+            id,
+            format,
+        );
         bytes.extend_from_slice(&root);
         let summary = Summary::of_volume(id, bytes.len(), root.len(), segments.iter().map(|it| &it.summary));
         Ok(Built { bytes: bytes.into(), summary })
+    }
+
+    /// False if nothing that a volume lists has been erased, or nothing but what was `known` to another engine and
+    /// what that kept. This reads only the volume.
+    pub async fn may_erase_from(
+        &self,
+        volume: &Segment,
+        keep: &Keep,
+        known: Option<&(Self, Keep)>,
+    ) -> Result<bool, SegmentError> {
+        let (root, stamp) = (self.root(volume).await?, volume.summary.stamp);
+        for &(table, time) in &root.listed_tables {
+            let of = |engine: &Self| Erasures::of(engine.erase.as_ref(), table, time, stamp);
+            let (now, before) = (of(self), known.map_or_else(Erasures::default, |known| of(&known.0)));
+            let Some(hashes) = keep(table) else {
+                if known.is_none_or(|known| known.1(table).is_some()) {
+                    return Ok(true);
+                }
+                continue;
+            };
+            let is_new = |dropped: &(_, _)| dropped.1 > stamp && !before.dropped_columns.contains(dropped);
+            if (now.keep_from > time.min && before.keep_from <= time.max)
+                || now.dropped_columns.iter().any(is_new)
+            {
+                return Ok(true);
+            }
+            for delete in now.deletes.iter().filter(|delete| !before.deletes.contains(delete)) {
+                let probes = &Probes::all_of(&delete.tags);
+                if self
+                    .may_list(volume, &root, &Sought { table, hashes: &hashes, time: delete.time, probes })
+                    .await?
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    async fn tables_of(&self, segments: &[Segment]) -> Result<Vec<(TableId, TimeRange)>, SegmentError> {
+        let mut tables = BTreeMap::new();
+        for segment in segments {
+            let root = self.root(segment).await?;
+            for (table, time) in
+                root.tables.iter().map(|it| (it.table, it.time)).chain(root.listed_tables.iter().copied())
+            {
+                tables.entry(table).and_modify(|all: &mut TimeRange| *all = all.union(time)).or_insert(time);
+            }
+        }
+        Ok(tables.into_iter().collect())
     }
 
     async fn guide_to(&self, segments: &[Segment]) -> Result<Option<GuideWriter>, SegmentError> {

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
-use windlass_base::{HashSet, Sequence, TableId};
+use windlass_base::{HashMap, HashSet, Sequence, TableId};
 use windlass_catalog::{Catalog, Position};
-use windlass_segment::{Plan, SegmentError, Summary};
+use windlass_segment::{Engine, Keep, Plan, SegmentError, Summary};
 
 use crate::cache::StoredSegment;
 use crate::layout::FileId;
@@ -30,6 +30,11 @@ type Name = (FileId, Position);
 fn name(part: &Part) -> Name {
     (part.file(), part.visible.start)
 }
+
+/// The erasures under which each of a shard's volumes was last found to need nothing. Only a later one makes its
+/// segments worth reading again.
+#[derive(Default)]
+pub(crate) struct Cleared(HashMap<Name, (Engine, Keep)>);
 
 /// What decides which of a database's rows are erased, apart from the time.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -98,12 +103,14 @@ pub(crate) async fn reclaim(
     if Terms::of(&owner.log.current(), tenure).shortest_retention.is_some() {
         owner.clock.catch_up().await?;
     }
-    let _alone = tenure.compacting.lock().await;
-    *seen = tenure.segments().iter().map(|it| name(&it.part)).filter(|name| seen.contains(name)).collect();
+    let mut cleared = tenure.compacting.lock().await;
+    let listed: HashSet<_> = tenure.segments().iter().map(|it| name(&it.part)).collect();
+    cleared.0.retain(|name, _| listed.contains(name));
+    seen.retain(|name| listed.contains(name));
     let mut has_opened = false;
     while !tenure.has_ended() {
         let segments = tenure.segments();
-        let run = first_wasteful_run(owner, tenure, &segments, seen).await?;
+        let run = first_wasteful_run(owner, tenure, &segments, seen, &mut cleared).await?;
         // Otherwise a delete of one device would have the manifest list all of the history.
         let done = segments.iter().take_while(|segment| seen.contains(&name(&segment.part))).count();
         if has_opened && let Some(bound) = volume::bind(owner, tenure, done).await? {
@@ -144,12 +151,18 @@ async fn first_wasteful_run(
     tenure: &Tenure,
     segments: &[Arc<StoredSegment>],
     seen: &mut HashSet<Name>,
+    cleared: &mut Cleared,
 ) -> Result<Option<(Fate, Plan)>, Error> {
     let set_of = |index: usize| segments[index].part.summary.id.set;
     let mut run: Option<(Fate, Plan)> = None;
     for (index, segment) in segments.iter().enumerate() {
         let file = name(&segment.part);
-        let fate = if seen.contains(&file) { Fate::Keep } else { judge(owner, tenure, segment).await? };
+        let mut fate = Fate::Keep;
+        if !seen.contains(&file) {
+            let erasures = segment.part.volume.is_some().then(|| tenure.rewriter(owner));
+            fate = judge(owner, tenure, segment, cleared.0.get(&file)).await?;
+            cleared.0.extend(erasures.filter(|_| fate == Fate::Keep).map(|erasures| (file, erasures)));
+        }
         match &mut run {
             None if fate == Fate::Keep => drop(seen.insert(file)),
             None if fate == Fate::Unknown => {}
@@ -168,7 +181,13 @@ async fn first_wasteful_run(
     Ok(run)
 }
 
-async fn judge(owner: &Owner, tenure: &Tenure, segment: &Arc<StoredSegment>) -> Result<Fate, Error> {
+/// A volume is `known` to need nothing under those erasures.
+async fn judge(
+    owner: &Owner,
+    tenure: &Tenure,
+    segment: &Arc<StoredSegment>,
+    known: Option<&(Engine, Keep)>,
+) -> Result<Fate, Error> {
     let (terms, summary) = (Terms::of(&owner.log.current(), tenure), &segment.part.summary);
     let age =
         Duration::from_nanos(owner.clock.for_destroying().saturating_sub(summary.time.min).max(0) as u64);
@@ -176,14 +195,18 @@ async fn judge(owner: &Owner, tenure: &Tenure, segment: &Arc<StoredSegment>) -> 
     if terms.invalidated <= summary.stamp && terms.shortest_retention.is_none_or(|period| age <= period) {
         return Ok(Fate::Keep);
     }
+    let (engine, keep) = tenure.rewriter(owner);
     if segment.part.volume.is_some() {
-        return match volume::contents(owner.cluster, segment, tenure.shard.range).await {
-            Ok(parts) => Box::pin(judge_listed(owner, tenure, parts)).await,
+        let doubtful = match engine.may_erase_from(&segment.for_engine(), &keep, known).await {
+            Ok(true) => volume::contents(owner.cluster, segment, tenure.shard.range).await,
+            clean => clean.map(|_| Vec::new()),
+        };
+        return match doubtful {
+            Ok(parts) => Box::pin(judge_listed(owner, tenure, parts, known)).await,
             // Unlisting it would leave nothing that names its segments.
             Err(error) => blame(segment, error).await.map(|()| Fate::Unknown),
         };
     }
-    let (engine, keep) = tenure.rewriter(owner);
     let waste = match segment.damage() {
         None => engine.waste(&segment.for_engine(), &keep).await,
         Some(_) => Err(SegmentError::Gone),
@@ -203,10 +226,15 @@ async fn judge(owner: &Owner, tenure: &Tenure, segment: &Arc<StoredSegment>) -> 
 }
 
 /// The fate of a volume that lists `parts`.
-async fn judge_listed(owner: &Owner, tenure: &Tenure, parts: Vec<Part>) -> Result<Fate, Error> {
+async fn judge_listed(
+    owner: &Owner,
+    tenure: &Tenure,
+    parts: Vec<Part>,
+    known: Option<&(Engine, Keep)>,
+) -> Result<Fate, Error> {
     for part in parts {
         let segment = Arc::new(StoredSegment::new(owner.cache.clone(), tenure.shard.database, part));
-        if judge(owner, tenure, &segment).await? != Fate::Keep {
+        if judge(owner, tenure, &segment, known).await? != Fate::Keep {
             return Ok(Fate::Open);
         }
     }

@@ -52,7 +52,7 @@ pub(crate) struct Tenure {
     manifest: tokio::sync::Mutex<Option<Stored>>,
     /// Held for the whole of a flush, and of a compaction.
     pub flushing: tokio::sync::Mutex<()>,
-    pub compacting: tokio::sync::Mutex<()>,
+    pub compacting: tokio::sync::Mutex<crate::reclaim::Cleared>,
     /// The live memtable got its first batch.
     pub written: Notify,
     /// The live memtable should be flushed now.

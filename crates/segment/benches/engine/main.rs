@@ -16,7 +16,7 @@ mod scans;
 mod shard;
 
 use windlass_base::Env;
-use windlass_segment::Engine;
+use windlass_segment::{Engine, SegmentFormat};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,7 +30,7 @@ async fn main() {
     let number = |index: usize, default: f64| {
         arguments.get(index).map_or(default, |text| text.parse().expect("a number"))
     };
-    let engine = Engine::new(Env::system(), shard::CLUSTER, INDEX_CACHE_BYTES);
+    let engine = Engine::new(Env::system(), shard::CLUSTER, INDEX_CACHE_BYTES).writing(SegmentFormat::SECOND);
     match arguments.first().map(String::as_str) {
         Some("mix") => mix::run(&engine, number(1, 0.1), number(2, 12.0) as i64).await,
         _ => peer::run(&engine, number(1, 6000.0) as usize, number(2, 12.0) as i64).await,

@@ -17,6 +17,7 @@ const PIECES: u64 = 1;
 const SPAN: u64 = 2;
 const LISTING: u64 = 3;
 const LISTING_GUIDE: u64 = 4;
+const LISTED_TABLES: u64 = 5;
 
 /// Where one table is.
 #[derive(Clone, Debug)]
@@ -56,6 +57,8 @@ pub struct Root {
     pub tables: Vec<TableEntry>,
     /// The segments that a volume stands for, as its writer encoded them.
     pub listing: Option<Bytes>,
+    /// The tables that those have, by rising ID, each with the times of its rows.
+    pub listed_tables: Vec<(TableId, TimeRange)>,
     /// Which tag values those have, unless there are too many.
     pub guide: Option<Guide>,
 }
@@ -114,6 +117,15 @@ impl Root {
         }
         self.listing.iter().for_each(|listing| add(LISTING, &|out| out.put_raw(listing)));
         self.guide.iter().for_each(|guide| add(LISTING_GUIDE, &|out| guide.0.put(out)));
+        if self.listing.is_some() {
+            add(LISTED_TABLES, &|out| {
+                out.put_list(&self.listed_tables, |out, &(table, time)| {
+                    out.put_varint(table);
+                    out.put_signed(time.min);
+                    out.put_varint(time.max.abs_diff(time.min));
+                });
+            });
+        }
         extras
     }
 
@@ -164,6 +176,8 @@ impl Root {
         if size != summary.root_bytes
             || root.guide.as_ref().map_or(offset..offset, Guide::range) != after_tables
             || !root.tables.is_sorted_by(|a, b| a.table < b.table)
+            || !root.listed_tables.is_sorted_by(|a, b| a.0 < b.0)
+            || root.listing.is_some() == root.listed_tables.is_empty()
         {
             return Err(DecodeError("the directory does not describe its segment").into());
         }
@@ -189,6 +203,12 @@ impl Root {
             }
             LISTING => self.listing = Some(Bytes::copy_from_slice(body.rest())),
             LISTING_GUIDE => self.guide = Some(Guide(Extents::take(body, after_tables)?)),
+            LISTED_TABLES => {
+                self.listed_tables = body.list(|body| {
+                    let (table, min) = (body.varint()?, body.signed()?);
+                    Ok((table, TimeRange { min, max: min.saturating_add_unsigned(body.varint()?) }))
+                })?;
+            }
             _ => {}
         }
         Ok(())
@@ -196,6 +216,11 @@ impl Root {
 
     pub fn find(&self, table: TableId) -> Option<&TableEntry> {
         self.tables.binary_search_by_key(&table, |entry| entry.table).ok().map(|index| &self.tables[index])
+    }
+
+    /// The times of a table's rows in the segments that a volume lists.
+    pub fn listed_time(&self, table: TableId) -> Option<TimeRange> {
+        self.listed_tables.binary_search_by_key(&table, |it| it.0).ok().map(|at| self.listed_tables[at].1)
     }
 
     pub fn guides(&self) -> impl Iterator<Item = &Guide> {
@@ -206,6 +231,7 @@ impl Root {
         let pieces = self.tables.iter().filter_map(|entry| Some(&entry.pieces.as_ref()?.0));
         size_of_val(&self.tables[..])
             + pieces.chain(self.guides().map(|guide| &guide.0)).map(Extents::heap_bytes).sum::<usize>()
+            + size_of_val(&self.listed_tables[..])
             + self.listing.as_ref().map_or(0, Bytes::len)
     }
 }

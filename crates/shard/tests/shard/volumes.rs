@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use futures::TryStreamExt;
 use windlass_base::{ColumnId, Level};
 use windlass_blob::Backend;
 use windlass_catalog::records::SEGMENT_V2;
 use windlass_catalog::{Change, Position, SUPPORTED_LEVEL};
-use windlass_scan::{Column, Literal, Output, Predicate, Scan, SortKey, Test, Top};
+use windlass_scan::{Aggregate, Column, Datum, Literal, Merger, Output, Predicate, Scan, SortKey, Test, Top};
 use windlass_segment::Binding;
 use windlass_shard::Config;
 
@@ -19,7 +20,7 @@ const RETIRED: u32 = 1000;
 /// Each flush overwrites a device's reading of the one before. The first also has a device that then retires.
 async fn aged(first_time: impl Fn(&Cluster) -> i64) -> (Cluster, Node, Table, Vec<Point>) {
     let binding = Binding { settled_bytes: 0, segments: 2, volumes: 3 };
-    let cluster = Cluster::streamed(Config { binding, ..Config::default() }).await;
+    let cluster = Cluster::streamed(Config { binding, shared_scan_points: 1, ..Config::default() }).await;
     let (a, first) = (cluster.node("a").await, first_time(&cluster));
     let (table, mut expected) = (cluster.table("db", &a).await, vec![(RETIRED, first, 0)]);
     pass(2).await;
@@ -78,6 +79,28 @@ async fn a_new_owner_reads_only_the_volumes_that_a_query_needs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn another_node_scans_its_share_of_the_volumes() {
+    let (cluster, _a, table, expected) = aged(|_| 0).await;
+    let b = cluster.node("b").await;
+    cluster.hand(table, &b).await;
+    let objects = format!("get shard/{}/{}/", table.database, cluster.shard(table).id);
+    b.link.hold(&objects);
+    let output =
+        Output::Aggregate { group_by: Vec::new(), bucket: None, aggregates: vec![Aggregate::CountRows] };
+    let (mut merger, query) = (Merger::new(&output), cluster.reader().begin().await.unwrap());
+    let release = async {
+        pass(1).await;
+        b.link.release(&objects);
+    };
+    let (frames, ()) = tokio::join!(query.scan(table.database, Scan { output, ..scan(table) }), release);
+    for frame in frames.unwrap().try_collect::<Vec<_>>().await.unwrap() {
+        merger.push(&frame).unwrap();
+    }
+    assert_eq!(merger.finish().vectors[0].get(0), Datum::Word(expected.len() as u64));
+    assert!(cluster.client.link.count(&objects) >= 10);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_merge_does_not_bring_back_what_one_heir_has_replaced_in_a_volume() {
     let (cluster, a, table, mut expected) = aged(|_| 0).await;
     let b = cluster.node("b").await;
@@ -106,6 +129,19 @@ async fn a_delete_rewrites_only_the_segment_that_holds_its_rows() {
     // The segment, and a volume at each depth.
     assert!(before.difference(&cluster.segment_keys().await.into_iter().collect()).count() <= 5);
     assert_eq!(cluster.read(table).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_of_a_device_that_never_was_reads_no_segment_in_a_volume() {
+    let (cluster, _a, table, _) = aged(|_| 0).await;
+    let b = cluster.node("b").await;
+    cluster.hand(table, &b).await;
+    pass(1200).await;
+    let (gets, listed) = (b.link.count("get shard/"), b.shards.segment_infos());
+    cluster.commit(delete_device(table, 5555)).await;
+    pass(600).await;
+    assert!(b.link.count("get shard/") - gets <= listed.len());
+    assert_eq!(b.shards.segment_infos(), listed);
 }
 
 #[tokio::test(start_paused = true)]
