@@ -108,7 +108,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
         memory_limit,
         query_time: limits.time,
     };
-    let server = Server::new(&env, node.clone(), engine, config);
+    let server = Server::new(&env, node.clone(), network, engine, config);
     tokio::select! {
         () = server.run(listener, stop) => Ok(()),
         () = hurry => Ok(()),

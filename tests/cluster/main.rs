@@ -14,6 +14,7 @@ mod loading;
 mod overload;
 mod promises;
 mod queries;
+mod referrals;
 mod releases;
 mod repairing;
 mod restarts;

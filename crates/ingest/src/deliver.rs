@@ -14,7 +14,7 @@ use windlass_base::{DatabaseId, Incarnation, Sequence, StreamId, obeys};
 use windlass_batch::{Cause, Rows, Verdict};
 use windlass_catalog::records::PEER_V3;
 use windlass_catalog::{Catalog, Database, Shard};
-use windlass_stream::{Batch, Sender};
+use windlass_stream::{Batch, Content, Sender};
 
 use crate::owner_wal;
 use crate::piece::Piece;
@@ -189,21 +189,9 @@ async fn append(
     load: Load<'_>,
     progress: &Progress,
 ) -> Left {
-    let (database, bytes) =
-        (load[0].0.database, load.iter().map(|(_, piece)| piece.rows.as_bytes().len()).sum());
-    let turn = shared.streams.turn(stream, database, bytes).await;
-    if progress.is_too_late(LAST_CALL) {
-        drop(turn);
-        return std::future::pending().await;
-    }
-    let ticket = shared.tickets.issue();
-    let parts = load.iter().map(|(shard, piece)| (shard.range, &piece.rows)).collect();
-    let batch = Batch { database, parts };
-    let sender =
-        Sender { turn, id: ticket.id, low_water: shared.tickets.low_water(), waited: progress.waited() };
-    progress.note(Obstacle::WriterSilent);
-    progress.expose(1);
-    let (verdict, sequence) = shared.streams.append(catalog, stream, batch, sender).await;
+    let content = Content::Rows(load.iter().map(|(shard, piece)| (shard.range, &piece.rows)).collect());
+    let batch = Batch { database: load[0].0.database, content };
+    let (verdict, sequence) = send(shared, catalog, stream, batch, progress).await;
     let mut left = Left { sequence, ..Left::default() };
     match verdict {
         Verdict::Saved => {}
@@ -214,6 +202,27 @@ async fn append(
         }
     }
     left
+}
+
+/// Sends a batch under a new ID when its turn has come, and waits for the verdict. It counts as exposed from then on.
+pub(crate) async fn send(
+    shared: &Shared,
+    catalog: &Catalog,
+    stream: StreamId,
+    batch: Batch<'_>,
+    progress: &Progress,
+) -> (Verdict, Sequence) {
+    let turn = shared.streams.turn(stream, batch.database, batch.bytes()).await;
+    if progress.is_too_late(LAST_CALL) {
+        drop(turn);
+        return std::future::pending().await;
+    }
+    let ticket = shared.tickets.issue();
+    let sender =
+        Sender { turn, id: ticket.id, low_water: shared.tickets.low_water(), waited: progress.waited() };
+    progress.note(Obstacle::WriterSilent);
+    progress.expose(1);
+    shared.streams.append(catalog, stream, batch, sender).await
 }
 
 impl Left {
@@ -251,7 +260,7 @@ pub(crate) async fn pause(shared: &Shared, routed_by: &Catalog, sequence: Sequen
 }
 
 /// Most databases have one shard, and most tables lie in one, so few rows are hashed.
-fn by_shard(database: &Database, piece: Piece) -> Vec<(&Shard, Piece)> {
+pub(crate) fn by_shard(database: &Database, piece: Piece) -> Vec<(&Shard, Piece)> {
     if let [only] = database.shards() {
         return vec![(only, piece)];
     }

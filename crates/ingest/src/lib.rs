@@ -9,6 +9,8 @@
 //!    moves and failovers until each batch is saved. A shard that is on no stream yet gets its rows
 //!    through its owner (`owner_wal`).
 //!
+//! In a large cluster most writes take both steps at their stream's writer (`refer`).
+//!
 //! If something is dropped in between, the IDs are void and both steps run again for the unsaved lines.
 //!
 //! Neither step has a time-out or decides the answer. They retry until the receiver's patience
@@ -20,12 +22,14 @@
 mod cache;
 mod deliver;
 mod expiry;
+pub mod gzip;
 mod outcome;
 mod owner_wal;
 mod piece;
 mod plan;
 mod progress;
 mod receiver;
+mod refer;
 mod refusals;
 mod resolve;
 mod tickets;
@@ -34,4 +38,5 @@ pub use expiry::TimeSource;
 pub use outcome::{MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, RefusedLine, WriteOptions};
 pub use owner_wal::{Inquest, LeftOut};
 pub use receiver::{Neighbours, Receiver, ReceiverConfig, Target};
+pub use refer::Sent;
 pub use windlass_line::Precision;

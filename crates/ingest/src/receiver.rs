@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 use windlass_base::metrics::Counter;
-use windlass_base::{Budget, Env};
+use windlass_base::{Budget, Env, Reservation, Sequence};
 use windlass_catalog::{check_database_name, policy_database};
 use windlass_line::{Clock, first_line, next_line, skip_line};
 use windlass_log::Log;
@@ -17,6 +17,7 @@ use crate::cache::LayoutCache;
 use crate::deliver::{Delivered, deliver};
 use crate::expiry::{ClusterTime, TimeSource};
 use crate::progress::{Obstacle, Progress};
+use crate::refer::{Sent, Shares, parser, refer};
 use crate::refusals::Refusals;
 use crate::resolve::resolve;
 use crate::tickets::Tickets;
@@ -66,11 +67,13 @@ pub(crate) struct Shared {
     pub tickets: Tickets,
     pub counters: Counters,
     pub memory: Budget,
-    patience: Duration,
+    pub shares: Shares,
+    pub patience: Duration,
 }
 
 pub(crate) struct Counters {
-    points: Counter,
+    pub returned: Counter,
+    pub points: Counter,
     refused_lines: Counter,
     pub deferred_lines: Counter,
     pub retries: Counter,
@@ -86,6 +89,8 @@ pub(crate) struct Request<'a> {
     pub accept_partial: bool,
     /// `database` stands for its default policy, which was `autogen` as far as this node knew.
     pub means_default: bool,
+    /// The catalog of the node that referred it here, if one did.
+    pub referred_at: Option<Sequence>,
 }
 
 /// Where a write goes.
@@ -94,6 +99,13 @@ pub enum Target<'a> {
     Database(&'a str),
     /// The default retention policy of this database.
     DefaultOf(&'a str),
+}
+
+impl<'a> Target<'a> {
+    pub(crate) fn name(self) -> &'a str {
+        let (Self::Database(name) | Self::DefaultOf(name)) = self;
+        name
+    }
 }
 
 impl Receiver {
@@ -107,12 +119,16 @@ impl Receiver {
     ) -> Self {
         let counter = |name, help| env.metrics().counter(name, help);
         let counters = Counters {
-            points: counter("points_written", "Field values acknowledged to clients of this node"),
+            points: counter("points_written", "Field values that this node parsed, and that were saved"),
+            returned: counter(
+                "write_returned",
+                "Writes that this node referred to a writer, and then parsed itself",
+            ),
             refused_lines: counter("write_refused_lines", "Lines refused as malformed or mistyped"),
             deferred_lines: counter("write_deferred_lines", "Lines that waited for a table or a new column"),
             retries: counter("write_retries", "Times that a write had to send batches again"),
         };
-        Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             env: env.clone(),
             network,
             log,
@@ -123,18 +139,38 @@ impl Receiver {
             tickets: Tickets::default(),
             counters,
             memory: Budget::new(config.rows_bytes),
+            shares: Shares::default(),
             patience: config.patience,
-        }))
+        });
+        shared.streams.parse_with(parser(Arc::downgrade(&shared)));
+        Self(shared)
     }
 
     /// Saves the lines of `body`, creating the database, tables and columns that they need.
     ///
     /// Dropping the future is safe, and means the same as [`Outcome::Unknown`].
     pub async fn write(&self, database: &str, body: Bytes, options: WriteOptions) -> Outcome {
-        self.write_after(Duration::ZERO, Target::Database(database), body, options).await
+        let (target, began) = (Target::Database(database), Instant::now());
+        let sent = Sent { bytes: &body, is_gzipped: false, max_text_bytes: usize::MAX };
+        match self.refer(Duration::ZERO, target, sent, options).await {
+            Some(outcome) => outcome,
+            None => self.write_after(began.elapsed(), target, body, options).await,
+        }
     }
 
-    /// [`Self::write`], for a request that has `waited` in this node already and has that much less time.
+    /// Has the writer of the database's stream parse and save a body, where that is cheaper. `None` if nothing was
+    /// saved, and [`Self::write_after`] must do it.
+    pub async fn refer(
+        &self,
+        waited: Duration,
+        target: Target<'_>,
+        sent: Sent<'_>,
+        options: WriteOptions,
+    ) -> Option<Outcome> {
+        refer(&self.0, waited, target, sent, options).await
+    }
+
+    /// Parses and saves a body here. It has `waited` in this node already, and has that much less time.
     pub async fn write_after(
         &self,
         waited: Duration,
@@ -143,26 +179,23 @@ impl Receiver {
         options: WriteOptions,
     ) -> Outcome {
         let shared = &*self.0;
-        let (Target::Database(database) | Target::DefaultOf(database)) = target;
+        let database = target.name();
         if let Err(refusal) = check_database_name(database) {
             return Outcome::Invalid(refusal.to_string());
         }
         if first_line(&body).is_none() {
             return Outcome::Invalid("the body holds no points".into());
         }
-        // No line is shorter than `m f=1` and its newline.
-        let lines = (memchr::memchr_iter(b'\n', &body).count() + 1).min(body.len().div_ceil(6));
+        let Some((lines, _memory)) = shared.reserve_for(&body) else {
+            return Progress::new(shared.patience, waited).fail(Obstacle::ReceiverOverloaded);
+        };
         let extra = Duration::from_secs((lines / LINES_PER_EXTRA_SECOND) as u64);
         let progress = Progress::new(shared.patience + extra, waited);
-        // Capped, so that the largest request can still run when it is alone.
-        let cost = body.len() + LINE_OVERHEAD_BYTES * lines;
-        let Some(_memory) = shared.memory.try_reserve(cost.min(shared.memory.limit())) else {
-            return progress.fail(Obstacle::ReceiverOverloaded);
-        };
         let clock = Clock { precision: options.precision, now: shared.env.wall_nanos() };
         let (accept_partial, means_default) =
             (options.accept_partial, matches!(target, Target::DefaultOf(_)));
-        let request = Request { database, body: &body, lines, clock, accept_partial, means_default };
+        let request =
+            Request { database, body: &body, lines, clock, accept_partial, means_default, referred_at: None };
         match shared.env.run(timeout_at(progress.deadline(), shared.write(&request, &progress))).await {
             Some(Ok(outcome)) => outcome,
             Some(Err(_)) => progress.give_up(),
@@ -172,6 +205,15 @@ impl Receiver {
 }
 
 impl Shared {
+    /// The most lines that a body may have, and the memory for their rows.
+    pub fn reserve_for(&self, body: &[u8]) -> Option<(usize, Reservation)> {
+        // No line is shorter than `m f=1` and its newline.
+        let lines = (memchr::memchr_iter(b'\n', body).count() + 1).min(body.len().div_ceil(6));
+        // Capped, so that the largest request can still run when it is alone.
+        let cost = body.len() + LINE_OVERHEAD_BYTES * lines;
+        Some((lines, self.memory.try_reserve(cost.min(self.memory.limit()))?))
+    }
+
     async fn write(&self, request: &Request<'_>, progress: &Progress) -> Outcome {
         let (mut rest, mut refusals, mut points) = (None::<Vec<u8>>, Refusals::default(), None);
         let mut policy = None;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tokio::task::yield_now;
 use tokio::time::sleep;
-use windlass_base::{ColumnId, Sequence};
+use windlass_base::{ColumnId, Reservation, Sequence};
 use windlass_batch::{Row, Rows, RowsBuilder};
 use windlass_catalog::{Catalog, Database, Refusal, TableSchema};
 use windlass_line::{Encoder, Layout, Layouts, Line, first_line, next_line, skip_line};
@@ -60,7 +60,8 @@ pub(crate) async fn resolve(
     Resolution::new(shared, catalog, request, progress).run().await
 }
 
-/// IDs that were already used may have changed their meaning, or the database's terms have.
+/// IDs that were already used may have changed their meaning, or the database's terms have. Or the request was
+/// referred here, and is not plain enough to be answered with "saved".
 pub(crate) struct Dropped;
 
 /// A well-formed line that did not fit a cached layout.
@@ -209,6 +210,10 @@ impl<'a> Resolution<'a> {
             Err(error) => return Ok(Err(error)),
         };
         let (asks, doubt) = self.judge(layouts).await;
+        if let Some(seen) = self.request.referred_at {
+            let is_plain = doubt.is_none() && self.refusals.is_empty();
+            return if is_plain { self.wish(asks, seen).await } else { Err(Dropped) };
+        }
         Ok(match doubt {
             _ if self.is_void() => Ok(()),
             Some(Doubt::Catalog) => self.read_tail().await,
@@ -341,9 +346,27 @@ impl<'a> Resolution<'a> {
         (asks, None)
     }
 
+    fn reserve_for(&self, asks: &Asks<'_>) -> Reservation {
+        self.shared.memory.reserve_anyway(asks.lines * ASKED_LINE_BYTES + asks.columns * ASKED_COLUMN_BYTES)
+    }
+
+    /// Asks for a referred request's columns. It may have been answered long ago, if this node was paused, and must not
+    /// bring back a table that was dropped after its receiver's catalog.
+    async fn wish(&self, asks: Asks<'_>, seen: Sequence) -> Result<Result<(), LogError>, Dropped> {
+        if asks.intents.is_empty() {
+            return Ok(Ok(()));
+        }
+        let _memory = self.reserve_for(&asks);
+        let intents = asks.intents.into_iter().map(|(_, intent)| intent).collect();
+        match self.shared.log.wish_all(intents, seen).await {
+            Ok(true) => Ok(Ok(())),
+            Ok(false) => Err(Dropped),
+            Err(error) => Ok(Err(error)),
+        }
+    }
+
     async fn commit(&mut self, asks: Asks<'_>) -> Result<(), LogError> {
-        let bytes = asks.lines * ASKED_LINE_BYTES + asks.columns * ASKED_COLUMN_BYTES;
-        let _memory = self.shared.memory.reserve_anyway(bytes);
+        let _memory = self.reserve_for(&asks);
         let (starts, intents): (Vec<_>, Vec<_>) = asks.intents.into_iter().unzip();
         let answers = self.shared.log.commit_all(intents).await?;
         let mut behind = false;

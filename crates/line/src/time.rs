@@ -31,6 +31,19 @@ impl Precision {
         })
     }
 
+    /// Its shortest name.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Auto => "auto",
+            Self::Hours => "h",
+            Self::Minutes => "m",
+            Self::Seconds => "s",
+            Self::Milliseconds => "ms",
+            Self::Microseconds => "u",
+            Self::Nanoseconds => "n",
+        }
+    }
+
     /// The nanoseconds in one unit of `timestamp`.
     pub fn unit(self, timestamp: i64) -> i64 {
         match (self, timestamp.unsigned_abs()) {

@@ -10,11 +10,15 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use windlass_base::{DatabaseId, Env, Incarnation, Level, Sequence, TableId};
 use windlass_blob::Bucket;
+use windlass_catalog::records::PEER_V3;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Change, Departure, Directory, Intent, NodeInfo, Part, Refusal, TableSchema};
+use windlass_catalog::{
+    Catalog, Change, Database, Departure, Directory, Intent, Member, MemberState, NodeInfo, Part, Refusal,
+    TableSchema,
+};
 use windlass_peer::{Network, Service};
 
-use crate::message::{News, Reply, Request};
+use crate::message::{News, Outcome, Reply, Request};
 use crate::outbox::{BATCH_INTENTS, Lane};
 use crate::replica::Replica;
 use crate::{
@@ -161,6 +165,17 @@ impl Log {
         self.0.live()
     }
 
+    /// The member to which this node should refer a database's requests, if there is one: the writer of the stream
+    /// that has its first shard. In a large cluster each of the others would meet a table too seldom to keep it at hand.
+    pub fn referee<'a>(&self, catalog: &'a Catalog, database: &Database) -> Option<&'a Arc<Member>> {
+        if catalog.members().len() <= self.0.config.direct_readers || catalog.level() < PEER_V3.level() {
+            return None;
+        }
+        let stream = catalog.stream(catalog.route(database.shards().first()?)?.stream)?;
+        let writer = catalog.member(stream.writer())?;
+        (writer.state == MemberState::Active && Some(writer.incarnation) != self.0.me()).then_some(writer)
+    }
+
     /// When this node last saw a member join or depart, by its monotonic clock and by its wall clock.
     pub fn members_changed_at(&self) -> (Instant, i64) {
         self.0.members_changed_at()
@@ -256,6 +271,15 @@ impl Log {
             }
         }
         Ok(verdicts)
+    }
+
+    /// Asks for tables and columns on behalf of a node whose catalog was at `seen`, and returns whether all were
+    /// granted. None is if something in their database has been dropped since, as it might bring that back.
+    pub async fn wish_all(&self, intents: Vec<Intent>, seen: Sequence) -> Result<bool, LogError> {
+        let is_plain = intents.len() <= BATCH_INTENTS && !self.0.meets_limits(&intents);
+        let Some(mut wishes) = self.0.wishes_for(&intents).filter(|_| is_plain) else { return Ok(false) };
+        wishes.iter_mut().for_each(|wish| wish.seen = seen);
+        Ok(self.0.enqueue(Lane::Wishes, wishes).await?.iter().all(|outcome| *outcome == Outcome::Granted))
     }
 
     /// Says which members are thought dead, in place of those said before. Commits go round them at once.

@@ -130,7 +130,9 @@ impl Replica {
     /// different views cannot form a cycle.
     fn gatherer(&self, catalog: &Catalog) -> Option<Arc<Member>> {
         let (me, members) = (self.me()?, catalog.members().len());
-        if members <= self.config.direct_readers {
+        // A writer is referred its databases' requests, so it has merged their wishes already.
+        let is_writer = |member| catalog.streams().any(|stream| stream.writer() == member);
+        if members <= self.config.direct_readers || is_writer(me) {
             return None;
         }
         let all: Vec<_> = catalog.members().collect();
@@ -139,7 +141,7 @@ impl Replica {
         let is_free = |member: &&Arc<Member>| {
             member.state == MemberState::Active
                 && Some(member.incarnation) != catalog.coordinator()
-                && catalog.streams().all(|stream| stream.writer() != member.incarnation)
+                && !is_writer(member.incarnation)
                 && doubts.trusts_to_gather(member)
         };
         let earlier =

@@ -47,8 +47,7 @@ impl Replica {
         intents: &[Intent],
         verdicts: &mut [Result<(), Refusal>],
     ) -> Result<(), LogError> {
-        let catalog = self.current();
-        if !intents.iter().any(|intent| self.meets_a_limit(intent, &catalog)) {
+        if !self.meets_limits(intents) {
             return Ok(());
         }
         let catalog = self.fresh().await?;
@@ -62,6 +61,11 @@ impl Replica {
             }
         }
         Ok(())
+    }
+
+    pub fn meets_limits(&self, intents: &[Intent]) -> bool {
+        let catalog = self.current();
+        intents.iter().any(|intent| self.meets_a_limit(intent, &catalog))
     }
 
     /// Whether an intent is only about a table that is full, or about a new table in a database that is.

@@ -34,10 +34,12 @@ pub enum Service {
     Stream = 7,
     /// Listing and ending queries, and each database's usage.
     Queries = 8,
+    /// Short queries that a stream's writer answers for another node.
+    Referral = 9,
 }
 
 impl Service {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Probe,
         Self::Placement,
         Self::Log,
@@ -47,6 +49,7 @@ impl Service {
         Self::Block,
         Self::Stream,
         Self::Queries,
+        Self::Referral,
     ];
 }
 

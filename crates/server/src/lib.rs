@@ -13,6 +13,7 @@ mod listener;
 mod meter;
 mod pressure;
 mod process;
+mod referral;
 mod routes;
 mod traffic;
 
@@ -24,6 +25,7 @@ use windlass_base::{Budget, Env};
 use windlass_catalog::Catalog;
 use windlass_log::LogError;
 use windlass_node::{Node, Session};
+use windlass_peer::Network;
 use windlass_sql::Engine;
 
 use crate::admission::Admission;
@@ -31,6 +33,7 @@ pub use crate::auth::Tokens;
 use crate::error::{ApiError, ApiResult};
 pub use crate::listener::Listener;
 use crate::listener::Slots;
+use crate::referral::Referrals;
 use crate::routes::Routes;
 use crate::traffic::Traffic;
 
@@ -70,6 +73,7 @@ pub struct Server {
     version: String,
     bodies: body::Limits,
     admission: Admission,
+    referrals: Referrals,
     query_time: Duration,
     slots: Slots,
     traffic: Traffic,
@@ -77,7 +81,7 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(env: &Env, node: Node, engine: Engine, config: Config) -> Self {
+    pub fn new(env: &Env, node: Node, network: Arc<dyn Network>, engine: Engine, config: Config) -> Self {
         let Config { tokens, version, request_memory_bytes, memory_limit, query_time } = config;
         // The largest body must fit an idle node, or its sender would be told to retry for ever.
         let max_bytes = MAX_BODY_BYTES.min(request_memory_bytes / LARGEST_BODIES_AT_ONCE);
@@ -93,6 +97,7 @@ impl Server {
             version,
             bodies,
             admission: Admission::new(env.metrics(), request_memory_bytes),
+            referrals: Referrals::new(env, network),
             query_time,
             slots,
             traffic,
@@ -108,6 +113,7 @@ impl Server {
     /// 4. The node leaves the cluster.
     pub async fn run(self, listener: Listener, stop: impl Future<Output = Duration>) {
         let server = Arc::new(self);
+        referral::serve(&server);
         let drained = async {
             let grace = stop.await;
             tracing::info!(?grace, "draining");

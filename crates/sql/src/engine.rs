@@ -34,6 +34,13 @@ pub struct Request {
     pub params: Params,
 }
 
+impl Request {
+    /// Whether it has one of the forms that devices and dashboards send, which take one scan and little planning.
+    pub fn is_simple(&self) -> bool {
+        Quick::read(&self.sql).is_some()
+    }
+}
+
 /// What a query would return, and what it needs.
 #[derive(Debug, Clone)]
 pub struct Description {

@@ -9,12 +9,12 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, ShardRange, Stream};
 use windlass_peer::CallError;
 
-use crate::Streams;
 use crate::config::DUE_HELD;
 use crate::link::ask;
 use crate::message::{Append, Ask, Reply, Report, Request, bytes_of};
 use crate::succession::ended;
 use crate::window::{Sign, Turn};
+use crate::{Parser, Streams};
 
 /// The pauses between copies of a batch. News of the generation's end cuts one short.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -25,8 +25,23 @@ const PART_BYTES: usize = 48;
 /// Rows of one database, saved all together or not at all.
 pub struct Batch<'a> {
     pub database: DatabaseId,
+    pub content: Content<'a>,
+}
+
+pub enum Content<'a> {
     /// Each with the range of the shard that it is for. Every ID in them is live in the catalog that routed them.
-    pub parts: Vec<(ShardRange, &'a Rows)>,
+    Rows(Vec<(ShardRange, &'a Rows)>),
+    /// For the writer's [`Parser`]. If that makes nothing of it, the batch is refused as stale.
+    Text(&'a [u8]),
+}
+
+impl Batch<'_> {
+    pub fn bytes(&self) -> usize {
+        match &self.content {
+            Content::Rows(parts) => parts.iter().map(|(_, rows)| rows.as_bytes().len()).sum(),
+            Content::Text(text) => text.len(),
+        }
+    }
 }
 
 /// The receiver's account of one batch.
@@ -50,6 +65,16 @@ pub struct Due {
 }
 
 impl Streams {
+    /// This node's, which it takes to be every member's.
+    pub fn cores(&self) -> usize {
+        self.0.config.cores
+    }
+
+    /// Says what this node's writers do with a text. Only the first call counts.
+    pub fn parse_with(&self, parser: Parser) {
+        let _ = self.0.parser.set(parser);
+    }
+
     /// Waits until a batch of about `bytes` may be sent.
     pub async fn turn(&self, stream: StreamId, database: DatabaseId, bytes: usize) -> Turn {
         self.0.links.window(stream).turn(database, bytes).await
@@ -69,6 +94,10 @@ impl Streams {
         let Some(first) = catalog.stream(stream) else {
             return (Verdict::Refused(Cause::Moved), catalog.sequence());
         };
+        let (parts, text) = match batch.content {
+            Content::Rows(parts) => (parts, None),
+            Content::Text(text) => (Vec::new(), Some(text)),
+        };
         let append = Append {
             receiver: node.me,
             id: sender.id.0,
@@ -77,14 +106,18 @@ impl Streams {
             waited: sender.waited,
             database: batch.database,
             stamp: catalog.sequence(),
-            parts: batch.parts.iter().map(|&(range, rows)| (range, &rows.as_bytes()[..])).collect(),
+            parts: parts.iter().map(|&(range, rows)| (range, &rows.as_bytes()[..])).collect(),
         };
-        let payload = append.parts.iter().map(|(_, rows)| PART_BYTES + rows.len()).sum();
+        let payload = append.parts.iter().map(|(_, rows)| PART_BYTES + rows.len()).sum::<usize>()
+            + text.map_or(0, <[u8]>::len);
         let mut request = Request {
             stream,
             generation: first.current().number,
             sequence: catalog.sequence(),
-            ask: Ask::Append(append),
+            ask: match text {
+                Some(text) => Ask::Text { append, text },
+                None => Ask::Append(append),
+            },
         };
         let (mut backoff, mut newer, mut in_doubt) = (Backoff::new(FIRST_PAUSE, MAX_PAUSE), None, false);
         loop {

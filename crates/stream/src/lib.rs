@@ -34,7 +34,7 @@ mod succession;
 mod window;
 mod writer;
 
-pub use client::{Batch, Due, Sender};
+pub use client::{Batch, Content, Due, Sender};
 pub use config::{Config, PutBudget};
 pub use hedge::Hedge;
 pub use message::{Report, Want};
@@ -42,3 +42,4 @@ pub use pace::{Pace, Pacing};
 pub use read::{Fetched, Piece, Run, Setback};
 pub use streams::Streams;
 pub use window::Turn;
+pub use writer::{Parsed, Parser};

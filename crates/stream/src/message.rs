@@ -43,6 +43,8 @@ pub enum Ask<'a> {
     /// Asks the writer of a generation that has ended for the indexes of settled slots. Answered with [`Reply::Indexes`],
     /// and sent from the level of `PEER_V3`.
     Indexes,
+    /// Like [`Self::Append`], with a text for the writer's [`crate::Parser`] in place of parts. From `PEER_V3` on.
+    Text { append: Append<'a>, text: &'a [u8] },
 }
 
 /// Rows of one database, saved all together or not at all.
@@ -144,6 +146,7 @@ wire_enum!(Ask<'a> {
     5 => Appeal { settled },
     6 => Forward { request },
     20 => Indexes,
+    21 => Text { append, text },
 });
 wire_enum!(Reply<'a> {
     1 => Judged { verdict, sequence, settled, congested },

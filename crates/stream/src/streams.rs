@@ -1,7 +1,7 @@
 //! One incarnation's part in the streams: running the writers that the catalog gives it, and answering peers.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,10 +15,10 @@ use windlass_peer::{Network, Service};
 
 use crate::config::AFTERLIFE;
 use crate::link::Links;
-use crate::message::{Ask, Reply, Request, bytes_of};
+use crate::message::{Append, Ask, Reply, Request, bytes_of};
 use crate::succession::succeed_departed;
 use crate::writer::Writer;
-use crate::{Config, plan};
+use crate::{Config, Parser, plan};
 
 /// How one incarnation writes to streams and reads from them. Clones share everything.
 #[derive(Clone)]
@@ -33,6 +33,7 @@ pub(crate) struct Node {
     pub config: Config,
     pub me: Incarnation,
     pub links: Links,
+    pub parser: OnceLock<Parser>,
     pub metrics: Metrics,
     /// Memory for batches that have no verdict, and for settled slots.
     pub queued: Budget,
@@ -77,6 +78,7 @@ impl Streams {
             env: env.clone(),
             me: log.incarnation(),
             links: Links::default(),
+            parser: OnceLock::new(),
             metrics: Metrics::new(env),
             queued: Budget::new(config.queue_bytes),
             cached: Budget::new(config.cache_bytes),
@@ -169,20 +171,8 @@ impl Writers {
         let Request { stream, generation, sequence, ask } = request;
         let (node, id) = (&self.node, (stream, generation));
         let reply = match ask {
-            Ask::Append(append) => {
-                let writer = self.find(id, sequence).await?;
-                let verdict = match writer.id() == id {
-                    true => writer.take(append, message).await?,
-                    false => writer.look_for(&append).await?,
-                };
-                let (sequence, settled) = (node.log.current().sequence(), writer.settled());
-                Reply::Judged {
-                    verdict: verdict.code().into(),
-                    sequence,
-                    settled,
-                    congested: writer.is_congested(),
-                }
-            }
+            Ask::Append(append) => self.judge(id, sequence, append, None, message).await?,
+            Ask::Text { append, text } => self.judge(id, sequence, append, Some(text), message).await?,
             Ask::Fetch { wants, barrier } => {
                 return self.find(id, sequence).await?.fetch(&wants, barrier, sequence).await;
             }
@@ -204,6 +194,29 @@ impl Writers {
             }
         };
         Some(bytes_of(&reply, 0))
+    }
+
+    async fn judge(
+        self: &Arc<Self>,
+        id: (StreamId, u64),
+        sequence: Sequence,
+        append: Append<'_>,
+        text: Option<&[u8]>,
+        message: &Bytes,
+    ) -> Option<Reply<'static>> {
+        let writer = self.find(id, sequence).await?;
+        let verdict = match text {
+            _ if writer.id() != id => writer.look_for(&append).await?,
+            Some(text) => writer.take_text(append, message.slice_ref(text)).await?,
+            None => writer.take(append, message).await?,
+        };
+        let (sequence, settled) = (self.node.log.current().sequence(), writer.settled());
+        Some(Reply::Judged {
+            verdict: verdict.code().into(),
+            sequence,
+            settled,
+            congested: writer.is_congested(),
+        })
     }
 
     /// This node's writer of a generation or, failing that, its newest of a later one. A peer may have heard first.

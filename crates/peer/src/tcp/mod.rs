@@ -55,7 +55,7 @@ impl From<Service> for Lane {
     fn from(service: Service) -> Self {
         match service {
             Service::Probe | Service::Placement | Service::Log | Service::Tail => Self::Control,
-            Service::Write | Service::Stream => Self::Write,
+            Service::Write | Service::Stream | Service::Referral => Self::Write,
             Service::Scan | Service::Block | Service::Queries => Self::Scan,
         }
     }
@@ -136,6 +136,7 @@ fn calls_metric(service: Service) -> &'static str {
         Service::Scan => "peer_scan_calls",
         Service::Block => "peer_block_calls",
         Service::Queries => "peer_queries_calls",
+        Service::Referral => "peer_referral_calls",
         Service::Stream => "peer_stream_calls",
     }
 }

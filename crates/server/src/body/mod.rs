@@ -3,7 +3,6 @@
 //! Memory is reserved before it is allocated, and as the bytes arrive, so a slow sender holds only about
 //! what it has sent. A spent budget means 503, which every writer retries.
 
-mod gzip;
 mod sent;
 
 use std::fmt::Display;
@@ -17,6 +16,7 @@ use http_body_util::BodyExt;
 use hyper::body::Body;
 use tokio::time::timeout;
 use windlass_base::{Aside, Budget, Reservation, step_aside};
+use windlass_ingest::gzip;
 
 pub(crate) use self::sent::Sent;
 use crate::error::{ApiError, ApiResult};
@@ -151,6 +151,10 @@ impl Limits {
         // The trailer tells only of the last member, and of nothing if the sender lies.
         let inflated = || gzip::size_hint(&sent.bytes).max(sent.bytes.len() * 2).min(self.max_bytes);
         if *is_gzipped { inflated() } else { sent.bytes.len() }
+    }
+
+    pub fn as_sent<'a>(&self, Received { sent, is_gzipped, .. }: &'a Received) -> windlass_ingest::Sent<'a> {
+        windlass_ingest::Sent { bytes: &sent.bytes, is_gzipped: *is_gzipped, max_text_bytes: self.max_bytes }
     }
 
     pub fn open(&self, Received { sent, is_gzipped, .. }: Received) -> Result<Bytes, Unread> {

@@ -14,10 +14,10 @@ use windlass_influxql::InfluxQl;
 use windlass_sql::{Format, Params};
 
 use super::input::{Document, parameters};
-use crate::Server;
 use crate::access::{Caller, Confirm, Reading};
 use crate::error::{ApiError, ApiResult};
 use crate::traffic::Kind;
+use crate::{Server, referral};
 
 pub(super) const PATH: &str = "/api/v3/query_sql";
 
@@ -71,12 +71,17 @@ async fn answer(reading: &Reading, request: Request, language: Language) -> ApiR
         query.params = serde_json::from_str(text)
             .map_err(|error| ApiError::invalid(format!("params is not JSON: {error}")))?;
     }
-    let format = query.format.map_or(Ok(accepted), |name| name.parse())?;
+    let format_name = query.format.as_deref().unwrap_or(accepted);
+    let format: Format = format_name.parse()?;
     let engine = &reading.server.engine;
     let answer = match language {
         Language::Sql => {
             let params = Params::from_json(&query.params)?;
-            engine.query(reading, windlass_sql::Request { database: query.db, sql: query.q, params }).await?
+            let request = windlass_sql::Request { database: query.db, sql: query.q, params };
+            if let Some(answer) = referral::ask(reading, &request, format_name).await {
+                return Ok(respond(format.content_type(), windlass_sql::Body::Whole(answer)));
+            }
+            engine.query(reading, request).await?
         }
         Language::InfluxQl => {
             let influxql = InfluxQl { engine: engine.clone(), source: Arc::new(reading.clone()) };
@@ -97,12 +102,10 @@ pub(super) fn respond(content_type: &'static str, body: windlass_sql::Body) -> R
     ([(header::CONTENT_TYPE, content_type)], body).into_response()
 }
 
-/// The format for a query that names none.
-fn accepted_format(headers: &HeaderMap) -> Format {
-    let others = [Format::JsonLines, Format::Csv, Format::Parquet];
+/// The name of the format for a query that names none.
+fn accepted_format(headers: &HeaderMap) -> &'static str {
+    let others = [("jsonl", Format::JsonLines), ("csv", Format::Csv), ("parquet", Format::Parquet)];
     let accepted = headers.get(header::ACCEPT);
-    others
-        .into_iter()
-        .find(|format| accepted.is_some_and(|accepted| accepted == format.content_type()))
-        .unwrap_or_default()
+    let is_accepted = |(_, format): &(_, Format)| accepted.is_some_and(|it| it == format.content_type());
+    others.into_iter().find(is_accepted).map_or("json", |(name, _)| name)
 }

@@ -121,14 +121,22 @@ impl Write<'_> {
         if exchange.connection.is_abandoned().await {
             return Err(ApiError::unavailable("the client has closed the connection, so nothing was saved"));
         }
-        let text = server.bodies.open(received)?;
-        usage.bytes = text.len() as u64;
-        // Clients of InfluxDB 1 test their settings with an empty write.
-        if api == Api::V1 && windlass_line::first_line(&text).is_none() {
-            return Ok(());
-        }
         let target = if means_default { Target::DefaultOf(database) } else { Target::Database(database) };
-        match session.receiver.write_after(waited + read.elapsed(), target, text, options).await {
+        let (receiver, sent) = (&session.receiver, server.bodies.as_sent(&received));
+        usage.bytes = bytes as u64;
+        let outcome = match receiver.refer(waited + read.elapsed(), target, sent, options).await {
+            Some(outcome) => outcome,
+            None => {
+                let text = server.bodies.open(received)?;
+                usage.bytes = text.len() as u64;
+                // Clients of InfluxDB 1 test their settings with an empty write.
+                if api == Api::V1 && windlass_line::first_line(&text).is_none() {
+                    return Ok(());
+                }
+                receiver.write_after(waited + read.elapsed(), target, text, options).await
+            }
+        };
+        match outcome {
             Outcome::Saved => {
                 ticket.saved();
                 Ok(())

@@ -258,8 +258,10 @@ impl Cluster {
             let turn = shards.streams().turn(stream, batch.database, 0).await;
             let sender =
                 windlass_stream::Sender { turn, id: batch.id, low_water: BatchId(0), waited: Duration::ZERO };
-            let batch =
-                windlass_stream::Batch { database: batch.database, parts: vec![(range, &batch.rows)] };
+            let batch = windlass_stream::Batch {
+                database: batch.database,
+                content: windlass_stream::Content::Rows(vec![(range, &batch.rows)]),
+            };
             shards.streams().append(&catalog, stream, batch, sender).await.0
         })
     }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use windlass_base::{insist, obeys};
 use windlass_batch::{BatchId, Cause, Rows, Verdict};
 use windlass_blob::Created;
+use windlass_catalog::ShardRange;
 
 use super::cut::{Cutter, Slot};
 use super::queue::{Queue, Waiting};
@@ -82,27 +83,31 @@ impl Writer {
             .collect::<Result<Vec<_>, windlass_base::DecodeError>>()
             .inspect_err(|error| tracing::warn!(%error, "a peer sent rows that cannot be read"))
             .ok()?;
-        self.admit(&append, parts)?.await.ok()
+        let (judge, verdict) = self.sight(&append)?;
+        if let Some(judge) = judge {
+            self.enqueue(&append, parts, judge);
+        }
+        verdict.await.ok()
     }
 
-    fn admit(
-        &self,
-        append: &Append<'_>,
-        parts: Vec<(windlass_catalog::ShardRange, Rows)>,
-    ) -> Option<Awaited> {
+    /// Enters a batch's ID. Only its first copy gets the judge, who must give the verdict.
+    pub(super) fn sight(&self, append: &Append<'_>) -> Option<(Option<Judge>, Awaited)> {
+        let mut intake = self.intake.lock();
+        // Asked under the lock, so that the catalog is at least as new as any that made the ledger forget.
+        if self.node.log.current().has_departed(append.receiver) {
+            return None;
+        }
+        match intake.ledger.account(append.receiver, BatchId(append.low_water)).sight(BatchId(append.id)) {
+            Sighting::First(judge, verdict) => Some((Some(judge), verdict)),
+            Sighting::Again(verdict) => Some((None, verdict)),
+            Sighting::Forgotten => None,
+        }
+    }
+
+    pub(super) fn enqueue(&self, append: &Append<'_>, parts: Vec<(ShardRange, Rows)>, judge: Judge) {
         let Append { receiver, id, database, stamp, .. } = *append;
         let arrived = Instant::now();
         let mut intake = self.intake.lock();
-        // Asked under the lock, so that the catalog is at least as new as any that made the ledger forget.
-        if self.node.log.current().has_departed(receiver) {
-            return None;
-        }
-        let (judge, verdict) =
-            match intake.ledger.account(receiver, BatchId(append.low_water)).sight(BatchId(id)) {
-                Sighting::First(judge, verdict) => (judge, verdict),
-                Sighting::Again(verdict) => return Some(verdict),
-                Sighting::Forgotten => return None,
-            };
         let budget = &self.node.queued;
         // Capped, so that a batch larger than the whole bound can still be saved.
         let bytes = parts.iter().map(|(_, rows)| rows.as_bytes().len()).sum::<usize>() + BATCH_OVERHEAD_BYTES;
@@ -137,7 +142,6 @@ impl Writer {
                 self.stirred.notify_one();
             }
         }
-        Some(verdict)
     }
 
     pub(super) fn refuse(&self, judge: Judge, cause: Cause) {

@@ -6,6 +6,7 @@ mod cut;
 mod feed;
 mod inherit;
 mod queue;
+mod text;
 mod trim;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use windlass_catalog::{Catalog, Change, Generation, Handoff, Stream};
 use self::append::{Intake, Stop};
 use self::feed::Feed;
 use self::inherit::Inheritance;
+pub use self::text::{Parsed, Parser};
 use crate::config::PING_PATIENCE;
 use crate::streams::Node;
 use crate::succession;

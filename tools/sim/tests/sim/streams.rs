@@ -375,3 +375,25 @@ fn nodes_that_are_cut_from_the_writer_alone_go_through_a_peer() {
         assert!(it.stream().current().number <= before + 1, "{:?}", it.stream());
     });
 }
+
+/// The writer fails before a referred write's slot has landed, or after. Either way the write takes effect once.
+#[test]
+fn a_referred_write_outlives_its_writer() {
+    for moment in [Before, After] {
+        play(async |sim| {
+            sim.config.lock().log.direct_readers = 1;
+            let it = Stage::streaming(sim).await;
+            let put = it.hold_next_slot(moment).await;
+            let write = it.send(B, 1);
+            put.sprung().await;
+            let loaded = it.on(B, async |session| session.log.loaded_parts()).await.unwrap();
+            assert_eq!(loaded, [], "the writer has done the parsing");
+            it.depose().await;
+            assert_eq!(write.await.unwrap(), SAVED);
+            it.save(ADMIN, 1).await;
+            drop(put);
+            settle().await;
+            assert_eq!(it.ask(ADMIN).await.unwrap(), Some(2));
+        });
+    }
+}

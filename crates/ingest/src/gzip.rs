@@ -11,14 +11,14 @@ use libdeflate_sys as sys;
 const MAX_RATIO: usize = 1032;
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Failure {
+pub enum Failure {
     Damaged,
     /// `output` needs more spare capacity. Call again with the same input.
     NeedsRoom,
 }
 
 /// The inflated size, if the body is one member, as it nearly always is.
-pub(super) fn size_hint(input: &[u8]) -> usize {
+pub fn size_hint(input: &[u8]) -> usize {
     let claimed = input.last_chunk().map_or(0, |trailer| u32::from_le_bytes(*trailer) as usize);
     claimed.min(input.len().saturating_mul(MAX_RATIO))
 }
@@ -41,7 +41,7 @@ thread_local! {
 }
 
 /// Inflates the first member of `input` into the spare capacity of `output`, and returns the rest.
-pub(super) fn inflate_member<'a>(input: &'a [u8], output: &mut Vec<u8>) -> Result<&'a [u8], Failure> {
+pub fn inflate_member<'a>(input: &'a [u8], output: &mut Vec<u8>) -> Result<&'a [u8], Failure> {
     let (mut read, mut written) = (0, 0);
     let room = output.spare_capacity_mut();
     // SAFETY: each pointer is valid for the length passed with it, and the decompressor is this thread's own.

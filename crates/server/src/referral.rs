@@ -1,0 +1,159 @@
+//! Having a stream's writer answer a short query.
+//!
+//! In a large cluster a node is asked a few times a second, each time about another table. It would load that table's
+//! schema, fetch the catalog's news and connect to the shard's owner, all for one query. The database's writer has all
+//! three at hand, and reads the log's tail itself.
+//!
+//! A query changes nothing, so the node that was asked runs it after all if anything goes amiss. That is also where
+//! every error is worded, and where every long query and large result is dealt with.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+use windlass_base::metrics::Counter;
+use windlass_base::{DatabaseId, Env, HashMap};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{TokenHash, wire_enum, wire_struct};
+use windlass_peer::{Network, Service};
+use windlass_sql::{Body, Params, Request};
+
+use crate::Server;
+use crate::access::{Caller, Reading};
+
+/// How long a writer has for a query. That is enough for a cold segment on S3.
+const PATIENCE: Duration = Duration::from_millis(300);
+/// After a query that was too much for its writer, this node answers that database's queries itself for this long.
+const RESPITE: Duration = Duration::from_secs(5);
+/// A larger result would hold up the batches that share its connection.
+const MAX_ANSWER_BYTES: usize = 128 << 10;
+
+pub(crate) struct Referrals {
+    network: Arc<dyn Network>,
+    /// The databases whose queries are not referred, and until when.
+    kept: Mutex<HashMap<DatabaseId, Instant>>,
+    returned: Counter,
+}
+
+/// Sent from the level of `PEER_V3`.
+#[derive(Debug, PartialEq)]
+struct Referral<'a> {
+    /// `None` for the operator's token from the command line, which the sender has checked.
+    token: Option<TokenHash>,
+    address: Option<String>,
+    database: &'a str,
+    sql: &'a str,
+    format: &'a str,
+}
+
+#[derive(Debug, PartialEq)]
+enum Reply<'a> {
+    Answer(&'a [u8]),
+    /// It failed, and would soon do so anywhere.
+    Failed,
+    /// It takes too long, or its result is too large.
+    TooMuch,
+}
+
+wire_struct!(Referral<'a> { token, address, database, sql, format });
+wire_enum!(Reply<'a> { 1 => Answer(body), 2 => Failed, 3 => TooMuch });
+
+impl Referrals {
+    pub fn new(env: &Env, network: Arc<dyn Network>) -> Self {
+        let help = "Queries that this node referred to a writer, and then ran itself";
+        Self {
+            network,
+            kept: Mutex::default(),
+            returned: env.metrics().counter("sql_returned_queries", help),
+        }
+    }
+
+    fn keeps(&self, database: DatabaseId) -> bool {
+        self.kept.lock().get(&database).is_some_and(|&until| Instant::now() < until)
+    }
+
+    fn keep(&self, database: DatabaseId) {
+        let (mut kept, now) = (self.kept.lock(), Instant::now());
+        kept.retain(|_, until| now < *until);
+        kept.insert(database, now + RESPITE);
+    }
+}
+
+/// The whole result in the format named, or `None` if this node must run the query.
+pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> Option<Bytes> {
+    let Reading { server, caller, address } = reading;
+    let (referrals, log) = (&server.referrals, &server.node.session()?.log);
+    let catalog = log.current();
+    let database = catalog.database_named(&request.database)?;
+    let writer = log.referee(&catalog, database)?;
+    if referrals.keeps(database.id) || request.params != Params::default() || !request.is_simple() {
+        return None;
+    }
+    let referral = Referral {
+        token: if let Caller::Scoped(token) = caller { Some(token.hash) } else { None },
+        address: address.map(|address| address.to_string()),
+        database: &request.database,
+        sql: &request.sql,
+        format,
+    };
+    let to = writer.peer_address.as_str().into();
+    let call = referrals.network.call(&to, Service::Referral, referral.encode().into());
+    let reply = timeout(PATIENCE, call).await.ok().and_then(Result::ok).unwrap_or_default();
+    match Reply::decode(&reply) {
+        Ok(Reply::Answer(body)) => return Some(reply.slice_ref(body)),
+        Ok(Reply::Failed) => {}
+        Ok(Reply::TooMuch) | Err(_) => referrals.keep(database.id),
+    }
+    referrals.returned.inc();
+    None
+}
+
+/// Answers the queries that other nodes refer to this one.
+pub(crate) fn serve(server: &Arc<Server>) {
+    // Weak, since the server holds the network.
+    let weak = Arc::downgrade(server);
+    let handler = move |message| handle(weak.clone(), message);
+    server.referrals.network.serve(&server.env, Service::Referral, Arc::new(handler));
+}
+
+async fn handle(server: Weak<Server>, message: Bytes) -> Bytes {
+    let body = timeout(PATIENCE, answer(server, &message)).await;
+    let reply = match &body {
+        Ok(Some(Body::Whole(body))) if body.len() <= MAX_ANSWER_BYTES => Reply::Answer(body),
+        Ok(None) => Reply::Failed,
+        Ok(Some(_)) | Err(_) => Reply::TooMuch,
+    };
+    reply.encode().into()
+}
+
+async fn answer(server: Weak<Server>, message: &[u8]) -> Option<Body> {
+    let (server, Referral { token, address, database, sql, format }) =
+        (server.upgrade()?, Referral::decode(message).ok()?);
+    // The query's own read of the tail shows whether the token still holds.
+    let caller = match token {
+        Some(hash) => Caller::Scoped(server.node.session()?.log.current().token(&hash)?.into()),
+        None => Caller::Operator,
+    };
+    let address = address.and_then(|address| address.parse::<SocketAddr>().ok());
+    let reading = Reading { server, caller, address };
+    let request = Request { database: database.into(), sql: sql.into(), params: Params::default() };
+    let answer = reading.server.engine.query(&reading, request).await.ok()?;
+    answer.encode(format.parse().ok()?).await.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_messages_keep_their_bytes() {
+        let referral =
+            Referral { token: None, address: Some("a".into()), database: "d", sql: "q", format: "f" };
+        assert_eq!(referral.encode(), b"\0\x01\x01a\x01d\x01q\x01f");
+        let replies = [Reply::Answer(b"[]"), Reply::Failed, Reply::TooMuch];
+        assert_eq!(replies.map(|reply| reply.encode()).concat(), b"\x01\x02[]\x02\x03");
+    }
+}

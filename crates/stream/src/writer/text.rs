@@ -1,0 +1,44 @@
+//! Batches that arrive as their client's text, and become rows here.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use windlass_base::{DatabaseId, Sequence};
+use windlass_batch::{Cause, Rows, Verdict};
+use windlass_catalog::ShardRange;
+
+use super::Writer;
+use crate::message::Append;
+
+/// Makes rows of a text for a database, which its receiver knew as of a sequence. `None` leaves that to the receiver.
+pub type Parser =
+    Arc<dyn Fn(DatabaseId, Sequence, Bytes) -> BoxFuture<'static, Option<Parsed>> + Send + Sync>;
+
+/// All the lines of a text.
+pub struct Parsed {
+    /// A catalog in which every ID in the rows is live.
+    pub stamp: Sequence,
+    pub parts: Vec<(ShardRange, Rows)>,
+    /// Called if they are saved.
+    pub on_saved: Box<dyn FnOnce() + Send>,
+}
+
+impl Writer {
+    /// Like [`Self::take`]. The ID is entered first, so a copy of the batch parses nothing and makes no column.
+    pub async fn take_text(&self, append: Append<'_>, text: Bytes) -> Option<Verdict> {
+        let (judge, verdict) = self.sight(&append)?;
+        let Some(judge) = judge else { return verdict.await.ok() };
+        let parse = async { self.node.parser.get()?(append.database, append.stamp, text).await };
+        let Some(Parsed { stamp, parts, on_saved }) = self.env.run(parse).await? else {
+            let _ = judge.send(Verdict::Refused(Cause::Stale));
+            return verdict.await.ok();
+        };
+        self.enqueue(&Append { stamp, ..append }, parts, judge);
+        let verdict = verdict.await.ok()?;
+        if verdict == Verdict::Saved {
+            on_saved();
+        }
+        Some(verdict)
+    }
+}
