@@ -29,7 +29,7 @@ impl Default for ClusterConfig {
             soak: Duration::from_secs(3600),
             oldest_level: Level(0),
             undo_window: Duration::from_secs(24 * 3600),
-            split_above: 50_000,
+            split_above: 250_000,
             balance_interval: Duration::from_secs(5),
         }
     }
@@ -91,6 +91,20 @@ impl Timing {
     /// The same when other members are blind too.
     pub fn shared_blind_limit(self) -> Duration {
         self.0 * 20
+    }
+
+    /// How long a scan's reply may take before its owner is pinged, and how long each of two nodes then waits.
+    pub fn scan_overdue(self) -> Duration {
+        self.0 / 24
+    }
+
+    pub fn stand_in_patience(self) -> Duration {
+        self.0 / 12
+    }
+
+    /// How often one node may move the shards of another that is only silent.
+    pub fn between_stand_ins(self) -> Duration {
+        self.0 * 3
     }
 
     pub fn heartbeat_interval(self) -> Duration {

@@ -25,7 +25,7 @@ use windlass_peer::Address;
 
 use crate::Membership;
 use crate::heartbeat::Pulse;
-use crate::probe::{Answer, MAX_ASKED};
+use crate::probe::Answer;
 
 /// How many of the members that joined just before it a node probes. So the steward's heirs watch it.
 const NEIGHBOURS: usize = 2;
@@ -33,6 +33,13 @@ const NEIGHBOURS: usize = 2;
 const FAR_NEIGHBOURS_EVERY: u64 = 8;
 /// How many members are asked to try a suspect.
 const WITNESSES: usize = 3;
+/// How many suspects one witness is asked to try. It may have to connect to each, while it has other work.
+const ASKED_OF_ONE: usize = 8;
+/// The roll is first called for this many of the members that joined just before, and as many from all over the cluster.
+/// Calling everybody takes a connection to each, which may be what a struggling cluster cannot bear.
+const FIRST_ROLL: usize = 6;
+/// If more than this many are silent together, none is evicted without a second inquiry.
+const MANY_SILENT: usize = 12;
 /// How many members are asked whether the store is failing them too.
 const BLIND_SAMPLE: usize = 32;
 
@@ -192,7 +199,7 @@ impl Detector {
         }
         self.node.prober.take_callers();
         // Side by side, since a read of the tail may have to go round the silent members too.
-        let roll = self.call_roll(self.others(&known).cloned().collect(), timing.second_opinion());
+        let roll = self.take_roll(&known, suspects);
         let (mut roll, fresh) = futures::join!(roll, timeout(timing.suspect_after(), self.log.fresh()));
         // With no store there is nothing to be done.
         let Some(catalog) = fresh.ok().and_then(Result::ok).filter(|catalog| !have_left(catalog)) else {
@@ -207,6 +214,30 @@ impl Detector {
         } else {
             self.judge_in_minority(roll).await;
         }
+    }
+
+    /// Calls a sample of the members, and the rest too if any but the suspects are slow to answer. A rack may then have
+    /// been cut off, or this node.
+    async fn take_roll(&self, catalog: &Catalog, suspects: &BTreeSet<Incarnation>) -> Roll {
+        let is_suspect = |member: &Arc<Member>| suspects.contains(&member.incarnation);
+        let (timing, stride, mut place) =
+            (self.node.timing, (catalog.members().len() / FIRST_ROLL).max(1), 0);
+        let (sample, mut rest): (Members, Members) = self.others(catalog).cloned().partition(|member| {
+            place += 1;
+            place <= FIRST_ROLL || place % stride == 0 || is_suspect(member)
+        });
+        if rest.is_empty() {
+            return self.call_roll(sample, timing.second_opinion()).await;
+        }
+        let mut first = self.call_roll(sample, timing.probe_interval()).await;
+        if first.silent.iter().all(is_suspect) {
+            rest.clear();
+        }
+        first.silent.extend(rest);
+        let mut roll = self.call_roll(first.silent, timing.second_opinion()).await;
+        roll.present.splice(..0, first.present);
+        roll.gone.extend(first.gone);
+        roll
     }
 
     async fn call_roll(&self, members: Members, patience: Duration) -> Roll {
@@ -232,11 +263,10 @@ impl Detector {
         // A held probe is given up on early, so that the others' time begins sooner. Its target makes that up here.
         let owed_time = if hold.is_zero() { Members::new() } else { suspected };
         let last_call = self.call_roll(owed_time, timing.second_opinion() + hold / 2);
-        let testimony: Vec<_> =
-            roll.silent.chunks(MAX_ASKED).map(|some| self.testimony(some, &roll)).collect();
-        let (again, last_call, testimony) = futures::join!(again, last_call, join_all(testimony));
+        let testimony = self.testimonies(&roll.silent, &roll.present);
+        let (again, last_call, testimony) = futures::join!(again, last_call, testimony);
         let (mut alive, mut dead) = (Members::new(), Members::new());
-        for (member, reached) in testimony.into_iter().flatten() {
+        for (member, reached) in testimony {
             match (is_suspect(&member), reached) {
                 (true, _) if last_call.present.contains(&member) => {}
                 (true, true) => alive.push(member),
@@ -245,6 +275,9 @@ impl Detector {
                 (false, true) => self.node.network.tip(member.peer_address.as_str().into()),
                 (false, false) => dead.push(member),
             }
+        }
+        if roll.silent.len() > MANY_SILENT && !dead.is_empty() {
+            dead = self.confirm(dead, &roll.present).await;
         }
         dead.retain(|member| !self.node.prober.has_answered_late(member));
         alive.retain(|member| !self.node.prober.has_answered_late(member));
@@ -261,11 +294,28 @@ impl Detector {
         }
     }
 
+    /// Those of many that stay silent for longer, to this node and to other witnesses. So many at once are more often
+    /// short of CPU or bandwidth than dead, and moving all their shards would bring the rest down too.
+    async fn confirm(&self, accused: Members, present: &Members) -> Members {
+        let timing = self.node.timing;
+        sleep(timing.minority_wait()).await;
+        let silent = self.call_roll(accused, timing.suspect_after()).await.silent;
+        let others: Members = present.iter().rev().cloned().collect();
+        self.testimonies(&silent, &others).await.into_iter().filter(|it| !it.1).map(|it| it.0).collect()
+    }
+
+    /// Shares the accused out among the `present`, from the first on.
+    async fn testimonies(&self, accused: &Members, present: &Members) -> Vec<(Arc<Member>, bool)> {
+        let mut witnesses = present.iter().cycle().cloned();
+        let ask =
+            |some| self.testimony(some, witnesses.by_ref().take(WITNESSES.min(present.len())).collect());
+        join_all(accused.chunks(ASKED_OF_ONE).map(ask).collect::<Vec<_>>()).await.concat()
+    }
+
     /// Whether a witness reached each of `accused`. Empty if no witness answered.
-    async fn testimony(&self, accused: &[Arc<Member>], roll: &Roll) -> Vec<(Arc<Member>, bool)> {
+    async fn testimony(&self, accused: &[Arc<Member>], witnesses: Members) -> Vec<(Arc<Member>, bool)> {
         let ask: Vec<Address> = accused.iter().map(|member| member.peer_address.as_str().into()).collect();
-        let witnesses = &roll.present[..roll.present.len().min(WITNESSES)];
-        let answers = self.node.prober.roll_call(witnesses, &ask, self.node.timing.witness_patience()).await;
+        let answers = self.node.prober.roll_call(&witnesses, &ask, self.node.timing.witness_patience()).await;
         let reports: Vec<_> = answers.into_iter().filter_map(Answer::into_pong).collect();
         let reached = |index: usize| reports.iter().map(|pong| pong.reached[index]).max();
         accused.iter().enumerate().filter_map(|(index, it)| Some((it.clone(), reached(index)?))).collect()

@@ -11,6 +11,7 @@ mod loads;
 mod membership;
 mod placement;
 mod probe;
+mod stand_in;
 mod steward;
 mod survey;
 mod undo;

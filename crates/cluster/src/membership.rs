@@ -12,6 +12,7 @@ use crate::config::Timing;
 use crate::detector::Detector;
 use crate::heartbeat::Heartbeat;
 use crate::probe::{Prober, Standing};
+use crate::stand_in::StandIn;
 use crate::steward::Steward;
 use crate::undo::finalize_overdue;
 use crate::upgrade::check_window;
@@ -65,10 +66,13 @@ impl Membership {
     /// Watches peers, and acts as the steward when its turn comes, until `env` is cancelled.
     pub fn serve(self: &Arc<Self>, env: &Env, log: &Log, me: Incarnation, shards: Shards) {
         env.spawn(finalize_overdue(env.clone(), log.clone(), me, shards.clone()));
-        let surges = survey::serve(env, &*self.network, shards.clone());
+        let loads = Arc::default();
+        let stand_in = StandIn::new(env.clone(), self.clone(), log.clone(), Arc::clone(&loads));
+        env.spawn(stand_in.clone().watch());
+        let surges = survey::serve(env, &*self.network, shards.clone(), stand_in);
         env.spawn(survey::tell_of_surges(self.network.clone(), log.clone(), shards, self.config.split_above));
         env.spawn(Detector::new(env.clone(), self.clone(), log.clone(), me).run());
-        env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), me).run(surges));
+        env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), loads).run(surges));
     }
 
     /// Records that the incarnation has ended.

@@ -59,6 +59,12 @@ impl<'a> Planner<'a> {
         self.lodge(|shard| shard.owner.is_some())
     }
 
+    /// New owners for the shards of a member that is silent.
+    pub fn stand_ins(mut self, silent: Incarnation) -> Vec<Change> {
+        self.members.remove(&silent);
+        self.lodge(|shard| shard.owner == Some(silent))
+    }
+
     /// Gives those `wanted` of the shards without an active owner to their home, or else the lightest member.
     fn lodge(mut self, wanted: impl Fn(&Shard) -> bool) -> Vec<Change> {
         let mut stranded: Vec<_> =
@@ -154,6 +160,6 @@ impl<'a> Planner<'a> {
     }
 
     fn home(&self, shard: &Shard) -> Option<&'a Arc<Member>> {
-        self.catalog.member_named(&shard.home).filter(|home| home.state == MemberState::Active)
+        self.catalog.member_named(&shard.home).filter(|home| self.members.contains_key(&home.incarnation))
     }
 }

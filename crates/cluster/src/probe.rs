@@ -21,7 +21,7 @@ const WATCH: u8 = 1;
 /// A peer that was slow to answer is given this many times as long again.
 const SLOWNESS_ALLOWED: u32 = 4;
 /// The most addresses that one ping may ask a witness to try.
-pub(crate) const MAX_ASKED: usize = 64;
+const MAX_ASKED: usize = 64;
 
 /// Where a process stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

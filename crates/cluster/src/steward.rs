@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use windlass_base::{Env, HashSet, Incarnation, ShardId};
-use windlass_catalog::{Catalog, Change, MemberState};
+use windlass_catalog::{Catalog, Change, Member, MemberState};
 use windlass_log::Log;
 
 use crate::loads::{Loads, SETTLING_ROUNDS};
@@ -37,12 +37,12 @@ pub(crate) struct Steward {
     node: Arc<Membership>,
     log: Log,
     me: Incarnation,
-    loads: Mutex<Loads>,
+    loads: Arc<Mutex<Loads>>,
 }
 
 impl Steward {
-    pub fn new(env: Env, node: Arc<Membership>, log: Log, me: Incarnation) -> Self {
-        Self { env, node, log, me, loads: Mutex::default() }
+    pub fn new(env: Env, node: Arc<Membership>, log: Log, loads: Arc<Mutex<Loads>>) -> Self {
+        Self { env, node, me: log.incarnation(), log, loads }
     }
 
     /// Waits for the role and then keeps it, since nobody can become older than the oldest.
@@ -205,6 +205,9 @@ impl Steward {
 
     /// Returns whether all the moves were made.
     async fn move_in_waves(&self, catalog: &Catalog, moves: Vec<Change>, purpose: &str) -> bool {
+        if !self.new_owners_answer(catalog, &moves).await {
+            return false;
+        }
         let mut waves = waves(catalog, moves).into_iter();
         while let Some(mut wave) = waves.next() {
             if !self.flush(catalog, &wave).await {
@@ -223,6 +226,18 @@ impl Steward {
             }
         }
         true
+    }
+
+    /// A member may have lost its shards for its silence, and then looks like the best place for them.
+    async fn new_owners_answer(&self, catalog: &Catalog, moves: &[Change]) -> bool {
+        let gets_some = |member: &&Arc<Member>| {
+            moves
+                .iter()
+                .any(|change| matches!(*change, Change::Assign { owner, .. } if owner == member.incarnation))
+        };
+        let owners: Vec<_> = catalog.members().filter(gets_some).cloned().collect();
+        let answers = self.node.prober.roll_call(&owners, &[], self.node.timing.second_opinion()).await;
+        answers.into_iter().all(|answer| answer.into_pong().is_some())
     }
 
     /// Has the shards that `changes` take from their owners flushed. Returns whether every owner answered.

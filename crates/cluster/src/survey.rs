@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{DecodeError, Env, Reader, ShardId, Writer};
+use windlass_base::{DecodeError, Env, Incarnation, Reader, ShardId, Writer};
 use windlass_catalog::records::RESHARD;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Member, Position};
@@ -17,6 +17,7 @@ use windlass_peer::{Network, Service};
 use windlass_shard::{Samples, ShardLoad, Shards};
 
 use crate::loads::{Load, Report};
+use crate::stand_in::StandIn;
 
 const LOADS: u8 = 0;
 const FLUSH: u8 = 1;
@@ -24,6 +25,8 @@ const FLUSH: u8 = 1;
 /// each shard's part of it.
 const REPORT: u8 = 2;
 const SURGE: u8 = 3;
+/// Names a silent owner. Sent from the level of `PEER_V3`, and may be appended to.
+const APPEAL: u8 = 10;
 
 /// No request is needed for correctness, so the steward goes on without an answer after this.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -41,14 +44,15 @@ struct Answerer {
     env: Env,
     shards: Shards,
     surges: Arc<Notify>,
+    stand_in: Arc<StandIn>,
     /// The demand for this machine's cores as of the last report that gave it.
     demand: Mutex<(Instant, Duration)>,
 }
 
 /// Returns what is notified when some owner tells of a surge.
-pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards) -> Arc<Notify> {
+pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards, stand_in: Arc<StandIn>) -> Arc<Notify> {
     let (surges, demand) = (Arc::new(Notify::new()), Mutex::new((Instant::now(), env.cpu_demand())));
-    let answerer = Arc::new(Answerer { env: env.clone(), shards, surges: surges.clone(), demand });
+    let answerer = Arc::new(Answerer { env: env.clone(), shards, surges: surges.clone(), stand_in, demand });
     let handler = move |request: Bytes| {
         let answerer = answerer.clone();
         async move { answerer.answer(&request).await.unwrap_or_default().into() }
@@ -77,6 +81,7 @@ impl Answerer {
                 let pressure = reader.bool()?.then(|| self.pressure());
                 return Ok(encode_report(&Report { pressure, shards }));
             }
+            APPEAL => self.stand_in.hear_appeal(reader.varint()?).await,
             SURGE => self.surges.notify_one(),
             _ => return Err(DecodeError("unknown placement request")),
         }
@@ -140,6 +145,13 @@ pub(crate) async fn flush(network: &dyn Network, member: &Member, shards: &[Shar
     let mut request = vec![FLUSH];
     request.put_list(shards, |out, shard| out.put_varint(*shard));
     call(network, member, request, PATIENCE).await.is_some()
+}
+
+/// Asks a member to try an owner that does not answer here.
+pub(crate) async fn appeal(network: &dyn Network, arbiter: &Member, owner: Incarnation) {
+    let mut request = vec![APPEAL];
+    request.put_varint(owner);
+    call(network, arbiter, request, SHORT_PATIENCE).await;
 }
 
 async fn call(network: &dyn Network, member: &Member, request: Vec<u8>, patience: Duration) -> Option<Bytes> {

@@ -10,9 +10,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 use windlass_base::{ClusterId, Env, Level};
 use windlass_peer::{Address, CallError, Handler, Network, Service};
+
+use crate::ClusterConfig;
+use crate::config::Timing;
 
 /// A call that is abandoned after waiting this long counts as failed.
 const SLOW_CALL: Duration = Duration::from_millis(250);
@@ -21,11 +25,21 @@ const SLOW_CALL: Duration = Duration::from_millis(250);
 pub struct Watched {
     inner: Arc<dyn Network>,
     tips: Mutex<BTreeSet<Address>>,
+    /// Where scans have gone unanswered for `scan_patience`.
+    overdue: (Mutex<BTreeSet<Address>>, Notify),
+    scan_patience: Duration,
 }
 
 impl Watched {
-    pub fn new(inner: Arc<dyn Network>) -> Self {
-        Self { inner, tips: Mutex::default() }
+    pub fn new(inner: Arc<dyn Network>, config: &ClusterConfig) -> Self {
+        let scan_patience = Timing(config.failure_timeout).scan_overdue();
+        Self { inner, tips: Mutex::default(), overdue: Default::default(), scan_patience }
+    }
+
+    /// Waits for a scan to be overdue, and returns where all those went that have been since the last call.
+    pub(crate) async fn overdue(&self) -> BTreeSet<Address> {
+        self.overdue.1.notified().await;
+        std::mem::take(&mut self.overdue.0.lock())
     }
 
     pub(crate) fn unwatched(&self) -> Arc<dyn Network> {
@@ -73,7 +87,20 @@ impl Network for Watched {
 
     async fn call(&self, to: &Address, service: Service, request: Bytes) -> Result<Bytes, CallError> {
         let mut pending = Pending { network: self, to, started: Instant::now(), failed: None };
-        let outcome = self.inner.call(to, service, request).await;
+        let mut call = self.inner.call(to, service, request);
+        let prompt = if service == Service::Scan {
+            timeout(self.scan_patience, &mut call).await
+        } else {
+            Ok((&mut call).await)
+        };
+        let outcome = match prompt {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                self.overdue.0.lock().insert(to.clone());
+                self.overdue.1.notify_one();
+                call.await
+            }
+        };
         pending.failed = Some(outcome.is_err());
         outcome
     }

@@ -20,9 +20,10 @@ use crate::Error;
 use crate::cursor::{Cursor, REPLY_PATIENCE, Setback};
 use crate::message::{CursorId, Help, Open, Page, QueryId, Reply, Request, SegmentInfo};
 
-/// How long a scan keeps looking for a shard's owner after its first setback. A paused node's shards
-/// are served again in about three seconds.
+/// How long a scan keeps looking for a shard's owner after its first setback.
 const FAILOVER_PATIENCE: Duration = Duration::from_secs(10);
+/// A scan that has had no page for this long goes to its shard's next owner, if there is one. The last may be paused.
+const MOVED_PATIENCE: Duration = Duration::from_millis(200);
 /// The pauses between tries. News of a move ends one early.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
@@ -297,7 +298,15 @@ impl Query {
             keep_above,
             scan,
         };
-        Cursor::open(reader, owner, cursor, Request::Open(open)).await
+        let given_up = async {
+            tokio::time::sleep(MOVED_PATIENCE).await;
+            reassigned(&reader.log, shard).await;
+        };
+        tokio::select! {
+            biased;
+            opened = Cursor::open(reader, owner, cursor, Request::Open(open)) => opened,
+            () = given_up => Err(Setback::Passing("it has moved".into())),
+        }
     }
 
     /// Gets the first page from whoever has a shard's rows now: its owner, the next, or its heirs' owners.

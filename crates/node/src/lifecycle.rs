@@ -45,7 +45,7 @@ impl Lifecycle {
         config: NodeConfig,
         state: watch::Sender<State>,
     ) -> Self {
-        let network = Arc::new(Watched::new(network));
+        let network = Arc::new(Watched::new(network, &config.cluster));
         Self { env, bucket, network, config, state, membership: None, arrival: Arrival::Start }
     }
 

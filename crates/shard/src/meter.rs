@@ -115,8 +115,8 @@ impl Meter {
             let kept_up =
                 |ticks: &[usize]| ticks.iter().min().map_or(0.0, |&least| least as f64 / TICK.as_secs_f64());
             if kept_up(&self.ticks[..SURGE_TICKS]) > self.points.at(now) * SURGE_FACTOR {
-                // The rise began somewhere in the first tick.
-                self.points.set(now, kept_up(&self.ticks[1..SURGE_TICKS]));
+                // The rise began somewhere in these ticks, and a rate that is read too low costs a second split.
+                self.points.set(now, kept_up(&self.ticks[SURGE_TICKS - 1..SURGE_TICKS]));
                 // The new load may go to other series than the old.
                 self.samples.drain(..self.samples.len().saturating_sub(self.sampled.iter().sum()));
                 self.has_surged = self.points.sum >= MIN_SURGE;

@@ -9,7 +9,7 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, ShardRange, Stream};
 use windlass_peer::CallError;
 
-use crate::config::DUE_HELD;
+use crate::config::due_patience;
 use crate::link::ask;
 use crate::message::{Append, Ask, Reply, Report, Request, bytes_of};
 use crate::succession::ended;
@@ -178,7 +178,7 @@ impl Streams {
         let question = ask(catalog, stream, Ask::Due { owner: node.me, report }, 0);
         let reply = tokio::select! {
             biased;
-            reply = timeout(2 * DUE_HELD, node.send(catalog, stream, question)) => reply.ok().and_then(Result::ok),
+            reply = timeout(due_patience(&node.config, catalog), node.send(catalog, stream, question)) => reply.ok().and_then(Result::ok),
             () = ended(node, (stream.id, stream.current().number)) => return None,
         };
         if let Some(Ok(Reply::Due { waiting, overdue })) = reply.as_deref().map(Reply::decode) {

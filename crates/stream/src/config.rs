@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use windlass_catalog::Catalog;
+use windlass_catalog::records::PEER_V3;
+
 /// The settings of the streams that one node writes.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -69,12 +72,37 @@ pub(crate) const STALLED: Duration = Duration::from_millis(750);
 /// A batch that has waited this long for a slot is refused.
 pub(crate) const MAX_QUEUED: Duration = Duration::from_secs(1);
 
-/// An owner is told of rows that have waited this long, however few they are.
+/// An owner is told of rows that have waited this long, however few they are. A larger cluster has more owners to tell,
+/// and waits this much for each member.
 pub(crate) const ROWS_WAIT: Duration = Duration::from_millis(1500);
-/// How long a writer holds an owner's question about what is due, if nothing is.
-pub(crate) const DUE_HELD: Duration = Duration::from_secs(4);
-/// How long a slot stays in its writer's memory.
-pub(crate) const CACHED_FOR: Duration = Duration::from_secs(4);
+const ROWS_WAIT_PER_MEMBER: Duration = Duration::from_millis(125);
+const MAX_ROWS_WAIT: Duration = Duration::from_secs(10);
+/// How long a writer holds an owner's question about what is due, if nothing is, in a small cluster.
+const DUE_HELD: Duration = Duration::from_secs(4);
+/// How long a slot stays in its writer's memory, if there is room. A new owner gets its rows from there.
+pub(crate) const CACHED_FOR: Duration = Duration::from_secs(90);
+
+impl Config {
+    /// How long rows wait for their owner to be told, and how long its question is held.
+    pub(crate) fn waits(&self, catalog: &Catalog) -> (Duration, Duration) {
+        // An owner of release 0.4.0 gives up on its question after twice the usual time.
+        let members = if catalog.level() >= PEER_V3.level() { catalog.members().len() } else { 0 };
+        let wait = (ROWS_WAIT_PER_MEMBER * members as u32).min(MAX_ROWS_WAIT).min(self.trim_interval * 2);
+        (
+            wait.max(ROWS_WAIT),
+            DUE_HELD.min(self.trim_interval).max(if wait > ROWS_WAIT {
+                wait * 3 / 2
+            } else {
+                Duration::ZERO
+            }),
+        )
+    }
+}
+
+/// How long an owner waits for the answer to that question.
+pub(crate) fn due_patience(config: &Config, catalog: &Catalog) -> Duration {
+    config.waits(catalog).1.max(DUE_HELD) * 2
+}
 
 /// A call to a writer that has been silent for this long, or for twice as long as a write usually takes, is overdue.
 pub(crate) const QUIET: Duration = Duration::from_millis(50);
@@ -92,6 +120,6 @@ pub(crate) const OPENING_PATIENCE: Duration = Duration::from_millis(6);
 pub(crate) const AFTERLIFE: Duration = Duration::from_secs(15);
 
 // Rows that are announced in time must still be in memory.
-const _: () = assert!(2 * ROWS_WAIT.as_millis() < CACHED_FOR.as_millis());
+const _: () = assert!(2 * MAX_ROWS_WAIT.as_millis() < CACHED_FOR.as_millis());
 const _: () = assert!(ROWS_WAIT.as_millis() < DUE_HELD.as_millis());
 const _: () = assert!(STALLED.as_millis() < MAX_QUEUED.as_millis());

@@ -187,10 +187,11 @@ impl Index {
     pub fn take_due<S: IntoIterator>(
         &mut self,
         now: Instant,
+        wait: Duration,
         mut owned: impl FnMut(DatabaseId, ShardRange) -> Option<S>,
     ) -> Result<Vec<(S::Item, u64)>, Instant> {
         // Rows that are announced too late for the writer's memory cost a get each.
-        let wait = self.kept_only.map_or(ROWS_WAIT, |kept| (kept / 3).clamp(ROWS_WAIT / 16, ROWS_WAIT));
+        let wait = self.kept_only.map_or(wait, |kept| wait.min((kept / 3).max(ROWS_WAIT / 16)));
         let databases = &mut self.databases;
         self.waiting
             .retain(|id| databases.get(id).is_some_and(|it| it.iter().any(|lane| lane.waiting_bytes > 0)));

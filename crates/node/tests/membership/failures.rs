@@ -173,3 +173,35 @@ async fn a_node_that_answers_ever_more_slowly_is_not_evicted() {
     }
     assert_eq!(incarnations(), before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_members_that_stall_together_for_some_seconds_are_not_evicted() {
+    let fleet = Fleet::of(60, 10).await;
+    let before = fleet.catalog().members().map(|member| member.incarnation).collect::<Vec<_>>();
+    for millis in [3_000, 0] {
+        for (process, slow) in fleet.processes.values().flat_map(|it| (20..40).map(move |slow| (it, slow))) {
+            process.calls.delay_probes_to(&slow.to_string(), millis);
+        }
+        seconds(4.0).await;
+    }
+    seconds(10.0).await;
+    assert_eq!(fleet.catalog().members().map(|member| member.incarnation).collect::<Vec<_>>(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_does_not_wait_for_a_silent_owners_eviction_and_the_shards_go_home() {
+    for victim in ALL {
+        let (fleet, asker) = (Fleet::of(5, 10).await, (victim + 1) % 5);
+        let (owners, members) = (fleet.owners(), fleet.catalog().members().cloned().collect::<Vec<_>>());
+        let database = owners.iter().position(|&owner| owner == victim).unwrap();
+        fleet.partition(&[victim], &without(victim));
+        let began = tokio::time::Instant::now();
+        assert_eq!(fleet.count_rows(asker, database).await, 1);
+        assert!(began.elapsed().as_millis() < 900, "{victim}: {:?}", began.elapsed());
+        assert!(!fleet.owners().contains(&victim));
+        fleet.hub.heal();
+        seconds(15.0).await;
+        assert_eq!(fleet.owners(), owners);
+        assert!(fleet.catalog().members().eq(&members), "{victim}");
+    }
+}

@@ -180,6 +180,14 @@ impl Fleet {
             .await
     }
 
+    pub async fn count_rows(&self, number: u64, database: usize) -> usize {
+        let query = self.processes[&number].node.session().unwrap().reader.begin().await.unwrap();
+        let database = query.catalog().database_named(&format!("db{database}")).unwrap().id;
+        let table = query.table(database, "t").await.unwrap().unwrap().id;
+        let frames = query.scan(database, windlass_scan::Scan::rows(table, Vec::new())).await.unwrap();
+        futures::StreamExt::fold(frames, 0, async |rows, frame| rows + frame.unwrap().time.len()).await
+    }
+
     /// The newest catalog that any node has.
     pub fn catalog(&self) -> Arc<Catalog> {
         let sessions = self.processes.values().filter_map(|process| process.node.session());

@@ -47,7 +47,9 @@ impl Cluster {
 
 #[tokio::test(start_paused = true)]
 async fn a_write_needs_no_owner_and_the_next_owner_has_it() {
-    let (cluster, [a, _b, c], table) = trio(Config::default()).await;
+    let mut config = Config::default();
+    config.streams.cache_bytes = 0;
+    let (cluster, [a, _b, c], table) = trio(config).await;
     cluster.write_singly(table, &rows(0..100)).await;
     cluster.kill(&a).await;
     cluster.write(table, &rows(100..101)).await;

@@ -17,7 +17,7 @@ use windlass_batch::{Cause, Rows};
 use windlass_catalog::{Shard, ShardRange};
 
 use super::Writer;
-use crate::config::{CACHED_FOR, DUE_HELD};
+use crate::config::CACHED_FOR;
 use crate::index::{Found, Index, Room};
 use crate::message::{Answer, Offer, Reply, Report, Source, Want, bytes_of};
 use crate::read::within;
@@ -63,7 +63,11 @@ impl Feed {
     }
 
     pub fn drop_old_slots(&mut self, now: Instant) {
-        while self.cached.pop_front_if(|oldest| now >= oldest.since + CACHED_FOR).is_some() {
+        while self
+            .cached
+            .pop_front_if(|oldest| now >= oldest.since + CACHED_FOR || oldest.slot < self.floor)
+            .is_some()
+        {
             self.index.kept_only = None;
         }
     }
@@ -183,7 +187,8 @@ impl Writer {
             std::mem::take(&mut feed.owners.entry(owner).or_default().stirred);
             feed.owners[&owner].stirred.clone()
         };
-        let deadline = Instant::now() + DUE_HELD.min(self.node.config.trim_interval);
+        let (wait, held) = self.node.config.waits(&self.node.log.current());
+        let deadline = Instant::now() + held;
         loop {
             let (now, catalog) = (Instant::now(), self.node.log.current());
             let owned = |database, range| {
@@ -196,7 +201,7 @@ impl Writer {
                 let mut feed = self.feed.lock();
                 let asker = feed.owners.get_mut(&owner).filter(|it| Arc::ptr_eq(&it.stirred, &stirred))?;
                 let overdue = std::mem::take(&mut asker.overdue);
-                match feed.index.take_due(now, owned) {
+                match feed.index.take_due(now, wait, owned) {
                     Err(next) if overdue.is_empty() && now < deadline => next.min(deadline),
                     waiting => return Some(Reply::Due { waiting: waiting.unwrap_or_default(), overdue }),
                 }
