@@ -91,6 +91,8 @@ async fn build(cli: &Cli, index: u16, days: u32, origin: i64) -> Result<Aged> {
     let (mut options, _) = cli.cluster.options().await?;
     options.dir = options.dir.map(|dir| dir.join(index.to_string()));
     options.port = options.port.map(|port| port + 20 * index);
+    // Loading an hour in seconds would split shards that the mix itself does not, and not alike in both clusters.
+    options.serve_flags.extend(["--split-above".into(), "1000000000".into()]);
     let cluster = Cluster::start(options).await?;
     let mix = MixArgs {
         scale: cli.scale,
