@@ -101,13 +101,22 @@ impl Horizon {
         }
     }
 
-    /// The time beyond [`Self::near`].
-    pub fn far(&self) -> TimeRange {
-        let beyond = |edge: i64| match self.descending {
-            true => Some(TimeRange { max: edge.checked_sub(1)?, ..self.time }),
-            false => Some(TimeRange { min: edge.checked_add(1)?, ..self.time }),
+    /// The time that comes sooner in the result than all of `other`.
+    pub fn before(&self, other: TimeRange) -> TimeRange {
+        self.beside(other, self.descending)
+    }
+
+    /// The time that comes later in the result than all of `other`.
+    pub fn after(&self, other: TimeRange) -> TimeRange {
+        self.beside(other, !self.descending)
+    }
+
+    fn beside(&self, other: TimeRange, above: bool) -> TimeRange {
+        let side = match above {
+            true => other.max.checked_add(1).map(|min| TimeRange { min, max: i64::MAX }),
+            false => other.min.checked_sub(1).map(|max| TimeRange { min: i64::MIN, max }),
         };
-        self.edge().and_then(beyond).unwrap_or(TimeRange::EMPTY)
+        side.map_or(TimeRange::EMPTY, |side| side.intersect(self.time))
     }
 }
 

@@ -132,7 +132,9 @@ impl Execution {
         self.plan().await.inspect_err(|failure| self.failure = Some(failure.clone()))?;
         Ok(match self.slices.len() {
             0 => Size::Small,
-            1 if self.slices[0].cost <= self.planner.query.frame_values => Size::Small,
+            1 if self.slices[0].cost <= self.planner.query.frame_values && !self.planner.goes_on() => {
+                Size::Small
+            }
             _ if self.passes_through => Size::Paged,
             _ => Size::Merged,
         })

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use windlass_base::{ColumnId, ColumnKind, Env, TableId};
 use windlass_batch::{RowsBuilder, SeriesKey, Value};
-use windlass_scan::{Column, Literal, Predicate, Scan, Test};
+use windlass_scan::{Aggregate, Column, Function, Literal, Output, Predicate, Scan, SortKey, Test, Top};
 use windlass_segment::{Built, Engine, Plan, RangeReader, SegmentError, SegmentFormat, Sizes, inspect};
 
 use crate::model::Model;
@@ -102,6 +102,32 @@ async fn a_set_that_has_lost_segments_to_a_rewrite_is_still_searched_whole() {
         for device in (0..1000).step_by(37) {
             assert_eq!(cost(&shard, &model, &scan(&[(DEVICE, &[&format!("d{device}")])])).await.0, 1);
         }
+    }
+}
+
+#[tokio::test]
+async fn a_long_history_is_scanned_a_window_at_a_time() {
+    let (shard, model) = fleet(40, 150, Sizes::default()).await;
+    let small = Sizes { slice_cost: 64, ..Sizes::default() };
+    let (mut cold, counts) = (Shard::on(engine(small)), Arc::<[AtomicU64; 2]>::default());
+    cold.segments = shard.segments;
+    cold.segments.iter_mut().for_each(|it| it.reader = Arc::new(Counted(it.reader.clone(), counts.clone())));
+    let mut execution = cold.engine.scan(scan(&[]), 0..=u64::MAX, cold.segments.clone(), Vec::new());
+    execution.next().await.unwrap();
+    assert!(counts[0].load(Relaxed) <= 60);
+
+    let by_device = |function| Output::Aggregate {
+        group_by: vec![DEVICE],
+        bucket: None,
+        aggregates: vec![Aggregate::Of(function, READING)],
+    };
+    let top = |descending| {
+        Output::Top(Top { columns: vec![READING], key: SortKey::Time, descending, limit: 2_000_000 })
+    };
+    let outputs = [Function::First, Function::Last, Function::Sum].map(by_device);
+    for output in outputs.into_iter().chain([top(true), top(false), scan(&[]).output]) {
+        let scan = Scan { output, ..scan(&[]) };
+        model.check(&scan, &cold.scan(&scan).await.unwrap());
     }
 }
 

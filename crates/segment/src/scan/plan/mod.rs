@@ -1,14 +1,16 @@
 //! Deciding what a scan reads. Most scans have one round, which covers their whole time range. One
-//! that wants only the newest or oldest of something has several, and stops when it has enough.
+//! that wants only the newest or oldest of something has several, and stops when it has enough. So does one of
+//! more history than it can hold the indexes of.
 
-use std::borrow::Cow;
+mod open;
+
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use futures::future::{join, join_all, try_join_all};
-use smallvec::{SmallVec, smallvec};
+use smallvec::smallvec;
 use windlass_scan::{Frame, Output, SortKey, TimeRange};
 
+use self::open::{MAX_INDEX_READS, Path};
 use super::MAX_SLICES_IN_FLIGHT;
 use super::cost::Costs;
 use super::horizon::Horizon;
@@ -16,13 +18,10 @@ use super::query::Query;
 use super::settled::Settled;
 use super::slice::{self, Slice};
 use super::source::{Origin, Source};
-use crate::lookup::{Sought, sets};
 use crate::{Engine, Segment, SegmentError, Snapshot};
 
 /// Choosing among more series than this runs on a compute thread.
 const INLINE_SERIES: usize = 8192;
-/// The indexes that one scan fetches at once.
-const MAX_INDEX_READS: usize = 30;
 /// The first round for the last values of many groups looks at this many rows.
 const GROUPED_HORIZON_ROWS: usize = 4096;
 /// A further round costs as much as 256 values for each series in each source. Series that are so
@@ -47,23 +46,6 @@ pub struct Planner {
     descending: bool,
     /// The rows that the next round is to look at.
     horizon_rows: usize,
-}
-
-/// A place in the write order: a position among the scan's segments, and then one in each volume on the way.
-type Path = SmallVec<[u32; 4]>;
-
-/// The segments of one set, or a volume, that have not been looked into.
-struct Unopened<'a> {
-    path: Path,
-    segments: Cow<'a, [Segment]>,
-    time: TimeRange,
-}
-
-impl<'a> Unopened<'a> {
-    fn new(within: &[u32], position: u32, segments: Cow<'a, [Segment]>) -> Self {
-        let time = segments.iter().fold(TimeRange::EMPTY, |time, it| time.union(it.summary.time));
-        Self { path: within.iter().copied().chain([position]).collect(), segments, time }
-    }
 }
 
 /// When a scan has enough.
@@ -118,6 +100,11 @@ impl Planner {
             }
     }
 
+    /// Whether more rounds follow, whatever this one finds.
+    pub fn goes_on(&self) -> bool {
+        matches!(self.goal, Goal::Everything) && !self.unplanned.is_empty()
+    }
+
     pub fn observe(&mut self, frame: &Frame) {
         match &mut self.goal {
             Goal::Rows { missing } => *missing = missing.saturating_sub(frame.len()),
@@ -128,15 +115,14 @@ impl Planner {
 
     /// The sources of the next round, in write order, and its slices.
     pub async fn next_round(&mut self) -> Result<(Arc<[Source]>, Vec<Slice>), SegmentError> {
-        let (mut sources, time, rest) = if self.horizon_rows <= MAX_HORIZON_ROWS {
-            let horizon = Horizon::new(self.unplanned, self.descending, self.horizon_rows);
+        let (mut sources, time) = if self.horizon_rows <= MAX_HORIZON_ROWS {
             let (sources, horizon) = match &self.goal {
-                Goal::Groups(settled) if settled.is_grouped() => self.select_all_and_observe(horizon).await?,
-                _ => self.select_near(horizon).await?,
+                Goal::Groups(settled) if settled.is_grouped() => self.select_window_and_observe().await?,
+                _ => self.select_near().await?,
             };
-            (sources, horizon.near(), horizon.far())
+            (sources, horizon.near())
         } else {
-            (self.select_all().await?, self.unplanned, TimeRange::EMPTY)
+            self.select_window().await?
         };
         sources.retain(|source| source.len() > 0);
         let heavy = sources.iter().map(Source::len).sum::<usize>() > INLINE_SERIES;
@@ -147,36 +133,17 @@ impl Planner {
             (sources.into(), slices)
         };
         let round = self.engine.run(heavy, cut).await;
+        let rest = Horizon::new(self.unplanned, self.descending, 1).after(time);
         (self.unplanned, self.horizon_rows) = (rest, self.horizon_rows.saturating_mul(HORIZON_GROWTH));
         Ok(round)
     }
 
-    async fn select_all(&self) -> Result<Vec<Source>, SegmentError> {
-        let stored = async {
-            let (mut unopened, mut sources) = (self.unopened(), Vec::new());
-            unopened.retain(|set| set.time.overlaps(self.unplanned));
-            while !unopened.is_empty() {
-                sources.extend(self.open(&mut unopened, MAX_INDEX_READS, self.unplanned).await?);
-            }
-            sources.sort_by(|a, b| a.0.cmp(&b.0));
-            Ok::<_, SegmentError>(sources.into_iter().map(|source| source.1))
-        };
-        let in_memory = self
-            .memtables
-            .iter()
-            .map(|snapshot| self.select(Origin::Memory(snapshot.clone()), self.unplanned));
-        let (stored, in_memory) = join(stored, join_all(in_memory)).await;
-        Ok(stored?.chain(in_memory).collect())
-    }
-
-    /// Any segment may hold a group that no newer one has, so all are opened, and at once.
-    async fn select_all_and_observe(
-        &self,
-        mut horizon: Horizon,
-    ) -> Result<(Vec<Source>, Horizon), SegmentError> {
-        let (mut sources, descending) = (self.select_all().await?, self.descending);
+    /// Any segment may hold a group that no newer one has, so all of a window are opened.
+    async fn select_window_and_observe(&self) -> Result<(Vec<Source>, Horizon), SegmentError> {
+        let ((mut sources, time), descending) = (self.select_window().await?, self.descending);
+        let mut horizon = Horizon::new(time, descending, self.horizon_rows);
         let heavy = sources.iter().map(Source::len).sum::<usize>().max(self.horizon_rows) > INLINE_SERIES;
-        let (costs, time) = (Costs::new(&self.query.columns), self.unplanned);
+        let costs = Costs::new(&self.query.columns);
         let worth_rounds = self.engine.sizes.slice_cost / SERIES_PER_SLICE_WITHOUT_ROUNDS;
         let observe = move || {
             let each = sources
@@ -198,19 +165,22 @@ impl Planner {
     }
 
     /// Opens the most promising segments first, and none that lies beyond the horizon by then.
-    async fn select_near(&self, mut horizon: Horizon) -> Result<(Vec<Source>, Horizon), SegmentError> {
-        let (mut unopened, mut sources, mut at_once) = (self.unopened(), Vec::new(), 1);
+    async fn select_near(&self) -> Result<(Vec<Source>, Horizon), SegmentError> {
+        let mut horizon = Horizon::new(self.unplanned, self.descending, self.horizon_rows);
+        let (mut sources, mut at_once) = (Vec::new(), 1);
         for snapshot in &self.memtables {
             let source = self.select(Origin::Memory(snapshot.clone()), horizon.near()).await;
             horizon = self.observe_source(horizon, (smallvec![u32::MAX], source), &mut sources).await;
         }
+        let mut unopened = self.unopened(horizon.near());
         loop {
             unopened.retain(|set| set.time.overlaps(horizon.near()));
             if unopened.is_empty() {
                 break;
             }
             unopened.sort_by_key(|set| Reverse(horizon.promise(set.time)));
-            let found = self.open(&mut unopened, at_once, horizon.near()).await?;
+            // Boxed, since a scan that its memtables answer would pay for moving this large future.
+            let found = Box::pin(self.open(&mut unopened, at_once, horizon.near())).await?;
             if found.is_empty() {
                 at_once = (at_once * SEARCH_GROWTH).min(MAX_INDEX_READS);
             }
@@ -236,61 +206,6 @@ impl Planner {
         let (horizon, source) = self.engine.run(heavy, observe).await;
         sources.push(source);
         horizon
-    }
-
-    fn unopened(&self) -> Vec<Unopened<'_>> {
-        sets(&self.segments).zip(0..).map(|(set, at)| Unopened::new(&[], at, set.into())).collect()
-    }
-
-    /// Takes up to `count` from the end of `unopened`, and puts back the sets of any volumes among them. Returns the
-    /// sources that have series, of which those with one path share none.
-    async fn open(
-        &self,
-        unopened: &mut Vec<Unopened<'_>>,
-        count: usize,
-        time: TimeRange,
-    ) -> Result<Vec<(Path, Source)>, SegmentError> {
-        let Query { table, hashes, tags, .. } = &*self.query;
-        let sought = Sought { table: *table, hashes, time, probes: &tags.probes };
-        let taken = unopened.split_off(unopened.len().saturating_sub(count));
-        let (mut segments, mut sources) = (Vec::new(), Vec::new());
-        for set in taken.iter().filter(|set| !sought.needs_guide(&set.segments)) {
-            let reached = set.segments.iter().filter(|segment| sought.may_be_in(&segment.summary));
-            segments.extend(reached.map(|segment| (&set.path, Cow::Borrowed(segment))));
-        }
-        let guided = || taken.iter().filter(|set| sought.needs_guide(&set.segments));
-        if guided().next().is_some() {
-            let narrowed = try_join_all(guided().map(|set| self.engine.narrow(&set.segments, &sought)));
-            for (set, found) in guided().zip(Box::pin(narrowed).await?) {
-                if set.segments[0].summary.is_volume() {
-                    let inner = sets(&found).zip(0..);
-                    unopened.extend(inner.map(|(it, at)| Unopened::new(&set.path, at, it.to_vec().into())));
-                } else {
-                    segments.extend(found.into_iter().map(|segment| (&set.path, Cow::Owned(segment))));
-                }
-            }
-        }
-        for segments in segments.chunks(MAX_INDEX_READS) {
-            let found =
-                try_join_all(segments.iter().map(|(_, segment)| self.select_stored(segment, &sought)));
-            for ((path, _), found) in segments.iter().zip(found.await?) {
-                sources.extend(found.into_iter().map(|source| (Path::from_slice(path), source)));
-            }
-        }
-        Ok(sources)
-    }
-
-    async fn select_stored(
-        &self,
-        segment: &Segment,
-        sought: &Sought<'_>,
-    ) -> Result<SmallVec<[Source; 1]>, SegmentError> {
-        let mut sources = SmallVec::new();
-        for index in self.engine.indexes(segment, sought).await? {
-            let source = self.select(Origin::Stored(segment.clone(), index), sought.time).await;
-            sources.extend((source.len() > 0).then_some(source));
-        }
-        Ok(sources)
     }
 
     async fn select(&self, origin: Origin, time: TimeRange) -> Source {

@@ -1,0 +1,145 @@
+//! Opening a scan's segments and volumes, no more of them at once than it needs and can hold.
+
+use std::borrow::Cow;
+use std::cmp::Reverse;
+
+use futures::future::{join, join_all, try_join_all};
+use smallvec::SmallVec;
+use windlass_scan::TimeRange;
+
+use super::Planner;
+use crate::lookup::{Sought, sets};
+use crate::scan::horizon::Horizon;
+use crate::scan::query::Query;
+use crate::scan::source::{Origin, Source};
+use crate::{Segment, SegmentError};
+
+/// The indexes that one scan fetches at once.
+pub const MAX_INDEX_READS: usize = 30;
+/// A round ends once it holds this many bytes of indexes for each value of a slice, which is 32 MiB.
+const INDEX_BYTES_PER_SLICE_COST: usize = 128;
+
+/// A place in the write order: a position among the scan's segments, and then one in each volume on the way.
+pub type Path = SmallVec<[u32; 4]>;
+
+/// The segments of one set, or a volume, that have not been looked into.
+pub struct Unopened<'a> {
+    path: Path,
+    segments: Cow<'a, [Segment]>,
+    pub time: TimeRange,
+}
+
+impl<'a> Unopened<'a> {
+    fn new(within: &[u32], position: u32, segments: Cow<'a, [Segment]>) -> Self {
+        let time = segments.iter().fold(TimeRange::EMPTY, |time, it| time.union(it.summary.time));
+        Self { path: within.iter().copied().chain([position]).collect(), segments, time }
+    }
+}
+
+impl Planner {
+    /// The sources, in write order, of as much of the unplanned time as one round can hold the indexes of; and that time.
+    pub(super) async fn select_window(&self) -> Result<(Vec<Source>, TimeRange), SegmentError> {
+        let in_memory = self
+            .memtables
+            .iter()
+            .map(|snapshot| self.select(Origin::Memory(snapshot.clone()), self.unplanned));
+        let (stored, in_memory) = join(self.open_window(), join_all(in_memory)).await;
+        let (mut stored, window) = stored?;
+        stored.sort_by(|a, b| a.0.cmp(&b.0));
+        Ok((stored.into_iter().map(|source| source.1).chain(in_memory).collect(), window))
+    }
+
+    async fn open_window(&self) -> Result<(Vec<(Path, Source)>, TimeRange), SegmentError> {
+        let (mut unopened, mut sources) = (self.unopened(self.unplanned), Vec::new());
+        let order = Horizon::new(self.unplanned, self.descending, 1);
+        loop {
+            unopened.retain(|set| set.time.overlaps(self.unplanned));
+            unopened.sort_by_key(|set| Reverse(order.promise(set.time)));
+            let Some(next) = unopened.last() else { return Ok((sources, self.unplanned)) };
+            let window = order.before(next.time);
+            if self.is_full(&sources, window) {
+                return Ok((sources, window));
+            }
+            let mut segments = 0;
+            let fitting = unopened.iter().rev().take_while(|set| {
+                segments += set.segments.len();
+                segments <= MAX_INDEX_READS
+            });
+            let count = fitting.count().max(1);
+            sources.extend(Box::pin(self.open(&mut unopened, count, self.unplanned)).await?);
+        }
+    }
+
+    /// Whether a round should end with `window`. The next one opens again whatever reaches beyond that, so that
+    /// must be the lesser part.
+    fn is_full(&self, sources: &[(Path, Source)], window: TimeRange) -> bool {
+        let (mut within, mut beyond) = (0, 0);
+        for (_, source) in sources {
+            let Source::Stored { index, .. } = source else { continue };
+            let ends = !window.is_empty() && window.covers(index.time.intersect(self.unplanned));
+            *(if ends { &mut within } else { &mut beyond }) += index.heap_bytes();
+        }
+        within >= beyond.max(self.engine.sizes.slice_cost * INDEX_BYTES_PER_SLICE_COST)
+    }
+
+    /// What reaches into `time`.
+    pub(super) fn unopened(&self, time: TimeRange) -> Vec<Unopened<'_>> {
+        let reaches = |(set, _): &(&[Segment], _)| set.iter().any(|it| it.summary.time.overlaps(time));
+        sets(&self.segments)
+            .zip(0..)
+            .filter(reaches)
+            .map(|(set, at)| Unopened::new(&[], at, set.into()))
+            .collect()
+    }
+
+    /// Takes up to `count` from the end of `unopened`, and puts back the sets of any volumes among them. Returns the
+    /// sources that have series, of which those with one path share none.
+    pub(super) async fn open(
+        &self,
+        unopened: &mut Vec<Unopened<'_>>,
+        count: usize,
+        time: TimeRange,
+    ) -> Result<Vec<(Path, Source)>, SegmentError> {
+        let Query { table, hashes, tags, .. } = &*self.query;
+        let sought = Sought { table: *table, hashes, time, probes: &tags.probes };
+        let taken: SmallVec<[_; 1]> = unopened.drain(unopened.len().saturating_sub(count)..).collect();
+        let (mut segments, mut sources) = (SmallVec::<[_; 1]>::new(), Vec::new());
+        for set in taken.iter().filter(|set| !sought.needs_guide(&set.segments)) {
+            let reached = set.segments.iter().filter(|segment| sought.may_be_in(&segment.summary));
+            segments.extend(reached.map(|segment| (&set.path, Cow::Borrowed(segment))));
+        }
+        let guided = || taken.iter().filter(|set| sought.needs_guide(&set.segments));
+        if guided().next().is_some() {
+            let narrowed = try_join_all(guided().map(|set| self.engine.narrow(&set.segments, &sought)));
+            for (set, found) in guided().zip(Box::pin(narrowed).await?) {
+                if set.segments[0].summary.is_volume() {
+                    let inner = sets(&found).zip(0..);
+                    unopened.extend(inner.map(|(it, at)| Unopened::new(&set.path, at, it.to_vec().into())));
+                } else {
+                    segments.extend(found.into_iter().map(|segment| (&set.path, Cow::Owned(segment))));
+                }
+            }
+        }
+        for segments in segments.chunks(MAX_INDEX_READS) {
+            let found =
+                try_join_all(segments.iter().map(|(_, segment)| self.select_stored(segment, &sought)));
+            for ((path, _), found) in segments.iter().zip(found.await?) {
+                sources.extend(found.into_iter().map(|source| (Path::from_slice(path), source)));
+            }
+        }
+        Ok(sources)
+    }
+
+    async fn select_stored(
+        &self,
+        segment: &Segment,
+        sought: &Sought<'_>,
+    ) -> Result<SmallVec<[Source; 1]>, SegmentError> {
+        let mut sources = SmallVec::new();
+        for index in self.engine.indexes(segment, sought).await? {
+            let source = self.select(Origin::Stored(segment.clone(), index), sought.time).await;
+            sources.extend((source.len() > 0).then_some(source));
+        }
+        Ok(sources)
+    }
+}
