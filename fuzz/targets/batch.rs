@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use windlass_base::TableId;
-use windlass_batch::{Rows, WriteReply, WriteRequest};
+use windlass_batch::{Packed, Rows, RowsBuilder, WriteReply, WriteRequest};
 use windlass_fuzz::generate::Generator;
 use windlass_fuzz::shard::Shard;
 use windlass_fuzz::{block_on, round_trip, scan_all, seed, small_batch};
@@ -25,11 +25,26 @@ async fn store(rows: Rows) -> Option<()> {
     Some(())
 }
 
+/// What a stream's writer accepts must be well formed in plain form too.
+fn unpack(packed: &Packed) -> Rows {
+    let (mut cursor, mut rows) = (packed.cursor(), RowsBuilder::default());
+    while let Some((row, _)) = cursor.next_row() {
+        rows.push_row(row);
+    }
+    assert_eq!(rows.byte_len(), packed.plain_bytes());
+    Rows::decode(rows.finish().as_bytes().clone()).unwrap()
+}
+
+fn sample(seed: u64) -> Bytes {
+    let rows = small_batch(&mut Generator::new(seed));
+    if seed.is_multiple_of(2) { rows.as_bytes().clone() } else { Packed::new(&rows).as_bytes().clone() }
+}
+
 libfuzzer_sys::fuzz_target!(
-    init: seed((0..30).map(|seed| small_batch(&mut Generator::new(seed)).as_bytes().clone())),
+    init: seed((0..60).map(sample)),
     |input: &[u8]| {
         round_trip(input, |bytes| WriteRequest::decode(&Bytes::copy_from_slice(bytes)), WriteRequest::encode);
         round_trip(input, WriteReply::decode, WriteReply::encode);
-        Rows::decode(Bytes::copy_from_slice(input)).ok().and_then(|rows| block_on(store(rows)));
+        Packed::decode(Bytes::copy_from_slice(input)).ok().and_then(|rows| block_on(store(unpack(&rows))));
     }
 );

@@ -4,6 +4,7 @@
 
 mod budget;
 mod codec;
+pub mod cpu;
 mod env;
 mod host;
 mod ids;

@@ -56,14 +56,9 @@ impl Fields {
         std::mem::replace(place, cell) == ABSENT
     }
 
-    /// Sets a field, unless that needs more than its cell or the column is already set. It makes no call.
     #[inline(always)]
-    pub fn try_set_short(&mut self, column: ColumnId, value: Value<'_>) -> Option<()> {
-        let (index, cell) = (column.0 as usize, Cell::short(value)?);
-        *self.near.get_mut(index).filter(|place| **place == ABSENT)? = cell.0.to_le_bytes();
-        (self.low, self.high, self.present) =
-            (self.low.min(index), self.high.max(index + 1), self.present + 1);
-        Some(())
+    pub fn near(&mut self) -> NearFields<'_> {
+        NearFields { low: self.low, high: self.high, present: self.present, fields: self }
     }
 
     /// The number of fields set.
@@ -130,6 +125,47 @@ impl Fields {
     }
 }
 
+/// Sets many fields that need no more than their cells. It makes no call, and keeps its counts in registers.
+pub struct NearFields<'a> {
+    fields: &'a mut Fields,
+    low: usize,
+    high: usize,
+    present: usize,
+}
+
+impl NearFields<'_> {
+    /// `cell` is not absent and needs no tail. False if the column is already set, or has a high ID.
+    #[inline(always)]
+    pub fn try_set(&mut self, column: ColumnId, cell: Cell) -> bool {
+        let index = column.0 as usize;
+        let Some(place) = self.fields.near.get_mut(index).filter(|place| **place == ABSENT) else {
+            return false;
+        };
+        *place = cell.0.to_le_bytes();
+        (self.low, self.high, self.present) =
+            (self.low.min(index), self.high.max(index + 1), self.present + 1);
+        true
+    }
+}
+
+impl Drop for NearFields<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        (self.fields.low, self.fields.high, self.fields.present) = (self.low, self.high, self.present);
+    }
+}
+
+#[inline(always)]
+fn header(size: usize, table: TableId, time: i64, key_bytes: usize, runs: usize) -> [u8; HEADER_BYTES] {
+    let mut header = [0; HEADER_BYTES];
+    header[..4].copy_from_slice(&u32::try_from(size).expect("a row is under 4 GiB").to_le_bytes());
+    header[4..8].copy_from_slice(&table.0.to_le_bytes());
+    header[8..16].copy_from_slice(&time.to_le_bytes());
+    header[16..18].copy_from_slice(&u16::try_from(key_bytes).expect("key length").to_le_bytes());
+    header[18..].copy_from_slice(&u16::try_from(runs).expect("run count").to_le_bytes());
+    header
+}
+
 /// Appends rows to a buffer.
 #[derive(Debug, Default)]
 pub struct RowsBuilder {
@@ -164,19 +200,17 @@ impl RowsBuilder {
         self.bytes.extend_from_slice(key);
         let run_count = fields.write(&mut self.bytes);
 
-        let length = u32::try_from(self.bytes.len() - start).expect("a row is under 4 GiB");
-        let header = &mut self.bytes[start..][..HEADER_BYTES];
-        header[..4].copy_from_slice(&length.to_le_bytes());
-        header[4..8].copy_from_slice(&table.0.to_le_bytes());
-        header[8..16].copy_from_slice(&time.to_le_bytes());
-        header[16..18].copy_from_slice(&u16::try_from(key.len()).expect("key length").to_le_bytes());
-        header[18..].copy_from_slice(&u16::try_from(run_count).expect("run count").to_le_bytes());
+        let header = header(self.bytes.len() - start, table, time, key.len(), run_count);
+        self.bytes[start..][..HEADER_BYTES].copy_from_slice(&header);
         self.count += 1;
     }
 
     /// Copies a finished row.
     pub fn push_row(&mut self, row: Row<'_>) {
-        self.bytes.extend_from_slice(row.as_bytes());
+        self.bytes.extend_from_slice(&header(row.size(), row.table, row.time, row.key.len(), row.runs.len()));
+        for part in [row.key, row.run_bytes(), row.cell_bytes(), row.tail] {
+            self.bytes.extend_from_slice(part);
+        }
         self.count += 1;
     }
 

@@ -10,7 +10,7 @@ use windlass_base::ColumnKind;
 /// The most decimal places that a cell can hold.
 pub const MAX_SCALE: u8 = 7;
 
-const TYPE_BITS: u32 = 4;
+pub(crate) const TYPE_BITS: u32 = 4;
 const TYPE_MASK: u32 = (1 << TYPE_BITS) - 1;
 const PAYLOAD_BITS: u32 = u32::BITS - TYPE_BITS;
 const POWERS_OF_TEN: [f64; MAX_SCALE as usize + 1] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
@@ -134,9 +134,23 @@ impl Cell {
         self.0
     }
 
+    #[inline(always)]
+    pub fn boolean(boolean: bool) -> Self {
+        Self::new(BOOLEAN, boolean.into())
+    }
+
+    /// A signed integer, or a decimal with so many `places`, if it needs no tail. It has no branch on which.
+    #[inline(always)]
+    pub fn number(is_integer: bool, negative: bool, magnitude: u64, places: usize) -> Option<Self> {
+        let kind = std::hint::select_unpredictable(is_integer, INTEGER, DECIMAL + places as u32);
+        let payload = (magnitude as u32 ^ u32::from(negative).wrapping_neg()).wrapping_add(negative.into());
+        ((magnitude < 1 << (PAYLOAD_BITS - 1)) & (places <= MAX_SCALE.into()))
+            .then(|| Self::new(kind, payload))
+    }
+
     /// Encodes `value` if it needs no tail.
     #[inline(always)]
-    pub(crate) fn short(value: Value<'_>) -> Option<Self> {
+    fn short(value: Value<'_>) -> Option<Self> {
         const SIGNED: std::ops::Range<i64> = -(1 << (PAYLOAD_BITS - 1))..1 << (PAYLOAD_BITS - 1);
         Some(match value {
             Value::Decimal { mantissa, scale } if SIGNED.contains(&mantissa.into()) => {
@@ -145,7 +159,7 @@ impl Cell {
             }
             Value::Integer(integer) if SIGNED.contains(&integer) => Self::new(INTEGER, integer as u32),
             Value::Unsigned(unsigned) if unsigned < 1 << PAYLOAD_BITS => Self::new(UNSIGNED, unsigned as u32),
-            Value::Boolean(boolean) => Self::new(BOOLEAN, boolean.into()),
+            Value::Boolean(boolean) => Self::boolean(boolean),
             _ => return None,
         })
     }
@@ -195,8 +209,20 @@ impl Cell {
         })
     }
 
+    /// Whether all cells are absent or need no tail. They come in fours, so the loop has no remainder.
+    #[inline(always)]
+    pub(crate) fn all_short(quads: &[[u8; 16]]) -> bool {
+        let is_bad =
+            |cell: u32| (cell & TYPE_MASK & !3 == TAIL_FLOAT) | (cell & TYPE_MASK == ABSENT) & (cell != 0);
+        let word = |quad: &[u8; 16], lane: usize| u32::from_le_bytes(quad.as_chunks().0[lane]);
+        let add =
+            |bad: [u32; 4], quad| std::array::from_fn(|lane| bad[lane] | u32::from(is_bad(word(quad, lane))));
+        quads.iter().fold([0; 4], add) == [0; 4]
+    }
+
     /// Whether all `cells` are absent or decode. One pass without branches settles every type but
     /// strings, so that checking a batch costs the owner a fraction of a nanosecond a point.
+    #[inline(always)]
     pub(crate) fn all_valid(cells: &[[u8; 4]], tail: &[u8]) -> bool {
         let cells = cells.iter().copied().map(Self::from_bytes);
         let kind = |cell: Self| cell.0 & TYPE_MASK;

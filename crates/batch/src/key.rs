@@ -4,6 +4,7 @@
 //! numbers as shortest-form LEB128. Two lines belong to one series exactly when their tables and
 //! their keys' bytes are equal. A line without tags has the empty key.
 
+use smallvec::SmallVec;
 use windlass_base::{ColumnId, Writer};
 
 /// The longest encoded series key.
@@ -40,6 +41,15 @@ impl SeriesKey {
         key.extend_from_slice(value);
     }
 
+    /// Appends the tags of `unsorted`, which [`Self::append`] has written in any order, to `key`. `None` if a
+    /// column is repeated.
+    pub fn sort(mut unsorted: &[u8], key: &mut Vec<u8>) -> Option<()> {
+        let mut tags: SmallVec<[_; 16]> = std::iter::from_fn(|| take_tag(&mut unsorted)).collect();
+        tags.sort_unstable_by_key(|tag| tag.0);
+        tags.iter().for_each(|&(column, value)| Self::append(key, column, value));
+        tags.is_sorted_by(|a, b| a.0 < b.0).then_some(())
+    }
+
     /// The tags of `key` by rising column ID. Stops early if the key is malformed.
     pub fn tags(mut key: &[u8]) -> impl Iterator<Item = (ColumnId, &str)> {
         std::iter::from_fn(move || {
@@ -69,15 +79,15 @@ impl SeriesKey {
     }
 }
 
-#[inline]
-fn take_tag<'a>(key: &mut &'a [u8]) -> Option<(ColumnId, &'a [u8])> {
+#[inline(always)]
+pub(crate) fn take_tag<'a>(key: &mut &'a [u8]) -> Option<(ColumnId, &'a [u8])> {
     let column = ColumnId(take_varint(key)?);
     let length = take_varint(key)? as usize;
     Some((column, key.split_off(..length)?))
 }
 
 /// Refuses padded forms, which would give one series two keys.
-#[inline]
+#[inline(always)]
 fn take_varint(bytes: &mut &[u8]) -> Option<u32> {
     if let [byte @ ..0x80, rest @ ..] = *bytes {
         *bytes = rest;

@@ -1,8 +1,7 @@
 //! The binary form of written points, and the messages that carry them to a shard's owner.
 //!
-//! The parser turns each line into one self-contained [`Row`]. From then until it reaches a memtable
-//! a row is only copied: over the network and into the WAL. Nothing on that path looks at a name or
-//! converts a number.
+//! The parser turns each line into one self-contained [`Row`]. A batch of them is [`Packed`] for its
+//! way through a stream. Nothing between the parser and the memtable looks at a name or converts a number.
 //!
 //! ```text
 //! row    length u32 | table u32 | time i64 | key length u16 | run count u16
@@ -34,10 +33,12 @@ mod builder;
 mod cell;
 mod key;
 mod message;
+mod packed;
 mod row;
 
-pub use builder::{Fields, RowsBuilder};
+pub use builder::{Fields, NearFields, RowsBuilder};
 pub use cell::{Cell, MAX_SCALE, Value};
 pub use key::{MAX_KEY_BYTES, SeriesKey, series_hash};
 pub use message::{Batch, BatchId, Cause, Verdict, WriteReply, WriteRequest};
+pub use packed::{Cursor, Packed};
 pub use row::{Row, Rows, Run, run_columns};

@@ -21,9 +21,9 @@ impl Rows {
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
         let (mut rest, mut count) = (&bytes[..], 0);
         while !rest.is_empty() {
-            let row = Row::split(rest).ok_or(DecodeError("a row is cut short"))?;
+            let row;
+            (row, rest) = Row::split(rest).ok_or(DecodeError("a row is cut short"))?;
             row.validate()?;
-            rest = &rest[row.bytes.len()..];
             count += 1;
         }
         Ok(Self { bytes, count })
@@ -66,10 +66,10 @@ impl Rows {
 }
 
 pub(crate) fn walk(bytes: &[u8], count: usize) -> impl Iterator<Item = (usize, Row<'_>)> {
-    let mut next = 0;
+    let mut rest = bytes;
     (0..count).map(move |_| {
-        let (offset, row) = (next, Row::at(bytes, next));
-        next += row.bytes.len();
+        let (offset, row);
+        (offset, (row, rest)) = (bytes.len() - rest.len(), Row::split(rest).expect("it has that many rows"));
         (offset, row)
     })
 }
@@ -77,37 +77,40 @@ pub(crate) fn walk(bytes: &[u8], count: usize) -> impl Iterator<Item = (usize, R
 /// The points of one line: fields of one series at one time.
 #[derive(Clone, Copy, Debug)]
 pub struct Row<'a> {
-    bytes: &'a [u8],
-    key: &'a [u8],
-    runs: &'a [[u8; 8]],
-    cells: &'a [[u8; 4]],
-    tail: &'a [u8],
+    pub(crate) table: TableId,
+    pub(crate) time: i64,
+    pub(crate) key: &'a [u8],
+    pub(crate) runs: &'a [[u8; 8]],
+    pub(crate) cells: &'a [[u8; 4]],
+    pub(crate) tail: &'a [u8],
 }
 
 impl<'a> Row<'a> {
-    /// The row that starts at `offset`. Rows hold no outside references, so `bytes` may be any
-    /// buffer that [`Row::as_bytes`] was copied into.
+    /// The row that starts at `offset`.
     ///
     /// # Panics
     /// If no row starts there. Bytes from outside the process go through [`Rows::decode`].
-    #[inline]
+    #[inline(always)]
     pub fn at(bytes: &'a [u8], offset: usize) -> Self {
-        Self::split(&bytes[offset..]).expect("a row starts at this offset")
+        Self::split(&bytes[offset..]).expect("a row starts at this offset").0
     }
 
-    #[inline]
-    fn split(bytes: &'a [u8]) -> Option<Self> {
-        let bytes = bytes.get(..u32::from_le_bytes(*bytes.first_chunk()?) as usize)?;
+    /// The first row, and what follows it.
+    #[inline(always)]
+    pub(crate) fn split(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (bytes, after) = bytes.split_at_checked(u32::from_le_bytes(*bytes.first_chunk()?) as usize)?;
         let (header, mut rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
         let key = rest.split_off(..usize::from(u16::from_le_bytes([header[16], header[17]])))?;
         let run_count = usize::from(u16::from_le_bytes([header[18], header[19]]));
         let runs = rest.split_off(..run_count * 8)?.as_chunks().0;
         let cell_count: usize = runs.iter().map(|run| decode_run(run).1).sum();
         let cells = rest.split_off(..cell_count.checked_mul(4)?)?.as_chunks().0;
-        Some(Self { bytes, key, runs, cells, tail: rest })
+        let table = TableId(u32::from_le_bytes(*header[4..].first_chunk()?));
+        let time = i64::from_le_bytes(*header[8..].first_chunk()?);
+        Some((Self { table, time, key, runs, cells, tail: rest }, after))
     }
 
-    fn validate(&self) -> Result<(), DecodeError> {
+    pub(crate) fn validate(&self) -> Result<(), DecodeError> {
         if !SeriesKey::is_valid(self.key) {
             return Err(DecodeError("a series key is not canonical"));
         }
@@ -122,20 +125,26 @@ impl<'a> Row<'a> {
         Cell::all_valid(self.cells, self.tail).then_some(()).ok_or(DecodeError("a cell holds no value"))
     }
 
+    /// Its bytes in plain form.
     #[inline]
-    pub fn as_bytes(&self) -> &'a [u8] {
-        self.bytes
+    pub fn size(&self) -> usize {
+        HEADER_BYTES + self.key.len() + size_of_val(self.runs) + size_of_val(self.cells) + self.tail.len()
+    }
+
+    #[inline]
+    pub(crate) fn has_series_of(&self, other: Row<'_>) -> bool {
+        self.table == other.table && self.key == other.key
     }
 
     #[inline]
     pub fn table(&self) -> TableId {
-        TableId(u32::from_le_bytes(self.header_field(4)))
+        self.table
     }
 
     /// Nanoseconds since the Unix epoch.
     #[inline]
     pub fn time(&self) -> i64 {
-        i64::from_le_bytes(self.header_field(8))
+        self.time
     }
 
     /// The series key; see [`SeriesKey`].
@@ -207,11 +216,6 @@ impl<'a> Row<'a> {
     /// The number of fields that are present.
     pub fn points(&self) -> usize {
         self.cells.iter().filter(|&&cell| cell != [0; 4]).count()
-    }
-
-    #[inline]
-    fn header_field<const N: usize>(&self, offset: usize) -> [u8; N] {
-        *self.bytes[offset..].first_chunk().expect("a row has a header")
     }
 }
 

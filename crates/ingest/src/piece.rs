@@ -28,10 +28,7 @@ impl Piece {
             return vec![(first, self)];
         }
         let mut sizes = BTreeMap::<K, usize>::new();
-        self.rows
-            .iter()
-            .zip(&keys)
-            .for_each(|(row, &key)| *sizes.entry(key).or_default() += row.as_bytes().len());
+        self.rows.iter().zip(&keys).for_each(|(row, &key)| *sizes.entry(key).or_default() += row.size());
         let mut parts: BTreeMap<_, _> = sizes
             .into_iter()
             .map(|(key, bytes)| (key, (RowsBuilder::with_capacity(bytes), Vec::new())))

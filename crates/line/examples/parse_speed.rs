@@ -1,17 +1,18 @@
-//! Measures the encoder alone, on one core: `cargo run --release -p windlass-line --example parse_speed`.
+//! Measures the encoder and the packing of its rows, on one core: `cargo run --release -p windlass-line --example parse_speed`.
 //!
 //! An argument picks the cases whose names contain it.
 
 #![expect(clippy::disallowed_methods, reason = "a benchmark measures real time")]
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use windlass_base::{ColumnId, ColumnKind, HashMap, TableId};
-use windlass_batch::RowsBuilder;
+use windlass_batch::{Packed, RowsBuilder};
 use windlass_line::{Clock, Encoder, Layout, Layouts, Line, Precision, Twins, first_line, next_line};
 use windlass_load::data::{Fleet, PeerData, Sender, Shape};
 
@@ -33,10 +34,11 @@ impl Layouts for Tables {
 }
 
 fn main() {
-    let cases: [Case; 8] = [
+    let cases: [Case; 9] = [
         ("mix", mix),
         ("peers, 10 tables", || peers(10)),
         ("peers, 80,000 tables", || peers(80_000)),
+        ("ten tags, ten integers", hosts),
         ("a third of fields omitted", || edit_fields(|fields, rng| fields.retain(|_| rng.random_bool(0.67)))),
         ("fields shuffled", || edit_fields(|fields, rng| fields.shuffle(rng))),
         ("escaped names", || edit_fields(|fields, _| fields.iter_mut().for_each(|f| f.insert_str(2, "\\ ")))),
@@ -44,8 +46,8 @@ fn main() {
         ("one line a request", || split_lines(peers(10))),
     ];
     let filter = std::env::args().nth(1).unwrap_or_default();
-    println!("{:26} million points a second      bytes a point", "");
-    println!("{:26} median (range)   undisturbed           text    row", "");
+    println!("{:26} million points a second    bytes a point        ns a point", "");
+    println!("{:26} median (range)   undisturbed       text   row packed     pack check unpack", "");
     for (name, generate) in cases.into_iter().filter(|(name, _)| name.contains(&filter)) {
         measure(name, &generate());
     }
@@ -55,8 +57,10 @@ fn main() {
 fn measure(name: &str, requests: &Requests) {
     let mut databases = learn_schemas(requests);
     let (mut points, mut row_bytes, mut fastest) = (0, 0, vec![Duration::MAX; requests.len()]);
+    let mut batches = Vec::new();
     let mut runs: [Duration; RUNS] = std::array::from_fn(|_| {
         (points, row_bytes) = (0, 0);
+        batches.clear();
         let run_started = Instant::now();
         for ((database, body), fastest) in requests.iter().zip(&mut fastest) {
             let started = Instant::now();
@@ -66,8 +70,9 @@ fn measure(name: &str, requests: &Requests) {
                 next = next_line(body, encoder.encode(body, start, CLOCK, tables, &mut rows).unwrap());
             }
             points += encoder.points();
-            row_bytes += std::hint::black_box(rows).byte_len();
+            row_bytes += rows.byte_len();
             *fastest = started.elapsed().min(*fastest);
+            batches.push(rows.finish());
         }
         run_started.elapsed()
     });
@@ -76,7 +81,26 @@ fn measure(name: &str, requests: &Requests) {
     let [median, low, high, quiet] = times.map(|time| points as f64 / time.as_secs_f64() / 1e6);
     let text_bytes: usize = requests.iter().map(|(_, body)| body.len()).sum();
     let [text, row] = [text_bytes, row_bytes].map(|bytes| bytes as f64 / points as f64);
-    println!("{name:26} {median:3.0} ({low:3.0} to {high:3.0}) {quiet:11.0} {text:14.1} {row:6.1}");
+    print!("{name:26} {median:3.0} ({low:3.0} to {high:3.0}) {quiet:11.0} {text:10.1} {row:5.1}");
+
+    let packed: Vec<_> = batches.iter().map(Packed::new).collect();
+    let size = packed.iter().map(|rows| rows.as_bytes().len()).sum::<usize>() as f64 / points as f64;
+    let [pack, check, unpack] = [
+        undisturbed(&batches, Packed::new),
+        undisturbed(&packed, |rows| Packed::decode(rows.as_bytes().clone())),
+        undisturbed(&packed, |rows| rows.any(|row| black_box(row).points() == 0)),
+    ]
+    .map(|time| time.as_nanos() as f64 / points as f64);
+    println!(" {size:6.1} {pack:8.1} {check:5.1} {unpack:6.1}");
+}
+
+fn undisturbed<T, R>(items: &[T], work: impl Fn(&T) -> R) -> Duration {
+    let time = |item| {
+        let started = Instant::now();
+        black_box(work(item));
+        started.elapsed()
+    };
+    items.iter().filter_map(|item| (0..RUNS).map(|_| time(item)).min()).sum()
 }
 
 /// Numbers columns in order of first appearance, as the catalog does.
@@ -126,6 +150,25 @@ fn peers(tables: usize) -> Requests {
         (0, body)
     };
     data.batches().into_iter().map(request).collect()
+}
+
+/// Rows shaped like those of TSBS, from 4,000 hosts.
+fn hosts() -> Requests {
+    const TAGS: &str =
+        "hostname region datacenter rack os arch team service service_version service_environment";
+    const USES: &str = "user system idle nice iowait irq softirq steal guest guest_nice";
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut line = |number: i64| {
+        let tags = TAGS.split(' ').zip([4_000, 9, 27, 100, 3, 2, 4, 20, 2, 3]);
+        let tags: String =
+            tags.map(|(tag, values)| format!(",{tag}={tag:.4}_{}", number % 4_000 % values)).collect();
+        let fields: Vec<_> =
+            USES.split(' ').map(|it| format!("usage_{it}={}i", rng.random_range(0..=100))).collect();
+        format!("cpu{tags} {} {}000000000\n", fields.join(","), ORIGIN + number / 4_000 * 10)
+    };
+    (0..10)
+        .map(|body| (0, (0..10_000).map(|row| line(body * 10_000 + row)).collect::<String>().into()))
+        .collect()
 }
 
 fn edit_fields(edit: fn(&mut Vec<String>, &mut SmallRng)) -> Requests {

@@ -1,20 +1,19 @@
 //! From text to rows: the only code that runs for every point on its way in.
 
-use std::ops::Range;
+use windlass_base::{ColumnKind, TableId};
+use windlass_batch::{Fields, RowsBuilder, SeriesKey};
 
-use windlass_base::{ColumnId, ColumnKind, TableId};
-use windlass_batch::{Fields, RowsBuilder, SeriesKey, Value};
-
-use crate::layout::{Columns, Slot};
 use crate::line::field_value;
-use crate::number;
+use crate::short::{self, Key, Next, Place};
 use crate::text::{Token, byte, ends_value, skip_spaces};
-use crate::window::{self, WINDOW};
+use crate::window::{self, Baseline};
 use crate::{Clock, Layout, MAX_LINE_BYTES, MAX_LINE_COLUMNS, MAX_TAG_BYTES, TAG_OVERHEAD_BYTES};
 
 /// How many wrong guesses of one line correct the layout. A client that shuffles its fields has no
 /// order to learn, and must not keep other cores' copies of the layout out of their caches.
 const LESSONS_PER_LINE: u32 = 3;
+/// The room that a key is given for the short tags that may follow.
+const SPARE_KEY_BYTES: usize = 192;
 
 /// Finds the layouts of one database's tables.
 pub trait Layouts {
@@ -31,12 +30,9 @@ pub trait Layouts {
 #[derive(Debug, Default)]
 pub struct Encoder {
     fields: Fields,
-    /// Each tag's entry in `key`.
-    tags: Vec<(ColumnId, Range<usize>)>,
-    key: Vec<u8>,
+    key: Key,
     text: Vec<u8>,
     spelling: Vec<u8>,
-    lessons: u32,
     points: u64,
 }
 
@@ -56,18 +52,19 @@ impl Encoder {
     ) -> Option<usize> {
         let (table, at) = Token::Table.read(body, start, &mut self.text).ok()?;
         let layout = layouts.get(table)?;
-        self.lessons = LESSONS_PER_LINE;
-        let (last_tag, at) = self.tags(&layout.columns, body, at)?;
-        let at = self.fields(&layout.columns, last_tag, body, at)?;
-        let (time, end) = clock.finish_line(body, at).ok()?;
-        if end - start > MAX_LINE_BYTES || self.tags.len() + self.fields.len() > MAX_LINE_COLUMNS {
+        let columns = &*layout.columns;
+        let mut place = Place { layout: columns, slot: columns.slot(0), at, lessons: LESSONS_PER_LINE };
+        self.tags(&mut place, body)?;
+        self.fields(&mut place, body)?;
+        let (time, end) = clock.finish_line(body, place.at).ok()?;
+        if end - start > MAX_LINE_BYTES || self.key.tags + self.fields.len() > MAX_LINE_COLUMNS {
             return None;
         }
         let table = layout.table();
         if !layouts.keeps(table, time) {
             return None;
         }
-        out.push_fields(table, &self.key, time, &self.fields);
+        out.push_fields(table, &self.key.bytes[..self.key.length], time, &self.fields);
         self.points += self.fields.len() as u64;
         Some(end)
     }
@@ -77,132 +74,86 @@ impl Encoder {
         self.points
     }
 
-    /// Builds the series key. Returns the last tag's slot and where the fields start.
-    fn tags<'a>(&mut self, layout: &'a Columns, body: &[u8], mut at: usize) -> Option<(&'a Slot, usize)> {
-        self.key.clear();
-        self.tags.clear();
-        let (mut slot, mut size) = (layout.slot(0), 0);
-        while byte(body, at) == b',' {
-            (slot, at) = self.column(layout, slot, body, at + 1)?;
-            let (value, end) = Token::TagValue.read(body, at, &mut self.text).ok()?;
-            size += value.len() + TAG_OVERHEAD_BYTES;
-            let utf8 = value.is_ascii() || str::from_utf8(value).is_ok();
-            if slot.kind != ColumnKind::Tag || value.is_empty() || size > MAX_TAG_BYTES || !utf8 {
+    /// Builds the series key, and moves on to where the fields start.
+    #[inline(always)]
+    fn tags(&mut self, place: &mut Place<'_>, body: &[u8]) -> Option<()> {
+        let key = &mut self.key;
+        (key.length, key.tags, key.value_bytes, key.is_sorted) = (0, 0, 0, true);
+        loop {
+            short::tags(place, body, &mut self.key);
+            if self.key.value_bytes + self.key.tags * TAG_OVERHEAD_BYTES > MAX_TAG_BYTES {
                 return None;
             }
-            let entry = self.key.len();
-            SeriesKey::append(&mut self.key, slot.column, value);
-            self.tags.push((slot.column, entry..self.key.len()));
-            at = end;
+            if byte(body, place.at) != b',' {
+                break;
+            }
+            self.any_tag(place, body)?;
         }
-        if !self.tags.is_sorted_by(|a, b| a.0 < b.0) {
-            self.sort_key()?;
+        if !self.key.is_sorted {
+            self.text.clear();
+            SeriesKey::sort(&self.key.bytes[..self.key.length], &mut self.text)?;
+            self.key.bytes[..self.key.length].copy_from_slice(&self.text);
         }
-        (byte(body, at) == b' ').then(|| (slot, skip_spaces(body, at)))
+        (byte(body, place.at) == b' ').then(|| place.at = skip_spaces(body, place.at))
     }
 
-    /// Puts the key's entries in order of column ID. Fails if a tag is repeated.
-    fn sort_key(&mut self) -> Option<()> {
-        self.tags.sort_unstable_by_key(|tag| tag.0);
-        self.text.clear();
-        for (_, entry) in &self.tags {
-            self.text.extend_from_slice(&self.key[entry.clone()]);
+    #[inline(never)]
+    fn any_tag(&mut self, place: &mut Place<'_>, body: &[u8]) -> Option<()> {
+        let previous = place.slot.column;
+        place.at += 1;
+        self.column(place, body)?;
+        let ((value, end), key) = (Token::TagValue.read(body, place.at, &mut self.text).ok()?, &mut self.key);
+        let utf8 = value.is_ascii() || str::from_utf8(value).is_ok();
+        if place.slot.kind != ColumnKind::Tag || value.is_empty() || value.len() > MAX_TAG_BYTES || !utf8 {
+            return None;
         }
-        std::mem::swap(&mut self.key, &mut self.text);
-        self.tags.is_sorted_by(|a, b| a.0 < b.0).then_some(())
+        let (column, room) = (place.slot.column, key.bytes.len());
+        key.is_sorted &= key.length == 0 || previous < column;
+        key.bytes.truncate(key.length);
+        SeriesKey::append(&mut key.bytes, column, value);
+        (key.length, key.tags, key.value_bytes) =
+            (key.bytes.len(), key.tags + 1, key.value_bytes + value.len());
+        key.bytes.resize((key.length + SPARE_KEY_BYTES).max(room.min(2 * SPARE_KEY_BYTES)), 0);
+        place.at = end;
+        Some(())
     }
 
-    /// Fills `self.fields`. Returns the offset after the last value.
-    fn fields<'a>(
-        &mut self,
-        layout: &'a Columns,
-        mut slot: &'a Slot,
-        body: &[u8],
-        mut at: usize,
-    ) -> Option<usize> {
+    /// Fills `self.fields`, and moves past the last value.
+    #[inline(always)]
+    fn fields(&mut self, place: &mut Place<'_>, body: &[u8]) -> Option<()> {
         self.fields.clear();
         // Cutting the body bounds the row. A line that reaches the cut is too long anyway.
-        let body = &body[..body.len().min(at + MAX_LINE_BYTES)];
+        let body = &body[..body.len().min(place.at + MAX_LINE_BYTES)];
         loop {
-            let named;
-            (slot, at, named) = short_fields(layout, slot, body, at, &mut self.fields, &mut self.lessons);
-            if !named {
-                (slot, at) = self.column(layout, slot, body, at)?;
+            match short::fields(place, body, &mut self.fields) {
+                Next::End => return Some(()),
+                Next::Name => self.column(place, body)?,
+                Next::Value => {}
             }
-            let (value, end) = field_value(body, at, &mut self.text).ok()?;
-            set(&mut self.fields, slot, value)?;
+            let (value, end) = field_value(body, place.at, &mut self.text).ok()?;
+            if value.kind() != place.slot.kind || !self.fields.set(place.slot.column, value) {
+                return None;
+            }
             if byte(body, end) != b',' {
-                return ends_value(body, end).then_some(end);
+                return ends_value(body, end).then(|| place.at = end);
             }
-            at = end + 1;
+            place.at = end + 1;
         }
     }
 
-    /// Recognises the column named at `at`. Returns its slot and where its value starts.
-    #[inline(always)]
-    fn column<'a>(
-        &mut self,
-        layout: &'a Columns,
-        previous: &'a Slot,
-        body: &[u8],
-        at: usize,
-    ) -> Option<(&'a Slot, usize)> {
-        match window::at(body, at).and_then(|text| layout.recognise(previous, text, &mut self.lessons)) {
-            Some((slot, length)) => Some((slot, at + length)),
-            None => self.any_column(layout, previous, body, at),
-        }
-    }
-
-    /// [`Self::column`], for a name that is long, is spelt unusually or is near the end of the body.
+    /// Recognises any column's name, and moves on to its value.
     #[inline(never)]
-    fn any_column<'a>(
-        &mut self,
-        layout: &'a Columns,
-        previous: &Slot,
-        body: &[u8],
-        at: usize,
-    ) -> Option<(&'a Slot, usize)> {
-        if let Some((slot, length)) = layout.guess(previous, body.get(at..)?) {
-            return Some((slot, at + length));
+    fn column(&mut self, place: &mut Place<'_>, body: &[u8]) -> Option<()> {
+        let Place { layout, slot, at, lessons } = place;
+        let known = window::at(body, *at).and_then(|text| layout.recognise(Baseline, slot, text, lessons));
+        if let Some((next, length)) = known.or_else(|| layout.guess(slot, body.get(*at..)?)) {
+            (*slot, *at) = (next, *at + length);
+            return Some(());
         }
-        let (name, end) = Token::ColumnName.read(body, at, &mut self.text).ok()?;
+        let (name, end) = Token::ColumnName.read(body, *at, &mut self.text).ok()?;
         let number = (byte(body, end) == b'=').then(|| layout.find_name(name, &mut self.spelling))??;
-        previous.learn(number, &mut self.lessons);
-        Some((layout.slot(number), end + 1))
+        slot.learn(number, lessons);
+        (*slot, *at) = (layout.slot(number), end + 1);
+        Some(())
     }
-}
-
-/// Reads fields for as long as they have short names and short values, which is nearly all the parser's work.
-/// Returns the last column that it recognised, where it stopped, and whether that is at the column's value.
-///
-/// It is kept apart from everything that calls or allocates, so that a wrong guess costs no call either.
-#[inline(never)]
-fn short_fields<'a>(
-    layout: &'a Columns,
-    mut slot: &'a Slot,
-    body: &[u8],
-    mut at: usize,
-    fields: &mut Fields,
-    lessons: &mut u32,
-) -> (&'a Slot, usize, bool) {
-    while let Some(text) = body.get(at..).and_then(<[u8]>::first_chunk::<{ WINDOW + number::SHORT_BYTES }>) {
-        let Some(found) = layout.recognise(slot, text.first_chunk().expect("it is longer"), lessons) else {
-            break;
-        };
-        let length = found.1;
-        slot = found.0;
-        let value = number::short(text[length..].first_chunk().expect("a short name leaves room"));
-        let set = |&(value, _): &(Value<'_>, usize)| {
-            value.kind() == slot.kind && fields.try_set_short(slot.column, value).is_some()
-        };
-        let Some((_, size)) = value.filter(set) else { return (slot, at + length, true) };
-        at += length + size;
-    }
-    (slot, at, false)
-}
-
-/// Fails if the column has another kind, or was already set.
-#[inline(always)]
-fn set(fields: &mut Fields, slot: &Slot, value: Value<'_>) -> Option<()> {
-    (value.kind() == slot.kind && fields.set(slot.column, value)).then_some(())
 }

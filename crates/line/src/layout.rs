@@ -17,7 +17,7 @@ use foldhash::fast::FoldHasher;
 use windlass_base::{ColumnId, ColumnKind, TableId};
 
 use crate::text::Token;
-use crate::window::{self, WINDOW, Window};
+use crate::window::{self, Vectors, WINDOW, Window};
 
 /// How many expected columns a line may pass over before its next name is looked up.
 const MAX_OMITTED: usize = 4;
@@ -173,25 +173,26 @@ impl Columns {
     #[inline(always)]
     pub(crate) fn recognise<'a>(
         &'a self,
+        vectors: impl Vectors,
         previous: &Slot,
         text: &Window,
         lessons: &mut u32,
     ) -> Option<(&'a Slot, usize)> {
         let mut slot = self.after(previous);
-        if let Some(length) = self.spelt_in(slot, text) {
+        if let Some(length) = self.spelt_in(vectors, slot, text) {
             return Some((slot, length));
         }
         // Fields that are only left out teach nothing: the next line may have them again.
         for _ in 0..if *lessons > 0 { MAX_OMITTED } else { 0 } {
             slot = self.after(slot);
-            if let Some(length) = self.spelt_in(slot, text) {
+            if let Some(length) = self.spelt_in(vectors, slot, text) {
                 return Some((slot, length));
             }
         }
         // Nearly always the first `=` ends the name. Whatever matches a spelling is a whole name.
         let spelling = text.get(..=window::find(text, b'=').trailing_zeros() as usize)?;
-        let number =
-            self.index[self.probe(spelling, |slot| self.spelt_in(slot, text) == Some(spelling.len()))];
+        let number = self.index
+            [self.probe(spelling, |slot| self.spelt_in(vectors, slot, text) == Some(spelling.len()))];
         (number != 0).then(|| {
             previous.learn(number, lessons);
             (self.slot(number), spelling.len())
@@ -211,10 +212,10 @@ impl Columns {
 
     /// The length of a slot's spelling, if it starts `text`.
     #[inline(always)]
-    fn spelt_in(&self, slot: &Slot, text: &Window) -> Option<usize> {
+    fn spelt_in(&self, vectors: impl Vectors, slot: &Slot, text: &Window) -> Option<usize> {
         let (spelling, length) =
             (window::at(&self.spellings, slot.offset as usize)?, usize::from(slot.length));
-        let same = window::equal(text, spelling).trailing_ones() as usize;
+        let same = vectors.equal(text, spelling).trailing_ones() as usize;
         (length.wrapping_sub(1) < same).then_some(length)
     }
 

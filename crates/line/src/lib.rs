@@ -25,6 +25,7 @@ mod error;
 mod layout;
 mod line;
 mod number;
+mod short;
 pub mod spell;
 mod text;
 mod time;

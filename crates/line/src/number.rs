@@ -9,9 +9,16 @@ use crate::text::{EACH_BYTE, byte, word};
 
 /// The most digits that cannot overflow a `u64`.
 const MAX_EXACT_DIGITS: usize = 19;
-const POWERS_OF_TEN: [u64; 9] = [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000];
-/// What [`short`] may look at.
-pub(crate) const SHORT_BYTES: usize = 11;
+const POWERS_OF_TEN: [u64; MAX_EXACT_DIGITS] = {
+    let (mut powers, mut exponent) = ([1; MAX_EXACT_DIGITS], 1);
+    while exponent < powers.len() {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+/// Room for a [`Short`], a suffix and a delimiter.
+pub(crate) const SHORT_BYTES: usize = 17;
 
 /// Why some text is not a value.
 #[derive(Clone, Copy, Debug)]
@@ -53,34 +60,38 @@ fn digits(body: &[u8], mut at: usize, mut number: u64) -> (u64, usize) {
     }
 }
 
-/// Reads the commonest values from a single word: a decimal or an integer of up to eight characters,
-/// not counting its sign, that a comma follows. Returns its length with the comma.
-///
-/// [`unquoted`] reads the same values, and all others, in about twice as many instructions.
+/// An optional minus sign, digits, and perhaps a point and more digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Short {
+    pub negative: bool,
+    /// Of all the digits.
+    pub magnitude: u64,
+    /// The bytes from the point on.
+    pub fraction: usize,
+    /// In bytes.
+    pub size: usize,
+}
+
+/// Reads a number of up to eight characters, not counting its sign, from a single word.
 #[inline(always)]
-pub(crate) fn short(text: &[u8; SHORT_BYTES]) -> Option<(Value<'static>, usize)> {
+pub(crate) fn short(text: &[u8; SHORT_BYTES]) -> Option<Short> {
     let negative = text[0] == b'-';
     let sign = usize::from(negative);
-    let text: &[u8; 10] = text[sign..].first_chunk()?;
+    let text: &[u8; 9] = text[sign..].first_chunk()?;
     let (values, others) = classify(u64::from_le_bytes(*text.first_chunk()?));
-    let signed = |magnitude: u64| (magnitude as i32 ^ -i32::from(negative)) + i32::from(negative);
     let whole = others.trailing_zeros() / 8;
-    let (value, end) = match text[whole as usize] {
-        _ if whole == 0 => return None,
-        b'.' => {
+    let (digits, end) = match text[whole as usize] {
+        b'.' if whole < 8 => {
             let end = (others & others.wrapping_sub(1)).trailing_zeros() / 8;
             // The whole part moves up over the point.
             let through_point = others ^ others.wrapping_sub(1);
-            let mantissa = fold((values << 8 & through_point) | (values & !through_point), end);
-            if end <= whole + 1 || (mantissa == 0) & negative {
-                return None;
-            }
-            (Value::Decimal { mantissa: signed(mantissa), scale: (end - whole - 1) as u8 & MAX_SCALE }, end)
+            ((values << 8 & through_point) | (values & !through_point), end)
         }
-        b'i' => (Value::Integer(signed(fold(values, whole)).into()), whole + 1),
-        _ => return None,
+        _ => (values, whole),
     };
-    (text[end as usize] == b',').then_some((value, sign + end as usize + 1))
+    let (magnitude, size) = (fold(digits, end), sign + end as usize);
+    let is_all = end < 8 || !matches!(text[8], b'.' | b'0'..=b'9');
+    (whole > 0 && is_all).then_some(Short { negative, magnitude, fraction: (end - whole) as usize, size })
 }
 
 /// Digits with an optional minus sign.
@@ -140,10 +151,13 @@ pub(crate) fn unquoted(body: &[u8], at: usize) -> Result<(Value<'static>, usize)
     };
     let plain = (end - whole.start <= MAX_EXACT_DIGITS) & (byte(body, end) | 0x20 != b'e');
     // A mantissa has no negative zero.
-    if plain & ((mantissa != 0) | !whole.negative)
-        && let Some(value) = decimal(whole.negative, mantissa, scale)
-    {
-        return Ok((value, end));
+    if plain & ((mantissa != 0) | !whole.negative) {
+        if let Some(value) = decimal(whole.negative, mantissa, scale) {
+            return Ok((value, end));
+        } else if mantissa != 0 {
+            let float = quotient(mantissa, scale);
+            return Ok((Value::Float(if whole.negative { -float } else { float }), end));
+        }
     }
     let (float, end) = float(body, at)?;
     Ok((Value::Float(float), end))
@@ -162,6 +176,18 @@ fn decimal(negative: bool, mut mantissa: u64, mut scale: usize) -> Option<Value<
     Some(Value::Decimal { mantissa: if negative { -mantissa } else { mantissa }, scale: scale as u8 })
 }
 
+/// The float nearest to `mantissa / 10^scale`, for a mantissa that is not 0 and a scale below 19.
+#[inline]
+fn quotient(mantissa: u64, scale: usize) -> f64 {
+    let divisor = POWERS_OF_TEN[scale];
+    let (up, down) = (mantissa.leading_zeros(), divisor.leading_zeros());
+    let (dividend, divisor) = (u128::from(mantissa << up) << 62, u128::from(divisor << down));
+    // That has 62 or 63 bits. A float keeps 53, so the lowest can say that there was a remainder, and break a tie.
+    let whole = dividend / divisor;
+    let rounded = (whole as i64 | i64::from(whole * divisor != dividend)) as f64;
+    rounded * f64::from_bits(u64::from(1023 + down - up - 62) << 52)
+}
+
 /// The digits before any exponent are known to be well formed. An `e` without digits is left
 /// unread, for the caller to trip over.
 #[inline(never)]
@@ -176,18 +202,20 @@ fn float(body: &[u8], at: usize) -> Result<(f64, usize), BadValue> {
 fn without_whole_part(body: &[u8], at: usize) -> Result<(Value<'static>, usize), BadValue> {
     match byte(body, at + usize::from(byte(body, at) == b'-')) {
         b'.' => float(body, at).map(|(float, end)| (Value::Float(float), end)),
-        _ => boolean(body, at),
+        _ => boolean(word(body, at))
+            .map(|(boolean, length)| (Value::Boolean(boolean), at + length))
+            .ok_or(BadValue::Malformed),
     }
 }
 
+/// The boolean that a word of text starts with, and its length.
 #[inline(always)]
-fn boolean(body: &[u8], at: usize) -> Result<(Value<'static>, usize), BadValue> {
-    let (boolean, length) = match &word(body, at).to_le_bytes() {
+pub(crate) fn boolean(text: u64) -> Option<(bool, usize)> {
+    Some(match &text.to_le_bytes() {
         [b't' | b'T', b'r', b'u', b'e', ..] | [b'T', b'R', b'U', b'E', ..] => (true, 4),
         [b'f' | b'F', b'a', b'l', b's', b'e', ..] | [b'F', b'A', b'L', b'S', b'E', ..] => (false, 5),
         [b't' | b'T', ..] => (true, 1),
         [b'f' | b'F', ..] => (false, 1),
-        _ => return Err(BadValue::Malformed),
-    };
-    Ok((Value::Boolean(boolean), at + length))
+        _ => return None,
+    })
 }

@@ -16,7 +16,6 @@
 mod cells;
 mod codec;
 mod compact;
-mod cpu;
 mod engine;
 mod erase;
 mod flush;
@@ -31,6 +30,8 @@ mod summary;
 mod tags;
 mod timeline;
 mod volume;
+
+use windlass_base::cpu;
 
 pub use compact::{Compaction, Effort, Plan, plan_compaction};
 pub use engine::{Engine, Keep, Sizes};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use windlass_base::Env;
-use windlass_batch::Rows;
+use windlass_batch::Row;
 use windlass_catalog::Position;
 
 /// A rate forgets a burst in about this long. Agents send every 10 s, which must look steady.
@@ -88,21 +88,17 @@ impl Meter {
         }
     }
 
-    /// Returns the number of points.
-    pub fn record(&mut self, env: &Env, now: Instant, rows: &Rows) -> usize {
-        let mut points = 0;
-        for row in rows.iter() {
-            points += row.points();
-            match self.bytes_to_sample.checked_sub(row.as_bytes().len()) {
-                Some(left) => self.bytes_to_sample = left,
-                None => self.sample(env, Position::new(row.table(), row.hash())),
-            }
+    /// Perhaps samples a row. Returns its points, for [`Self::count`].
+    #[inline]
+    pub fn see(&mut self, env: &Env, row: Row<'_>) -> usize {
+        match self.bytes_to_sample.checked_sub(row.size()) {
+            Some(left) => self.bytes_to_sample = left,
+            None => self.sample(env, Position::new(row.table(), row.hash())),
         }
-        self.count(now, points);
-        points
+        row.points()
     }
 
-    fn count(&mut self, now: Instant, points: usize) {
+    pub fn count(&mut self, now: Instant, points: usize) {
         let passed = ((now - self.tick_began).as_nanos() / TICK.as_nanos()) as usize;
         if passed > 0 {
             for _ in 0..passed.min(self.ticks.len()) {

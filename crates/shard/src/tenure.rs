@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use windlass_base::{Env, Epoch, Reservation, Sequence, ShardId};
-use windlass_batch::{Batch, Rows};
+use windlass_batch::{Batch, Packed, Row};
 use windlass_catalog::Shard;
 use windlass_catalog::records::MANIFEST_V2;
 use windlass_gather::SegmentInfo;
@@ -200,15 +200,21 @@ impl Tenure {
 
     /// Makes a durable batch of this tenure visible.
     pub fn apply(&self, owner: &Owner, order: WriteOrder, batch: &Batch) {
-        self.add(owner, &mut self.contents.lock(), order, batch.stamp, &batch.rows, true);
+        self.add(owner, &mut self.contents.lock(), order, batch.stamp, &(&batch.rows).into(), true);
     }
 
     /// Adds a batch of an earlier tenure. They come in write order.
-    pub fn replay(&self, owner: &Owner, stamp: Sequence, rows: &Rows) {
+    pub fn replay(&self, owner: &Owner, stamp: Sequence, rows: &Packed) {
         let mut contents = self.contents.lock();
         contents.stamp = contents.stamp.max(stamp);
         let order = WriteOrder { epoch: Epoch(0), slot: 0, position: 0 };
-        contents.replayed.get_or_insert_with(|| self.new_buffer(owner)).append(owner, order, stamp, rows);
+        contents.replayed.get_or_insert_with(|| self.new_buffer(owner)).append(
+            owner,
+            order,
+            stamp,
+            rows,
+            |_| {},
+        );
     }
 
     /// Adds rows to the live memtable. Those that are `new`, and not applied again after a takeover, count as load.
@@ -218,18 +224,22 @@ impl Tenure {
         contents: &mut Contents,
         order: WriteOrder,
         stamp: Sequence,
-        rows: &Rows,
+        rows: &Packed,
         new: bool,
     ) {
+        contents.stamp = contents.stamp.max(stamp);
+        let live = contents.live.get_or_insert_with(|| self.new_buffer(owner));
+        let mut points = 0;
+        live.append(owner, order, stamp, rows, |row| {
+            points += if new { contents.meter.see(&owner.env, row) } else { 0 }
+        });
         if new {
-            owner.metrics.points.inc_by(contents.meter.record(&owner.env, Instant::now(), rows) as u64);
+            contents.meter.count(Instant::now(), points);
+            owner.metrics.points.inc_by(points as u64);
             if contents.meter.has_surged {
                 owner.surged.notify_one();
             }
         }
-        contents.stamp = contents.stamp.max(stamp);
-        let live = contents.live.get_or_insert_with(|| self.new_buffer(owner));
-        live.append(owner, order, stamp, rows);
         if live.memtable.row_bytes() >= owner.config.flush_bytes {
             self.urged.notify_one();
         }
@@ -398,8 +408,15 @@ impl Tenure {
 }
 
 impl Buffer {
-    fn append(&mut self, owner: &Owner, order: WriteOrder, stamp: Sequence, rows: &Rows) {
-        self.memtable.append(order, stamp, rows);
+    fn append(
+        &mut self,
+        owner: &Owner,
+        order: WriteOrder,
+        stamp: Sequence,
+        rows: &Packed,
+        inspect: impl FnMut(Row<'_>),
+    ) {
+        self.memtable.append_packed(order, stamp, rows, inspect);
         // Mostly far less than the batch was admitted with, but new series may take more.
         let added = self.memtable.bytes().saturating_sub(self.memory.bytes());
         self.memory.absorb(owner.unflushed.reserve_anyway(added));

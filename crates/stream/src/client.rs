@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use windlass_base::{Backoff, DatabaseId, Sequence, ShardId, StreamId};
-use windlass_batch::{BatchId, Cause, Rows, Verdict};
+use windlass_batch::{BatchId, Cause, Packed, Rows, Verdict};
+use windlass_catalog::records::PACKED_ROWS;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, ShardRange, Stream};
 use windlass_peer::CallError;
@@ -64,6 +65,15 @@ pub struct Due {
     pub overdue: Vec<ShardId>,
 }
 
+/// Gives rows the smallest form that the level allows.
+pub(crate) fn pack<'a>(
+    catalog: &Catalog,
+    parts: impl IntoIterator<Item = (ShardRange, &'a Rows)>,
+) -> Vec<(ShardRange, Packed)> {
+    let form = if catalog.level() >= PACKED_ROWS.level() { Packed::new } else { |rows: &Rows| rows.into() };
+    parts.into_iter().map(|(range, rows)| (range, form(rows))).collect()
+}
+
 impl Streams {
     /// This node's, which it takes to be every member's.
     pub fn cores(&self) -> usize {
@@ -95,7 +105,7 @@ impl Streams {
             return (Verdict::Refused(Cause::Moved), catalog.sequence());
         };
         let (parts, text) = match batch.content {
-            Content::Rows(parts) => (parts, None),
+            Content::Rows(parts) => (pack(catalog, parts), None),
             Content::Text(text) => (Vec::new(), Some(text)),
         };
         let append = Append {
@@ -106,7 +116,7 @@ impl Streams {
             waited: sender.waited,
             database: batch.database,
             stamp: catalog.sequence(),
-            parts: parts.iter().map(|&(range, rows)| (range, &rows.as_bytes()[..])).collect(),
+            parts: parts.iter().map(|(range, rows)| (*range, &rows.as_bytes()[..])).collect(),
         };
         let payload = append.parts.iter().map(|(_, rows)| PART_BYTES + rows.len()).sum::<usize>()
             + text.map_or(0, <[u8]>::len);

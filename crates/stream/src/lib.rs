@@ -39,7 +39,7 @@ pub use config::{Config, PutBudget};
 pub use hedge::Hedge;
 pub use message::{Report, Want};
 pub use pace::{Pace, Pacing};
-pub use read::{Fetched, Piece, Run, Setback};
+pub use read::{Fetched, Piece, Run, Setback, within};
 pub use streams::Streams;
 pub use window::Turn;
 pub use writer::{Parsed, Parser};

@@ -8,9 +8,9 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use windlass_base::{Sequence, StreamId, obeys};
-use windlass_batch::{Rows, RowsBuilder};
+use windlass_batch::Packed;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, ShardRange, Stream};
+use windlass_catalog::{Catalog, Position, ShardRange, Stream};
 
 use crate::Streams;
 use crate::link::ask;
@@ -41,7 +41,7 @@ pub struct Piece {
     pub stamp: Sequence,
     /// No owner has fetched it before, so it tells of the present load.
     pub fresh: bool,
-    pub rows: Rows,
+    pub rows: Packed,
 }
 
 /// Why there are no rows.
@@ -120,7 +120,7 @@ impl Streams {
                 });
             }
         };
-        let inline = |rows| Rows::decode(reply.slice_ref(rows)).map_err(passing);
+        let inline = |rows| Packed::reopen(reply.slice_ref(rows)).map_err(passing);
         // The writer has the newest slots, so those in the store come first.
         let stored = offers.partition_point(|offer| matches!(offer.source, Source::Stored { .. }));
         let mut pieces = Vec::with_capacity(offers.len());
@@ -133,7 +133,7 @@ impl Streams {
                 }
                 Source::Stored { generation, offset, part } => gets.push(async move {
                     let rows = self.get(SlotId { stream, generation, slot }, offset, part).await?;
-                    let rows = if want.range.covers(&part.range) { rows } else { within(rows, want.range) };
+                    let rows = if want.range.covers(&part.range) { rows } else { within(&rows, want.range) };
                     Ok::<_, Setback>(Piece { slot, stamp, fresh, rows })
                 }),
             }
@@ -146,7 +146,7 @@ impl Streams {
     }
 
     /// Reads one part of a slot from the store.
-    async fn get(&self, id: SlotId, offset: u64, part: Part) -> Result<Rows, Setback> {
+    async fn get(&self, id: SlotId, offset: u64, part: Part) -> Result<Packed, Setback> {
         let node = &*self.0;
         node.metrics.stored_bytes.inc_by(part.length.into());
         let bytes = id.read(&node.bucket, offset..offset + u64::from(part.length)).await.map_err(passing)?;
@@ -164,7 +164,7 @@ impl Streams {
             let kept =
                 own.places().find(|(kept, _)| (kept.database, kept.range) == (part.database, part.range));
             if let Ok(rows) =
-                kept.map_or(Ok(Rows::default()), |(kept, place)| kept.rows_in(&object.body, place))
+                kept.map_or(Ok(Packed::default()), |(kept, place)| kept.rows_in(&object.body, place))
             {
                 return Ok(rows);
             }
@@ -174,8 +174,7 @@ impl Streams {
 }
 
 /// The rows that lie in a range.
-pub(crate) fn within(rows: Rows, range: ShardRange) -> Rows {
-    let mut kept = RowsBuilder::default();
-    rows.iter().filter(|row| range.contains(row.table(), row.hash())).for_each(|row| kept.push_row(row));
-    kept.finish()
+pub fn within(rows: &Packed, range: ShardRange) -> Packed {
+    let pair = |position: Position| (position.table, position.hash);
+    if range == ShardRange::ALL { rows.clone() } else { rows.within(pair(range.start), range.end.map(pair)) }
 }

@@ -20,7 +20,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Reader, SEAL_HEADER_BYTES, Seal};
 use windlass_base::{Level, SealError, Sequence, StreamId, Writer};
-use windlass_batch::Rows;
+use windlass_batch::Packed;
 use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::records::{SLOT_V2, STREAM_V1};
 use windlass_catalog::wire::Wire;
@@ -227,15 +227,15 @@ impl SlotIndex {
 
 impl Part {
     /// Checks the bytes that were read from this part's place.
-    pub fn rows(&self, bytes: Bytes) -> Result<Rows, Damage> {
+    pub fn rows(&self, bytes: Bytes) -> Result<Packed, Damage> {
         if bytes.len() != self.length as usize || crc32fast::hash(&bytes) != self.checksum {
             return Err(DecodeError("the checksum of some rows does not match").into());
         }
-        Ok(Rows::decode(bytes)?)
+        Ok(Packed::reopen(bytes)?)
     }
 
     /// [`Self::rows`], from the whole slot.
-    pub fn rows_in(&self, object: &Bytes, place: Range<u64>) -> Result<Rows, Damage> {
+    pub fn rows_in(&self, object: &Bytes, place: Range<u64>) -> Result<Packed, Damage> {
         let within = |at: u64| at.min(object.len() as u64) as usize;
         self.rows(object.slice(within(place.start)..within(place.end)))
     }

@@ -1,5 +1,7 @@
 //! Rows and messages: round trips, frozen bytes and damaged input.
 
+mod packed;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -74,7 +76,7 @@ fn dense_and_sparse_rows_read_back() {
         assert_eq!(row.fields().collect::<BTreeMap<_, _>>(), fields);
         assert_eq!(row.points(), fields.len());
         assert!((0..=width).map(ColumnId).all(|column| row.get(column) == fields.get(&column).copied()));
-        assert!(row.as_bytes().len() <= 32 + 28 * fields.len(), "size follows fields, not width");
+        assert!(row.size() <= 32 + 28 * fields.len(), "size follows fields, not width");
     }
 }
 

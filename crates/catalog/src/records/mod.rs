@@ -144,6 +144,7 @@ registry! {
     63 FREED_SLOTS     Snapshot(FreedSlots)    "a checkpoint's freed slots";
     64 FREE_SLOTS      Event(FreeSlots)        "trimming a stream past a shard that cannot be flushed";
     65 STREAM_PLAN     Setting                 "streams that are opened ahead of the load";
+    66 PACKED_ROWS     Format                  "packed rows in streams";
 }
 
 /// The ID of a named hold on the level.

@@ -19,7 +19,7 @@ use hashbrown::HashTable;
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 use windlass_base::{Epoch, HashMap, Sequence, TableId};
-use windlass_batch::{Row, Rows};
+use windlass_batch::{Packed, Row, Rows};
 
 use self::block::Scratch;
 pub(crate) use self::series::Series;
@@ -87,18 +87,29 @@ impl Memtable {
     /// epoch come in write order, and never to an older memtable than the one before. Rows outside the
     /// shard's range are harmless: scans and flushes skip them.
     pub fn append(&self, order: WriteOrder, stamp: Sequence, rows: &Rows) {
+        self.append_packed(order, stamp, &rows.into(), |_| {});
+    }
+
+    /// The same, showing each row to `inspect`, which then need not unpack it again.
+    pub fn append_packed(
+        &self,
+        order: WriteOrder,
+        stamp: Sequence,
+        rows: &Packed,
+        inspect: impl FnMut(Row<'_>),
+    ) {
         let state = &mut *self.0.write();
         let before = state.latest.insert(order.epoch, order);
         assert!(before <= Some(order), "the batches of an epoch are appended in write order");
         let batch = u32::try_from(state.stamps.len()).expect("a memtable is flushed long before");
         vectorised(
-            rows.as_bytes().len(),
+            rows.plain_bytes(),
             #[inline(always)]
-            || state.append(rows, order.epoch, batch),
+            || state.append(rows, order.epoch, batch, inspect),
         );
         state.lowest_stamp = if batch == 0 { stamp } else { state.lowest_stamp.min(stamp) };
         state.stamps.push(stamp);
-        state.row_bytes += rows.as_bytes().len();
+        state.row_bytes += rows.plain_bytes();
         state.bytes += 2 * size_of::<Sequence>();
         state.stamp = state.stamp.max(stamp);
     }
@@ -108,7 +119,7 @@ impl Memtable {
         self.0.read().bytes
     }
 
-    /// The size of the rows as they came, which is what they take in the WAL.
+    /// The size of the rows in plain form, which tells the work of replaying them.
     pub fn row_bytes(&self) -> usize {
         self.0.read().row_bytes
     }
@@ -131,29 +142,29 @@ impl Memtable {
 
 impl State {
     #[inline(always)]
-    fn append(&mut self, rows: &Rows, epoch: Epoch, batch: u32) {
-        let mut guess = usize::MAX;
-        for row in rows.iter() {
-            // A sender lists its devices in the same order each time. That spares the lookup, and tells
-            // which memory the next rows will need.
-            let index = if self.series.get(guess).is_some_and(|series| series.is_of(row)) {
-                self.series
-                    .get(guess + 2 * PREFETCH_SERIES)
-                    .inspect(|series| prefetch_value::<Series>(series));
-                self.series.get(guess + PREFETCH_SERIES).inspect(|series| series.prefetch_ends());
-                guess
-            } else {
-                self.find_or_add(row)
-            };
-            Arc::make_mut(&mut self.series[index]).push(
-                row,
-                epoch,
-                batch,
-                &mut self.scratch,
-                &mut self.bytes,
-            );
-            guess = index + 1;
+    fn append(&mut self, rows: &Packed, epoch: Epoch, batch: u32, mut inspect: impl FnMut(Row<'_>)) {
+        let (mut cursor, mut guess, mut open) = (rows.cursor(), usize::MAX, None);
+        while let Some((row, is_first)) = cursor.next_row() {
+            inspect(row);
+            if is_first {
+                let index = self.find(row, guess);
+                (open, guess) = (Some(Arc::make_mut(&mut self.series[index])), index + 1);
+            }
+            let series = open.as_mut().expect("the first row begins a series");
+            series.push(row, epoch, batch, &mut self.scratch, &mut self.bytes);
         }
+    }
+
+    /// A sender lists its devices in the same order each time. That spares the lookup, and tells which memory the
+    /// next rows will need.
+    #[inline(always)]
+    fn find(&mut self, row: Row<'_>, guess: usize) -> usize {
+        if !self.series.get(guess).is_some_and(|series| series.is_of(row)) {
+            return self.find_or_add(row);
+        }
+        self.series.get(guess + 2 * PREFETCH_SERIES).inspect(|series| prefetch_value::<Series>(series));
+        self.series.get(guess + PREFETCH_SERIES).inspect(|series| series.prefetch_ends());
+        guess
     }
 
     #[inline(never)]

@@ -199,7 +199,7 @@ async fn apply(
     for pieces in run.pieces.chunk_by(|a, b| a.slot == b.slot) {
         let [at, next] = [0, 1].map(|step| StreamPosition { stream, slot: pieces[0].slot + step });
         poison::guard_apply(owner, tenure, at, |contents| advance(contents, pieces, next))?;
-        bytes += pieces.iter().map(|piece| piece.rows.as_bytes().len()).sum::<usize>();
+        bytes += pieces.iter().map(|piece| piece.rows.plain_bytes()).sum::<usize>();
         if bytes > turn_ends {
             turn_ends = bytes + BYTES_PER_TURN;
             yield_now().await;

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use windlass_base::{ClusterId, DecodeError, Env, Sequence, StreamId, StreamPosition};
-use windlass_batch::Rows;
+use windlass_batch::Packed;
 use windlass_catalog::wire::Wire;
 use windlass_segment::{Engine, Memtable};
 use windlass_stream::Piece;
@@ -42,7 +42,7 @@ pub trait Sandbox: Debug + Send + Sync {
 pub async fn try_rows(env: &Env, input: Bytes) -> Result<(), DecodeError> {
     let memtable = Memtable::default();
     for (stamp, rows) in Vec::<(Sequence, &[u8])>::decode(&input)? {
-        memtable.append(STREAMED, stamp, &Rows::decode(input.slice_ref(rows))?);
+        memtable.append_packed(STREAMED, stamp, &Packed::decode(input.slice_ref(rows))?, |_| {});
     }
     let engine = Engine::new(env.clone(), ClusterId(0), 0);
     let mut flush = engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(0..=u64::MAX)));

@@ -11,8 +11,6 @@ use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 use tokio::sync::Semaphore;
 use windlass_base::{Incarnation, obeys};
-use windlass_batch::Rows;
-use windlass_catalog::ShardRange;
 use windlass_manifest::{Slot, Unflushed};
 
 use super::Survey;
@@ -92,7 +90,7 @@ impl Heir {
         };
         for (stamp, rows) in batches {
             owner.metrics.replayed_bytes.inc_by(rows.as_bytes().len() as u64);
-            self.tenure.replay(owner, stamp, &within(rows, log.visible));
+            self.tenure.replay(owner, stamp, &windlass_stream::within(&(&rows).into(), log.visible));
             self.is_kept = true;
         }
         self.left[0].from = slot.next();
@@ -107,15 +105,6 @@ fn end(log: &Unflushed) -> Slot {
 /// Whether a slot is so far from the end of a log that it must have landed.
 pub(crate) fn has_landed(slot: Slot, until: Slot) -> bool {
     slot.0 + MAX_UNSETTLED < until.0
-}
-
-fn within(rows: Rows, range: ShardRange) -> Rows {
-    if range == ShardRange::ALL {
-        return rows;
-    }
-    let kept = rows.iter().filter(|row| range.contains(row.table(), row.hash()));
-    let bytes = kept.map(|row| row.as_bytes()).collect::<Vec<_>>().concat();
-    Rows::decode(bytes.into()).expect("whole rows were copied")
 }
 
 /// Adds to each tenure what its predecessors left unflushed, or as much as comes before an object that is missing or

@@ -176,7 +176,7 @@ async fn the_switch_keeps_the_order_of_writes_across_a_crash() {
 #[tokio::test(start_paused = true)]
 async fn a_hot_stream_is_divided_and_folded_again_in_order() {
     let mut config = Config::default();
-    config.streams.divide_above = 20_000;
+    config.streams.divide_above = 5_000;
     let (cluster, nodes, table) = trio(config).await;
     cluster.reshard(table, &[&nodes[0], &nodes[1], &nodes[2]]).await;
     let all = |reading| (0..300).map(|device| (device, 1, reading)).collect::<Vec<_>>();

@@ -15,7 +15,7 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 use windlass_base::{insist, obeys};
-use windlass_batch::{BatchId, Cause, Rows, Verdict};
+use windlass_batch::{BatchId, Cause, Packed, Verdict};
 use windlass_blob::Created;
 use windlass_catalog::ShardRange;
 
@@ -78,7 +78,7 @@ impl Writer {
     /// Judges a batch of this generation, once. `None` if there will be no verdict from here.
     pub async fn take(&self, append: Append<'_>, message: &Bytes) -> Option<Verdict> {
         let parts =
-            append.parts.iter().map(|&(range, rows)| Ok((range, Rows::decode(message.slice_ref(rows))?)));
+            append.parts.iter().map(|&(range, rows)| Ok((range, Packed::decode(message.slice_ref(rows))?)));
         let parts = parts
             .collect::<Result<Vec<_>, windlass_base::DecodeError>>()
             .inspect_err(|error| tracing::warn!(%error, "a peer sent rows that cannot be read"))
@@ -104,7 +104,7 @@ impl Writer {
         }
     }
 
-    pub(super) fn enqueue(&self, append: &Append<'_>, parts: Vec<(ShardRange, Rows)>, judge: Judge) {
+    pub(super) fn enqueue(&self, append: &Append<'_>, parts: Vec<(ShardRange, Packed)>, judge: Judge) {
         let Append { receiver, id, database, stamp, .. } = *append;
         let arrived = Instant::now();
         let mut intake = self.intake.lock();

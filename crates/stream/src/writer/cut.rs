@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use windlass_base::{Reservation, TableId, obeys};
-use windlass_batch::{Cause, Rows};
+use windlass_batch::{Cause, Packed, Row};
 use windlass_catalog::records::SLOT_V2;
 use windlass_catalog::{Catalog, ShardRange};
 
@@ -109,7 +109,7 @@ impl Cutter {
 /// Why a batch may not be saved under a catalog. A row deletion is no reason: the slot's stamp is above it.
 fn objection(writer: &Writer, catalog: &Catalog, batch: &Waiting) -> Option<Cause> {
     let is_mine =
-        |&(range, _): &(ShardRange, Rows)| catalog.is_routed_to(batch.database, range, writer.stream.id);
+        |&(range, _): &(ShardRange, Packed)| catalog.is_routed_to(batch.database, range, writer.stream.id);
     let has_new_terms =
         || catalog.database(batch.database).is_some_and(|it| it.terms_changed_since(batch.stamp));
     if obeys("A writer refuses a batch whose names have changed") && is_stale(catalog, batch)
@@ -133,7 +133,7 @@ fn is_stale(catalog: &Catalog, &Waiting { database, stamp, ref parts, .. }: &Wai
         return false;
     }
     let (mut changed, found) = ((None::<TableId>, Vec::new()), catalog.database(database));
-    parts.iter().flat_map(|(_, rows)| rows.iter()).any(|row| {
+    let mut names_changed = |row: Row<'_>| {
         if changed.0 != Some(row.table()) {
             changed =
                 (Some(row.table()), catalog.columns_changed_since(database, row.table(), stamp).collect());
@@ -141,5 +141,6 @@ fn is_stale(catalog: &Catalog, &Waiting { database, stamp, ref parts, .. }: &Wai
         catalog.is_table_gone_since(database, row.table(), stamp)
             || found.is_some_and(|found| row.time() < found.open_from(Some(row.table())))
             || changed.1.iter().any(|&it| row.get(it).is_some())
-    })
+    };
+    parts.iter().any(|(_, rows)| rows.any(&mut names_changed))
 }

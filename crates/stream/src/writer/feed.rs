@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use windlass_base::{
     DatabaseId, HashMap, Incarnation, Reservation, Sequence, ShardId, StreamPosition, obeys,
 };
-use windlass_batch::{Cause, Rows};
+use windlass_batch::{Cause, Packed};
 use windlass_catalog::{Shard, ShardRange};
 
 use super::Writer;
@@ -146,8 +146,8 @@ impl Writer {
             for (bytes, found) in found.iter_mut().flat_map(|(parts, _)| parts) {
                 // Each child of a split gets only its own share of what was sent to the parent.
                 if let Some(bytes) = bytes.as_mut().filter(|_| !want.range.covers(&found.part.range)) {
-                    let rows = Rows::decode(bytes.clone()).expect("they were checked on their way in");
-                    *bytes = within(rows, want.range).as_bytes().clone();
+                    let rows = Packed::reopen(bytes.clone()).expect("they were checked on their way in");
+                    *bytes = within(&rows, want.range).as_bytes().clone();
                 }
                 payload += OFFER_BYTES + bytes.as_ref().map_or(0, Bytes::len);
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tokio::time::Instant;
 use windlass_base::{DatabaseId, Incarnation, Reservation, Sequence};
-use windlass_batch::Rows;
+use windlass_batch::Packed;
 use windlass_catalog::ShardRange;
 
 use crate::ledger::Judge;
@@ -15,7 +15,7 @@ pub(super) struct Waiting {
     pub id: u64,
     pub database: DatabaseId,
     pub stamp: Sequence,
-    pub parts: Vec<(ShardRange, Rows)>,
+    pub parts: Vec<(ShardRange, Packed)>,
     pub judge: Judge,
     pub memory: Reservation,
     pub arrived: Instant,

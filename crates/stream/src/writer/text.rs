@@ -9,6 +9,7 @@ use windlass_batch::{Cause, Rows, Verdict};
 use windlass_catalog::ShardRange;
 
 use super::Writer;
+use crate::client::pack;
 use crate::message::Append;
 
 /// Makes rows of a text for a database, which its receiver knew as of a sequence. `None` leaves that to the receiver.
@@ -34,6 +35,7 @@ impl Writer {
             let _ = judge.send(Verdict::Refused(Cause::Stale));
             return verdict.await.ok();
         };
+        let parts = pack(&self.node.log.current(), parts.iter().map(|(range, rows)| (*range, rows)));
         self.enqueue(&Append { stamp, ..append }, parts, judge);
         let verdict = verdict.await.ok()?;
         if verdict == Verdict::Saved {

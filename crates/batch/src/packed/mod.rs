@@ -1,0 +1,249 @@
+//! Rows as they travel from a receiver, through a stream, to their owner.
+//!
+//! On that path every byte is copied about a dozen times, so a batch is packed once into frames. Its rows are
+//! sorted by series, each key is spelt with a dictionary of the frame's tags, and each row is its difference from
+//! the one before. Frames and plain rows may follow one another, since a slot joins the batches of many receivers.
+//!
+//! ```text
+//! frame   head | rows | 16 zeros
+//! head    1 u32 | length of the rest u32 | CRC-32 of all that follows u32 | size in plain form u32 | span
+//! span    the lowest and the highest series, each as the top half of its hash u32 | table u32
+//! row     flags u8 | table | key | runs | time | cells | tail, of which the flags say what is there
+//! key     for each tag: its number in the dictionary, from 2; or 1 and the tag, which gets the next | 0
+//! runs    count | for each: the columns passed over since the one before, and its own
+//! time    signed distance from the expected one
+//! cells   words
+//! tail    length | words
+//! ```
+//!
+//! A plain row starts with its length, which is at least 20. So the lower numbers are free for forms of frame.
+//! Numbers with no stated width are varints. `journal/packed-rows.md` has the measurements.
+
+mod dictionary;
+mod frame;
+mod read;
+mod words;
+mod write;
+
+use bytes::Bytes;
+use windlass_base::cpu::{prefetch, vectorised};
+use windlass_base::{DecodeError, TableId};
+
+use self::frame::{FORM, Frame, Place};
+pub use self::read::Cursor;
+use self::write::FrameWriter;
+use crate::{Row, Rows};
+
+const CHECKED: &str = "packed rows have been checked";
+const CUT_SHORT: DecodeError = DecodeError("a row is cut short");
+
+/// A frame ends with the series that takes its rows past this size in plain form. So each piece of a shard that has
+/// been split can pass over most frames of a large batch.
+const FRAME_BYTES: usize = 64 << 10;
+/// Fewer rows than this have too little in common.
+const MIN_ROWS: usize = 4;
+
+/// The row begins a series, and a key follows.
+const KEY: u8 = 1;
+const TABLE: u8 = 1 << 1;
+const RUNS: u8 = 1 << 2;
+const TIME: u8 = 1 << 3;
+/// The cells are not steps from those of the row before.
+const WHOLE: u8 = 1 << 4;
+const TAIL: u8 = 1 << 5;
+
+const END_OF_KEY: u8 = 0;
+const NEW_TAG: u8 = 1;
+
+/// Frames and plain rows, known to be well formed.
+///
+/// Of the rows of one series, the later wins. Those of different series are in no order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Packed {
+    bytes: Bytes,
+    /// Of the same rows in plain form.
+    plain_bytes: usize,
+}
+
+/// Leaves the rows plain, which every release can read.
+impl From<&Rows> for Packed {
+    fn from(rows: &Rows) -> Self {
+        Self { bytes: rows.as_bytes().clone(), plain_bytes: rows.as_bytes().len() }
+    }
+}
+
+impl Packed {
+    /// Frames, if they are smaller.
+    pub fn new(rows: &Rows) -> Self {
+        if rows.len() < MIN_ROWS {
+            return rows.into();
+        }
+        let plain_bytes = rows.as_bytes().len();
+        let mut frames = FrameWriter::new(Vec::with_capacity(plain_bytes / 2), rows.len());
+        vectorised(
+            plain_bytes,
+            #[inline(always)]
+            || write_sorted(rows, &mut frames),
+        );
+        let bytes = frames.finish();
+        if bytes.len() < plain_bytes { Self { bytes: bytes.into(), plain_bytes } } else { rows.into() }
+    }
+
+    /// Checks `bytes` completely, without copying them.
+    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        Self::open(bytes, read::check)
+    }
+
+    /// For bytes that [`Self::decode`] has accepted elsewhere. Of a frame, only the checksum is tested.
+    pub fn reopen(bytes: Bytes) -> Result<Self, DecodeError> {
+        Self::open(bytes, |_| Ok(()))
+    }
+
+    fn open(bytes: Bytes, check: fn(Frame<'_>) -> Result<(), DecodeError>) -> Result<Self, DecodeError> {
+        let (mut rest, mut plain_bytes) = (&bytes[..], 0);
+        while !rest.is_empty() {
+            plain_bytes += match Item::take(&mut rest)? {
+                Item::Row(row) => row.validate().map(|()| row.size())?,
+                Item::Frame(frame) if frame.is_intact() => check(frame).map(|()| frame.plain_bytes)?,
+                Item::Frame(_) => return Err(DecodeError("the checksum of a frame of rows does not match")),
+            };
+        }
+        Ok(Self { bytes, plain_bytes })
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The size of the same rows in plain form, which tells the work of applying them.
+    pub fn plain_bytes(&self) -> usize {
+        self.plain_bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.plain_bytes == 0
+    }
+
+    pub fn cursor(&self) -> Cursor<'_> {
+        Cursor::new(&self.bytes)
+    }
+
+    pub fn any(&self, mut test: impl FnMut(Row<'_>) -> bool) -> bool {
+        let mut cursor = self.cursor();
+        std::iter::from_fn(|| cursor.next_row().map(|(row, _)| test(row))).any(|passes| passes)
+    }
+
+    /// The rows whose tables and series hashes lie from `start` to just before `end`. Plain ones stay plain.
+    #[must_use]
+    pub fn within(&self, start: (TableId, u64), end: Option<(TableId, u64)>) -> Self {
+        let (mut rest, mut kept, mut plain_bytes) = (&self.bytes[..], Vec::new(), 0);
+        let is_past = |series| end.is_some_and(|end| end <= series);
+        let holds =
+            |row: Row<'_>| Some((row.table(), row.hash())).is_some_and(|it| start <= it && !is_past(it));
+        while !rest.is_empty() {
+            let before = rest;
+            plain_bytes += match Item::take(&mut rest).expect(CHECKED) {
+                Item::Row(row) if !holds(row) => continue,
+                Item::Row(row) => row.size(),
+                Item::Frame(frame) => match frame.span() {
+                    (low, high) if high < start || is_past(low) => continue,
+                    (low, high) if start <= low && !is_past(high) => frame.plain_bytes,
+                    _ => {
+                        plain_bytes += write_some(frame, holds, &mut kept);
+                        continue;
+                    }
+                },
+            };
+            kept.extend_from_slice(&before[..before.len() - rest.len()]);
+        }
+        Self { bytes: kept.into(), plain_bytes }
+    }
+}
+
+enum Item<'a> {
+    Row(Row<'a>),
+    Frame(Frame<'a>),
+}
+
+impl<'a> Item<'a> {
+    #[inline(always)]
+    fn take(bytes: &mut &'a [u8]) -> Result<Self, DecodeError> {
+        if bytes.first_chunk() == Some(&FORM) {
+            let frame = Frame::first_of(bytes)?;
+            *bytes = &bytes[frame.bytes.len()..];
+            return Ok(Self::Frame(frame));
+        }
+        let (row, rest) = Row::split(bytes).ok_or(CUT_SHORT)?;
+        *bytes = rest;
+        Ok(Self::Row(row))
+    }
+}
+
+/// The rows of a series keep their order. Those of two that share a place may alternate, which only costs bytes.
+#[inline(always)]
+fn write_sorted(rows: &Rows, frames: &mut FrameWriter) {
+    const PREFETCH_ROWS: usize = 8;
+    let bytes = &rows.as_bytes()[..];
+    let mut order = Vec::with_capacity(rows.len());
+    order
+        .extend(rows.with_offsets().map(|(offset, row)| u128::from(Place::of(row).0) << 64 | offset as u128));
+    order.sort_unstable();
+    let mut last = None::<Row<'_>>;
+    for (index, &entry) in order.iter().enumerate() {
+        if let Some(&later) = order.get(index + PREFETCH_ROWS) {
+            (0..4).for_each(|line| prefetch(bytes, later as usize + line * 64));
+        }
+        let (place, row) = (Place((entry >> 64) as u64), Row::at(bytes, entry as usize));
+        let goes_on = place == frames.place() && last.is_some_and(|last| last.has_series_of(row));
+        frames.push(row, (!goes_on).then_some(place));
+        last = Some(row);
+    }
+}
+
+/// Appends the series of a frame that `holds` picks, and returns their size in plain form.
+fn write_some(frame: Frame<'_>, holds: impl Fn(Row<'_>) -> bool, out: &mut Vec<u8>) -> usize {
+    let (mut cursor, mut is_kept, mut plain_bytes) = (Cursor::new(frame.bytes), false, 0);
+    let mut frames = FrameWriter::new(std::mem::take(out), frame.bytes.len() / crate::row::HEADER_BYTES);
+    vectorised(
+        frame.plain_bytes,
+        #[inline(always)]
+        || {
+            while let Some((row, is_first)) = cursor.next_row() {
+                is_kept = if is_first { holds(row) } else { is_kept };
+                if is_kept {
+                    plain_bytes += row.size();
+                    frames.push(row, is_first.then(|| Place::of(row)));
+                }
+            }
+        },
+    );
+    *out = frames.finish();
+    plain_bytes
+}
+
+/// Foresees the time of the next row, alike for the writer of a frame and its readers.
+#[derive(Default)]
+struct Times {
+    /// Of the latest series' first row.
+    first: i64,
+    last: i64,
+    /// Between the latest two rows that had one series.
+    interval: i64,
+}
+
+impl Times {
+    #[inline(always)]
+    fn expected(&self, is_first: bool) -> i64 {
+        if is_first { self.first } else { self.last.wrapping_add(self.interval) }
+    }
+
+    #[inline(always)]
+    fn note(&mut self, time: i64, is_first: bool) {
+        if is_first {
+            self.first = time;
+        } else {
+            self.interval = time.wrapping_sub(self.last);
+        }
+        self.last = time;
+    }
+}

@@ -1,0 +1,165 @@
+//! Packed rows: round trips, sizes, frozen bytes and damaged input.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use windlass_base::{ColumnId, TableId};
+use windlass_batch::{Packed, Row, Rows, RowsBuilder, SeriesKey, Value, series_hash};
+
+use crate::random_value;
+
+/// The plain bytes of each series' rows, in their order.
+type BySeries = BTreeMap<(TableId, Vec<u8>), Vec<u8>>;
+
+fn add(series: &mut BySeries, row: Row<'_>) {
+    let mut one = RowsBuilder::default();
+    one.push_row(row);
+    series.entry((row.table(), row.key().into())).or_default().extend(one.finish().as_bytes());
+}
+
+fn unpacked(packed: &Packed) -> BySeries {
+    let (mut series, mut cursor, mut last) = (BySeries::new(), packed.cursor(), None);
+    while let Some((row, is_first)) = cursor.next_row() {
+        let own = Some((row.table(), row.key().to_vec()));
+        assert!(is_first || last == own);
+        last = own;
+        add(&mut series, row);
+    }
+    assert_eq!(series.values().map(Vec::len).sum::<usize>(), packed.plain_bytes());
+    series
+}
+
+/// Few series and shapes, so that rows have much in common, but not all.
+fn random_rows(rng: &mut SmallRng) -> Rows {
+    let mut builder = RowsBuilder::default();
+    let (tags, values) = ([0, 1, 3, 200][rng.random_range(0..4)], [1, 3, 500][rng.random_range(0..3)]);
+    let keys: Vec<_> = (0..rng.random_range(1..30))
+        .map(|_| {
+            let value =
+                |_| "é".repeat(rng.random_range(0..values) % 21) + &rng.random_range(0..values).to_string();
+            let values: Vec<_> = (0..tags).map(value).collect();
+            SeriesKey::encode(values.iter().zip(100..).map(|(value, column)| (ColumnId(column), &**value)))
+        })
+        .collect();
+    let (width, spread) = (rng.random_range(1..14), [1, 1, 300][rng.random_range(0..3)]);
+    for number in 0..rng.random_range(0..60) {
+        let time = if rng.random_bool(0.2) { rng.random() } else { number / 4 * 1_000 };
+        let mut fields = BTreeMap::new();
+        for column in 0..width {
+            let value = if rng.random_bool(0.1) {
+                random_value(rng)
+            } else {
+                Value::Integer(rng.random_range(-9..300))
+            };
+            fields.extend(rng.random_bool(0.9).then_some((ColumnId(column * spread), value)));
+        }
+        builder.push(TableId(rng.random_range(0..2)), &keys[rng.random_range(0..keys.len())], time, fields);
+    }
+    builder.finish()
+}
+
+/// Hosts with ten tags and ten percentages, each listed once for every time.
+fn hosts(count: i64, samples: i64) -> Rows {
+    let mut builder = RowsBuilder::default();
+    for (sample, host) in (0..samples).flat_map(|sample| (0..count).map(move |host| (sample, host))) {
+        let values = [count, 9, 27, 100, 3, 2, 4, 20, 2, 3].map(|values| format!("value_{}", host % values));
+        let key =
+            SeriesKey::encode(values.iter().zip(0..).map(|(value, column)| (ColumnId(column), &**value)));
+        let field = |column| (ColumnId(column), Value::Integer((host * i64::from(column) + sample) % 101));
+        builder.push(TableId(1), &key, sample * 10_000_000_000, (10..20).map(field));
+    }
+    builder.finish()
+}
+
+#[test]
+fn frames_and_plain_rows_in_a_row_keep_each_series_whole_and_in_order() {
+    let mut rng = SmallRng::seed_from_u64(3);
+    for _ in 0..500 {
+        let (mut bytes, mut expected) = (Vec::new(), BySeries::new());
+        for _ in 0..rng.random_range(1..4) {
+            let rows = random_rows(&mut rng);
+            let packed = if rng.random_bool(0.7) { Packed::new(&rows) } else { Packed::from(&rows) };
+            assert!(packed.as_bytes().len() <= rows.as_bytes().len());
+            bytes.extend(packed.as_bytes());
+            rows.iter().for_each(|row| add(&mut expected, row));
+        }
+        let packed = Packed::decode(bytes.into()).unwrap();
+        assert_eq!(unpacked(&packed), expected);
+
+        let mut ends = [(); 2].map(|()| (TableId(rng.random_range(0..2)), rng.random::<u64>()));
+        ends.sort_unstable();
+        expected.retain(|(table, key), _| (ends[0]..ends[1]).contains(&(*table, series_hash(key))));
+        let kept = packed.within(ends[0], Some(ends[1]));
+        assert_eq!(Packed::decode(kept.as_bytes().clone()).as_ref(), Ok(&kept));
+        assert_eq!(unpacked(&kept), expected);
+    }
+}
+
+#[test]
+fn plain_rows_stay_plain_when_some_are_left_out() {
+    let kept = Packed::from(&hosts(40, 3)).within((TableId(1), 1 << 63), None);
+    assert!((1..120).contains(&Rows::decode(kept.as_bytes().clone()).unwrap().len()));
+}
+
+#[test]
+fn rows_of_many_tags_take_a_sixth_of_the_space() {
+    for (count, samples, bytes) in [(2_000, 3, 28), (6_000, 1, 48)] {
+        let (rows, mut expected) = (hosts(count, samples), BySeries::new());
+        rows.iter().for_each(|row| add(&mut expected, row));
+        let packed = Packed::new(&rows);
+        assert!(rows.as_bytes().len() / rows.len() > 160);
+        assert!(packed.as_bytes().len() / rows.len() <= bytes, "{}", packed.as_bytes().len() / rows.len());
+        assert!(unpacked(&packed) == expected);
+
+        // The ends of this range lie inside frames, exactly at two series.
+        let mut hashes: Vec<_> = expected.keys().map(|(_, key)| series_hash(key)).collect();
+        hashes.sort_unstable();
+        let range = hashes[300]..hashes[1_700];
+        expected.retain(|(_, key), _| range.contains(&series_hash(key)));
+        let kept = packed.within((TableId(1), range.start), Some((TableId(1), range.end)));
+        assert!(expected.len() == 1_400 && unpacked(&kept) == expected);
+    }
+}
+
+#[test]
+fn a_frame_is_frozen() {
+    let mut builder = RowsBuilder::default();
+    for (host, time, level, state) in
+        [("a", 10, 5, "on"), ("b", 10, 7, "on"), ("a", 20, 4, "on"), ("a", 30, -900, "off")]
+    {
+        let key = SeriesKey::encode([(ColumnId(0), host), (ColumnId(1), "x")]);
+        let decimal = Value::Decimal { mantissa: level, scale: 1 };
+        builder.push(TableId(6), &key, time, [(ColumnId(2), decimal), (ColumnId(4), Value::String(state))]);
+    }
+    let pinned = "\
+        010000004b0000006522b012d1000000904cfa2806000000e33218be06000000\
+        3f060100016101010178000102031411b2000e00060904dedc28140101060020020f07070d0200f0cb\
+        0021010001620300021607060d01ffefcb0000000000000000000000000000000000";
+    let packed = Packed::new(&builder.finish());
+    assert_eq!(hex::encode(packed.as_bytes()), pinned);
+    assert_eq!(Packed::decode(hex::decode(pinned).unwrap().into()), Ok(packed));
+}
+
+#[test]
+fn a_damaged_frame_is_refused_or_gives_rows_that_are_well_formed() {
+    let mut rng = SmallRng::seed_from_u64(4);
+    for _ in 0..200 {
+        let intact = Packed::new(&random_rows(&mut rng)).as_bytes().clone();
+        for _ in 0..100.min(intact.len()) {
+            let mut bytes = intact.to_vec();
+            for _ in 0..rng.random_range(1..3) {
+                bytes[rng.random_range(0..intact.len())] = rng.random::<u8>() >> rng.random_range(0..8);
+            }
+            if intact.starts_with(&[1, 0, 0, 0]) {
+                assert_eq!(Packed::reopen(bytes.clone().into()).is_ok(), bytes == intact);
+                let checksum = crc32fast::hash(&bytes[12..]);
+                bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
+            }
+            for rows in Packed::decode(bytes.into()).iter().flat_map(|packed| unpacked(packed).into_values())
+            {
+                Rows::decode(rows.into()).unwrap();
+            }
+        }
+    }
+}
