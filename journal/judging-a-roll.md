@@ -15,6 +15,9 @@ The roll uses the first two. Test requests are a fixed 40 rounds a window, poole
 cluster. They are taken out of the nodes' own histograms again. Otherwise a canary, which gets half of all test queries, would look slow
 beside nodes whose clients ask only cheap things.
 
+The first test writes went to `/api/v3/write_lp`, which refuses an empty body. Twenty rolls of three nodes passed all the same, since every node refused about as many. Among 150
+the canary got half of them, had "40 of 41 writes refused", and was turned back. Test requests are now taken out of the counts as well, and go to `/write`, which accepts an empty one.
+
 ## What a node is compared with
 
 The other nodes alone are not enough. Old nodes prefer the newest as their relay, and any node may own the shard that a query needs, so a bad

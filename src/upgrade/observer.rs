@@ -20,6 +20,8 @@ use crate::client::Client;
 /// adds does not grow with the cluster.
 const ROUNDS: u32 = 40;
 const MOST_DATABASES: usize = 8;
+/// The level of release 0.3.0.
+const LAST_TO_REFUSE_EMPTY_WRITES: u16 = 32;
 
 /// A question, with what was seen of it before the roll.
 struct Known {
@@ -103,10 +105,7 @@ impl Observer {
         for Round { question, other, trial, differing } in &rounds {
             window.differing.extend(differing.clone());
             // A table that was dropped meanwhile is refused by all.
-            let is_gone = [other, trial]
-                .into_iter()
-                .flatten()
-                .all(|it| it.query.status.is_some_and(|it| it / 100 == 4));
+            let is_gone = [other, trial].into_iter().flatten().all(|it| it.query.is_refusal());
             for visit in [other, trial].into_iter().flatten().filter(|_| !is_gone) {
                 visit.add_to(window.nodes.entry(visit.node.name.clone()).or_default());
             }
@@ -116,8 +115,8 @@ impl Observer {
             }
         }
         for Figures { writes, queries, test_writes, test_queries, .. } in window.nodes.values_mut() {
-            writes.latencies.remove(&test_writes.latencies);
-            queries.latencies.remove(&test_queries.latencies);
+            writes.remove(test_writes);
+            queries.remove(test_queries);
         }
         // A node that was told to stop is not to blame for the requests that it then missed.
         window.nodes.retain(|name, _| fleet.member(name).is_some_and(|node| node.state == "active"));
@@ -166,7 +165,8 @@ impl Observer {
                 Some(question) => question.ask(&client).await,
                 None => questions::list_databases(&client).await,
             };
-            let write = OptionFuture::from(question.map(|question| question.write_nothing(&client)));
+            let written = question.filter(|_| node.level > LAST_TO_REFUSE_EMPTY_WRITES);
+            let write = OptionFuture::from(written.map(|question| question.write_nothing(&client)));
             let (write, ping) = tokio::join!(write, timed(client.request(Method::GET, "/health")));
             Visit { node, query, write, ping }
         };
@@ -234,7 +234,8 @@ impl Visit<'_> {
     fn add_to(&self, figures: &mut Figures) {
         let add = |tally: &mut Tally, reply: &Reply| {
             tally.requests += 1;
-            tally.failed += u64::from(reply.rows.is_none());
+            tally.failed += u64::from(reply.status.is_none_or(|status| status >= 500));
+            tally.refused += u64::from(reply.is_refusal());
             tally.latencies.record(reply.seconds);
         };
         add(&mut figures.test_queries, &self.query);

@@ -40,6 +40,12 @@ pub struct Reply {
     pub rows: Option<Value>,
 }
 
+impl Reply {
+    pub fn is_refusal(&self) -> bool {
+        matches!(self.status, Some(400..500))
+    }
+}
+
 pub async fn timed(request: RequestBuilder) -> Reply {
     let began = Instant::now();
     let answer = async {
@@ -150,9 +156,9 @@ impl Question {
         ask(client, &self.database, &self.sql).await
     }
 
-    /// A write of no lines, which takes a write's way into the node and stores nothing.
+    /// A write of no lines, which stores nothing. Only InfluxDB 1's endpoint takes one for a success.
     pub async fn write_nothing(&self, client: &Client) -> Reply {
-        timed(client.write_request(&self.database, "# a test by `windlass upgrade`\n".into())).await
+        timed(client.request(Method::POST, "/write").query(&[("db", &self.database)])).await
     }
 }
 

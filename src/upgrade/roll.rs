@@ -130,6 +130,12 @@ impl Driver<'_> {
                 Phase::RollingBack | Phase::Rejected => args.resume.is_some(),
                 _ => false,
             };
+        let is_rejected = unfinished.phase == Phase::Rejected && args.to.as_ref() == Some(&unfinished.to);
+        ensure!(
+            resumes || !is_rejected || self.nodes().iter().any(|node| !node.is_done),
+            "{} Turn it back with --resume, or overrule the verdict with `windlass upgrade resume roll`",
+            unfinished.summary()
+        );
         if let Restarter::Local(local) = &mut self.restarter {
             local.check_levels(&self.fleet.view).await?;
             local.note_binaries(if resumes { &unfinished.on_trial } else { &[] })?;
@@ -353,22 +359,30 @@ impl Driver<'_> {
     }
 
     async fn conclude(&mut self) -> Result<()> {
-        const HELD: &str =
-            "The level is held until a roll passes, or until you run `windlass upgrade resume roll`.";
+        // No node of 0.4.0 or earlier can give the roll to the next command.
+        let (held, way_back) = match self.fleet.read_roll().await.flatten() {
+            Some(_) => (
+                "a roll passes, or until `windlass upgrade resume roll`",
+                "this command again with --resume --undo-exec".into(),
+            ),
+            None => {
+                ("`windlass upgrade resume`", format!("windlass upgrade roll --to {} --exec", self.roll.from))
+            }
+        };
         match self.roll.phase {
             Phase::Passed => {}
-            Phase::TurnedBack if self.follows.is_none() || self.fleet.read_roll().await.is_none() => bail!(
-                "{}\nEvery node runs the earlier release again. The level is held until `windlass upgrade resume`.",
-                self.rejection()
-            ),
             Phase::TurnedBack => {
-                bail!("{}\nEvery node runs the earlier release again. {HELD}", self.rejection())
+                bail!(
+                    "{}\nEvery node runs the earlier release again. The level is held until {held}.",
+                    self.rejection()
+                )
             }
             Phase::Rejected => bail!(
-                "{}\nThese nodes still run it: {}. To turn them back, run this command again with\n  \
-                 --resume --undo-exec 'A COMMAND THAT RESTARTS $NODE_HOST INTO THE EARLIER RELEASE'\n{HELD}",
+                "{}\nThese nodes still have it: {}. To turn them back, run\n  \
+                 {way_back} 'A COMMAND THAT RESTARTS $NODE_HOST INTO THE EARLIER RELEASE'\n\
+                 The level is held until {held}.",
                 self.rejection(),
-                self.roll.on_trial.join(", ")
+                self.roll.on_trial.join(", "),
             ),
             _ => bail!(
                 "the roll has stopped; mend the cause and run it again with --resume: {}",

@@ -79,6 +79,8 @@ async fn watch(session: &Session, mut fleet: Fleet) {
     while is_judge(session) {
         if !observer.has_questions() {
             observer.choose(&fleet.client, &names(&fleet.view, is_new)).await;
+            // What stood in for the questions is no measure of them.
+            before.fleet.test_queries = Default::default();
         }
         let mut window = observer.watch(&mut fleet, is_new).await;
         // Restarts cannot be told from those of the upgrade, and each begins the soak anew in any case.

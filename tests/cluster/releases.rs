@@ -29,7 +29,7 @@ fn archive(version: &str) -> PathBuf {
     Path::new(ROOT).join(format!("tests/cluster/stores/{version}.tar.gz"))
 }
 
-fn tar(mode: &str, version: &str, dir: &Path, names: &[String]) {
+pub fn tar(mode: &str, version: &str, dir: &Path, names: &[String]) {
     let mut tar = Command::new("tar");
     tar.args(["--numeric-owner", mode]).arg(archive(version)).arg("-C").arg(dir).args(names);
     assert!(tar.status().unwrap().success(), "tar {mode} failed for release {version}");

@@ -14,11 +14,12 @@ use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use reqwest::{Method, StatusCode};
 use serde_json::Value;
-use tokio::time::sleep;
-use windlass_harness::Role;
+use tokio::time::{sleep, timeout};
+use windlass_harness::{Options, Role};
 
-use crate::support::{BINARY, Fixture, Ran, send};
+use crate::support::{BINARY, Fixture, Ran, minio, send};
 
+const PATIENCE: Duration = Duration::from_secs(120);
 const ROLL: &str = "upgrade roll --dir . --window 2s";
 
 fn release(cluster: &Fixture, name: &str) -> PathBuf {
@@ -48,7 +49,10 @@ async fn relay(http: reqwest::Client, dir: PathBuf, name: String, count: u64, re
 }
 
 async fn proxied_cluster() -> Fixture {
-    let cluster = Fixture::start(3, &["--grace", "500ms"]).await;
+    behind_proxies(Fixture::start(3, &["--grace", "500ms"]).await).await
+}
+
+async fn behind_proxies(cluster: Fixture) -> Fixture {
     for name in cluster.names(Role::Node) {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -134,6 +138,8 @@ async fn a_failing_and_a_slow_release_are_turned_back_and_then_a_sound_one_passe
     }
     let progress = roll_to(&cluster, "sound", &["--check", "echo $NODE_NAME >> checked"]).await.ok();
     assert!(progress.contains("the release passed"), "{progress}");
+    // A refused test request would be taken for a client's, by the roll and by alerts.
+    assert!(!cluster.get(0, "/metrics").await.text.contains("status=\"4"));
     assert_eq!(running(&cluster, &cluster.dir().join("sound")), cluster.processes().len());
     assert_eq!(std::fs::read_to_string(cluster.dir().join("checked")).unwrap().lines().count(), 3);
     let view = view(&cluster).await;
@@ -157,6 +163,33 @@ async fn a_wrong_a_crashing_and_a_disowned_release_are_turned_back() {
     cluster.typed("upgrade resume roll").await.ok();
     let view = view(&cluster).await;
     assert_eq!((&view["held"], &view["upgrade"]["roll"]), (&false.into(), &Value::Null));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_a_roll_the_level_waits_until_the_release_has_stopped_failing() {
+    if minio().is_some() {
+        return;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    crate::releases::tar("-xzf", "0.3.0", dir.path(), &[]);
+    let options = Options { nodes: 1, dir: Some(dir.path().into()), ..Options::new(BINARY) };
+    let cluster = behind_proxies(Fixture::with(options).await).await;
+    cluster.typed("upgrade hold").await.ok();
+    cluster.edit("node1", |node| node.set_flag("--soak", "2s")).unwrap();
+    cluster.restart_with("node1", &release(&cluster, "failing")).await.unwrap();
+    let until = async |is_so: fn(Value) -> bool| {
+        while !is_so(view(&cluster).await) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(PATIENCE, until(|view| view["upgrade"]["holds"][0]["name"] == "figures")).await.unwrap();
+    assert!(cluster.typed("upgrade resume").await.ok().contains("failed, where"));
+    assert!(cluster.typed("upgrade finalize").await.failed().contains("under the hold `figures`"));
+    sleep(Duration::from_secs(4)).await;
+    assert_eq!(view(&cluster).await["committed_level"], 32);
+
+    cluster.restart_with("node1", &release(&cluster, "sound")).await.unwrap();
+    timeout(PATIENCE, until(|view| view["committed_level"] != 32)).await.unwrap();
 }
 
 /// Plays the machines for a roll with `--exec`, whose commands leave orders in a file.

@@ -35,7 +35,7 @@ impl Latencies {
     }
 
     /// Takes out requests that were timed from further away, each from the nearest bucket that has one.
-    pub fn remove(&mut self, other: &Self) {
+    fn remove(&mut self, other: &Self) {
         for (&timed, &count) in &other.0 {
             let mut nearest: Vec<_> = self.0.iter_mut().collect();
             nearest.sort_by_key(|(bucket, _)| {
@@ -76,6 +76,14 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Takes test requests out of what a node counted. It may never have seen those that failed.
+    pub fn remove(&mut self, tests: &Self) {
+        self.failed = self.failed.saturating_sub(tests.failed);
+        self.refused = self.refused.saturating_sub(tests.refused);
+        self.requests = self.requests.saturating_sub(tests.requests).max(self.failed + self.refused);
+        self.latencies.remove(&tests.latencies);
+    }
+
     fn add(&mut self, other: &Self) {
         self.requests += other.requests;
         self.failed += other.failed;

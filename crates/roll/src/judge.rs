@@ -62,13 +62,14 @@ struct Kind {
     name: &'static str,
     of: fn(&Figures) -> &Tally,
     latency: Limit,
+    refusals: Limit,
 }
 
 const KINDS: [Kind; 4] = [
-    Kind { name: "writes", of: |it| &it.writes, latency: CLIENT_LATENCY },
-    Kind { name: "queries", of: |it| &it.queries, latency: CLIENT_LATENCY },
-    Kind { name: "test writes", of: |it| &it.test_writes, latency: TEST_LATENCY },
-    Kind { name: "test queries", of: |it| &it.test_queries, latency: TEST_LATENCY },
+    Kind { name: "writes", of: |it| &it.writes, latency: CLIENT_LATENCY, refusals: REFUSED_SHARE },
+    Kind { name: "queries", of: |it| &it.queries, latency: CLIENT_LATENCY, refusals: REFUSED_SHARE },
+    Kind { name: "test writes", of: |it| &it.test_writes, latency: TEST_LATENCY, refusals: FAILED_SHARE },
+    Kind { name: "test queries", of: |it| &it.test_queries, latency: TEST_LATENCY, refusals: FAILED_SHARE },
 ];
 
 /// What `window` shows against the release that the nodes `on_trial` run.
@@ -80,7 +81,9 @@ pub fn judge(window: &Window, on_trial: &[String], before: &Baseline) -> Vec<Fin
     let fleet = Figures::sum([&trial, &others]);
     let growth =
         |now: Option<f64>, then: Option<f64>| now.zip(then).map_or(1.0, |(now, then)| (now / then).max(1.0));
-    let load = growth(fleet.rate(), before.fleet.rate().filter(|rate| *rate > 0.0));
+    // One more request a second, so that a trickle where there was nothing is no great growth.
+    let [rate, rate_before] = [&fleet, &before.fleet].map(|it| it.rate().map(|rate| rate + 1.0));
+    let load = growth(rate, rate_before);
     // A release may slow its own pings, so those of the others are taken while there are any.
     let pings = others.pings.quantile(0.75).or(trial.pings.quantile(0.75));
     let drift = load * growth(pings, before.fleet.pings.quantile(0.75));
@@ -99,13 +102,13 @@ pub fn judge(window: &Window, on_trial: &[String], before: &Baseline) -> Vec<Fin
     }
     find(Fault::Answers, window.differing.first().cloned());
     find(Fault::Answers, window.changed.first().cloned());
-    for Kind { name, of, latency } in KINDS {
+    for Kind { name, of, latency, refusals } in KINDS {
         let [trial, others, own, past] = [&trial, &others, &before.own, &before.fleet].map(of);
         let (here, there) = (format!("{name} at {who}"), format!("{name} at the other nodes"));
         find(Fault::Errors, too_many(&here, "failed", |it| it.failed, trial, &[others, own], FAILED_SHARE));
         find(
             Fault::Errors,
-            too_many(&here, "were refused", |it| it.refused, trial, &[others, own], REFUSED_SHARE),
+            too_many(&here, "were refused", |it| it.refused, trial, &[others, own], refusals),
         );
         find(Fault::Errors, too_many(&there, "failed", |it| it.failed, others, &[past], FAILED_SHARE));
         let usual = [(&others.latencies, 1.0), (&own.latencies, drift), (&past.latencies, drift)];
