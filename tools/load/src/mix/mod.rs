@@ -14,6 +14,7 @@ mod gates;
 mod growth;
 mod monitor;
 mod preload;
+mod punctual;
 mod queries;
 mod recorder;
 mod report;
@@ -277,7 +278,7 @@ impl Run {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        sleep_until(due).await;
+        punctual::sleep_until(due).await;
         let _owed = self.backlog.owe(due);
         let (mut ticket, mut pause) = (self.recorder.begin(class, due), RETRY_PAUSE);
         loop {

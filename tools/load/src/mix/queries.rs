@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
+use super::punctual::sleep_until;
 use super::table_wide::{Source, check_threshold, check_top_ten};
 use super::{Class, Run};
 use crate::answer::{Total, compare, parse_time, row, time_text};
