@@ -149,6 +149,20 @@ impl Vector {
     }
 }
 
+/// Unlike [`Texts::push`], this keeps repeats.
+impl<S: AsRef<str>> FromIterator<S> for Texts {
+    fn from_iter<I: IntoIterator<Item = S>>(texts: I) -> Self {
+        const TYPICAL_BYTES: usize = 16;
+        let texts = texts.into_iter();
+        let mut data = String::with_capacity(texts.size_hint().0 * TYPICAL_BYTES);
+        let ends = texts.map(|text| {
+            data.push_str(text.as_ref());
+            data.len()
+        });
+        Self { ends: ends.collect(), data }
+    }
+}
+
 impl Texts {
     pub fn len(&self) -> usize {
         self.ends.len()

@@ -15,7 +15,7 @@ use axum::http::request::Parts;
 use sha2::{Digest, Sha256};
 use windlass_catalog::{Token, TokenHash};
 use windlass_node::Session;
-use windlass_sql::{Answer, Attempt, Error, Origin, Source, View};
+use windlass_sql::{Attempt, Begun, Error, Origin, Source, View};
 
 use crate::error::{ApiError, ApiResult};
 use crate::{Server, auth};
@@ -157,7 +157,7 @@ impl Source for Reading {
         .await
     }
 
-    async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Answer, Error> {
+    async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Begun, Error> {
         self.guarded(database, |session, database| async move {
             Source::read(&session.reader, database, attempt).await
         })

@@ -140,8 +140,7 @@ async fn answer(server: Weak<Server>, message: &[u8]) -> Option<Body> {
     let address = address.and_then(|address| address.parse::<SocketAddr>().ok());
     let reading = Reading { server, caller, address };
     let request = Request { database: database.into(), sql: sql.into(), params: Params::default() };
-    let answer = reading.server.engine.query(&reading, request).await.ok()?;
-    answer.encode(format.parse().ok()?).await.ok()
+    reading.server.engine.respond(&reading, request, format.parse().ok()?).await.ok()
 }
 
 #[cfg(test)]

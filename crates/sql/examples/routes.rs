@@ -94,7 +94,7 @@ async fn measure(engine: &Engine, table: &Table, sql: &str) -> Result<String> {
         let start = cpu_micros();
         for _ in 0..QUERIES_A_ROUND {
             let request = Request { database: "db".into(), sql: sql.into(), ..Request::default() };
-            let body = engine.query(table, request).await?.encode(Format::Json).await?;
+            let body = engine.respond(table, request, Format::Json).await?;
             assert!(matches!(body, Body::Whole(json) if json.len() > "[]".len()));
         }
         rounds.push((cpu_micros() - start) / QUERIES_A_ROUND as f64);

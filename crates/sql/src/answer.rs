@@ -34,6 +34,13 @@ pub struct Answer {
     pub(crate) env: Env,
 }
 
+/// A query that has all that it needs from the cluster's catalog.
+pub enum Begun {
+    Rows(Answer),
+    /// It was small, and is complete in the format that was asked for.
+    Encoded(Bytes),
+}
+
 /// An encoded result.
 pub enum Body {
     Whole(Bytes),

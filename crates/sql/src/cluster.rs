@@ -11,7 +11,7 @@ use windlass_gather::{NodeReply, Query, Reader};
 use windlass_quota::{outside, stream_outside};
 use windlass_scan::Scan;
 
-use crate::{Answer, Attempt, Error, Frames, Result, SegmentInfo, Source, View};
+use crate::{Attempt, Begun, Error, Frames, Result, SegmentInfo, Source, View};
 
 /// It works outside the query's quota, because it fills caches and uses connections that outlive the query.
 struct ClusterView {
@@ -31,7 +31,7 @@ impl Source for Reader {
         view(self.begin().await?, database)
     }
 
-    async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Answer> {
+    async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Begun> {
         Reader::read(self, |query| async move { attempt(view(query, database)?).await }).await?
     }
 }

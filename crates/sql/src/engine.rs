@@ -20,7 +20,9 @@ use crate::push::Constants;
 use crate::route::Query;
 use crate::running::Running;
 use crate::session::{Admitted, Session};
-use crate::{Answer, Job, Limits, Params, Result, Route, Source, Tenants, View, general};
+use crate::{
+    Answer, Begun, Body, Format, Job, Limits, Params, Result, Route, Source, Tenants, View, general,
+};
 
 /// A query up to this long and this deep is parsed on the caller's thread, which has little time or stack.
 const INLINE_SQL_BYTES: usize = 16 << 10;
@@ -111,7 +113,22 @@ impl Engine {
 
     /// Starts a query. It sees every write that was acknowledged, on any node, before this call.
     pub async fn query(&self, source: &dyn Source, request: Request) -> Result<Answer> {
-        let admitted = self.admit(source, request)?;
+        match self.begin(source, request, None).await? {
+            Begun::Rows(answer) => Ok(answer),
+            Begun::Encoded(_) => unreachable!("no format was named"),
+        }
+    }
+
+    /// [`Self::query`] and then [`Answer::encode`], which for a small result costs less.
+    pub async fn respond(&self, source: &dyn Source, request: Request, format: Format) -> Result<Body> {
+        match self.begin(source, request, Some(format)).await? {
+            Begun::Rows(answer) => Box::pin(answer.encode(format)).await,
+            Begun::Encoded(bytes) => Ok(Body::Whole(bytes)),
+        }
+    }
+
+    async fn begin(&self, source: &dyn Source, request: Request, format: Option<Format>) -> Result<Begun> {
+        let admitted = self.admit(source, request, format)?;
         let (request, pool) = (&admitted.request, &self.shared.pool);
         let in_full = || async {
             let start =
@@ -136,14 +153,18 @@ impl Engine {
             }
         };
         let wanted = Wanted(admitted.memory.clone());
-        let mut answer = admitted.within_limits(work).await?;
-        answer.batches = answer.batches.inspect(move |_| _ = &wanted).boxed();
-        Ok(answer)
+        Ok(match admitted.within_limits(work).await? {
+            Begun::Rows(mut answer) => {
+                answer.batches = answer.batches.inspect(move |_| _ = &wanted).boxed();
+                Begun::Rows(answer)
+            }
+            encoded => encoded,
+        })
     }
 
     /// Plans a query without running it. If `request` has no parameters, they are all taken as NULL.
     pub async fn describe(&self, source: &dyn Source, request: Request) -> Result<Description> {
-        let admitted = self.admit(source, request)?;
+        let admitted = self.admit(source, request, None)?;
         let work = async {
             let session = self.session(&admitted, source.open(&admitted.request.database).await?);
             let describe = async {
@@ -159,13 +180,13 @@ impl Engine {
 
     /// Admits a query that the caller will plan and run. Its text is only listed.
     pub fn job(&self, source: &dyn Source, request: Request) -> Result<Job> {
-        Ok(Job { admitted: self.admit(source, request)?, engine: self.shared.clone() })
+        Ok(Job { admitted: self.admit(source, request, None)?, engine: self.shared.clone() })
     }
 
-    fn admit(&self, source: &dyn Source, request: Request) -> Result<Arc<Admitted>> {
+    fn admit(&self, source: &dyn Source, request: Request, format: Option<Format>) -> Result<Arc<Admitted>> {
         let tenant = self.shared.tenants.get(&request.database);
         let ticket = self.shared.running.admit(request, source.origin(), tenant)?;
-        Ok(Arc::new(Admitted { constants: Constants { now: ticket.entry.started }, ticket }))
+        Ok(Arc::new(Admitted { constants: Constants { now: ticket.entry.started }, ticket, format }))
     }
 
     fn session(&self, admitted: &Arc<Admitted>, view: Box<dyn View>) -> Arc<Session> {
@@ -181,13 +202,13 @@ impl Engine {
 }
 
 /// Parses the query in full after all if it does not suit its table, or that has just changed.
-async fn run_quickly(quick: &Quick<'_>, session: Arc<Session>) -> Result<Answer> {
+async fn run_quickly(quick: &Quick<'_>, session: Arc<Session>) -> Result<Begun> {
     let table = session.view.table(&quick.table).await?;
     if let Some(direct) = table.and_then(|table| quick.bind(&table, session.admitted.constants))
-        && let Some(answer) = session.start_direct(direct).await?
+        && let Some(begun) = session.start_direct(direct).await?
     {
         session.engine.quick_queries.inc();
-        return Ok(answer);
+        return Ok(begun);
     }
     // Its tree is shallow, so it may be made on this thread.
     Box::pin(async { large(session, true)?.0.run().await }).await

@@ -40,7 +40,7 @@ mod system;
 mod table;
 mod tenants;
 
-pub use answer::{Answer, Body};
+pub use answer::{Answer, Begun, Body};
 pub use encode::{Encoder, Format};
 pub use engine::{Description, Engine, Request};
 pub use error::{Error, Result};

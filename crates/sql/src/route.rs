@@ -8,13 +8,14 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::sync::OwnedSemaphorePermit;
 use windlass_catalog::TableSchema;
+use windlass_scan::Frame;
 
 use crate::answer::Batches;
 use crate::direct::{self, Direct, Simple};
 use crate::general::{self, Names, Physical, Plain};
 use crate::parse::Parsed;
 use crate::session::{MAX_PLANS, Session, unsettled};
-use crate::{Answer, Frames, Result, explain};
+use crate::{Answer, Begun, Format, Frames, Result, explain};
 
 /// A direct query whose scan returns no more than this is finished on the caller's thread.
 const INLINE_FRAME_BYTES: usize = 256 << 10;
@@ -48,12 +49,12 @@ impl Query {
             return Ok(explain::schema());
         }
         Ok(match self.bind().await? {
-            Some(mut direct) => direct.schemas().0,
+            Some(direct) => direct.schemas().0,
             None => Plain::new(general::plan(&self.parsed, &self.session).await?.schema().inner()).0,
         })
     }
 
-    pub async fn run(self) -> Result<Answer> {
+    pub async fn run(self) -> Result<Begun> {
         let engine = self.session.engine.clone();
         for _ in 0..MAX_PLANS {
             let Some(direct) = self.bind().await? else {
@@ -64,10 +65,10 @@ impl Query {
                     true => None,
                     false => entry.tenant.starting.clone().acquire_owned().await.ok(),
                 };
-                return engine.pool.run(&entry, Box::pin(self.run_general(starting))).await;
+                return engine.pool.run(&entry, Box::pin(self.run_general(starting))).await.map(Begun::Rows);
             };
-            if let Some(answer) = self.session.start_direct(direct).await? {
-                return Ok(answer);
+            if let Some(begun) = self.session.start_direct(direct).await? {
+                return Ok(begun);
             }
         }
         Err(unsettled())
@@ -127,7 +128,7 @@ impl Query {
 
 impl Session {
     /// `None` if the query must be bound again.
-    pub async fn start_direct(self: &Arc<Self>, direct: Direct) -> Result<Option<Answer>> {
+    pub async fn start_direct(self: &Arc<Self>, direct: Direct) -> Result<Option<Begun>> {
         let frames = if direct.others.is_empty() {
             self.view.scan(&direct.fetch.scan).await?
         } else {
@@ -140,25 +141,40 @@ impl Session {
     }
 
     /// Handing a result to other threads costs more than finishing a small one, so this looks at the size first.
-    async fn run_direct(self: &Arc<Self>, mut direct: Direct, mut frames: Frames) -> Result<Answer> {
+    async fn run_direct(self: &Arc<Self>, direct: Direct, mut frames: Frames) -> Result<Begun> {
         let (mut head, mut bytes) = (Vec::new(), 0);
         let is_small = loop {
             let Some(frame) = frames.try_next().await? else { break true };
             bytes += frame.bytes();
-            head.push(Ok(frame));
+            head.push(frame);
             if bytes > INLINE_FRAME_BYTES {
                 break false;
             }
         };
-        let (schemas, head, session) = (direct.schemas(), stream::iter(head), self.clone());
+        if is_small
+            && let Some(format @ (Format::Json | Format::JsonLines)) = self.admitted.format
+            && let Some(bytes) = direct.json_bytes(&head)
+        {
+            return direct.json(head, bytes, format, self).await.map(Begun::Encoded);
+        }
+        Box::pin(self.run_in_batches(direct, head, (!is_small).then_some(frames))).await.map(Begun::Rows)
+    }
+
+    async fn run_in_batches(
+        self: &Arc<Self>,
+        direct: Direct,
+        head: Vec<Frame>,
+        rest: Option<Frames>,
+    ) -> Result<Answer> {
+        let (schemas, head, session) = (direct.schemas(), stream::iter(head).map(Ok), self.clone());
         let (schema, tables) =
             (schemas.0.clone(), direct.fetches().map(|fetch| fetch.table.clone()).collect());
-        let batches = if is_small {
+        let batches = if let Some(rest) = rest {
+            self.on_pool(direct.run(schemas, head.chain(rest).boxed(), session))
+        } else {
             let batches = direct.run(schemas, head.boxed(), session).try_collect();
             let batches: Vec<_> = self.admitted.memory.future(batches).await??;
             stream::iter(batches).map(Ok).boxed()
-        } else {
-            self.on_pool(direct.run(schemas, head.chain(frames).boxed(), session))
         };
         Ok(self.answer(schema, batches, tables))
     }

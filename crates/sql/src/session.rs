@@ -12,7 +12,7 @@ use windlass_scan::Scan;
 use crate::engine::Shared;
 use crate::push::Constants;
 use crate::running::{Entry, Ticket};
-use crate::{Error, Frames, Result, Route, View};
+use crate::{Error, Format, Frames, Result, Route, View};
 
 /// A scan is overtaken by new columns twice at most, so few plans are ever needed.
 pub(crate) const MAX_PLANS: usize = 16;
@@ -21,6 +21,8 @@ pub(crate) const MAX_PLANS: usize = 16;
 pub(crate) struct Admitted {
     pub constants: Constants,
     pub ticket: Ticket,
+    /// Unless its caller wants Arrow.
+    pub format: Option<Format>,
 }
 
 impl Deref for Admitted {

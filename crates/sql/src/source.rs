@@ -13,10 +13,10 @@ use windlass_gather::NodeReply;
 pub use windlass_gather::message::SegmentInfo;
 use windlass_scan::{Frame, Scan};
 
-use crate::{Answer, Result};
+use crate::{Begun, Result};
 
 /// Starts a query. By the time it returns, it has asked the view for all that its answer depends on.
-pub type Attempt<'a> = dyn Fn(Box<dyn View>) -> BoxFuture<'a, Result<Answer>> + Sync + 'a;
+pub type Attempt<'a> = dyn Fn(Box<dyn View>) -> BoxFuture<'a, Result<Begun>> + Sync + 'a;
 
 /// The partial results of one scan, from all of its shards. Dropping them cancels it.
 pub type Frames = BoxStream<'static, Result<Frame>>;
@@ -47,7 +47,7 @@ pub trait Source: Send + Sync {
 
     /// As [`Self::open`] followed by `attempt`. It may save time by trying a view that it has yet to prove
     /// current, and then try again if that was not.
-    async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Answer> {
+    async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Begun> {
         attempt(self.open(database).await?).await
     }
 }

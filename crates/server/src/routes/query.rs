@@ -74,21 +74,22 @@ async fn answer(reading: &Reading, request: Request, language: Language) -> ApiR
     let format_name = query.format.as_deref().unwrap_or(accepted);
     let format: Format = format_name.parse()?;
     let engine = &reading.server.engine;
-    let answer = match language {
+    let body = match language {
         Language::Sql => {
             let params = Params::from_json(&query.params)?;
             let request = windlass_sql::Request { database: query.db, sql: query.q, params };
             if let Some(answer) = referral::ask(reading, &request, format_name).await {
                 return Ok(respond(format.content_type(), windlass_sql::Body::Whole(answer)));
             }
-            engine.query(reading, request).await?
+            engine.respond(reading, request, format).await?
         }
         Language::InfluxQl => {
             let influxql = InfluxQl { engine: engine.clone(), source: Arc::new(reading.clone()) };
-            Box::pin(influxql.table(&query.db, &query.q, &query.params)).await?
+            let table = influxql.table(&query.db, &query.q, &query.params);
+            Box::pin(async { table.await?.encode(format).await }).await?
         }
     };
-    Ok(respond(format.content_type(), answer.encode(format).await?))
+    Ok(respond(format.content_type(), body))
 }
 
 pub(super) fn respond(content_type: &'static str, body: windlass_sql::Body) -> Response {

@@ -95,7 +95,7 @@ fn bind_table(
     let order: Vec<_> =
         query.order_by.iter().map(|key| binder.sort_key(key, &mut columns)).collect::<Option<_>>()?;
     let fetch = Fetch::new(table.clone(), scan, columns.wanted, columns.picks);
-    Some(Direct::new(fetch, columns.names, order, query.skip, query.limit))
+    Some(Direct::new(fetch, columns.names.iter().collect(), order, query.skip, query.limit))
 }
 
 struct Binder<'a> {

@@ -13,6 +13,7 @@
 //! An aggregate may also read a `UNION ALL` of the same columns of several tables. That is one scan of each.
 
 mod bind;
+mod json;
 mod quick;
 mod shape;
 
@@ -25,7 +26,7 @@ pub(crate) use bind::bind;
 use futures::{StreamExt, TryStreamExt, future, stream};
 pub(crate) use quick::Quick;
 pub(crate) use shape::Simple;
-use windlass_scan::Output;
+use windlass_scan::{Output, Texts};
 
 use crate::Frames;
 use crate::Result;
@@ -45,7 +46,7 @@ pub(crate) struct Direct {
     /// The same aggregate over the further tables of a union. Their frames join those of `fetch`.
     pub others: Vec<Fetch>,
     /// The names of the result's columns. Further picks of `fetch` are only there to be sorted by.
-    names: Vec<String>,
+    names: Texts,
     /// Positions among the picks.
     order: Vec<(usize, SortOptions)>,
     skip: usize,
@@ -55,7 +56,7 @@ pub(crate) struct Direct {
 impl Direct {
     fn new(
         mut fetch: Fetch,
-        names: Vec<String>,
+        names: Texts,
         order: Vec<(usize, SortOptions)>,
         skip: usize,
         limit: Option<usize>,
@@ -76,9 +77,9 @@ impl Direct {
     }
 
     /// The result's columns, and those together with the extra sort keys.
-    pub fn schemas(&mut self) -> (SchemaRef, SchemaRef) {
+    pub fn schemas(&self) -> (SchemaRef, SchemaRef) {
         let (kinds, shown) = (self.fetch.kinds(), self.names.len());
-        let names = std::mem::take(&mut self.names).into_iter().chain(std::iter::repeat(String::new()));
+        let names = self.names.iter().chain(std::iter::repeat(""));
         let fields =
             names.zip(&self.fetch.picks).map(|(name, pick)| Field::new(name, pick.data_type(&kinds), true));
         let all = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
@@ -92,11 +93,16 @@ impl Direct {
         )
     }
 
+    /// Whether the merged frames need no sorting.
+    fn is_in_order(&self) -> bool {
+        self.order.is_empty()
+            || matches!(self.fetch.scan.output, Output::Top(_)) && self.fetch.ties_after.is_none()
+    }
+
     pub fn run(self, (shown, all): (SchemaRef, SchemaRef), frames: Frames, session: Arc<Session>) -> Batches {
-        let Self { fetch, order, skip, limit, .. } = self;
-        let sorted = matches!(fetch.scan.output, Output::Top(_)) && fetch.ties_after.is_none();
+        let (is_in_order, Self { fetch, order, skip, limit, .. }) = (self.is_in_order(), self);
         let mut rows = fetch.batches(frames, all.clone(), session);
-        if !order.is_empty() && !sorted {
+        if !is_in_order {
             let keep = limit.map(|limit| limit.saturating_add(skip));
             rows = stream::once(sort(rows, all.clone(), order, keep)).try_flatten().boxed();
         }

@@ -21,6 +21,7 @@ use parquet::file::properties::WriterProperties;
 
 use self::lines::Lines;
 use self::text::{Csv, Table};
+pub(crate) use self::time::Clock;
 use crate::{Answer, Error, Result};
 
 /// A Parquet row group is written out once it holds this much.

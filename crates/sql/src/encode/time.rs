@@ -5,7 +5,7 @@ use arrow::array::{Array, AsArray};
 use arrow::datatypes::{FieldRef, TimestampNanosecondType};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder};
-use chrono::DateTime;
+use chrono::{DateTime, Datelike};
 
 use crate::table::TIME_TYPE;
 
@@ -14,9 +14,14 @@ const DAY: i64 = 86_400 * SECOND;
 
 pub(super) struct Times<'a> {
     values: &'a [i64],
-    day: i64,
-    date: String,
+    clock: Clock,
 }
+
+/// The day of the last time that was written, and its date.
+#[derive(Default)]
+pub(crate) struct Clock(Option<(i64, [u8; DATE.len()])>);
+
+const DATE: [u8; 11] = *b"0000-00-00T";
 
 impl<'a> Times<'a> {
     /// `None` unless `array` holds times without a zone.
@@ -24,16 +29,31 @@ impl<'a> Times<'a> {
         let values = (*array.data_type() == TIME_TYPE)
             .then(|| array.as_primitive::<TimestampNanosecondType>())?
             .values();
-        Some(Self { values, day: i64::MAX, date: String::new() })
+        Some(Self { values, clock: Clock::default() })
+    }
+
+    pub fn write(&mut self, row: usize, out: impl FnMut(&str)) {
+        self.clock.write(self.values[row], out);
+    }
+}
+
+impl Clock {
+    pub fn write_quoted(&mut self, nanos: i64, out: &mut Vec<u8>) {
+        out.push(b'"');
+        self.write(nanos, |part| out.extend_from_slice(part.as_bytes()));
+        out.push(b'"');
     }
 
     /// Gives `out` the text of one time, in parts. It has 0, 3, 6 or 9 decimals.
-    pub fn write(&mut self, row: usize, mut out: impl FnMut(&str)) {
-        let nanos = self.values[row];
-        if nanos.div_euclid(DAY) != self.day {
-            self.day = nanos.div_euclid(DAY);
-            self.date = format!("{}T", DateTime::from_timestamp_nanos(nanos).date_naive());
-        }
+    fn write(&mut self, nanos: i64, mut out: impl FnMut(&str)) {
+        self.0.take_if(|(day, _)| *day != nanos.div_euclid(DAY));
+        let (_, date) = self.0.get_or_insert_with(|| {
+            let (date, mut text) = (DateTime::from_timestamp_nanos(nanos).date_naive(), DATE);
+            digits(&mut text[0..4], date.year().into());
+            digits(&mut text[5..7], date.month().into());
+            digits(&mut text[8..10], date.day().into());
+            (nanos.div_euclid(DAY), text)
+        });
         let (seconds, fraction) = (nanos.rem_euclid(DAY) / SECOND, nanos.rem_euclid(SECOND));
         let mut clock = *b"00:00:00.000000000";
         digits(&mut clock[0..2], seconds / 3600);
@@ -46,7 +66,7 @@ impl<'a> Times<'a> {
             _ if fraction % 1_000 == 0 => 15,
             _ => 18,
         };
-        out(&self.date);
+        out(str::from_utf8(date).expect("digits are ASCII"));
         out(str::from_utf8(&clock[..length]).expect("digits are ASCII"));
     }
 }
@@ -75,8 +95,6 @@ impl EncoderFactory for JsonTimes {
 
 impl Encoder for Times<'_> {
     fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
-        out.push(b'"');
-        self.write(row, |part| out.extend_from_slice(part.as_bytes()));
-        out.push(b'"');
+        self.clock.write_quoted(self.values[row], out);
     }
 }

@@ -30,13 +30,7 @@ pub(super) fn batches(
     picks: Arc<[Pick]>,
     schema: SchemaRef,
 ) -> impl Iterator<Item = Result<RecordBatch>> {
-    let widest = |vector: &Vector| size_of::<u64>() + vector.texts.iter().map(str::len).max().unwrap_or(0);
-    let widths: Vec<_> = frame.vectors.iter().map(widest).collect();
-    let width = |pick: &Pick| match *pick {
-        Pick::Vector(index) | Pick::Point(index) => widths[index],
-        _ => size_of::<u64>(),
-    };
-    let row_bytes = picks.iter().map(width).sum::<usize>().max(1);
+    let row_bytes = row_bytes(&frame, &picks);
     let step = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS);
     (0..frame.len()).step_by(step).map(move |start| {
         let rows = start..frame.len().min(start + step);
@@ -46,6 +40,16 @@ pub(super) fn batches(
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
     })
+}
+
+/// The most that the values of one row take.
+pub(crate) fn row_bytes(frame: &Frame, picks: &[Pick]) -> usize {
+    let widest = |vector: &Vector| vector.texts.iter().map(str::len).max().unwrap_or(0);
+    let width = |pick: &Pick| match *pick {
+        Pick::Vector(index) | Pick::Point(index) => size_of::<u64>() + widest(&frame.vectors[index]),
+        _ => size_of::<u64>(),
+    };
+    picks.iter().map(width).sum::<usize>().max(1)
 }
 
 /// A sum that has wrapped is off by a multiple of 2^64, and one in floats by far less than half of that.
@@ -69,7 +73,7 @@ fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> ArrayRef {
         Pick::Count(index) => Arc::new(Int64Array::new(buffer(&frame.vectors[index], rows), None)),
         Pick::FloatSum(sum) => sums(&frame.vectors[sum], rows, |_| 1),
         Pick::Average { sum, count } => {
-            sums(&frame.vectors[sum], rows, |row| frame.vectors[count].words[row].max(1))
+            sums(&frame.vectors[sum], rows, |row| frame.vectors[count].words[row])
         }
         Pick::Moments(_) => unreachable!("no plan has a column of its type"),
         Pick::Point(index) => {
@@ -85,8 +89,12 @@ fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> ArrayRef {
 }
 
 /// SQL's sums start from zero and an owner's from the first value, which differs only in giving -0.0.
+pub(crate) fn sum_over(sum: u64, divisor: u64) -> f64 {
+    (0.0 + f64::from_bits(sum)) / divisor.max(1) as f64
+}
+
 fn sums(vector: &Vector, rows: Range<usize>, divisor: impl Fn(usize) -> u64) -> ArrayRef {
-    let values = rows.clone().map(|row| (0.0 + f64::from_bits(vector.words[row])) / divisor(row) as f64);
+    let values = rows.clone().map(|row| sum_over(vector.words[row], divisor(row)));
     Arc::new(Float64Array::new(values.collect(), nulls(vector, rows)))
 }
 

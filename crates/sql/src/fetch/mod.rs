@@ -12,6 +12,7 @@ use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::TableSchema;
 use windlass_scan::{Datum, Frame, Merger, Output, Scan, SortKey, Top};
 
+pub(crate) use self::arrays::{row_bytes, sum_over};
 pub(crate) use self::ties::mixes_rows;
 use crate::answer::Batches;
 use crate::push::{MAX_TOP_ROWS, Order, Pick, Wanted};
@@ -96,8 +97,16 @@ impl Fetch {
             .boxed()
     }
 
+    /// Whether [`Self::complete`] would leave a scan's only frame as it is.
+    pub fn is_whole(&self, only: &Frame) -> bool {
+        self.extra_tags == 0
+            && self.ties_after.is_none()
+            && !only.is_empty()
+            && needs_no_merge(only, &self.scan.output)
+    }
+
     /// Merges partial results, asking again for a top list that may have left out a tie.
-    async fn complete(mut self, mut frames: Frames, session: Arc<Session>) -> Result<Frames> {
+    pub async fn complete(mut self, mut frames: Frames, session: Arc<Session>) -> Result<Frames> {
         loop {
             let mut merged = merge(frames, &self.scan.output).await?;
             if self.extra_tags > 0 {
@@ -135,13 +144,8 @@ async fn merge(mut frames: Frames, output: &Output) -> Result<Frame> {
         Some(first) => (Some(first), frames.try_next().await?),
         None => (None, None),
     };
-    let is_whole = |only: &Frame| {
-        let is_cut = |top: &Top| only.len() <= top.limit.min(1) as usize;
-        only.vectors.iter().map(|vector| vector.kind).eq(output.kinds())
-            && if let Output::Top(top) = output { is_cut(top) } else { true }
-    };
     let mut frames = match (first, second) {
-        (Some(only), None) if is_whole(&only) => return Ok(only),
+        (Some(only), None) if needs_no_merge(&only, output) => return Ok(only),
         (first, None) => stream::iter(first.map(Ok)).left_stream(),
         (first, Some(second)) => stream::iter(first.into_iter().chain([second]).map(Ok).collect::<Vec<_>>())
             .chain(frames)
@@ -154,6 +158,12 @@ async fn merge(mut frames: Frames, output: &Output) -> Result<Frame> {
         crate::pool::give_way().await;
     }
     Ok(merger.finish())
+}
+
+fn needs_no_merge(only: &Frame, output: &Output) -> bool {
+    let is_cut = |top: &Top| only.len() <= top.limit.min(1) as usize;
+    only.vectors.iter().map(|vector| vector.kind).eq(output.kinds())
+        && if let Output::Top(top) = output { is_cut(top) } else { true }
 }
 
 /// Whether the list is full, and ends in a row that ties with the last of the first `limit`.

@@ -89,7 +89,7 @@ impl Database {
     }
 
     pub async fn send(&self, request: Request, format: Format) -> Result<Vec<u8>> {
-        match self.engine.query(self, request).await?.encode(format).await? {
+        match self.engine.respond(self, request, format).await? {
             Body::Whole(bytes) => Ok(bytes.into()),
             Body::Stream(chunks) => {
                 Ok(chunks.collect::<Vec<_>>().await.into_iter().collect::<Result<Vec<_>>>()?.concat())
@@ -126,7 +126,7 @@ pub fn request(sql: &str) -> Request {
 
 impl State {
     /// Takes line protocol without escapes or overwrites, with times in seconds from [`START_SECONDS`].
-    fn write(&self, lines: &str) {
+    pub fn write(&self, lines: &str) {
         let mut tables = self.tables.lock();
         for line in lines.lines().map(str::trim).filter(|line| !line.is_empty()) {
             let [series, fields, time] = line.split(' ').collect::<Vec<_>>()[..] else { panic!("{line}") };

@@ -3,7 +3,7 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use windlass_sql::Route;
+use windlass_sql::{Body, Format, Route};
 
 use crate::fake::{Database, request};
 
@@ -50,8 +50,7 @@ fn query(random: &mut StdRng) -> String {
     sql
 }
 
-#[tokio::test]
-async fn both_parsers_agree() {
+fn database() -> Database {
     let line = |n: i64| {
         let (id, site, name) = (n % 3, ["n", "s"][n as usize % 2], ["a", "b", "c"][n as usize % 3]);
         format!(
@@ -61,7 +60,12 @@ async fn both_parsers_agree() {
             n * 20
         )
     };
-    let quick = Database::new(&(0..20).map(line).collect::<String>());
+    Database::new(&(0..20).map(line).collect::<String>())
+}
+
+#[tokio::test]
+async fn both_parsers_agree() {
+    let quick = database();
     let parsed = quick.engine.with_route(Route::Parsed);
     let (mut random, count) = (StdRng::seed_from_u64(1), 6000);
     for sql in (0..count).map(|_| query(&mut random)) {
@@ -73,4 +77,27 @@ async fn both_parsers_agree() {
     }
     let taken = quick.engine.env().metrics().counter("sql_quick_queries", "").get();
     assert!(taken * 20 > count, "only {taken} were read quickly");
+}
+
+#[tokio::test]
+async fn json_from_frames_is_the_same_text_as_from_arrow() {
+    let database = database();
+    database
+        .state
+        .write("t,id=d1 kw=1e300,n=-9223372036854775808i,big=7u,ok=f,name=\"\\\"\té\" 500\nt kw=-1e-9 501");
+    let mut random = StdRng::seed_from_u64(2);
+    for format in [Format::Json, Format::JsonLines].repeat(1500) {
+        let sql = query(&mut random);
+        let by_arrow = async {
+            match database.engine.query(&database, request(&sql)).await?.encode(format).await? {
+                Body::Whole(bytes) => Ok(String::from_utf8(bytes.into())),
+                Body::Stream(_) => panic!("the table is small"),
+            }
+        };
+        assert_eq!(
+            database.send(request(&sql), format).await.map(String::from_utf8),
+            by_arrow.await,
+            "{sql}"
+        );
+    }
 }

@@ -23,7 +23,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use windlass_base::ColumnKind;
 use windlass_catalog::TableSchema;
-use windlass_scan::{Aggregate, Scan, TimeBucket};
+use windlass_scan::{Aggregate, Scan, Texts, TimeBucket};
 
 use super::Direct;
 use crate::fetch::Fetch;
@@ -68,14 +68,14 @@ impl Quick<'_> {
     pub fn bind(&self, table: &Arc<TableSchema>, constants: Constants) -> Option<Direct> {
         let pusher = Pusher { table, constants, formulas: None };
         let scan = self.filtered(pusher)?;
-        let (mut wanted, mut picks, names): (_, _, Vec<String>) = if self.items.is_empty() {
+        let (mut wanted, mut picks, names): (_, _, Texts) = if self.items.is_empty() {
             let all = all_columns(table);
             let stored = all.iter().map(|(_, column)| column.map_or(Stored::Time, Stored::Column));
             let (wanted, picks) = Wanted::rows_of(pusher, stored);
-            (wanted, picks, all.iter().map(|(name, _)| (*name).into()).collect())
+            (wanted, picks, all.iter().map(|(name, _)| *name).collect())
         } else {
             let (wanted, picks) = self.outputs(pusher)?;
-            (wanted, picks, self.items.iter().map(|(name, _)| name.to_string()).collect())
+            (wanted, picks, self.items.iter().map(|(name, _)| &**name).collect())
         };
         let mut sort_key = |(key, descending): &(Key, bool)| {
             let index = match key {
