@@ -18,7 +18,7 @@ use std::task::Poll;
 pub use account::{Exceeded, Pool, Quota};
 pub use allocator::Allocator;
 use futures::{Stream, StreamExt, future, stream};
-pub use pages::{Thrift, keep_freed_for, release_freed};
+pub use pages::{Thrift, allow_huge_pages, keep_freed_for, release_freed};
 pub use thread::{claim, is_wanted};
 
 impl Quota {

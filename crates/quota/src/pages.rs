@@ -16,8 +16,14 @@ pub fn keep_freed_for(delay: Duration) {
     unsafe { mi::mi_option_set(mi::mi_option_purge_delay, delay.as_millis().try_into().unwrap_or_default()) }
 }
 
-/// While this exists, the allocator keeps no freed page, and the kernel does not round its pages up to huge ones.
-/// Both cost page faults.
+/// Whether the kernel may round pages up to huge ones, from now on.
+pub fn allow_huge_pages(allowed: bool) {
+    // A kernel that refuses has none.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(!allowed);
+}
+
+/// While this exists, the allocator keeps no freed page, which costs page faults.
 pub struct Thrift {
     usual_delay: std::ffi::c_long,
 }
@@ -26,21 +32,14 @@ impl Thrift {
     pub fn begin() -> Self {
         // SAFETY: options may be read and set at any time.
         let usual_delay = unsafe { mi::mi_option_get(mi::mi_option_purge_delay) };
-        Self::set(0, true);
+        keep_freed_for(Duration::ZERO);
         Self { usual_delay }
-    }
-
-    fn set(purge_delay: std::ffi::c_long, small_pages: bool) {
-        // SAFETY: as above.
-        unsafe { mi::mi_option_set(mi::mi_option_purge_delay, purge_delay) };
-        // A kernel that refuses has no huge pages.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::thread::disable_transparent_huge_pages(small_pages);
     }
 }
 
 impl Drop for Thrift {
     fn drop(&mut self) {
-        Self::set(self.usual_delay, false);
+        // SAFETY: options may be set at any time.
+        unsafe { mi::mi_option_set(mi::mi_option_purge_delay, self.usual_delay) };
     }
 }

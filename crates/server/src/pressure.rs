@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use windlass_base::Budget;
-use windlass_quota::{Thrift, release_freed};
+use windlass_quota::{Thrift, allow_huge_pages, release_freed};
 
 use crate::process::resident_bytes;
 
@@ -19,18 +19,28 @@ const URGENT_INTERVAL: Duration = Duration::from_millis(20);
 const BURST_BYTES: usize = 256 << 20;
 /// How long the allocator stays thrifty after the limit was last near.
 const THRIFTY_FOR: Duration = Duration::from_secs(10);
+/// Huge pages make memory cheaper to take, but in a virtual machine the first touch of one can stop the event loop for
+/// 10 ms. So they are used only for a while after memory has grown by this many bytes a second, which a bulk load does.
+const FAST_GROWTH: f64 = 100e6;
+const HUGE_PAGES_FOR: Duration = Duration::from_secs(3);
 
 /// Near the limit, has freed pages returned at once. If seven eighths are still resident, also withholds all
 /// of `requests` but `spared` bytes: load is shed, yet some request can always get in.
 pub(crate) async fn enforce(limit: usize, requests: Budget, spared: usize) {
     let near = limit.saturating_sub(BURST_BYTES.max(limit / 4));
     let mut thrift: Option<(Thrift, Instant)> = None;
+    let (mut last, mut huge_until) = ((Instant::now(), usize::MAX), Instant::now());
     loop {
         let mut used = resident_bytes() as usize;
         if used >= near {
             thrift.get_or_insert_with(|| (Thrift::begin(), Instant::now())).1 = Instant::now();
         }
         thrift.take_if(|(_, last_near)| last_near.elapsed() > THRIFTY_FOR);
+        let (then, before) = std::mem::replace(&mut last, (Instant::now(), used));
+        if used.saturating_sub(before) as f64 > FAST_GROWTH * then.elapsed().as_secs_f64() {
+            huge_until = Instant::now() + HUGE_PAGES_FOR;
+        }
+        allow_huge_pages(thrift.is_none() && Instant::now() < huge_until);
         if used >= limit / 4 * 3 {
             release_freed();
             used = resident_bytes() as usize;

@@ -47,6 +47,8 @@ pub(crate) const SLICE_COST: usize = 256 << 10;
 const FRAME_SLICES: usize = 3;
 /// A lone slice below this share of the limit runs on the caller's task.
 const INLINE_SHARE: usize = 2;
+/// On that task, whose caches are cold, finding a series takes as long as decoding this many values.
+const COLD_SERIES_COST: usize = 512;
 /// The slices of one scan that are fetched and run at once. It bounds the scan's memory.
 const MAX_SLICES_IN_FLIGHT: usize = 8;
 /// About what a scan with slices of that cost holds: frames being made, one waiting, and one kept for a resend.
@@ -206,7 +208,9 @@ impl Execution {
         while self.running.len() < in_flight
             && let Some(slice) = self.slices.pop_front()
         {
-            let heavy = !lone || slice.cost > engine.sizes.slice_cost / INLINE_SHARE;
+            let series: usize = slice.parts.iter().map(|(_, series)| series.len()).sum();
+            let heavy =
+                !lone || slice.cost + series * COLD_SERIES_COST > engine.sizes.slice_cost / INLINE_SHARE;
             let job = Job { query: query.clone(), sources: self.sources.clone(), slice };
             self.running.push_back(job.run(engine.clone(), heavy).boxed());
         }

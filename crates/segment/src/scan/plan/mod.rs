@@ -21,7 +21,7 @@ use super::source::{Origin, Source};
 use crate::{Engine, Segment, SegmentError, Snapshot};
 
 /// Choosing among more series than this runs on a compute thread.
-const INLINE_SERIES: usize = 8192;
+const INLINE_SERIES: usize = 4096;
 /// The first round for the last values of many groups looks at this many rows.
 const GROUPED_HORIZON_ROWS: usize = 4096;
 /// A further round costs as much as 256 values for each series in each source. Series that are so
