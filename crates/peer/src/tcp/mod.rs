@@ -32,6 +32,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection whose bytes go unacknowledged this long is closed. Left open, TCP's back-off would keep it
 /// silent long after a partition has healed.
 const DEAD_LINK_TIMEOUT: Duration = Duration::from_secs(4);
+/// Only an idle link is probed, and a large cluster has thousands.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);
 
 /// How a node meets its peers.
 #[derive(Clone)]
@@ -144,7 +146,7 @@ fn calls_metric(service: Service) -> &'static str {
 fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(socket, true)?;
-    sockopt::set_tcp_keepidle(socket, DEAD_LINK_TIMEOUT)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_AFTER)?;
     sockopt::set_tcp_keepintvl(socket, Duration::from_secs(1))?;
     #[cfg(target_os = "linux")]
     sockopt::set_tcp_user_timeout(socket, DEAD_LINK_TIMEOUT.as_millis() as u32)?;

@@ -15,7 +15,7 @@ use super::{Endpoint, Lane};
 use crate::Address;
 
 /// A connection that has begun no call for this long is closed, at most half as long again later.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Past this many, a new connection closes those that have been idle longest.
 pub const MAX_KEPT_CONNECTIONS: usize = 384;
 
