@@ -8,6 +8,7 @@ use windlass_catalog::wire::Wire;
 use windlass_fuzz::generate::Generator;
 use windlass_fuzz::shard::{CLUSTER, Shard};
 use windlass_fuzz::{block_on, scan_all, seed, small_batch};
+use windlass_stream::Push;
 use windlass_stream::message::{Reply, Request};
 use windlass_stream::slot::{Head, Part, SlotId, SlotIndex};
 
@@ -36,6 +37,9 @@ libfuzzer_sys::fuzz_target!(init: seed((0..20).map(slot)), |input: &[u8]| {
     }
     if let Ok(reply) = Reply::decode(input) {
         assert_eq!(Reply::decode(&reply.encode()), Ok(reply));
+    }
+    if let Some(push) = Push::read(&Bytes::copy_from_slice(input)) {
+        assert_eq!(Push::read(&push.to_bytes()), Some(push));
     }
     _ = str::from_utf8(input).map(SlotId::parse);
     let Ok(head) = Head::decode(CLUSTER, ID, input) else { return };

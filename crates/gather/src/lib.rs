@@ -21,7 +21,7 @@ mod query;
 
 pub use members::NodeReply;
 pub use message::SegmentInfo;
-pub use query::{Frames, Query, Reader};
+pub use query::{Frames, Pusher, Query, Reader};
 use windlass_log::LogError;
 
 /// Why a query has no answer.

@@ -65,6 +65,9 @@ pub struct Open {
     /// while for that query's next scan of the table.
     pub keep_above: Sequence,
     pub scan: Scan,
+    /// From an asker that writes the shard's stream: what the owner would have had to fetch from it. Empty otherwise,
+    /// and below the level of `PEER_V3`.
+    pub pushed: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -129,12 +132,15 @@ pub struct Page {
     pub last: bool,
 }
 
+const OPEN_WITH_ROWS: u8 = 7;
+
 impl Request {
     pub fn encode(&self) -> Bytes {
-        let mut out = Vec::with_capacity(256);
+        let pushed = if let Self::Open(open) = self { &open.pushed[..] } else { &[] };
+        let mut out = Vec::with_capacity(512 + pushed.len());
         match self {
             Self::Open(open) => {
-                out.put_u8(1);
+                out.put_u8(if pushed.is_empty() { 1 } else { OPEN_WITH_ROWS });
                 out.put_u64(open.cursor.0);
                 out.put_u64(open.query.0);
                 out.put_varint(open.asker);
@@ -143,6 +149,9 @@ impl Request {
                 out.put_varint(open.sequence);
                 out.put_varint(open.keep_above);
                 open.scan.encode(&mut out);
+                if !pushed.is_empty() {
+                    out.put_bytes(pushed);
+                }
             }
             Self::Next { cursor, page } => {
                 out.put_u8(2);
@@ -182,7 +191,7 @@ impl Request {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let input = &mut Reader::new(bytes);
         let request = match input.u8()? {
-            1 => Self::Open(Open {
+            kind @ (1 | OPEN_WITH_ROWS) => Self::Open(Open {
                 cursor: CursorId(input.u64()?),
                 query: QueryId(input.u64()?),
                 asker: input.varint()?,
@@ -191,6 +200,11 @@ impl Request {
                 sequence: input.varint()?,
                 keep_above: input.varint()?,
                 scan: Scan::decode(input)?,
+                pushed: if kind == OPEN_WITH_ROWS {
+                    Bytes::copy_from_slice(input.bytes()?)
+                } else {
+                    Bytes::new()
+                },
             }),
             2 => Self::Next { cursor: CursorId(input.u64()?), page: input.varint()? },
             3 => Self::Close { cursor: CursorId(input.u64()?) },

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{MaybeDone, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
@@ -38,7 +39,11 @@ pub struct Reader {
     pub(crate) env: Env,
     pub(crate) network: Arc<dyn Network>,
     pub(crate) log: Log,
+    pusher: Option<Arc<Pusher>>,
 }
+
+/// Gives [`Open::pushed`] for a shard as a catalog has it, and an owner that will know a sequence.
+pub type Pusher = dyn Fn(&Catalog, &Shard, Sequence) -> Option<Bytes> + Send + Sync;
 
 /// What one query reads from. Clones share it.
 #[derive(Clone)]
@@ -58,7 +63,12 @@ struct State {
 
 impl Reader {
     pub fn new(env: &Env, network: Arc<dyn Network>, log: Log) -> Self {
-        Self { env: env.clone(), network, log }
+        Self { env: env.clone(), network, log, pusher: None }
+    }
+
+    #[must_use]
+    pub fn pushing(self, pusher: Arc<Pusher>) -> Self {
+        Self { pusher: Some(pusher), ..self }
     }
 
     pub fn log(&self) -> &Log {
@@ -297,6 +307,11 @@ impl Query {
             sequence,
             keep_above,
             scan,
+            pushed: reader
+                .pusher
+                .as_ref()
+                .and_then(|push| push(catalog, shard, sequence))
+                .unwrap_or_default(),
         };
         let given_up = async {
             tokio::time::sleep(MOVED_PATIENCE).await;

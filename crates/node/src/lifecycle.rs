@@ -114,7 +114,7 @@ impl Lifecycle {
                 neighbours,
                 self.config.receiver.clone(),
             ),
-            reader: Reader::new(scope, network, log.clone()),
+            reader: Reader::new(scope, network, log.clone()).pushing(shards.pusher()),
             log: log.clone(),
             shards,
             soak: self.config.cluster.soak,

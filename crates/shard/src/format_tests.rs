@@ -2,13 +2,14 @@
 
 use windlass_base::{
     ClusterId, ColumnId, DatabaseId, Env, Epoch, Incarnation, SEAL_HEADER_BYTES, Seal, Sequence, ShardId,
-    TableId,
+    StreamId, TableId,
 };
 use windlass_batch::{Batch, BatchId, RowsBuilder, SeriesKey, Value};
 use windlass_gather::SegmentInfo;
 use windlass_gather::message::{CursorId, Help, Open, Page, QueryId, Reply, Request};
 use windlass_scan::{Column, Frame, Scan, TimeRange};
 use windlass_segment::{SegmentId, Summary};
+use windlass_stream::Push;
 
 use crate::layout::Slot;
 use crate::wal::format::{self, Identity};
@@ -85,7 +86,17 @@ fn requests() -> [Request; 5] {
     let sequence = Sequence(199);
     let (query, asker, keep_above) = (QueryId(0x22), Incarnation(3), Sequence(200));
     [
-        Request::Open(Open { cursor, query, asker, shard, epoch, sequence, keep_above, scan: scan.clone() }),
+        Request::Open(Open {
+            cursor,
+            query,
+            asker,
+            shard,
+            epoch,
+            sequence,
+            keep_above,
+            scan: scan.clone(),
+            pushed: Default::default(),
+        }),
         Request::Next { cursor, page: 2 },
         Request::Close { cursor },
         Request::Segments { shard, epoch },
@@ -166,6 +177,17 @@ fn manifests_are_pinned() {
 fn scan_requests_are_pinned() {
     assert_eq!(requests().map(|request| hex::encode(request.encode())).join(" "), REQUESTS);
     assert!(unhex(REQUESTS).iter().map(|bytes| Request::decode(bytes).unwrap()).eq(requests()));
+}
+
+#[test]
+fn a_scan_with_pushed_rows_is_pinned() {
+    let [Request::Open(open), ..] = requests() else { unreachable!() };
+    let push = Push { stream: StreamId(2), from: 300, reply: "rows".into() };
+    let request = Request::Open(Open { pushed: push.to_bytes(), ..open });
+    let pinned = [&[7], &unhex(REQUESTS)[0][1..], b"\x08\x02\xac\x02\x04rows"].concat();
+    assert_eq!(request.encode(), pinned);
+    assert_eq!(Request::decode(&pinned).unwrap(), request);
+    assert_eq!(Push::read(&[&push.to_bytes()[..], b"from a later release"].concat().into()), Some(push));
 }
 
 #[test]

@@ -85,6 +85,11 @@ impl Shards {
         Self(owner)
     }
 
+    pub fn pusher(&self) -> Arc<windlass_gather::Pusher> {
+        let streams = self.streams().clone();
+        Arc::new(move |catalog, shard, sequence| streams.push(catalog, shard, sequence))
+    }
+
     pub fn streams(&self) -> &Streams {
         &self.0.streams
     }

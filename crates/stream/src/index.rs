@@ -14,6 +14,8 @@ use crate::slot::{Part, SlotIndex};
 
 /// An owner is told at once of this many waiting bytes. A query may have to wait for them, about half a millisecond.
 const URGENT_BYTES: u64 = 128 << 10;
+/// An owner with more than this waiting may be slow or stopped, and is not sent rows unasked.
+const MAX_PUSHED_BYTES: u64 = 4 * URGENT_BYTES;
 /// An owner that was told, and has not fetched, is told again after this.
 const REMINDER: Duration = Duration::from_secs(1);
 /// A range takes no more writes while this many bytes have waited for this long, since its queries wait for them.
@@ -42,6 +44,8 @@ struct Lane {
     entries: VecDeque<Entry>,
     /// The entries before this slot have been fetched.
     fetched: u64,
+    /// Those before this one have been sent with a scan, and so have most likely arrived.
+    pushed: u64,
     waiting_bytes: u64,
     told: Option<Instant>,
     /// The bytes settled since [`Index::take_loads`].
@@ -65,6 +69,13 @@ pub(crate) struct Found {
     pub offset: u64,
     pub part: Part,
     pub fresh: bool,
+}
+
+/// How rows go to their owner.
+#[derive(Clone, Copy)]
+pub(crate) enum Way {
+    Asked,
+    Pushed,
 }
 
 /// What one reply may still take.
@@ -120,6 +131,7 @@ impl Index {
                     range,
                     entries,
                     fetched: 0,
+                    pushed: 0,
                     waiting_bytes: 0,
                     told: None,
                     recent_bytes: 0,
@@ -140,7 +152,7 @@ impl Index {
     }
 
     /// The wanted parts of whole slots, in write order, and the slot before which they are complete.
-    pub fn fetch(&mut self, want: &Want, settled: u64, room: &mut Room) -> (Vec<Found>, u64) {
+    pub fn fetch(&mut self, want: &Want, settled: u64, room: &mut Room, way: Way) -> (Vec<Found>, u64) {
         let Want { database, range, from } = *want;
         let lanes = self.databases.get_mut(&database).map_or(&mut [][..], |lanes| lanes);
         let (mut found, mut through) = (Vec::new(), settled.max(from));
@@ -165,11 +177,25 @@ impl Index {
         }
         found.retain(|it| it.slot < through);
         let taken = through.min(settled);
-        lanes
-            .iter_mut()
-            .filter(|lane| lane.range.overlaps(&range))
-            .for_each(|lane| lane.fetch_through(taken));
+        lanes.iter_mut().filter(|lane| lane.range.overlaps(&range)).for_each(|lane| match way {
+            Way::Asked => lane.fetch_through(taken),
+            Way::Pushed => lane.pushed = lane.pushed.max(taken),
+        });
         (found, through)
+    }
+
+    /// The earliest slot from which a range has only rows that were never sent to its owner, unless they are many.
+    pub fn unsent_from(&self, database: DatabaseId, range: ShardRange) -> Option<u64> {
+        let lanes =
+            || self.databases.get(&database).into_iter().flatten().filter(|lane| lane.range.overlaps(&range));
+        let unsent = |lane: &Lane| Some(lane.from(lane.fetched.max(lane.pushed)).next()?.slot);
+        let first = lanes().filter_map(unsent).min().unwrap_or(u64::MAX);
+        let after_sent = |lane: &Lane| {
+            let sent = lane.entries.partition_point(|entry| entry.slot < first);
+            Some(lane.entries.get(sent.checked_sub(1)?)?.slot + 1)
+        };
+        let is_few = lanes().map(|lane| lane.waiting_bytes).sum::<u64>() <= MAX_PUSHED_BYTES;
+        is_few.then(|| lanes().filter_map(after_sent).max().unwrap_or(0))
     }
 
     /// Whether a range's owner is so far behind that it should get no more.

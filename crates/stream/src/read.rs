@@ -73,7 +73,16 @@ impl Streams {
         node.metrics.fetches.inc();
         let request = ask(catalog, stream, Ask::Fetch { wants: wants.to_vec(), barrier }, 0);
         let reply = timeout(FETCH_PATIENCE, node.call(catalog, stream, request)).await;
-        let reply = reply.ok().and_then(Result::ok).unwrap_or_default();
+        self.read_reply(stream, wants, reply.ok().and_then(Result::ok).unwrap_or_default()).await
+    }
+
+    pub(crate) async fn read_reply(
+        &self,
+        stream: &Stream,
+        wants: &[Want],
+        reply: Bytes,
+    ) -> Result<Fetched, Setback> {
+        let node = &self.0;
         let (settled, news, answers) = match Reply::decode(&reply) {
             Ok(Reply::Rows { settled, news, answers }) if answers.len() == wants.len() => {
                 (settled, news, answers)

@@ -41,6 +41,7 @@ pub(crate) struct Node {
     /// Held while this node seals a generation.
     pub sealing: tokio::sync::Mutex<()>,
     backlogs: Mutex<BTreeMap<StreamId, u64>>,
+    writers: OnceLock<Weak<Writers>>,
 }
 
 pub(crate) struct Metrics {
@@ -50,6 +51,7 @@ pub(crate) struct Metrics {
     pub refused: Counter,
     pub takeovers: Counter,
     pub fetches: Counter,
+    pub pushes: Counter,
     pub stored_bytes: Counter,
     pub holes: Gauge,
     writing: Gauge,
@@ -84,6 +86,7 @@ impl Streams {
             cached: Budget::new(config.cache_bytes),
             sealing: Default::default(),
             backlogs: Mutex::default(),
+            writers: OnceLock::new(),
             network: network.clone(),
             bucket,
             log,
@@ -91,7 +94,7 @@ impl Streams {
         });
         let writers = Arc::new(Writers { node: node.clone(), state: Mutex::default() });
         // The network outlives an incarnation, and must not keep its slots in memory.
-        let weak = Arc::downgrade(&writers);
+        let weak = node.writers.get_or_init(|| Arc::downgrade(&writers)).clone();
         network.serve(env, Service::Stream, Arc::new(move |message| Writers::handle(weak.clone(), message)));
         env.spawn(async move {
             let mut topology = writers.node.log.subscribe_topology();
@@ -107,6 +110,11 @@ impl Streams {
 }
 
 impl Node {
+    /// Of a generation that this node is writing.
+    pub fn writer(&self, id: (StreamId, u64)) -> Option<Arc<Writer>> {
+        self.writers.get()?.upgrade()?.state.lock().writers.get(&id).filter(|it| !it.has_ended()).cloned()
+    }
+
     pub fn note_backlog(&self, stream: StreamId, bytes: u64) {
         let mut backlogs = self.backlogs.lock();
         backlogs.insert(stream, bytes);
@@ -241,6 +249,7 @@ impl Metrics {
                 .counter("stream_refused_batches", "Batches that this node refused as a stream's writer"),
             takeovers: metrics
                 .counter("stream_takeovers", "Times that this node sealed a stream and became its writer"),
+            pushes: metrics.counter("stream_pushes", "Scans with which this writer sent the owner its rows"),
             fetches: metrics
                 .counter("stream_fetches", "Times that this node asked a stream's writer for rows"),
             stored_bytes: metrics

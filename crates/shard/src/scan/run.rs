@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DatabaseId, Env, Epoch, Sequence, ShardId, TableId};
@@ -87,7 +88,7 @@ pub(super) async fn pin(owner: &Arc<Owner>, open: &Open) -> Result<Pinned, Reply
         Some(pin) => pin,
         None => {
             let tenure = serving(owner, (open.shard, open.epoch)).await?;
-            up_to_date(owner, &tenure).await?;
+            up_to_date(owner, &tenure, &open.pushed).await?;
             keep(owner, open, Pinned::of(owner, open, &tenure))
         }
     })
@@ -107,14 +108,14 @@ pub(super) async fn open(
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
     run.learn_time(owner).await?;
     let mut pager = Pager { env: &owner.env, outlet, run: owner.env.random(), stamp };
-    let helpers = share::helpers(owner, &run);
     let mut running = run.clone().start(owner);
     let turn_to_share = async {
         sleep(share::ALONE_FOR).await;
+        let helpers = Some(share::helpers(owner, &run)).filter(|helpers| !helpers.is_empty())?;
         // One at a time, so that a node that is merely overloaded does not spread that to the rest.
-        owner.scans.sharing.lock().await
+        Some((helpers, owner.scans.sharing.lock().await))
     };
-    let _turn = tokio::select! {
+    let (helpers, _turn) = tokio::select! {
         biased;
         start = running.begin(owner, open.query) => return match start? {
             Start::Going(first) => pager.finish(first, running).await,
@@ -124,7 +125,7 @@ pub(super) async fn open(
                 pager.in_line(owner, open.query, run.start(owner)).await
             }
         },
-        turn = turn_to_share, if !helpers.is_empty() => turn,
+        Some(turn) = turn_to_share => turn,
     };
     drop(running);
     if !run.memtables.is_empty() {
@@ -206,11 +207,11 @@ pub(super) async fn serving(owner: &Arc<Owner>, id: (ShardId, Epoch)) -> Result<
 }
 
 /// Fetches from the shard's stream every write that was acknowledged before the scan began.
-async fn up_to_date(owner: &Owner, tenure: &Tenure) -> Result<(), Reply> {
+async fn up_to_date(owner: &Owner, tenure: &Tenure, pushed: &Bytes) -> Result<(), Reply> {
     if !windlass_base::obeys("A scan waits for its stream's mark") {
         return Ok(());
     }
-    match timeout(PATIENCE, stream::catch_up(owner, tenure, Goal::Query)).await {
+    match timeout(PATIENCE, stream::catch_up_from(owner, tenure, Goal::Query, pushed)).await {
         Ok(Ok(_)) => Ok(()),
         Ok(Err(Stuck::Moved)) => Err(Reply::Moved(owner.log.current().sequence())),
         Ok(Err(Stuck::Damaged(damage))) => Err(Reply::Failed(damage.with_advice())),

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::{MutexGuard, Notify};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 use windlass_base::{Epoch, StreamId, StreamPosition, obeys};
 use windlass_catalog::Catalog;
 use windlass_segment::WriteOrder;
-use windlass_stream::{Piece, Run, Setback, Want};
+use windlass_stream::{Piece, Push, Run, Setback, Want};
 
 use super::{poison, switch};
 use crate::damage::{Damage, Fault, LOOK_AGAIN};
@@ -93,6 +94,16 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
 /// The writer that is asked may have been replaced. A query finds that out by its own read of the catalog's tail,
 /// and this node's catalog is at least as new as the query's.
 pub(crate) async fn catch_up(owner: &Owner, tenure: &Tenure, goal: Goal) -> Result<usize, Stuck> {
+    catch_up_from(owner, tenure, goal, &Bytes::new()).await
+}
+
+/// The same, where what the writer has `pushed` for the caller, if anything, may stand in for the first fetch.
+pub(crate) async fn catch_up_from(
+    owner: &Owner,
+    tenure: &Tenure,
+    goal: Goal,
+    pushed: &Bytes,
+) -> Result<usize, Stuck> {
     let follower = &tenure.follower;
     if owner.log.current().route(&tenure.shard).is_none() {
         return Ok(0);
@@ -106,6 +117,7 @@ pub(crate) async fn catch_up(owner: &Owner, tenure: &Tenure, goal: Goal) -> Resu
         return Ok(0);
     }
     let (number, mut mark, mut bytes) = (follower.begun.fetch_add(1, SeqCst) + 1, None, 0);
+    let (mut push, mut is_own) = (Push::read(pushed), false);
     while mark.is_none_or(|mark| tenure.contents.lock().places.least() < mark) {
         wait_for_memory(owner, tenure, Goal::Query).await?;
         let catalog = owner.log.current();
@@ -113,7 +125,14 @@ pub(crate) async fn catch_up(owner: &Owner, tenure: &Tenure, goal: Goal) -> Resu
         let is_last = catalog.route(&tenure.shard).is_some_and(|route| route.stream == stream);
         let stream = catalog.stream(stream).expect("a stream stays open while a route uses it");
         let barrier = goal == Goal::Purge && mark.is_none();
-        let Ok(fetched) = owner.streams.fetch(&catalog, stream, &wants, barrier).await else { continue };
+        let fetched = match push.take().filter(|push| push.serves(stream, &wants)) {
+            Some(push) => {
+                is_own |= is_last;
+                owner.streams.take_push(stream, &wants, push).await
+            }
+            None => owner.streams.fetch(&catalog, stream, &wants, barrier).await,
+        };
+        let Ok(fetched) = fetched else { continue };
         mark = mark.or(is_last.then_some(StreamPosition { stream: stream.id, slot: fetched.settled }));
         for (want, run) in wants.iter().zip(fetched.runs) {
             match run {
@@ -128,7 +147,10 @@ pub(crate) async fn catch_up(owner: &Owner, tenure: &Tenure, goal: Goal) -> Resu
             }
         }
     }
-    follower.done.store(number, SeqCst);
+    // A pushed mark may be older than another caller.
+    if !is_own {
+        follower.done.store(number, SeqCst);
+    }
     follower.is_current.store(true, SeqCst);
     Ok(bytes)
 }

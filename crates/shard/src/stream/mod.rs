@@ -11,5 +11,5 @@ pub(crate) mod poison;
 mod switch;
 
 pub(crate) use attend::attend_streams;
-pub(crate) use follow::{Follower, Goal, Stuck, catch_up, run};
+pub(crate) use follow::{Follower, Goal, Stuck, catch_up, catch_up_from, run};
 pub(crate) use places::Places;

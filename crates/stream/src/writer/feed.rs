@@ -18,7 +18,7 @@ use windlass_catalog::{Shard, ShardRange};
 
 use super::Writer;
 use crate::config::CACHED_FOR;
-use crate::index::{Found, Index, Room};
+use crate::index::{Found, Index, Room, Way};
 use crate::message::{Answer, Offer, Reply, Report, Source, Want, bytes_of};
 use crate::read::within;
 use crate::slot::SlotIndex;
@@ -125,6 +125,32 @@ impl Writer {
             true => self.inherited(|it| it.holes.clone()).await?,
             false => Default::default(),
         };
+        let hole = |want: &Want| holes.of(want.database, want.range, want.from).next();
+        Some(self.rows(wants, hole, sequence, Way::Asked))
+    }
+
+    /// A slot, and the reply to a fetch of a range from there on. The owner has probably come that far.
+    pub fn unasked(
+        &self,
+        database: DatabaseId,
+        range: ShardRange,
+        sequence: Sequence,
+    ) -> Option<(u64, Bytes)> {
+        let from = {
+            let feed = self.feed.lock();
+            feed.index.unsent_from(database, range)?.max(feed.floor).max(self.generation.first_slot)
+        };
+        Some((from, self.rows(&[Want { database, range, from }], |_| None, sequence, Way::Pushed)))
+    }
+
+    /// `hole` gives the first lost slot that may hold wanted rows.
+    fn rows(
+        &self,
+        wants: &[Want],
+        hole: impl Fn(&Want) -> Option<u64>,
+        sequence: Sequence,
+        way: Way,
+    ) -> Bytes {
         let mut room = Room { bytes: REPLY_BYTES, parts: REPLY_PARTS };
         let (settled, mut found) = {
             let mut feed = self.feed.lock();
@@ -133,10 +159,10 @@ impl Writer {
                 if want.from < feed.floor {
                     return Err(Answer::Trimmed);
                 }
-                if let Some(slot) = holes.of(want.database, want.range, want.from).next() {
+                if let Some(slot) = hole(want) {
                     return Err(Answer::Hole { generation: self.stream.generation_of(slot).number, slot });
                 }
-                let (parts, through) = feed.index.fetch(want, settled, &mut room);
+                let (parts, through) = feed.index.fetch(want, settled, &mut room, way);
                 Ok((parts.into_iter().map(|part| (feed.bytes_of(&part), part)).collect::<Vec<_>>(), through))
             };
             (settled, wants.iter().map(find).collect::<Vec<_>>())
@@ -160,7 +186,7 @@ impl Writer {
             Err(answer) => answer.clone(),
         });
         let news = self.node.log.news(sequence);
-        Some(bytes_of(&Reply::Rows { settled, news, answers: answers.collect() }, payload))
+        bytes_of(&Reply::Rows { settled, news, answers: answers.collect() }, payload)
     }
 
     fn offer<'a>(

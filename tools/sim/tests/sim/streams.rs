@@ -269,6 +269,36 @@ fn an_owner_catches_up_with_a_slots_stamp() {
     });
 }
 
+#[test]
+fn a_scan_by_the_writer_needs_no_fetch() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        it.look().await;
+        let _fetches = it.world.trap(A, Before, STREAM, "");
+        for time in 1..4 {
+            it.save(RECEIVER, time).await;
+            assert_eq!(it.ask(WRITER).await.unwrap(), Some(1 + time as usize));
+        }
+    });
+}
+
+/// The scan that carries a row is overtaken by the next, which takes it that the owner has that row.
+#[test]
+fn a_push_that_leaves_a_gap_is_passed_over() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        it.look().await;
+        it.save(RECEIVER, 1).await;
+        let scan = it.world.trap(WRITER, Before, Step::Call(Service::Scan), "").once();
+        let overtaken = it.ask(WRITER);
+        scan.sprung().await;
+        it.save(RECEIVER, 2).await;
+        assert_eq!(it.ask(WRITER).await.unwrap(), Some(3));
+        drop(scan);
+        assert_eq!(overtaken.await.unwrap(), Some(3));
+    });
+}
+
 /// A slot that was cut before a deletion is still in the air. It must not land once the deletion is forgotten.
 #[test]
 fn a_deletion_is_not_retired_past_a_slot_in_flight() {
