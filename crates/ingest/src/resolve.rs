@@ -27,8 +27,8 @@ use crate::receiver::{Request, Shared};
 use crate::refusals::Refusals;
 
 /// Parsing stays on the request's thread, where the body is in cache, and lets other tasks run
-/// after this much text: about a fifth of a millisecond.
-const BYTES_PER_TURN: usize = 256 << 10;
+/// after this much text: under half a millisecond when the caches are cold.
+const BYTES_PER_TURN: usize = 48 << 10;
 const DEFERRED_LINES_PER_TURN: usize = 64;
 const MAX_CONCURRENT_LOADS: usize = 64;
 const SMALLEST_ROW_BYTES: usize = 32;

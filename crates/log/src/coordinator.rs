@@ -32,6 +32,7 @@ const MAX_PERIOD: Duration = Duration::from_millis(40);
 /// An entry costs the same whatever it holds, so after a burst they come this far apart: further if each goes to
 /// many nodes, or to nodes that read the store after every write.
 const SUSTAINED_PERIOD: Duration = Duration::from_millis(10);
+const SUSTAINED_PERIOD_PER_PUSH: Duration = Duration::from_micros(1250);
 const SUSTAINED_DEAR_PERIOD: Duration = Duration::from_millis(25);
 const BURST_ENTRIES: u32 = 64;
 /// How often a busy coordinator pauses for long enough that a challenger's put can land.
@@ -278,8 +279,12 @@ impl Committer<'_> {
         let _ = replica.accept(entry.clone());
         let pushes = replica.announce(&entry);
         self.putting.observe(began.elapsed().as_secs_f64());
-        let cheap = base.level() >= PEER_V2.level() && pushes <= replica.config.direct_readers;
-        self.pace(began, pushes, if cheap { SUSTAINED_PERIOD } else { SUSTAINED_DEAR_PERIOD });
+        let least = if base.level() >= PEER_V2.level() { SUSTAINED_PERIOD } else { SUSTAINED_DEAR_PERIOD };
+        self.pace(
+            began,
+            pushes,
+            (SUSTAINED_PERIOD_PER_PUSH * pushes as u32).clamp(least, SUSTAINED_DEAR_PERIOD),
+        );
         Ok(true)
     }
 

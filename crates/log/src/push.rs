@@ -21,7 +21,6 @@ use windlass_peer::Service;
 
 use crate::message::Request;
 use crate::replica::Replica;
-use crate::tail::stream_relays;
 
 /// The most stretches that one node serves.
 const FAN_OUT: usize = 16;
@@ -31,7 +30,7 @@ impl Replica {
     /// Spreads an entry that this node has put, and returns how many members it goes to.
     pub fn announce(&self, entry: &Entry) -> usize {
         let catalog = self.current();
-        let relays = stream_relays(&catalog, &self.config);
+        let relays = self.stream_relays(&catalog);
         if relays.is_empty() || catalog.topology_sequence() >= entry.sequence {
             self.push(entry, Incarnation(0), Incarnation(u64::MAX));
             return catalog.members().len();

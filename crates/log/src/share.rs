@@ -24,6 +24,9 @@ const SHORTEST_READ: Duration = Duration::from_millis(4);
 const LONGEST_READ: Duration = Duration::from_millis(50);
 /// A relay reads for many, and has a share of its own: 500 reads a second.
 const RELAY_READ: Duration = Duration::from_millis(2);
+/// On a store that charges by the request, all relays together read once in this time: $260 a month on S3 Standard.
+const BILLED_READ: Duration = Duration::from_millis(8);
+const LONGEST_BILLED_PAUSE: Duration = Duration::from_millis(40);
 /// How much of its share a quiet node saves up, and how many reads it may have in flight: their price is known
 /// only when they end. Half of each is kept for when peers fail it.
 const SAVINGS: Duration = Duration::from_millis(500);
@@ -36,7 +39,8 @@ const LAST_RESORT_AFTER: Duration = Duration::from_millis(100);
 pub(crate) enum Tariff {
     /// The cluster is small, and the bound on each node's reads in flight is enough.
     Free,
-    Relay,
+    /// With the least time between two of its reads.
+    Relay(Duration),
     /// One of this many members.
     Member(u32),
 }
@@ -47,11 +51,15 @@ impl Tariff {
         if members > config.direct_readers { Self::Member(members as u32) } else { Self::Free }
     }
 
+    pub fn of_relay(relays: usize, nearby: bool) -> Self {
+        Self::Relay(if nearby { RELAY_READ } else { (BILLED_READ * relays as u32).min(LONGEST_BILLED_PAUSE) })
+    }
+
     /// How long the share takes to pay for a read.
     fn price(self, took: Duration) -> Duration {
         match self {
             Self::Free => Duration::ZERO,
-            Self::Relay => RELAY_READ,
+            Self::Relay(price) => price,
             Self::Member(members) => took.clamp(SHORTEST_READ, LONGEST_READ) * members / CLUSTER_READS,
         }
     }
@@ -115,7 +123,7 @@ impl Share {
         let (now, least, mut account) = (Instant::now(), tariff.price(Duration::ZERO), self.0.lock());
         match tariff {
             Tariff::Member(_) if account.open >= max_open => return Err(now + least),
-            Tariff::Member(_) | Tariff::Relay if account.paid_until > now + credit => {
+            Tariff::Member(_) | Tariff::Relay(_) if account.paid_until > now + credit => {
                 return Err(account.paid_until - credit);
             }
             _ => {}

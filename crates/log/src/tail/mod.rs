@@ -17,10 +17,9 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::metrics::Counter;
 use windlass_base::{Env, Sequence};
-use windlass_catalog::Catalog;
+use windlass_catalog::{Catalog, Member};
 
 pub(crate) use self::pace::serve_readers;
-pub(crate) use self::relays::stream_relays;
 use crate::LogError;
 use crate::message::News;
 use crate::repair::ask_for_entry;
@@ -31,8 +30,10 @@ use crate::share::Share;
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a push or a fetch is given to bring an entry that is known to exist.
 const PUSH_GRACE: Duration = Duration::from_millis(10);
-/// An idle node reads the tail this often, in case it missed a push.
+/// An idle node reads the tail this often, in case it missed a push. In a large cluster it waits longer.
 const POLL: Duration = Duration::from_secs(1);
+const POLL_PER_MEMBER: Duration = Duration::from_millis(25);
+const LONGEST_POLL: Duration = Duration::from_secs(4);
 /// Even a node behind a relay looks at its own bucket this often, or in a large cluster less often.
 const OWN_LOOK: Duration = Duration::from_secs(5);
 const OWN_LOOK_PER_MEMBER: Duration = Duration::from_millis(200);
@@ -50,6 +51,8 @@ pub(crate) struct Tail {
     has_looked: AtomicBool,
     /// Apart from the node's own, so that its debts never hold up those for whom it reads.
     relay_share: Share,
+    /// With the topology that they are for.
+    stream_relays: Mutex<(Sequence, Arc<[Arc<Member>]>)>,
     failure: Mutex<Option<String>>,
     from_store: Counter,
     from_relay: Counter,
@@ -69,6 +72,7 @@ impl Tail {
             wake: Notify::new(),
             has_looked: AtomicBool::new(false),
             relay_share: Share::new(),
+            stream_relays: Mutex::default(),
             failure: Mutex::new(None),
             from_store: metrics.counter("catalog_tail_reads", "Reads of the catalog tail from the store"),
             from_relay: metrics.counter("catalog_relayed_reads", "Reads of the catalog tail through a relay"),
@@ -179,11 +183,12 @@ pub(crate) async fn poll(replica: Arc<Replica>) {
     let mut looked = Instant::now();
     loop {
         let begun = tail.begun.load(SeqCst);
-        sleep(replica.env.jitter(POLL)).await;
+        let members = replica.current().members().len() as u32;
+        sleep(replica.env.jitter((POLL_PER_MEMBER * members).clamp(POLL, LONGEST_POLL))).await;
         if tail.begun.load(SeqCst) == begun {
             tail.request();
         }
-        if looked.elapsed() >= OWN_LOOK.max(OWN_LOOK_PER_MEMBER * replica.current().members().len() as u32) {
+        if looked.elapsed() >= OWN_LOOK.max(OWN_LOOK_PER_MEMBER * members) {
             if !tail.has_looked.swap(false, SeqCst) {
                 let _permit = replica.permit().await;
                 let _ = timeout(READ_TIMEOUT, replica.check_anchor(replica.anchor())).await;

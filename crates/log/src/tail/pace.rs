@@ -91,6 +91,12 @@ impl<'a> Pace<'a> {
 
     fn spacing(&self, in_flight: usize) -> Duration {
         match in_flight {
+            // Evenly, or the savings would go in a burst and leave a long gap.
+            _ if let Tariff::Relay(price) = self.plan.tariff
+                && self.replica.bucket.kind().is_billed() =>
+            {
+                price
+            }
             0 => Duration::ZERO,
             _ if !self.plan.relays.is_empty() => RELAY_SPACING.max(self.relayed.0 / MAX_READS as u32),
             // A timer would take longer than the read. Past the overlap, the end of a read starts the next.
@@ -106,11 +112,12 @@ impl<'a> Pace<'a> {
         let wanted = (catalog.topology_sequence(), nearby, replica.me().is_some());
         if std::mem::replace(&mut self.planned_for, wanted) != wanted || self.replan_at <= Instant::now() {
             self.replan_at = Instant::now() + REPLAN_EVERY;
-            self.plan = Plan::new(&catalog, replica.me(), &replica.config, nearby);
+            self.plan = Plan::new(replica, &catalog, nearby);
         }
         let Plan { tariff, ref relays, pulls } = self.plan;
         if relays.is_empty() {
-            let share = if tariff == Tariff::Relay { &replica.tail.relay_share } else { &replica.share };
+            let share =
+                if matches!(tariff, Tariff::Relay(_)) { &replica.tail.relay_share } else { &replica.share };
             let permit = share.try_permit(tariff);
             return permit.inspect_err(|&later| self.affordable_at = later).ok().map(Source::Store);
         }

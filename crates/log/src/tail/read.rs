@@ -183,7 +183,7 @@ impl Replica {
 
     /// Whom to fetch entries from, if this node is not pushed them all.
     pub(super) fn source_of_entries(&self) -> Option<Address> {
-        let Plan { relays, pulls, .. } = Plan::new(&self.current(), self.me(), &self.config, false);
+        let Plan { relays, pulls, .. } = Plan::new(self, &self.current(), false);
         relays.into_iter().next().filter(|_| pulls)
     }
 }

@@ -10,11 +10,12 @@ use std::cmp::Reverse;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use windlass_base::{Hasher, Incarnation};
+use windlass_base::Hasher;
 use windlass_catalog::{Catalog, Member, MemberState};
 use windlass_peer::Address;
 
 use crate::LogConfig;
+use crate::replica::Replica;
 use crate::share::Tariff;
 
 /// How many relays read a store that charges for each request, and how many a nearby one.
@@ -36,15 +37,16 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    pub fn new(catalog: &Catalog, me: Option<Incarnation>, config: &LogConfig, nearby: bool) -> Self {
+    pub fn new(replica: &Replica, catalog: &Catalog, nearby: bool) -> Self {
+        let (me, config) = (replica.me(), &replica.config);
         let (members, tariff) = (catalog.members().len(), Tariff::of_member(catalog, config));
         let alone = |tariff| Self { tariff, relays: Vec::new(), pulls: false };
         let Some(me) = me.and_then(|me| catalog.member(me)).filter(|_| tariff != Tariff::Free) else {
             return alone(Tariff::Free);
         };
-        let mut relays = stream_relays(catalog, config);
-        if relays.contains(&me) {
-            return alone(Tariff::Relay);
+        let mut relays = replica.stream_relays(catalog).to_vec();
+        if relays.contains(me) {
+            return alone(Tariff::of_relay(relays.len(), nearby));
         }
         if !relays.is_empty() {
             // A writer is asked first, and the members are spread over the writers. One that drains is asked last,
@@ -62,7 +64,7 @@ impl Plan {
         let outranked = above.len() >= top && !is_active(me);
         above.retain(|member| is_active(member));
         if above.len() < top && !outranked {
-            return alone(Tariff::Relay);
+            return alone(Tariff::of_relay(top, nearby));
         }
         above.sort_by_cached_key(|member| rank(member));
         let level = match above.len().saturating_sub(top) < top * FAN_OUT {
@@ -76,10 +78,21 @@ impl Plan {
     }
 }
 
+impl Replica {
+    /// Found once for each topology, since that takes a look at every shard.
+    pub fn stream_relays(&self, catalog: &Catalog) -> Arc<[Arc<Member>]> {
+        let (as_of, relays) = &mut *self.tail.stream_relays.lock();
+        if std::mem::replace(as_of, catalog.topology_sequence()) != *as_of {
+            *relays = stream_relays(catalog, &self.config).into_iter().cloned().collect();
+        }
+        relays.clone()
+    }
+}
+
 /// The members that read the store for all the others: the streams' writers, and then any that stand by. Empty in
 /// a cluster that is small, and while owners still write WALs: each of those puts takes a read, which would swamp the
 /// first writer.
-pub(crate) fn stream_relays<'a>(catalog: &'a Catalog, config: &LogConfig) -> Vec<&'a Arc<Member>> {
+fn stream_relays<'a>(catalog: &'a Catalog, config: &LogConfig) -> Vec<&'a Arc<Member>> {
     let is_streamed =
         || catalog.streams().len() > 0 && catalog.shards().all(|it| catalog.route(it).is_some());
     if catalog.members().len() <= config.direct_readers || !is_streamed() {

@@ -180,7 +180,7 @@ async fn checkpoint_plus_tail_equals_full_replay_whichever_level_wrote_it() {
                     nodes[(index + 1) % 3].commit(Change::Evict { member }).await.unwrap();
                 }
                 nodes[index].env.cancel();
-                let level = if step < 30 {
+                let level = if step < 30 || seed % 8 == 0 {
                     nodes[(index + 1) % 3].fresh().await.unwrap().level()
                 } else {
                     SUPPORTED_LEVEL
