@@ -222,7 +222,7 @@ async fn merge_next(
     if tenure.reached(Phase::Serving).await.is_err() || plan(&tenure.segments()).is_none() {
         return Ok(None);
     }
-    let _turn = owner.compactions.wait().await;
+    let _turn = owner.turns.compactions.wait().await;
     // More may have been flushed during the wait, and one larger merge is cheaper than two.
     let segments = tenure.segments();
     let Some(plan) = plan(&segments).filter(|plan| cost(&segments, plan) <= allowance) else {
@@ -245,7 +245,7 @@ pub(crate) async fn merge(
     inputs: &[Arc<StoredSegment>],
     rank: Rank,
 ) -> Result<Vec<Part>, Error> {
-    let _memory = owner.compactions.reserve(inputs).await;
+    let _memory = owner.turns.compactions.reserve(inputs).await;
     let segments = inputs.iter().map(StoredSegment::for_engine).collect();
     let (engine, keep) = tenure.rewriter(owner);
     let mut compaction = engine.compact(segments, keep);

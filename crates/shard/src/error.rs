@@ -5,7 +5,9 @@ use windlass_blob::StoreError;
 use windlass_log::LogError;
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Error {
+pub enum Error {
+    #[error(transparent)]
+    Clock(#[from] windlass_clock::Error),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]

@@ -9,7 +9,7 @@ use windlass_base::Task;
 use crate::error::Fenced;
 use crate::owner::Owner;
 use crate::stream::poison;
-use crate::takeover::Legacy;
+use crate::takeover::ReplaySize;
 use crate::tenure::{Phase, Tenure};
 use windlass_base::insist;
 use windlass_catalog::records::MANIFEST_V2;
@@ -20,15 +20,19 @@ use windlass_segment::Snapshot;
 const AFTER_TAKEOVER: Duration = Duration::from_secs(10);
 
 /// Flushes a serving tenure whenever it has had writes for long enough. An idle one sleeps here.
-pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>, legacy: Legacy) -> Result<(), Fenced> {
+pub(crate) async fn run(
+    owner: Arc<Owner>,
+    tenure: Arc<Tenure>,
+    replay_size: ReplaySize,
+) -> Result<(), Fenced> {
     let interval = owner.config.flush_interval;
-    if legacy != Legacy::Nothing {
+    if replay_size != ReplaySize::Nothing {
         let delay = owner.env.jitter(AFTER_TAKEOVER.min(interval));
         let urged = timeout(delay, tenure.urged.notified()).await.is_ok();
         // A shard that takes writes flushes in its own time. Doing so now as well would cost it a thin
         // segment at every planned move, for its queries to open and its compactions to merge.
         let is_written = tenure.contents.lock().meter.points_per_second(Instant::now()) > 0.0;
-        if urged || legacy == Legacy::Large || !is_written || tenure.live_bytes() == 0 {
+        if urged || replay_size == ReplaySize::Large || !is_written || tenure.live_bytes() == 0 {
             flush(&owner, &tenure).await?;
         }
     }
@@ -65,11 +69,11 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
         })
         .await?;
     let _alone = tenure.flushing.lock().await;
-    let _turn = owner.flushes.acquire().await;
+    let _turn = owner.turns.flushes.acquire().await;
     // Once a shard is on a stream, its owner's WAL gets no more of it.
     let is_streamed = owner.log.current().route(&tenure.shard).is_some();
     let (watermark, places, memtables) = {
-        let holds = owner.holds.lock();
+        let holds = owner.wal.holds.lock();
         let mut contents = tenure.contents.lock();
         if contents.frozen.is_some() || contents.poison.is_some() {
             // Only the tenure's end, or poison, leaves a flush half done.
@@ -93,7 +97,7 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
     tenure
         .commit(owner, edit, |contents| flushed = [contents.replayed.take(), contents.frozen.take()])
         .await?;
-    owner.holds.lock().flushed(tenure.id(), watermark);
+    owner.wal.holds.lock().flushed(tenure.id(), watermark);
     tenure.contents.lock().places.note_flushed(&places);
     tenure.flushed.send_modify(|total| *total += bytes);
     for buffer in flushed.into_iter().flatten() {

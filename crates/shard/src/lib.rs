@@ -20,38 +20,39 @@
 pub mod audit;
 mod cache;
 mod claim;
-mod clock;
 mod compact;
 mod config;
 mod damage;
 mod erase;
 mod error;
+mod files;
 mod flush;
 #[cfg(test)]
 mod format_tests;
-mod janitor;
 mod layout;
 
 mod meter;
 mod metrics;
 mod owner;
+mod purge;
 mod reclaim;
-mod retire;
 mod scan;
 mod shards;
 mod stream;
 mod sweep;
 mod takeover;
 mod tenure;
+mod tenures;
 mod volume;
-mod vouch;
 mod wal;
 mod write;
 
 pub use config::Config;
 pub use damage::{Damage, Fault};
-pub(crate) use error::Error;
+pub use error::Error;
+pub use files::Files;
 pub use meter::Samples;
 pub use shards::{CompactionFailed, ShardLoad, Shards, TimeUnknown};
 pub use stream::poison::{Sandbox, try_rows};
+pub use wal::trim::delete_departed_wals;
 pub use windlass_stream::PutBudget;

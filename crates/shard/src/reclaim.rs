@@ -131,7 +131,7 @@ pub(crate) async fn reclaim(
         }
         let mut outputs = Vec::new();
         if fate == Fate::Rewrite {
-            let _turn = owner.compactions.wait().await;
+            let _turn = owner.turns.compactions.wait().await;
             outputs = match compact::merge(owner, tenure, &inputs, rank).await {
                 Err(Error::Damage(_)) => continue,
                 merged => merged?,

@@ -20,7 +20,7 @@ pub use self::load::ShardLoad;
 use crate::owner::Owner;
 use crate::stream::{self, Goal};
 use crate::tenure::{Phase, Tenure};
-use crate::{Config, clock, compact, damage, flush, janitor, reclaim, scan, vouch, wal, write};
+use crate::{Config, compact, damage, flush, reclaim, scan, wal, write};
 use windlass_base::{Epoch, Incarnation};
 use windlass_batch::Batch;
 use windlass_catalog::ShardRange;
@@ -56,11 +56,9 @@ impl Shards {
         env.spawn(owner.clone().follow_log());
         env.spawn(stream::attend_streams(owner.clone()));
         env.spawn(wal::writer::run(owner.clone()));
-        env.spawn(janitor::trim_own_wal(owner.clone()));
-        env.spawn(janitor::patrol(owner.clone()));
-        env.spawn(vouch::run(owner.clone()));
+        env.spawn(wal::trim::trim_own_wal(owner.clone()));
+        env.spawn(crate::cache::tend::run(owner.clone()));
         env.spawn(damage::watch(owner.clone()));
-        env.spawn(clock::run(owner.clone()));
         env.spawn(scan::expire(owner.clone()));
         // The network outlives an incarnation, and must not keep its memtables alive.
         let (for_writes, for_scans) = (Arc::downgrade(&owner), Arc::downgrade(&owner));

@@ -157,9 +157,5 @@ pub(crate) async fn delete_segments(
     for key in &keys {
         owner.cache.remove(key).await;
     }
-    delete(owner, keys).await;
-}
-
-pub(crate) async fn delete(owner: &Owner, keys: Vec<String>) {
-    insist(&owner.env, "delete objects", || owner.bucket.delete_all(&keys)).await;
+    owner.files().delete(keys).await;
 }

@@ -38,14 +38,14 @@ const FEW_SLOTS: u64 = 64;
 
 /// How much WAL the earlier tenures left to replay.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Legacy {
+pub(crate) enum ReplaySize {
     Nothing,
     /// As after a planned move.
     Slight,
     Large,
 }
 
-impl Legacy {
+impl ReplaySize {
     fn of(earlier: &[Unflushed]) -> Self {
         let slots = |it: &Unflushed| it.until.map_or(0, |until| until.0.saturating_sub(it.from.0));
         match earlier.iter().map(slots).reduce(|a, b| a + b) {
@@ -56,6 +56,19 @@ impl Legacy {
     }
 }
 
+/// A tenure whose manifest bears its epoch. Only [`claim`] makes one.
+struct Claimed {
+    tenure: Arc<Tenure>,
+    /// The earlier tenures' logs.
+    earlier: Vec<Unflushed>,
+}
+
+/// One that has replayed those, and was seen to last afterwards. Only [`recover`] makes one, and only it can serve.
+struct Recovered {
+    tenure: Arc<Tenure>,
+    replay_size: ReplaySize,
+}
+
 /// Takes over shards that were assigned together, and so mostly come from one earlier owner.
 pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
     let wals = Arc::new(Survey::new(owner.bucket.clone()));
@@ -64,10 +77,10 @@ pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
     let claims: FuturesUnordered<_> = tenures.into_iter().map(spawn_claim).collect();
     let mut claims = claims.filter_map(|claimed| std::future::ready(claimed.ok().and_then(Result::ok)));
     while let Some(first) = claims.next().await {
-        let patience = match Legacy::of(&first.1) {
-            Legacy::Nothing => Duration::ZERO,
-            Legacy::Slight => GATHER_CLAIMS_BRIEFLY,
-            Legacy::Large => GATHER_CLAIMS,
+        let patience = match ReplaySize::of(&first.earlier) {
+            ReplaySize::Nothing => Duration::ZERO,
+            ReplaySize::Slight => GATHER_CLAIMS_BRIEFLY,
+            ReplaySize::Large => GATHER_CLAIMS,
         };
         let (mut group, deadline) = (vec![first], Instant::now() + patience);
         while let Ok(Some(next)) = timeout_at(deadline, claims.next()).await {
@@ -77,19 +90,14 @@ pub(crate) async fn run(owner: Arc<Owner>, tenures: Vec<Arc<Tenure>>) {
     }
 }
 
-/// Returns the earlier tenures.
-async fn claim(
-    owner: Arc<Owner>,
-    tenure: Arc<Tenure>,
-    wals: Arc<Survey>,
-) -> Result<(Arc<Tenure>, Vec<Unflushed>), Fenced> {
+async fn claim(owner: Arc<Owner>, tenure: Arc<Tenure>, wals: Arc<Survey>) -> Result<Claimed, Fenced> {
     let shard = &tenure.shard;
-    let from = owner.holds.lock().next();
+    let from = owner.wal.holds.lock().next();
     let (id, epoch, visible) = (shard.id, shard.epoch, ShardRange::ALL);
     let mine = Some(Unflushed { shard: id, epoch, incarnation: owner.me, from, until: None, visible });
     let mine = mine.filter(|_| owner.log.current().route(shard).is_none());
     let claim = || async {
-        let _turn = owner.claims.acquire().await;
+        let _turn = owner.turns.claims.acquire().await;
         match owner.manifests(shard.database).claim(&owner.log.current(), shard, mine, &wals).await {
             Err(Error::Damage(damage)) => Ok(Err(damage)),
             claimed => claimed.map(Ok),
@@ -113,14 +121,14 @@ async fn claim(
     tenure.mended();
     let earlier = stored.manifest.logs.iter().filter(|log| log.epoch != epoch).copied().collect();
     tenure.claimed(&owner, stored).await;
-    Ok((tenure, earlier))
+    Ok(Claimed { tenure, earlier })
 }
 
-async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>, wals: Arc<Survey>) {
+async fn recover(owner: Arc<Owner>, group: Vec<Claimed>, wals: Arc<Survey>) {
     // The earlier owners are fenced now, but may have destroyed rows by a later time than this node knows.
     owner.clock.outdate();
-    let heir = |(tenure, earlier): (_, Vec<_>)| (Heir::new(tenure, &earlier), Legacy::of(&earlier));
-    let (mut heirs, mut legacies): (Vec<_>, Vec<_>) = group.into_iter().map(heir).unzip();
+    let heir = |Claimed { tenure, earlier }| (Heir::new(tenure, &earlier), ReplaySize::of(&earlier));
+    let (mut heirs, mut sizes): (Vec<_>, Vec<_>) = group.into_iter().map(heir).unzip();
     loop {
         let tenures: Vec<_> = heirs.iter().map(|heir| heir.tenure.clone()).collect();
         tokio::select! {
@@ -128,21 +136,21 @@ async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>, w
             _ = futures::future::join_all(tenures.iter().map(|tenure| tenure.env.cancelled())) => return,
             () = replay::run(&owner, &wals, &mut heirs) => {}
         }
-        // The log is a stricter witness than the manifest: whoever claims or drops a shard does so after an
+        // The log is a stricter test than the manifest: whoever claims or drops a shard does so after an
         // entry that ends this tenure. And one read of it serves the whole group.
         let catalog = match windlass_base::obeys("Answer only if the claim is still the newest") {
             true => insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await,
             false => owner.log.current(),
         };
-        let group = std::iter::zip(std::mem::take(&mut heirs), std::mem::take(&mut legacies));
-        for (mut heir, legacy) in group.filter(|(heir, _)| owner.holds_in(&catalog, heir.tenure.id())) {
+        let group = std::iter::zip(std::mem::take(&mut heirs), std::mem::take(&mut sizes));
+        for (mut heir, replay_size) in group.filter(|(heir, _)| owner.holds_in(&catalog, heir.tenure.id())) {
             let Some(damage) = heir.damage.take() else {
-                serve(&owner, &heir.tenure, legacy);
+                serve(&owner, Recovered { tenure: heir.tenure, replay_size });
                 continue;
             };
             heir.tenure.damaged(damage);
             heirs.push(heir);
-            legacies.push(legacy);
+            sizes.push(replay_size);
         }
         if heirs.is_empty() {
             return;
@@ -151,17 +159,17 @@ async fn recover(owner: Arc<Owner>, group: Vec<(Arc<Tenure>, Vec<Unflushed>)>, w
     }
 }
 
-fn serve(owner: &Arc<Owner>, tenure: &Arc<Tenure>, legacy: Legacy) {
+fn serve(owner: &Arc<Owner>, Recovered { tenure, replay_size }: Recovered) {
     tenure.mended();
     tenure.advance(Phase::Serving);
     owner.metrics.takeover_seconds.observe(tenure.began.elapsed().as_secs_f64());
-    tenure.env.spawn(flush::run(owner.clone(), tenure.clone(), legacy));
+    tenure.env.spawn(flush::run(owner.clone(), tenure.clone(), replay_size));
     tenure.env.spawn(crate::stream::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(flush::upgrade(owner.clone(), tenure.clone()));
     tenure.env.spawn(compact::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(compact::renew(owner.clone(), tenure.clone()));
     tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));
-    if legacy != Legacy::Nothing || !tenure.segments().is_empty() {
+    if replay_size != ReplaySize::Nothing || !tenure.segments().is_empty() {
         tenure.env.spawn(sweep::after_takeover(owner.clone(), tenure.clone()));
         tenure.env.spawn(warm::inherited(owner.clone(), tenure.clone()));
     }

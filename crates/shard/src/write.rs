@@ -41,7 +41,7 @@ pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
         admitted.extend(admit(owner, batch, judge, deadline).await);
     }
     if !admitted.is_empty() {
-        owner.queue.push(admitted, began);
+        owner.wal.queue.push(admitted, began);
     }
     let mut verdicts = Vec::with_capacity(awaited.len());
     for awaited in awaited {
@@ -56,7 +56,7 @@ pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
 /// Waits until every batch that this node has seen so far has its verdict.
 pub(crate) async fn verdicts_given(owner: &Owner) {
     const POLL: Duration = Duration::from_millis(2);
-    let seen = owner.ledger.lock().close_cohort();
+    let seen = owner.wal.ledger.lock().close_cohort();
     while seen.iter().any(|cohort| cohort.strong_count() > 0) {
         sleep(POLL).await;
     }
@@ -64,7 +64,7 @@ pub(crate) async fn verdicts_given(owner: &Owner) {
 
 /// Returns the batches never seen before, and the verdict to come for each that is still wanted.
 fn sort_out(owner: &Owner, request: WriteRequest) -> (Vec<(Batch, Judge)>, Vec<Option<Awaited>>) {
-    let mut ledger = owner.ledger.lock();
+    let mut ledger = owner.wal.ledger.lock();
     // Asked under the lock, so that the catalog is at least as new as any that made the ledger forget.
     if owner.log.current().has_departed(request.receiver) {
         return (Vec::new(), vec![None; request.batches.len()]);

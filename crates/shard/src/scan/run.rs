@@ -20,7 +20,7 @@ use crate::erase::erasures_for_queries;
 use crate::owner::Owner;
 use crate::stream::{self, Goal, Stuck};
 use crate::tenure::{Pin, Tenure};
-use crate::{Fault, flush, retire};
+use crate::{Fault, flush, purge};
 use windlass_manifest::Part;
 
 /// How long a scan waits for a takeover or for a flush.
@@ -175,7 +175,7 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
 
 pub(super) async fn purge(owner: &Arc<Owner>, id: (ShardId, Epoch), sequence: Sequence) -> Result<(), Reply> {
     catch_up(owner, sequence).await?;
-    match retire::purge(owner, &serving(owner, id).await?).await {
+    match purge::purge(owner, &serving(owner, id).await?).await {
         Ok(true) => Ok(()),
         Ok(false) => Err(Reply::Moved(owner.log.current().sequence())),
         Err(error) => Err(Reply::Retry(error.to_string())),

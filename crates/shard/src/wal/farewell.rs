@@ -39,11 +39,11 @@ impl Farewell {
 pub(crate) async fn take_leave(owner: &Owner, tenures: &[Arc<Tenure>]) {
     // Batches get their slot under this lock, so none gets a later one than this.
     let end = {
-        let holds = owner.holds.lock();
+        let holds = owner.wal.holds.lock();
         tenures.iter().for_each(|tenure| tenure.farewell.begin());
         holds.next()
     };
-    while owner.holds.lock().settled() < end {
+    while owner.wal.holds.lock().settled() < end {
         sleep(POLL).await;
     }
 }

@@ -6,7 +6,7 @@
 //! entry    shard | epoch | stamp | length | CRC-32 of its rows
 //! ```
 //!
-//! The seal's checksum ends with the index. So the janitor can learn whose writes an object holds from
+//! The seal's checksum ends with the index. So the coordinator can learn whose writes an object holds from
 //! its first bytes, and a replay checks only the rows that it wants. Each entry is one batch, and the
 //! batches of one shard are in write order.
 

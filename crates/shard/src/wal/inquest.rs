@@ -18,7 +18,7 @@ use windlass_manifest::Slot;
 
 use super::Survey;
 use super::format::Identity;
-use crate::janitor::read_index;
+use super::trim::read_index;
 use crate::owner::Owner;
 
 const CLAIM_POLL: Duration = Duration::from_millis(10);
@@ -73,7 +73,7 @@ async fn find_slot(owner: &Owner, writer: Incarnation, batch: &Batch, from: Slot
     // From the newest on: of two batches with the same bytes, one that is left out must not pass for saved.
     for &(slot, _) in slots.iter().rev().take(MAX_SLOTS_READ) {
         let id = Identity { cluster: owner.cluster, incarnation: writer, slot };
-        if read_index(owner, id).await.ok()?.iter().any(|entry| entry.is_of(batch)) {
+        if read_index(owner.files(), id).await.ok()?.iter().any(|entry| entry.is_of(batch)) {
             return Some(slot);
         }
     }

@@ -16,8 +16,29 @@ pub(crate) mod inquest;
 mod queue;
 pub(crate) mod replay;
 mod survey;
+pub(crate) mod trim;
 pub(crate) mod writer;
 
 pub(crate) use holds::Holds;
 pub(crate) use queue::{Queue, Waiting};
 pub(crate) use survey::Survey;
+
+/// What an owner keeps for writing its own WAL, and for replaying those of others.
+pub(crate) struct OwnWal {
+    pub ledger: parking_lot::Mutex<windlass_stream::ledger::Ledger>,
+    pub queue: Queue,
+    pub holds: parking_lot::Mutex<Holds>,
+    pub replay_fetches: replay::Fetches,
+}
+
+impl OwnWal {
+    pub fn new(config: &crate::Config) -> Self {
+        let replay_fetches = replay::Fetches::new(config.unflushed_bytes);
+        Self {
+            ledger: Default::default(),
+            queue: Queue::default(),
+            holds: Holds::new().into(),
+            replay_fetches,
+        }
+    }
+}

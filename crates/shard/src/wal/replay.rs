@@ -141,7 +141,8 @@ impl Replay<'_> {
             let mut slots = insist(&owner.env, "list a WAL", || wals.slots(incarnation, span.start)).await;
             slots.retain(|(slot, _)| span.contains(slot));
             // Memory is reserved in the order of the slots, so that later ones cannot keep an earlier one out.
-            let reserve = |(slot, bytes)| async move { (slot, owner.replay_fetches.reserve(bytes).await) };
+            let reserve =
+                |(slot, bytes)| async move { (slot, owner.wal.replay_fetches.reserve(bytes).await) };
             let fetch = |(slot, memory)| async move { (slot, get(owner, incarnation, slot).await, memory) };
             let mut objects = stream::iter(slots).then(reserve).map(fetch).buffered(GETS_AT_ONCE).boxed();
             let mut next = span.start;

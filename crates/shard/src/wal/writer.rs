@@ -56,13 +56,13 @@ pub(crate) async fn run(owner: Arc<Owner>) {
         pace.is_billed = owner.bucket.kind().is_billed();
         let now = Instant::now();
         let blocked = began.len() >= MAX_IN_FLIGHT || began.front().is_some_and(|&at| now >= at + STALLED);
-        let wake = owner.queue.backlog().map(|backlog| match blocked {
+        let wake = owner.wal.queue.backlog().map(|backlog| match blocked {
             true => backlog.since + MAX_QUEUED,
             false => pace.due(now, backlog.requests, backlog.bytes, backlog.began),
         });
         if wake.is_some_and(|wake| wake <= now) {
             if blocked {
-                for waiting in owner.queue.take(now - MAX_QUEUED).0 {
+                for waiting in owner.wal.queue.take(now - MAX_QUEUED).0 {
                     owner.pronounce(waiting.judge, Verdict::Refused(Cause::Store));
                 }
             } else if let Some(object) = begin(&owner, &hedge, now) {
@@ -76,11 +76,11 @@ pub(crate) async fn run(owner: Arc<Owner>) {
             biased;
             Some(checked) = in_flight.next() => {
                 began.pop_front();
-                let alone = began.is_empty() && owner.queue.backlog().is_none();
+                let alone = began.is_empty() && owner.wal.queue.backlog().is_none();
                 pace.settled(checked.requests, alone);
                 settle(&owner, checked);
             }
-            () = owner.queue.arrived.notified() => {}
+            () = owner.wal.queue.arrived.notified() => {}
             () = sleep_until(wake.unwrap_or(now)), if wake.is_some() => {}
         }
     }
@@ -88,8 +88,8 @@ pub(crate) async fn run(owner: Arc<Owner>) {
 
 /// Gives the queued batches a slot, and returns the work of putting and checking it.
 fn begin(owner: &Owner, hedge: &Mutex<Hedge>, now: Instant) -> Option<impl Future<Output = Checked>> {
-    let (mut batches, requests) = owner.queue.take(now);
-    let mut holds = owner.holds.lock();
+    let (mut batches, requests) = owner.wal.queue.take(now);
+    let mut holds = owner.wal.holds.lock();
     let moved: Vec<_> =
         batches.extract_if(.., |it| it.tenure.has_ended() || it.tenure.farewell.is_on()).collect();
     let slot = (!batches.is_empty()).then(|| holds.open(batches.iter().map(|waiting| waiting.tenure.id())));
@@ -121,7 +121,7 @@ async fn put(owner: &Owner, hedge: &Mutex<Hedge>, slot: Slot, object: Bytes) {
 
 fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {
     // Held throughout, so that a flush never cuts a slot in two.
-    let mut holds = owner.holds.lock();
+    let mut holds = owner.wal.holds.lock();
     let mut verdicts = Vec::with_capacity(batches.len());
     let bytes = batches.iter().map(|waiting| waiting.batch.rows.as_bytes().len()).sum();
     for (Waiting { batch, tenure, judge, memory }, position) in batches.into_iter().zip(0..) {

@@ -50,7 +50,7 @@ async fn a_store_whose_clock_is_wrong_changes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_clock_that_a_node_shares_with_the_store_is_not_two_witnesses() {
+async fn a_clock_that_a_node_shares_with_the_store_is_not_two_sources() {
     let (cluster, _a, table, now) = day_of_rows().await;
     cluster.store_clock.set_clock_error(YEAR);
     let b = cluster.node_with_clock_error("b", YEAR).await;

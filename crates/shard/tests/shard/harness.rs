@@ -77,6 +77,8 @@ impl Node {
                 .await
                 .unwrap();
         log.join(name, name, "test").await.unwrap();
+        let reader = Reader::new(&env, network.clone(), log.clone());
+        windlass_chores::start(&env, bucket.clone(), reader, config.flush_interval);
         let shards = Shards::start(&env, bucket, network.clone(), log.clone(), config.clone());
         Self { env, name: name.into(), link, network, log, shards }
     }

@@ -2,9 +2,7 @@
 //!
 //! A WAL object goes once every tenure in it is *released*: flushed past that object, or left behind by
 //! the watermarks of all the shard's heirs, or dropped. Each node trims its own WAL, and the coordinator
-//! sees to those of departed nodes. Two janitors at once do no harm, nor does one with an old catalog.
-
-mod emptied;
+//! sees to those of departed nodes. Two nodes at once do no harm, nor does one with an old catalog.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,16 +10,13 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
-use windlass_base::{Epoch, HashSet, Incarnation, Sequence, ShardId};
-use windlass_catalog::{Catalog, Shard};
+use windlass_base::{Epoch, HashSet, Incarnation, ShardId};
+use windlass_catalog::Catalog;
 
-use self::emptied::empty_dropped_databases;
-use crate::cache::tend;
-use crate::claim::Stored;
 use crate::layout::{Slot, WAL_ROOT, parse_wal_key, wal_directory, wal_key};
 use crate::owner::Owner;
 use crate::wal::format::{self, Identity};
-use crate::{Error, retire, sweep};
+use crate::{Error, Files};
 
 /// How often a node looks at its own WAL, at most. That costs no request unless there is work.
 const TRIM_EVERY: Duration = Duration::from_secs(2);
@@ -45,28 +40,27 @@ pub(crate) async fn trim_own_wal(owner: Arc<Owner>) {
         {
             tracing::warn!(%error, "cannot tell yet which WAL objects are still needed");
         }
-        let floor = owner.holds.lock().floor();
-        sweep::delete(&owner, (deleted.0..floor.0).map(|slot| wal_key(owner.me, Slot(slot))).collect()).await;
+        let floor = owner.wal.holds.lock().floor();
+        owner.files().delete((deleted.0..floor.0).map(|slot| wal_key(owner.me, Slot(slot))).collect()).await;
         deleted = floor;
         if deleted > Slot::FIRST && listed_at.elapsed() >= PATROL_EVERY {
             listed_at = Instant::now();
             let listed = owner.bucket.list(&wal_directory(owner.me), None).await.unwrap_or_default();
             let floor = wal_key(owner.me, floor);
-            sweep::delete(
-                &owner,
-                listed.into_iter().map(|late| late.key).filter(|key| *key < floor).collect(),
-            )
-            .await;
+            owner
+                .files()
+                .delete(listed.into_iter().map(|late| late.key).filter(|key| *key < floor).collect())
+                .await;
         }
     }
 }
 
 async fn release_ended_tenures(owner: &Owner) -> Result<(), Error> {
-    let held: Vec<_> = owner.holds.lock().tenures().collect();
+    let held: Vec<_> = owner.wal.holds.lock().tenures().collect();
     let catalog = owner.log.current();
     for tenure in held.into_iter().filter(|&tenure| !owner.holds_in(&catalog, tenure)) {
-        if is_released(owner, &catalog, tenure).await? {
-            owner.holds.lock().release(tenure);
+        if is_released(owner.files(), &catalog, tenure).await? {
+            owner.wal.holds.lock().release(tenure);
         }
     }
     Ok(())
@@ -74,58 +68,24 @@ async fn release_ended_tenures(owner: &Owner) -> Result<(), Error> {
 
 /// Whether no replay will read this tenure's batches again. The catalog must know of the tenure.
 async fn is_released(
-    owner: &Owner,
+    files: Files<'_>,
     catalog: &Catalog,
     (shard, epoch): (ShardId, Epoch),
 ) -> Result<bool, Error> {
     let heirs: Vec<_> = catalog.heirs_of(shard).cloned().collect();
     for heir in &heirs {
-        let stored = read_sound(owner, heir).await?;
-        if !stored.is_some_and(|stored| stored.manifest.is_past(epoch)) {
+        let stored = files.sound_manifest(heir).await?;
+        if !stored.is_some_and(|manifest| manifest.is_past(epoch)) {
             return Ok(false);
         }
     }
     Ok(!heirs.is_empty() || catalog.is_shard_dropped(shard))
 }
 
-/// A damaged manifest lets go of nothing, like a missing one, and does not stop the cleaning of the rest.
-async fn read_sound(owner: &Owner, shard: &Shard) -> Result<Option<Stored>, Error> {
-    match owner.manifests(shard.database).read(shard.id).await {
-        Err(Error::Damage(_)) => Ok(None),
-        read => read,
-    }
-}
-
-/// While this node is the coordinator, cleans up after departures, drops and row deletions.
-pub(crate) async fn patrol(owner: Arc<Owner>) {
-    owner.env.spawn(retire::run(owner.clone()));
-    owner.env.spawn(tend::run(owner.clone()));
-    let mut emptied = None;
-    // The topology as of the last pass that left nothing, and when that was.
-    let mut clean: Option<(Sequence, Instant)> = None;
-    loop {
-        sleep(owner.env.jitter(owner.config.flush_interval / 2)).await;
-        let catalog = owner.log.current();
-        let topology = catalog.topology_sequence();
-        let rested = clean.is_some_and(|(as_of, at)| as_of == topology && at.elapsed() < PATROL_EVERY);
-        if catalog.coordinator() != Some(owner.me) || rested {
-            continue;
-        }
-        let pass = async {
-            let databases_done = empty_dropped_databases(&owner, &catalog, &mut emptied).await?;
-            Ok::<_, Error>(delete_departed_wals(&owner, &catalog).await? && databases_done)
-        };
-        match pass.await {
-            Ok(done) => clean = done.then(|| (topology, Instant::now())),
-            Err(error) => tracing::warn!(%error, "cannot clean up the bucket yet"),
-        }
-    }
-}
-
-/// Returns whether they are all gone.
-async fn delete_departed_wals(owner: &Owner, catalog: &Catalog) -> Result<bool, Error> {
+/// Deletes what is released of the WALs of departed members. Returns whether they are all gone.
+pub async fn delete_departed_wals(files: Files<'_>, catalog: &Catalog) -> Result<bool, Error> {
     let mut wals = BTreeMap::<Incarnation, Vec<Slot>>::new();
-    for listed in owner.bucket.list(WAL_ROOT, None).await? {
+    for listed in files.bucket.list(WAL_ROOT, None).await? {
         if let Some((incarnation, slot)) =
             parse_wal_key(&listed.key).filter(|key| catalog.has_departed(key.0))
         {
@@ -134,8 +94,8 @@ async fn delete_departed_wals(owner: &Owner, catalog: &Catalog) -> Result<bool, 
     }
     let mut all_gone = true;
     for (incarnation, slots) in wals {
-        if is_wal_released(owner, catalog, incarnation, &slots).await? {
-            sweep::delete(owner, slots.iter().map(|&slot| wal_key(incarnation, slot)).collect()).await;
+        if is_wal_released(files, catalog, incarnation, &slots).await? {
+            files.delete(slots.iter().map(|&slot| wal_key(incarnation, slot)).collect()).await;
         } else {
             all_gone = false;
         }
@@ -144,7 +104,7 @@ async fn delete_departed_wals(owner: &Owner, catalog: &Catalog) -> Result<bool, 
 }
 
 async fn is_wal_released(
-    owner: &Owner,
+    files: Files<'_>,
     catalog: &Catalog,
     incarnation: Incarnation,
     slots: &[Slot],
@@ -152,17 +112,17 @@ async fn is_wal_released(
     let mut asked = HashSet::default();
     // The newest objects are the likeliest to be needed, so a pass that must give up does so early.
     let newest_first: Vec<_> = slots.iter().rev().copied().collect();
-    let read = |slot| read_index(owner, Identity { cluster: owner.cluster, incarnation, slot });
+    let read = |slot| read_index(files, Identity { cluster: files.cluster, incarnation, slot });
     let mut indexes = stream::iter(newest_first).map(read).buffered(READS_AT_ONCE);
     while let Some(index) = indexes.next().await {
         let index = match index {
             Err(Error::Decode(_) | Error::Seal(_)) => {
-                return is_named_by_none(owner, catalog, incarnation).await;
+                return is_named_by_none(files, catalog, incarnation).await;
             }
             index => index?,
         };
         for tenure in index.iter().map(|entry| (entry.shard, entry.epoch)).collect::<Vec<_>>() {
-            if asked.insert(tenure) && !is_released(owner, catalog, tenure).await? {
+            if asked.insert(tenure) && !is_released(files, catalog, tenure).await? {
                 return Ok(false);
             }
         }
@@ -171,23 +131,27 @@ async fn is_wal_released(
 }
 
 /// For a WAL with an object whose tenures cannot be told. This reads every manifest.
-async fn is_named_by_none(owner: &Owner, catalog: &Catalog, incarnation: Incarnation) -> Result<bool, Error> {
+async fn is_named_by_none(
+    files: Files<'_>,
+    catalog: &Catalog,
+    incarnation: Incarnation,
+) -> Result<bool, Error> {
     for shard in catalog.shards().cloned().collect::<Vec<_>>() {
-        let stored = read_sound(owner, &shard).await?;
-        if stored.is_none_or(|stored| stored.manifest.logs.iter().any(|log| log.incarnation == incarnation)) {
+        let stored = files.sound_manifest(&shard).await?;
+        if stored.is_none_or(|manifest| manifest.logs.iter().any(|log| log.incarnation == incarnation)) {
             return Ok(false);
         }
     }
     Ok(true)
 }
 
-pub(crate) async fn read_index(owner: &Owner, id: Identity) -> Result<Vec<format::Entry>, Error> {
+pub(crate) async fn read_index(files: Files<'_>, id: Identity) -> Result<Vec<format::Entry>, Error> {
     let key = wal_key(id.incarnation, id.slot);
-    let mut head = owner.bucket.get_range(&key, 0..HEAD_BYTES).await?;
+    let mut head = files.bucket.get_range(&key, 0..HEAD_BYTES).await?;
     if let Some(length) = head.as_deref().map(format::head_length).transpose()?
         && length as u64 > HEAD_BYTES
     {
-        head = owner.bucket.get_range(&key, 0..length as u64).await?;
+        head = files.bucket.get_range(&key, 0..length as u64).await?;
     }
     head.map_or(Ok(Vec::new()), |head| format::decode_index(id, &head))
 }

@@ -1,4 +1,4 @@
-//! The time by which rows expire. No one wall clock decides it: see [`witnesses`].
+//! The time by which rows expire. No one wall clock decides it: see [`sources`].
 //!
 //! The cluster keeps one small object that holds a time which has certainly passed. Its date of
 //! modification is how a node reads the store's clock. Rows are destroyed only by a time that is recorded
@@ -6,7 +6,7 @@
 //! that its predecessor destroyed, which matters because a rewrite may drop an expired overwrite and leave
 //! the value under it in an older segment.
 
-mod witnesses;
+mod sources;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,11 +17,9 @@ use windlass_base::metrics::Gauge;
 use windlass_base::{ClusterId, Env, Incarnation, Level, Reader, Seal, Writer, insist};
 use windlass_blob::{Bucket, Object, StoreError};
 use windlass_catalog::{Catalog, Member};
-use windlass_log::Log;
+use windlass_log::{Log, LogError};
 
-use self::witnesses::{TOLERANCE, Witnesses, distance};
-use crate::Error;
-use crate::owner::Owner;
+use self::sources::{Sources, TOLERANCE, distance};
 
 const KEY: &str = "cluster/time";
 /// With [`RECORD_EVERY`], this keeps the record within [`TOLERANCE`] of the present.
@@ -35,7 +33,17 @@ const NEAR: Duration = Duration::from_secs(5);
 const GREETING_PAUSES: [Duration; 3] =
     [Duration::from_millis(100), Duration::from_millis(500), Duration::from_secs(2)];
 
-pub(crate) struct Clock {
+/// Why the time cannot be read.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Log(#[from] LogError),
+}
+
+/// One member's view of the cluster's time.
+pub struct Clock {
     env: Env,
     bucket: Bucket,
     log: Log,
@@ -48,7 +56,7 @@ pub(crate) struct Clock {
 
 #[derive(Default)]
 struct State {
-    witnesses: Witnesses,
+    sources: Sources,
     /// How many times the last reading has been declared out of date.
     demands: u64,
     /// What `demands` was when the last complete reading began.
@@ -61,8 +69,9 @@ struct State {
 }
 
 impl Clock {
-    pub fn new(env: &Env, bucket: Bucket, log: Log) -> Self {
-        Self {
+    /// Keeps the record current until `env` is cancelled. The log must have joined.
+    pub fn start(env: &Env, bucket: Bucket, log: Log) -> Arc<Self> {
+        let clock = Arc::new(Self {
             env: env.clone(),
             seal: seal(log.current().cluster()),
             skew: env
@@ -72,7 +81,10 @@ impl Clock {
             reading: Default::default(),
             bucket,
             log,
-        }
+        });
+        env.spawn(keep_current(clock.clone()));
+        env.spawn(greet_joiners(clock.clone()));
+        clock
     }
 
     /// Makes the next [`Self::sync`] read the record again.
@@ -101,8 +113,8 @@ impl Clock {
 
     fn awaits_record(&self) -> bool {
         let state = self.state.lock();
-        state.witnesses.doubted().is_some()
-            && state.witnesses.awaits_record(self.first_join(&state, &self.log.current()))
+        state.sources.doubted().is_some()
+            && state.sources.awaits_record(self.first_join(&state, &self.log.current()))
     }
 
     /// Since when some member has been able to keep the count. This node has only since its first reading, which a
@@ -119,7 +131,7 @@ impl Clock {
     pub fn for_queries(&self, catalog: &Catalog) -> i64 {
         let mut state = self.state.lock();
         let first_join = self.first_join(&state, catalog);
-        state.witnesses.shown(self.env.wall_nanos(), first_join).unwrap_or(i64::MIN)
+        state.sources.shown(self.env.wall_nanos(), first_join).unwrap_or(i64::MIN)
     }
 
     /// The time by which rows are destroyed. Ask for it before taking the catalog: a retention that was
@@ -133,12 +145,7 @@ impl Clock {
     pub async fn settled(&self) -> Result<i64, Error> {
         let _alone = self.reading.lock().await;
         self.read().await?;
-        Ok(self
-            .state
-            .lock()
-            .witnesses
-            .settled(self.env.wall_nanos())
-            .expect("a reading has the store's time"))
+        Ok(self.state.lock().sources.settled(self.env.wall_nanos()).expect("a reading has the store's time"))
     }
 
     /// Takes a new reading unless the last is recent. Only a reading moves [`Self::for_destroying`].
@@ -158,10 +165,10 @@ impl Clock {
     async fn read_and_record(&self, age: Duration) -> Result<(), Error> {
         let demands = self.state.lock().demands;
         let mut object = self.bucket.get(KEY).await?;
-        let store = self.state.lock().witnesses.store();
+        let store = self.state.lock().sources.store();
         if store.is_none_or(|store| distance(store, self.env.wall_nanos()) > NEAR) {
             let rewritten = self.rewrite(object.as_ref(), decode(self.seal, object.as_ref())).await?;
-            self.state.lock().witnesses.hear_store(rewritten.modified);
+            self.state.lock().sources.hear_store(rewritten.modified);
             object = Some(rewritten);
         }
         let mut recorded = decode(self.seal, object.as_ref());
@@ -172,7 +179,7 @@ impl Clock {
         if let Some(count) = count.filter(is_due).filter(|_| !self.awaits_record()) {
             recorded = decode(self.seal, Some(&self.rewrite(object.as_ref(), Some(count)).await?));
         }
-        let settled = self.state.lock().witnesses.settled(self.env.wall_nanos());
+        let settled = self.state.lock().sources.settled(self.env.wall_nanos());
         if windlass_base::obeys("The tail is read before rows are destroyed") {
             self.log.fresh().await?;
         }
@@ -183,11 +190,11 @@ impl Clock {
     }
 
     fn weigh(&self, recorded: Option<i64>) -> Option<i64> {
-        let (wall, State { witnesses, first_read, .. }) = (self.env.wall_nanos(), &mut *self.state.lock());
+        let (wall, State { sources, first_read, .. }) = (self.env.wall_nanos(), &mut *self.state.lock());
         first_read.get_or_insert(wall);
-        recorded.into_iter().for_each(|time| witnesses.hear_record(time));
-        let count = witnesses.weigh(wall);
-        let ahead_by_seconds = wall.saturating_sub(witnesses.store()?) / 1_000_000_000;
+        recorded.into_iter().for_each(|time| sources.hear_record(time));
+        let count = sources.weigh(wall);
+        let ahead_by_seconds = wall.saturating_sub(sources.store()?) / 1_000_000_000;
         self.skew.set(ahead_by_seconds);
         if ahead_by_seconds.unsigned_abs() > TOLERANCE.as_secs() {
             tracing::warn!(
@@ -195,7 +202,7 @@ impl Clock {
                 "this node's clock disagrees with the store's. Set whichever is wrong; until then, expired rows \
                  may be kept and shown for longer"
             );
-        } else if let Some(jump) = witnesses.doubted() {
+        } else if let Some(jump) = sources.doubted() {
             tracing::warn!(
                 seconds = jump.as_secs(),
                 "the time has jumped since the cluster last recorded it, as it does after a stop. If the clock is \
@@ -218,26 +225,26 @@ impl Clock {
 }
 
 /// Keeps the record current even while nothing can expire, so that a wrong clock is known for one later.
-pub(crate) async fn run(owner: Arc<Owner>) {
-    owner.env.spawn(greet_joiners(owner.clone()));
+async fn keep_current(clock: Arc<Clock>) {
     loop {
-        insist(&owner.env, "compare clocks with the store", || owner.clock.catch_up()).await;
-        sleep(owner.env.jitter(READ_EVERY)).await;
+        insist(&clock.env, "compare clocks with the store", || clock.catch_up()).await;
+        sleep(clock.env.jitter(READ_EVERY)).await;
     }
 }
 
 /// While this node is the oldest member, moves the record for a new one whose clock is far ahead of it. That one
 /// answers no query by a retention until it has seen the record move.
-async fn greet_joiners(owner: Arc<Owner>) {
-    let (clock, mut catalogs, mut greeted) = (&owner.clock, owner.log.subscribe_topology(), owner.me);
+async fn greet_joiners(clock: Arc<Clock>) {
+    let me = clock.log.incarnation();
+    let (mut catalogs, mut greeted) = (clock.log.subscribe_topology(), me);
     while catalogs.changed().await.is_ok() {
-        let catalog = owner.log.current();
+        let catalog = clock.log.current();
         let joiners = catalog.members_between(greeted, Incarnation(u64::MAX));
         let latest = joiners.inspect(|it| greeted = it.incarnation).map(|it| it.joined_at).max();
-        let recorded = clock.state.lock().witnesses.recorded();
+        let recorded = clock.state.lock().sources.recorded();
         let is_far_ahead =
             latest.zip(recorded).is_some_and(|(at, old)| at > old && distance(at, old) > TOLERANCE);
-        if is_far_ahead && catalog.members().next().is_some_and(|oldest| oldest.incarnation == owner.me) {
+        if is_far_ahead && catalog.members().next().is_some_and(|oldest| oldest.incarnation == me) {
             for pause in GREETING_PAUSES {
                 sleep(pause).await;
                 let _alone = clock.reading.lock().await;

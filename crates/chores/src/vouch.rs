@@ -10,9 +10,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use windlass_catalog::records::MANIFESTED;
 use windlass_catalog::{Catalog, Manifested, Shard};
+use windlass_shard::Error;
 
-use crate::Error;
-use crate::owner::Owner;
+use crate::Chores;
 
 /// Time for the first claim. It also lets a burst of new shards share one entry.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
@@ -20,10 +20,10 @@ const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PAUSE: Duration = Duration::from_secs(30);
 const READS_AT_ONCE: usize = 16;
 
-pub(crate) async fn run(owner: Arc<Owner>) {
-    let mut catalogs = owner.log.subscribe_topology();
+pub(crate) async fn run(chores: Arc<Chores>) {
+    let mut catalogs = chores.log.subscribe_topology();
     let has_work = |catalog: &Arc<Catalog>| {
-        catalog.coordinator() == Some(owner.me) && catalog.level() >= MANIFESTED.level() && {
+        catalog.coordinator() == Some(chores.log.incarnation()) && catalog.level() >= MANIFESTED.level() && {
             let known = catalog.manifested();
             catalog.shards().any(|shard| !known.contains(shard.id))
         }
@@ -31,7 +31,7 @@ pub(crate) async fn run(owner: Arc<Owner>) {
     let mut pause = FIRST_PAUSE;
     while catalogs.wait_for(has_work).await.is_ok() {
         sleep(pause).await;
-        let advanced = vouch(&owner).await.inspect_err(|error| {
+        let advanced = vouch(&chores).await.inspect_err(|error| {
             tracing::warn!(%error, "cannot record yet which shards have a manifest");
         });
         pause = if advanced.is_ok_and(|advanced| advanced) { FIRST_PAUSE } else { MAX_PAUSE.min(pause * 2) };
@@ -39,22 +39,19 @@ pub(crate) async fn run(owner: Arc<Owner>) {
 }
 
 /// Returns whether any more shards were recorded.
-async fn vouch(owner: &Owner) -> Result<bool, Error> {
-    let catalog = owner.log.current();
+async fn vouch(chores: &Chores) -> Result<bool, Error> {
+    let catalog = chores.log.current();
     let known = catalog.manifested();
     let new: Vec<_> = catalog.shards().filter(|shard| !known.contains(shard.id)).cloned().collect();
     let look = |shard: Arc<Shard>| async move {
-        match owner.manifests(shard.database).read(shard.id).await {
-            Ok(stored) => Ok(stored.and_then(|it| it.manifest.range).is_none().then_some(shard.id)),
-            Err(Error::Damage(_)) => Ok(Some(shard.id)),
-            Err(error) => Err(error),
-        }
+        let manifest = chores.files().sound_manifest(&shard).await;
+        manifest.map(|manifest| manifest.and_then(|it| it.range).is_none().then_some(shard.id))
     };
     let lacking: Vec<_> = stream::iter(new.clone()).map(look).buffered(READS_AT_ONCE).try_collect().await?;
     let lacking: Vec<_> = lacking.into_iter().flatten().collect();
     if lacking.len() == new.len() {
         return Ok(false);
     }
-    owner.log.commit(Manifested::all_but(&catalog, lacking).change()).await?;
+    chores.log.commit(Manifested::all_but(&catalog, lacking).change()).await?;
     Ok(true)
 }

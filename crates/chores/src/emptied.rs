@@ -11,10 +11,7 @@ use std::collections::BTreeSet;
 use windlass_base::{DatabaseId, DecodeError, Reader, Seal, Writer};
 use windlass_catalog::Catalog;
 use windlass_catalog::records::MANIFEST_V2;
-
-use crate::layout::database_directory;
-use crate::owner::Owner;
-use crate::{Error, sweep};
+use windlass_shard::{Error, Files};
 
 const KEY: &str = "cluster/emptied";
 /// An owner that was paused may flush at any later time, so each pass looks at this many emptied databases again.
@@ -23,7 +20,7 @@ const SECOND_LOOKS: usize = 4;
 /// `emptied` is `None` until the hint has been read. Returns whether nothing is left. A database counts as emptied once a
 /// pass finds nothing, since its owner's last flush may come late.
 pub(crate) async fn empty_dropped_databases(
-    owner: &Owner,
+    files: Files<'_>,
     catalog: &Catalog,
     emptied: &mut Option<BTreeSet<DatabaseId>>,
 ) -> Result<bool, Error> {
@@ -33,11 +30,11 @@ pub(crate) async fn empty_dropped_databases(
     if dropped.is_empty() {
         return Ok(true);
     }
-    let seal = Seal { magic: *b"WLEM", level: MANIFEST_V2.level(), cluster: owner.cluster };
+    let seal = Seal { magic: *b"WLEM", level: MANIFEST_V2.level(), cluster: files.cluster };
     let emptied = match emptied {
         Some(emptied) => emptied,
         None => {
-            let object = owner.bucket.get(KEY).await?;
+            let object = files.bucket.get(KEY).await?;
             let runs =
                 object.and_then(|object| decode(seal.open(&object.body).ok()?.1).ok()).unwrap_or_default();
             let is_named = |id: &&DatabaseId| {
@@ -49,19 +46,19 @@ pub(crate) async fn empty_dropped_databases(
     };
     let before = emptied.clone();
     for _ in 0..SECOND_LOOKS {
-        emptied.remove(&dropped[owner.env.random() as usize % dropped.len()]);
+        emptied.remove(&dropped[files.env.random() as usize % dropped.len()]);
     }
     for &database in &dropped {
         if !emptied.contains(&database) {
-            let listed = owner.bucket.list(&database_directory(database), None).await?;
+            let listed = files.of_database(database).await?;
             if listed.is_empty() {
                 emptied.insert(database);
             }
-            sweep::delete(owner, listed.into_iter().map(|listed| listed.key).collect()).await;
+            files.delete(listed).await;
         }
     }
     if *emptied != before && catalog.level() >= seal.level {
-        owner.bucket.put(KEY, seal.wrap(|out| encode(emptied, out)).into()).await?;
+        files.bucket.put(KEY, seal.wrap(|out| encode(emptied, out)).into()).await?;
     }
     Ok(emptied.len() == dropped.len())
 }

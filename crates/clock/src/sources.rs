@@ -1,10 +1,10 @@
 //! Which time to believe, given clocks that may disagree. No I/O.
 //!
-//! There are three witnesses: this node's wall clock, the store's, and the *count*, which is the time last
+//! There are three sources: this node's wall clock, the store's, and the *count*, which is the time last
 //! recorded in the bucket plus the time that this process has run since. The middle one is believed, so one
 //! that is wrong, either way, changes nothing.
 //!
-//! A node and the store may be on one machine, and then their clocks are one witness. When both leave the
+//! A node and the store may be on one machine, and then their clocks are one source. When both leave the
 //! count far behind, either that clock is wrong or the cluster was stopped, and nothing can tell which. So
 //! the count follows only once the jump has stood for a while.
 //!
@@ -52,7 +52,7 @@ struct Jump {
 
 /// Each method takes this node's wall clock as `wall`.
 #[derive(Default)]
-pub(super) struct Witnesses {
+pub(super) struct Sources {
     store: Option<Steady>,
     /// Begins when the two wall clocks first agree, in the life of the cluster.
     count: Option<Steady>,
@@ -68,7 +68,7 @@ pub(super) fn distance(a: i64, b: i64) -> Duration {
     Duration::from_nanos(a.abs_diff(b))
 }
 
-impl Witnesses {
+impl Sources {
     pub fn store(&self) -> Option<i64> {
         self.store.map(Steady::now)
     }
@@ -177,18 +177,18 @@ mod tests {
     const YEAR: i64 = 8760 * HOUR;
 
     /// Lets an hour pass, with both wall clocks then reading `wall`.
-    async fn hour(witnesses: &mut Witnesses, wall: i64) -> Option<i64> {
+    async fn hour(sources: &mut Sources, wall: i64) -> Option<i64> {
         advance(Duration::from_secs(3600)).await;
-        witnesses.hear_store(wall);
-        witnesses.weigh(wall)
+        sources.hear_store(wall);
+        sources.weigh(wall)
     }
 
-    fn started(recorded: i64, wall: i64) -> Witnesses {
-        let mut witnesses = Witnesses::default();
-        witnesses.hear_record(recorded);
-        witnesses.hear_store(wall);
-        witnesses.weigh(wall);
-        witnesses
+    fn started(recorded: i64, wall: i64) -> Sources {
+        let mut sources = Sources::default();
+        sources.hear_record(recorded);
+        sources.hear_store(wall);
+        sources.weigh(wall);
+        sources
     }
 
     #[tokio::test(start_paused = true)]
@@ -249,7 +249,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_count_does_not_begin_until_two_clocks_agree() {
-        let mut it = Witnesses::default();
+        let mut it = Sources::default();
         it.hear_store(0);
         assert_eq!((it.weigh(-YEAR), it.weigh(YEAR), it.settled(YEAR)), (None, None, Some(0)));
         assert_eq!(it.weigh(1), Some(0));

@@ -1,0 +1,57 @@
+//! Retiring row deletions once no stored row is subject to them, so that a table can have any number in time.
+//!
+//! The coordinator takes a catalog, has every shard of a database *purged* of all deletions in it, and then
+//! commits their retirement. Shards that move or split after their purge start from the purged manifest.
+//! Two nodes that do this at once do no harm.
+//!
+//! A snapshot from before a purge must not be scanned under a catalog from after the retirement, which would
+//! show the deleted rows. A retirement invalidates its tables, and a scan goes by that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use windlass_base::DatabaseId;
+use windlass_catalog::records::RETIRE_DELETES;
+use windlass_catalog::{Change, Database, MAX_DELETES_PER_TABLE};
+
+use crate::Chores;
+
+/// A database with this many deletions is seen to at the next look, and any other once in this many looks.
+const URGENT_DELETES: usize = MAX_DELETES_PER_TABLE / 4;
+const LOOKS_PER_ROUND: u32 = 16;
+/// How long the owners may take. Their work is not lost if this runs out.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Retires deletions while this node is the coordinator.
+pub(crate) async fn run(chores: Arc<Chores>) {
+    for look in (1..=LOOKS_PER_ROUND).cycle() {
+        sleep(chores.env.jitter(chores.interval / 4)).await;
+        let catalog = chores.log.current();
+        if catalog.coordinator() != Some(chores.log.incarnation()) || catalog.level() < RETIRE_DELETES.level()
+        {
+            continue;
+        }
+        let enough = if look == LOOKS_PER_ROUND { 1 } else { URGENT_DELETES };
+        let is_due = |database: &&Arc<Database>| database.delete_count() >= enough;
+        for database in catalog.databases().filter(is_due).map(|it| it.id).collect::<Vec<_>>() {
+            let outcome = timeout(PATIENCE, retire(&chores, database)).await;
+            if let Err(error) = outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                tracing::warn!(%database, %error, "row deletions cannot be retired yet");
+            }
+        }
+    }
+}
+
+async fn retire(
+    chores: &Chores,
+    database: DatabaseId,
+) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+    let query = chores.reader.begin().await?;
+    if windlass_base::obeys("A deletion is retired only after a purge") {
+        query.purge(database).await?;
+    }
+    chores.log.commit(Change::RetireDeletes { database, through: query.catalog().sequence() }).await?;
+    chores.env.metrics().counter("delete_retirements", "Times that this node retired row deletions").inc();
+    Ok(())
+}

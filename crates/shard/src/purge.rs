@@ -1,0 +1,31 @@
+//! Carrying out a shard's row deletions, so that the coordinator can retire them.
+
+use std::sync::Arc;
+
+use windlass_base::HashSet;
+
+use crate::owner::Owner;
+use crate::stream::{Goal, Stuck, catch_up};
+use crate::tenure::Tenure;
+use crate::{Error, flush, reclaim};
+
+/// Leaves a serving tenure with no row that a deletion in this node's catalog applies to, in its memory, its WAL
+/// or its segments. Returns false if the tenure ended first.
+pub(crate) async fn purge(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bool, Error> {
+    // A batch that was admitted before a deletion can reach the memtable long after it.
+    if windlass_base::obeys("A purge waits for earlier batches") {
+        crate::write::verdicts_given(owner).await;
+        match catch_up(owner, tenure, Goal::Purge).await {
+            Ok(_) => {}
+            Err(Stuck::Moved) => return Ok(false),
+            Err(Stuck::Damaged(damage)) => return Err(damage.into()),
+        }
+    }
+    let (owner, purged) = (owner.clone(), tenure.clone());
+    let rewrite = tenure.env.spawn(async move {
+        let flushed = flush::spawn(&owner, &purged).await == Ok(Ok(()));
+        reclaim::reclaim(&owner, &purged, &mut HashSet::default()).await?;
+        Ok(flushed && !purged.has_ended())
+    });
+    rewrite.await.unwrap_or(Ok(false))
+}
