@@ -34,13 +34,27 @@ owned tables to have changed, and it passes over any that gained rows.
 A rank test over 50 samples, as Kayenta makes, finds small shifts, and on a crowded machine there always is one. Wide limits and repetition were chosen
 instead: three windows with the same fault. The price is that a release which is 50% slower passes.
 
+## Measurements
+
+On one shared machine with 32 cores and a load average of 20 to 47, under `windlass-load mix`, with the default window:
+
+| Roll | Result |
+|---|---|
+| 0.4.0 to 0.5.0, 150 nodes, 150,000 points a second | Passed in 100 s, with no doubtful window and no failed request |
+| A sound release, 3 nodes, 30,000 points a second | Ten rolls passed with no doubtful window, five of them with a store of 50 and 15 ms. Each took 43 to 47 s. So few rolls only bound the false alarms at about a quarter |
+| A release that is stopped for 60 ms of every 75, from 0.4.0 | Turned back 23 s after the canary was ready. Only the rule on its shards caught it, since the other nodes were as slow as it was |
+
+`--exec` has been tried only with commands that restart processes on the same machine.
+
 ## Where the state lives
 
 A roll from 0.3.0 or 0.4.0 must write its state below the level, so it is a note. Until now a note took the next registry row and so raised the level. Notes now have IDs
 from 32,768, above any level. The body is JSON, because the command that writes it may be newer than every node, and the node keeps it whole.
 
 Old nodes pass notes on but cannot write one. So the roll sets the old one-bit hold first, and saves its state once the canary is up. If the canary never
-comes up, or is the only new node and is turned back, the last word cannot be saved. The hold then stays, which is the safe side, and the next roll reads from the note whose it was.
+comes up, or is the only new node and is turned back, the last word cannot be saved. The hold then stays, which is the safe side.
+At first the next roll read from the old note that the hold was a roll's, and ended it. But an operator may have asked old nodes for the same bit meanwhile, and the level would then
+have risen against that order. So such a hold is now left to the operator.
 
 Two commands must not drive one roll. A lease would need a clock and a wait, and so the later command simply takes over: each save names the driver that
 it follows. The node checks that against a fresh catalog and not inside the commit, since an old coordinator knows no conditional note. Two commands that begin within one commit's time

@@ -63,8 +63,8 @@ pub async fn run(args: Args) -> Result<()> {
             return Ok(());
         }
         Command::Status { json: false } => open()?.best_informed().await?.get("/api/cluster").await?,
-        Command::Hold { name: None, .. } => order(&open()?, "hold", &[]).await?,
-        Command::Resume { name: None } => order(&open()?, "resume", &[]).await?,
+        Command::Hold { name: None, .. } => order(&open()?.best_informed().await?, "hold", &[]).await?,
+        Command::Resume { name: None } => order(&open()?.best_informed().await?, "resume", &[]).await?,
         Command::Hold { name: Some(name), reason } => {
             named_hold(open()?, Method::PUT, &[("name", &name), ("reason", &reason.unwrap_or_default())])
                 .await?

@@ -81,6 +81,7 @@ struct Driver<'a> {
     /// The driver of the roll in the catalog, once that has been read. Only a node of 0.5.0 or later can read it.
     follows: Option<String>,
     saved: String,
+    was_judged: bool,
     /// Why the roll cannot go on, if not for its verdict.
     obstacle: Option<String>,
 }
@@ -105,9 +106,19 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
         "--batch must leave a node running"
     );
     let observer = Observer::new(args.window);
-    let (roll, follows, saved, obstacle) = Default::default();
-    let mut driver =
-        Driver { args: &args, patience, restarter, fleet, observer, roll, follows, saved, obstacle };
+    let (roll, follows, saved, was_judged, obstacle) = Default::default();
+    let mut driver = Driver {
+        args: &args,
+        patience,
+        restarter,
+        fleet,
+        observer,
+        roll,
+        follows,
+        saved,
+        was_judged,
+        obstacle,
+    };
     driver.begin().await?;
     driver.drive().await.context("the roll has stopped; mend the cause and run it again with --resume")?;
     driver.conclude().await
@@ -216,8 +227,6 @@ impl Driver<'_> {
     async fn save(&mut self) -> Result<()> {
         if self.follows.is_none() {
             let Some(stored) = self.fleet.read_roll().await else { return Ok(()) };
-            // A roll that was turned back to 0.4.0 or earlier could not be read when this one began.
-            self.roll.took_hold |= stored.as_ref().is_some_and(|it| it.took_hold && it.holds_level());
             self.follows = Some(stored.map(|it| it.driver).unwrap_or_default());
         }
         let text = serde_json::to_string(&self.roll)?;
@@ -237,6 +246,7 @@ impl Driver<'_> {
         let lost: Vec<_> = on_trial.iter().filter(is_lost).cloned().collect();
         window.crashed.extend(lost);
         if !on_trial.is_empty() && !self.args.no_judge && self.roll.phase == Phase::Rolling {
+            self.was_judged = true;
             judge(&window, on_trial, &self.roll.before)
                 .iter()
                 .for_each(|it| println!("  doubt: {}", it.evidence));
@@ -393,12 +403,13 @@ impl Driver<'_> {
         if self.roll.took_hold && self.saved != serde_json::to_string(&self.roll)? {
             self.fleet.order("resume").await?;
         }
-        let passed = if self.args.no_judge || self.roll.before.fleet.seconds == 0.0 {
-            ""
-        } else {
-            "the release passed; "
+        self.fleet.look().await?;
+        let passed = if self.was_judged { "the release passed; " } else { "" };
+        let level = match self.fleet.view.held || !self.fleet.view.upgrade.holds.is_empty() {
+            true => "the feature level is still on hold, as `windlass upgrade status` shows",
+            false => "`windlass upgrade status` says when the feature level will rise",
         };
-        println!("done; {passed}`windlass upgrade status` says when the feature level will rise");
+        println!("done; {passed}{level}");
         Ok(())
     }
 }
