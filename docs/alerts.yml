@@ -122,3 +122,9 @@ groups:
         for: 30m
         annotations:
           summary: "{{ $labels.instance }} still lacks data that it should hold"
+
+      - alert: WindlassSegmentStoreAway
+        expr: windlass_segment_store_silence_seconds > 60
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from the segment store; its writes stop at --segment-backlog"

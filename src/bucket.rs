@@ -1,13 +1,18 @@
-//! How the commands that need no node find the bucket.
+//! How the commands that need no node find the bucket, and the segment store if there is one.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use windlass_base::Env;
+use futures::TryStreamExt;
+use windlass_base::{ClusterId, Env, Level, Sequence};
 use windlass_blob::Bucket;
-use windlass_blob::s3::{S3, S3Args};
-use windlass_local::{Cluster, Role};
+use windlass_blob::s3::{S3, S3Args, SegmentStoreArgs};
+use windlass_catalog::SUPPORTED_LEVEL;
+use windlass_local::{Cluster, Process, Role};
+use windlass_log::stored::{read_entries, read_root};
+
+const ENTRIES_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 #[command(mut_arg("store", |store| store.required(false)))]
@@ -19,23 +24,66 @@ pub struct WhichBucket {
     store: S3Args,
 }
 
+#[derive(clap::Args)]
+pub struct WhichBuckets {
+    #[command(flatten)]
+    pub main: WhichBucket,
+    #[command(flatten)]
+    segments: SegmentStoreArgs,
+}
+
 impl WhichBucket {
-    pub fn store(self) -> Result<S3Args> {
-        if self.store.endpoints.is_empty() { local_store(&self.dir) } else { Ok(self.store) }
+    pub fn store(&self) -> Result<S3Args> {
+        if self.store.endpoints.is_empty() { local_store(&self.dir) } else { Ok(self.store.clone()) }
     }
 
-    pub fn connect(self) -> Result<Bucket> {
+    pub fn connect(&self) -> Result<Bucket> {
         Ok(Bucket::new(&Env::system(), Arc::new(S3::new(&self.store()?)?)))
     }
 }
 
+impl WhichBuckets {
+    pub fn segment_store(&self) -> Result<SegmentStoreArgs> {
+        if self.segments.store().is_some() || !self.main.store.endpoints.is_empty() {
+            return Ok(self.segments.clone());
+        }
+        let node = local_node(&self.main.dir)?;
+        let setting = |flag: &str, variable: &str| {
+            let given = node.argv.iter().find_map(|word| match word.strip_prefix(flag)? {
+                "" => node.flag(flag).or(Some("")),
+                rest => rest.strip_prefix('='),
+            });
+            given.map(String::from).or_else(|| node.env.get(variable).cloned())
+        };
+        Ok(SegmentStoreArgs::of_process(setting))
+    }
+
+    /// The segment store is not reached until [`windlass_blob::pairing::attach`] has been called.
+    pub fn connect(&self) -> Result<Bucket> {
+        Ok(self.segment_store()?.add_to(self.main.connect()?)?)
+    }
+}
+
+fn local_node(dir: &Path) -> Result<Process> {
+    let cluster = Cluster::read(dir).context("give --store and its keys, or the --dir of a local cluster")?;
+    cluster.with_role(Role::Node).next().cloned().context("the local cluster has no node")
+}
+
 /// The store that a local cluster's nodes are given.
 fn local_store(dir: &Path) -> Result<S3Args> {
-    let cluster = Cluster::read(dir).context("give --store and its keys, or the --dir of a local cluster")?;
-    let node = cluster.with_role(Role::Node).next().context("the local cluster has no node")?;
+    let node = local_node(dir)?;
     let flag = |name| node.flag(name).with_context(|| format!("{} has no {name}", node.name));
     let key = |name| node.env.get(name).with_context(|| format!("{} has no {name}", node.name));
     let endpoints = flag("--store")?.split(',').map(String::from).collect();
     let store = S3Args::new(endpoints, key("WINDLASS_STORE_ACCESS_KEY")?, key("WINDLASS_STORE_SECRET_KEY")?);
     Ok(S3Args { bucket: flag("--store-bucket")?.into(), ..store })
+}
+
+/// The cluster in the bucket and its committed level, if there is one.
+pub async fn cluster_in(bucket: &Bucket) -> Result<Option<(ClusterId, Level)>> {
+    let root = read_root(bucket, SUPPORTED_LEVEL).await?;
+    let from = root.as_ref().map_or(Sequence(1), |(root, _)| Sequence(root.catalog.sequence().0 + 1));
+    let checkpointed = root.map(|(root, _)| (root.catalog.cluster(), root.catalog.level()));
+    let entries = read_entries(bucket, from, ENTRIES_AT_ONCE);
+    Ok(entries.try_fold(checkpointed, async |_, entry| Ok(Some((entry.cluster, entry.level)))).await?)
 }

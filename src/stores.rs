@@ -4,18 +4,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::TryStreamExt;
-use windlass_base::{Level, Sequence};
 use windlass_blob::Bucket;
 use windlass_catalog::SUPPORTED_LEVEL;
-use windlass_log::stored::{read_entries, read_root};
 use windlass_store::orders;
 
-use crate::bucket::WhichBucket;
+use crate::bucket::{WhichBucket, cluster_in};
 use crate::columns::align;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-const ENTRIES_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,7 +45,7 @@ pub async fn run(args: Args) -> Result<()> {
         Command::Status { store } => store.connect()?,
         Command::Raise { store } => {
             let bucket = store.connect()?;
-            let level = database_level(&bucket).await?.unwrap_or(SUPPORTED_LEVEL);
+            let level = cluster_in(&bucket).await?.map_or(SUPPORTED_LEVEL, |(_, level)| level);
             ensure!(
                 level >= SUPPORTED_LEVEL,
                 "the database is at level {level}, and could still be rolled back; finish its upgrade first"
@@ -87,13 +83,4 @@ async fn read(bucket: &Bucket, key: &str) -> Result<String> {
     let found =
         found.context("this is not `windlass store`, or the process that answered is 0.3.0 or older")?;
     Ok(String::from_utf8_lossy(&found.body).into_owned())
-}
-
-/// The committed level of the database in the bucket, if there is one.
-async fn database_level(bucket: &Bucket) -> Result<Option<Level>> {
-    let root = read_root(bucket, SUPPORTED_LEVEL).await?;
-    let from = root.as_ref().map_or(Sequence(1), |(root, _)| Sequence(root.catalog.sequence().0 + 1));
-    let checkpointed = root.map(|(root, _)| root.catalog.level());
-    let entries = read_entries(bucket, from, ENTRIES_AT_ONCE);
-    Ok(entries.try_fold(checkpointed, async |_, entry| Ok(Some(entry.level))).await?)
 }

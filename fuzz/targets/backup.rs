@@ -1,4 +1,5 @@
-//! A backup's index, in today's form and in that of release 0.3.0.
+//! A backup's index, in today's form and in that of release 0.3.0, and the objects that pair a cluster with its segment
+//! store.
 #![no_main]
 
 #[path = "../../crates/store/src/backup/index.rs"]
@@ -16,4 +17,6 @@ fn seeds() -> Vec<bytes::Bytes> {
 libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed(seeds()), |input: &[u8]| {
     windlass_fuzz::round_trip(input, Index::decode, Index::encode);
     Index::decode_old(input);
+    windlass_blob::pairing::Pairing::decode(input);
+    windlass_blob::pairing::Mark::decode(input);
 });

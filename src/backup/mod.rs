@@ -4,20 +4,31 @@ mod lines;
 mod one_database;
 mod sandbox;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
-use windlass_base::Reader;
+use windlass_base::{ClusterId, Env, Level, Reader};
+use windlass_blob::Bucket;
 use windlass_blob::s3::S3Args;
-use windlass_catalog::records::{ADD_COLUMNS, CREATE_TABLE};
+use windlass_catalog::records::{ADD_COLUMNS, CREATE_TABLE, SEGMENT_STORE};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, RawRecord};
-use windlass_store::{BackupArgs, Copied, Place};
+use windlass_shard::audit;
+use windlass_store::{Backup, BackupArgs, Contents, Copied, Place};
 
-use crate::bucket::WhichBucket;
+use crate::bucket::{WhichBuckets, cluster_in};
 use crate::client::Connection;
+use crate::verify::backup::BackupBackend;
+
+const CONTENTS: Contents = Contents {
+    only_adds_schema,
+    is_segment: audit::is_segment,
+    needed_segments: |backup| Box::pin(needed_segments(backup)),
+    pairing_of: |backup| Box::pin(pairing_of(backup)),
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,7 +41,7 @@ pub struct Args {
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]
-    bucket: WhichBucket,
+    bucket: WhichBuckets,
 }
 
 #[derive(clap::Args)]
@@ -52,13 +63,20 @@ pub struct RestoreArgs {
 
 impl Args {
     fn resolve(self) -> Result<BackupArgs> {
-        let store = self.bucket.store()?;
-        Ok(BackupArgs { place: place(&self.place, &store)?, store, accept_loss: self.accept_loss })
+        let (store, segment_store) = (self.bucket.main.store()?, self.bucket.segment_store()?);
+        let (place, accept_loss) = (place(&self.place, &store)?, self.accept_loss);
+        if let (Place::Bucket { store, .. }, Some(segments)) = (&place, segment_store.store()) {
+            ensure!(
+                !is_same_bucket(store, &segments),
+                "a backup cannot be kept in the cluster's segment store"
+            );
+        }
+        Ok(BackupArgs { place, store, segment_store, accept_loss, contents: CONTENTS })
     }
 }
 
 pub async fn backup(args: Args) -> Result<()> {
-    windlass_store::backup(&args.resolve()?, only_adds_schema).await.map(report)
+    windlass_store::backup(&args.resolve()?).await.map(report)
 }
 
 fn only_adds_schema(entry: Bytes) -> bool {
@@ -68,12 +86,29 @@ fn only_adds_schema(entry: Bytes) -> bool {
         .all(|record| record.is_ok_and(|record| [CREATE_TABLE, ADD_COLUMNS].contains(&record.id)))
 }
 
+async fn needed_segments(backup: Backup) -> Result<BTreeSet<String>> {
+    let env = Env::system();
+    Ok(audit::needed_segments(&env, &Bucket::new(&env, BackupBackend::of(backup))).await?)
+}
+
+async fn pairing_of(backup: Backup) -> Result<(ClusterId, Level)> {
+    let backup = Bucket::new(&Env::system(), BackupBackend::of(backup));
+    let (cluster, level) = cluster_in(&backup).await?.context("the backup holds no cluster")?;
+    let needed = SEGMENT_STORE.level();
+    ensure!(
+        level >= needed,
+        "the backup is at level {level}, and a segment store needs {needed}; restore it without --segment-store, \
+         and give that to the nodes"
+    );
+    Ok((cluster, needed))
+}
+
 pub async fn restore(args: RestoreArgs) -> Result<()> {
     let Some(database) = args.db else {
         return windlass_store::restore(&args.ends.resolve()?, args.prepare).await.map(report);
     };
     // The cluster's store is needed only to find an s3:// backup beside it.
-    let own = args.ends.bucket.store().unwrap_or_else(|_| S3Args::new(Vec::new(), "", ""));
+    let own = args.ends.bucket.main.store().unwrap_or_else(|_| S3Args::new(Vec::new(), "", ""));
     let (place, name) = (place(&args.ends.place, &own)?, args.new_name.unwrap_or_else(|| database.clone()));
     one_database::restore(&place, &database, name, args.connection.open()?).await
 }
@@ -96,11 +131,12 @@ pub fn place(name: &Path, own: &S3Args) -> Result<Place> {
     let (bucket, prefix) =
         path.split_once('/').map_or((path, String::new()), |(it, rest)| (it, format!("{rest}/")));
     let store = S3Args { bucket: bucket.into(), ..store_in_environment(own).unwrap_or_else(|| own.clone()) };
-    ensure!(
-        store.bucket != own.bucket || !store.endpoints.iter().any(|url| own.endpoints.contains(url)),
-        "a backup cannot be kept in the cluster's own bucket"
-    );
+    ensure!(!is_same_bucket(&store, own), "a backup cannot be kept in the cluster's own bucket");
     Ok(Place::Bucket { store: store.into(), prefix })
+}
+
+fn is_same_bucket(one: &S3Args, other: &S3Args) -> bool {
+    one.bucket == other.bucket && one.endpoints.iter().any(|url| other.endpoints.contains(url))
 }
 
 /// The store that the usual variables of S3 tools name, if they name one.

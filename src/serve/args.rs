@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use humantime::parse_duration;
 use windlass_base::ClusterId;
-use windlass_blob::s3::S3Args;
+use windlass_blob::s3::{S3Args, SegmentStoreArgs};
 use windlass_node::NodeConfig;
 use windlass_shard::PutBudget;
 
@@ -45,6 +45,9 @@ pub struct Args {
 
     #[command(flatten)]
     pub store: S3Args,
+
+    #[command(flatten)]
+    pub segment_store: SegmentStoreArgs,
 
     #[command(flatten)]
     pub addresses: Addresses,
@@ -148,6 +151,10 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_DISK_CACHE")]
     disk_cache: Option<ByteSize>,
 
+    /// How much of this node's segments may wait in --store while --segment-store is slow or away [default: 1GiB]
+    #[arg(long, env = "WINDLASS_SEGMENT_BACKLOG")]
+    segment_backlog: Option<ByteSize>,
+
     /// How long a query may run
     #[arg(long, env = "WINDLASS_QUERY_TIMEOUT", value_parser = interval)]
     pub query_timeout: Option<Duration>,
@@ -191,6 +198,7 @@ impl Tuning {
         set(&mut config.shards.streams.budget, self.wal_puts);
         config.shards.streams.standing = self.streams;
         config.shards.streams.cores = std::thread::available_parallelism().map_or(1, usize::from);
+        set(&mut config.shards.segment_backlog_bytes, self.segment_backlog.map(|size| size.as_u64()));
         set(&mut config.shards.disk_cache_bytes, self.disk_cache.map(|size| size.as_u64()));
     }
 }

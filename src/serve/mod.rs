@@ -61,7 +61,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     let threads = args.tuning.threads.map_or(default_threads(memory.total), NonZeroUsize::get);
     let env = Env::with_threads(threads);
     let tokens = Tokens::new(args.token.clone())?;
-    let bucket = Bucket::new(&env, Arc::new(S3::new(&args.store)?));
+    let bucket = args.segment_store.add_to(Bucket::new(&env, Arc::new(S3::new(&args.store)?)))?;
     let (listener, url) = listen_for_clients(&env, &args)?;
     let network = listen_for_peers(&env, &args).await?;
 

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
+use windlass_blob::s3::SegmentStoreArgs;
 use windlass_local::{Cluster, Layout, MAX_NODES, MAX_STORES, PORTS, PidFile, Role, Storage};
 
 use self::supervisor::Supervisor;
@@ -44,6 +45,9 @@ pub struct Args {
 
     #[command(flatten)]
     external: External,
+
+    #[command(flatten)]
+    segment_store: SegmentStoreArgs,
 
     /// Flags for every `windlass serve`
     #[arg(last = true, value_name = "SERVE_FLAGS")]
@@ -91,6 +95,7 @@ pub async fn run(args: Args) -> Result<()> {
         nodes: args.nodes,
         storage: args.storage(earlier.as_ref())?,
         serve_flags: args.serve_flags.clone(),
+        serve_variables: args.segment_store.variables(),
     };
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

@@ -21,8 +21,11 @@ pub struct BackupBackend {
 
 impl BackupBackend {
     pub async fn open(name: &Path, own: &S3Args) -> Result<Arc<Self>> {
-        let backup = Backup::open(&crate::backup::place(name, own)?).await?;
-        Ok(Arc::new(Self { backup, read: Mutex::default() }))
+        Ok(Self::of(Backup::open(&crate::backup::place(name, own)?).await?))
+    }
+
+    pub fn of(backup: Backup) -> Arc<Self> {
+        Arc::new(Self { backup, read: Mutex::default() })
     }
 
     /// Reads what has not been read yet, and returns all that does not match the backup's index.

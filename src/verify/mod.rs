@@ -1,6 +1,6 @@
 //! `windlass verify` and `windlass repair`. They go straight to the bucket, and need no node.
 
-mod backup;
+pub mod backup;
 
 use std::path::PathBuf;
 
@@ -9,11 +9,13 @@ use bytesize::ByteSize;
 use chrono::{DateTime, SecondsFormat};
 use windlass_base::Env;
 use windlass_blob::Bucket;
+use windlass_blob::pairing::{self, Pairer};
 use windlass_blob::s3::S3Args;
+use windlass_catalog::records::SEGMENT_STORE;
 use windlass_shard::audit::{self, Depth, Finding, Outcome, Repair, Report, Rows};
 
 use self::backup::BackupBackend;
-use crate::bucket::WhichBucket;
+use crate::bucket::{WhichBuckets, cluster_in};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,7 +44,7 @@ struct Common {
     #[arg(long)]
     quick: bool,
     #[command(flatten)]
-    bucket: WhichBucket,
+    bucket: WhichBuckets,
 }
 
 fn depth(quick: bool) -> Depth {
@@ -52,14 +54,16 @@ fn depth(quick: bool) -> Depth {
 pub async fn verify(Args { backup, common }: Args) -> Result<()> {
     let env = Env::system();
     let Some(place) = backup else {
-        let report = audit::verify(&env, &common.bucket.connect()?, depth(common.quick)).await?;
+        let bucket = common.bucket.connect()?;
+        pairing::attach(&bucket).await?;
+        let report = audit::verify(&env, &bucket, depth(common.quick)).await?;
         print_report(&report);
         ensure!(report.is_sound(), "the bucket is damaged; `windlass repair` says what can be done");
         println!("the bucket is sound");
         return Ok(());
     };
     // A backup in a folder, or in a bucket that the environment names, can be checked without the cluster's store.
-    let own = common.bucket.store().unwrap_or_else(|_| S3Args::new(Vec::new(), "", ""));
+    let own = common.bucket.main.store().unwrap_or_else(|_| S3Args::new(Vec::new(), "", ""));
     let backup = BackupBackend::open(&place, &own).await?;
     let report = audit::verify(&env, &Bucket::new(&env, backup.clone()), Depth::Contents).await;
     let failures = backup.failures().await;
@@ -72,12 +76,19 @@ pub async fn verify(Args { backup, common }: Args) -> Result<()> {
 }
 
 pub async fn repair(RepairArgs { backup, accept_loss, common }: RepairArgs) -> Result<()> {
-    let (env, store) = (Env::system(), common.bucket.store()?);
+    let (env, store) = (Env::system(), common.bucket.main.store()?);
     let backup = match backup {
         Some(place) => Some(Bucket::new(&env, BackupBackend::open(&place, &store).await?)),
         None => None,
     };
-    let bucket = Bucket::new(&env, std::sync::Arc::new(windlass_blob::s3::S3::new(&store)?));
+    let bucket = common.bucket.connect()?;
+    if let Err(mismatch) = pairing::attach(&bucket).await {
+        let Ok(Some((cluster, _))) = cluster_in(&bucket).await else { bail!(mismatch) };
+        let pairer =
+            Pairer { env: env.clone(), bucket: bucket.clone(), cluster, level: SEGMENT_STORE.level() };
+        print_outcome(pairer.mend(accept_loss).await?.ok_or(mismatch)?, None, &Outcome::Derived);
+        pairing::attach(&bucket).await?;
+    }
     let repair = Repair {
         env: &env,
         bucket: &bucket,

@@ -22,6 +22,7 @@ mod rolls;
 mod settings;
 mod support;
 mod tenants;
+mod tiers;
 mod tls;
 mod tokens;
 mod undo;

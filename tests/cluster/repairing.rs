@@ -12,7 +12,7 @@ use windlass_blob::s3::{S3, S3Args};
 use crate::support::{BINARY, Fixture, Ran, run};
 
 /// Runs a command that goes straight to the cluster's bucket.
-async fn windlass(cluster: &Fixture, words: &[&str]) -> Ran {
+pub async fn windlass(cluster: &Fixture, words: &[&str]) -> Ran {
     let node = cluster.process("node1").unwrap();
     let store = ["--store", node.flag("--store").unwrap()];
     run(Command::new(BINARY).args(words).args(store).envs(&node.env), b"").await
@@ -51,6 +51,7 @@ async fn lost_segments_come_back_from_a_backup_or_are_given_up() {
     bucket.delete_all(&segments_in(&bucket, "shard/").await).await.unwrap();
 
     windlass(&["verify", "--quick"]).await.failed();
+    assert!(windlass(&["backup", backup]).await.failed().contains("the last whole backup stays in force"));
     assert!(windlass(&["repair", "--backup", backup]).await.failed().contains("1 of the objects"));
     let given_up = windlass(&["repair", "--accept-loss"]).await.ok();
     assert!(

@@ -103,9 +103,14 @@ impl Fixture {
         Self::with(Options { nodes, serve_flags, ..Options::new(BINARY) }).await
     }
 
-    pub async fn with(mut options: Options) -> Self {
+    pub async fn with(options: Options) -> Self {
+        Self::on(minio(), options).await
+    }
+
+    /// On the bundled store, unless it is given a MinIO binary.
+    pub async fn on(minio: Option<PathBuf>, mut options: Options) -> Self {
         let _room = ROOM.acquire().await.unwrap();
-        let own_minio = match minio() {
+        let own_minio = match minio {
             Some(binary) => Some(Minio::start(&binary).await.unwrap()),
             None => None,
         };
@@ -115,7 +120,7 @@ impl Fixture {
 
     /// Gives a stopped cluster's nodes an empty bucket.
     pub async fn start_empty_store(&mut self) {
-        if let Some(binary) = minio() {
+        if let Some(binary) = minio().filter(|_| self.own_minio.is_some()) {
             let s3 = self.own_minio.insert(Minio::start(&binary).await.unwrap()).s3.clone();
             for node in self.names(Role::Node) {
                 let point = |node: &mut windlass_harness::Process| {

@@ -12,7 +12,10 @@ use windlass_base::metrics::Counter;
 
 use crate::kind::Distance;
 use crate::throttle::Throttle;
-use crate::{Backend, BackendError, Condition, Listed, MemoryBackend, Object, StoreKind, Version, trial};
+use crate::tiers::{SegmentStore, Segments};
+use crate::{
+    Backend, BackendError, Condition, Listed, MemoryBackend, Object, Page, StoreKind, Version, trial,
+};
 
 /// How long a request is retried unless [`Bucket::with_patience`] says otherwise.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(20);
@@ -60,6 +63,7 @@ pub enum Swapped {
 pub struct Bucket {
     shared: Arc<Shared>,
     patience: Duration,
+    segment_store: Option<Arc<SegmentStore>>,
 }
 
 struct Shared {
@@ -69,6 +73,10 @@ struct Shared {
     unanswered_since: Mutex<Option<Instant>>,
     throttle: Throttle,
     distance: Distance,
+    counters: Counters,
+}
+
+struct Counters {
     gets: Counter,
     puts: Counter,
     lists: Counter,
@@ -77,24 +85,50 @@ struct Shared {
     failures: Counter,
 }
 
+macro_rules! counters {
+    ($metrics:expr, $prefix:literal, $store:literal) => {{
+        let counter = |name, help: &str| $metrics.counter(name, &format!("{help} {}", $store));
+        Counters {
+            gets: counter(concat!($prefix, "_gets"), "Get requests sent to"),
+            puts: counter(concat!($prefix, "_puts"), "Put requests sent to"),
+            lists: counter(concat!($prefix, "_lists"), "List requests sent to"),
+            deletes: counter(concat!($prefix, "_deletes"), "Delete requests sent to"),
+            put_bytes: counter(concat!($prefix, "_put_bytes"), "Bytes sent to"),
+            failures: counter(concat!($prefix, "_failures"), "Requests that got no answer from"),
+        }
+    }};
+}
+
 impl Bucket {
     pub fn new(env: &Env, backend: Arc<dyn Backend>) -> Self {
-        let metrics = env.metrics();
-        backend.count_in(metrics);
+        backend.count_in(env.metrics());
+        Self::counted(env, backend, counters!(env.metrics(), "blob", "the blob store"))
+    }
+
+    fn counted(env: &Env, backend: Arc<dyn Backend>, counters: Counters) -> Self {
         let shared = Shared {
             env: env.clone(),
             backend,
             unanswered_since: Mutex::default(),
             throttle: Throttle::default(),
             distance: Distance::default(),
-            gets: metrics.counter("blob_gets", "Get requests sent to the blob store"),
-            puts: metrics.counter("blob_puts", "Put requests sent to the blob store"),
-            lists: metrics.counter("blob_lists", "List requests sent to the blob store"),
-            deletes: metrics.counter("blob_deletes", "Delete requests sent to the blob store"),
-            put_bytes: metrics.counter("blob_put_bytes", "Bytes sent to the blob store"),
-            failures: metrics.counter("blob_failures", "Requests that the blob store did not answer"),
+            counters,
         };
-        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE }
+        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, segment_store: None }
+    }
+
+    /// The same bucket, with a second one that [`crate::pairing`] may take into use. Messages call that one `place`.
+    #[must_use]
+    pub fn with_segment_store(self, backend: Arc<dyn Backend>, place: String) -> Self {
+        let env = &self.shared.env;
+        let store =
+            Self::counted(env, backend, counters!(env.metrics(), "segment_store", "the segment store"));
+        Self { segment_store: Some(Arc::new(SegmentStore::new(store, place))), ..self }
+    }
+
+    /// The way to segments. Every other method is about the main bucket alone.
+    pub fn segments(&self) -> Segments<'_> {
+        Segments { main: self, store: self.segment_store.as_ref() }
     }
 
     /// A new, empty bucket in memory.
@@ -105,7 +139,7 @@ impl Bucket {
     /// The same bucket, starting no new attempt once a request has taken `patience`.
     #[must_use]
     pub fn with_patience(&self, patience: Duration) -> Self {
-        Self { shared: self.shared.clone(), patience }
+        Self { patience, ..self.clone() }
     }
 
     /// How long this node has been asking the store without getting any answer. A refusal is no answer.
@@ -119,14 +153,14 @@ impl Bucket {
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Object>, StoreError> {
-        self.retry(&self.shared.gets, 0, || self.shared.backend.get(key, None)).await
+        self.retry(&self.shared.counters.gets, 0, || self.shared.backend.get(key, None)).await
     }
 
     /// Reads a non-empty range, cut at the object's end.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
         let bytes = range.end.saturating_sub(range.start);
         let get = || self.shared.backend.get(key, Some(range.clone()));
-        Ok(self.retry(&self.shared.gets, bytes, get).await?.map(|object| object.body))
+        Ok(self.retry(&self.shared.counters.gets, bytes, get).await?.map(|object| object.body))
     }
 
     /// Puts unconditionally: for hints, and for keys that only ever get these bytes.
@@ -150,13 +184,13 @@ impl Bucket {
     }
 
     pub async fn delete(&self, key: &str) -> Result<(), StoreError> {
-        self.retry(&self.shared.deletes, 0, || self.shared.backend.delete(key)).await.map(drop)
+        self.retry(&self.shared.counters.deletes, 0, || self.shared.backend.delete(key)).await.map(drop)
     }
 
     /// Deletes keys with one request for each thousand. After an error any of them may be gone.
     pub async fn delete_all(&self, keys: &[String]) -> Result<(), StoreError> {
         for keys in keys.chunks(KEYS_PER_DELETE) {
-            self.retry(&self.shared.deletes, 0, || self.shared.backend.delete_many(keys)).await?;
+            self.retry(&self.shared.counters.deletes, 0, || self.shared.backend.delete_many(keys)).await?;
         }
         Ok(())
     }
@@ -165,18 +199,31 @@ impl Bucket {
     pub async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, StoreError> {
         let (mut listed, mut next) = (Vec::new(), None);
         loop {
-            let page = || self.shared.backend.list_page(directory, after, next.as_deref());
-            // An empty listing would read as "nothing to replay".
-            let page = self.retry(&self.shared.lists, 0, page).await?;
-            let page = page.ok_or_else(|| {
-                StoreError::Refused(format!("{directory} cannot be listed: no such bucket"))
-            })?;
+            let page = self.list_page(directory, after, next.as_deref()).await?;
             listed.extend(page.listed);
             next = page.next;
             if next.is_none() {
                 return Ok(listed);
             }
         }
+    }
+
+    /// Whether there is any key under `directory`.
+    pub async fn has_any(&self, directory: &str) -> Result<bool, StoreError> {
+        let page = self.list_page(directory, None, None).await?;
+        Ok(!page.listed.is_empty() || page.next.is_some())
+    }
+
+    async fn list_page(
+        &self,
+        directory: &str,
+        after: Option<&str>,
+        page: Option<&str>,
+    ) -> Result<Page, StoreError> {
+        let list = || self.shared.backend.list_page(directory, after, page);
+        // An empty listing would read as "nothing to replay".
+        let page = self.retry(&self.shared.counters.lists, 0, list).await?;
+        page.ok_or_else(|| StoreError::Refused(format!("{directory} cannot be listed: no such bucket")))
     }
 
     /// Refuses a store whose conditional put is ignored or is not atomic, as in some S3 look-alikes.
@@ -216,7 +263,7 @@ impl Bucket {
         body: &Bytes,
         when: Condition,
     ) -> Result<Option<Version>, StoreError> {
-        let Shared { backend, puts, put_bytes, distance, .. } = &*self.shared;
+        let Shared { backend, counters: Counters { puts, put_bytes, .. }, distance, .. } = &*self.shared;
         let put = || async {
             let began = Instant::now();
             put_bytes.inc_by(body.len() as u64);
@@ -239,7 +286,8 @@ impl Bucket {
     where
         F: Future<Output = Result<T, BackendError>>,
     {
-        let Shared { env, throttle, unanswered_since, failures, .. } = &*self.shared;
+        let Shared { env, throttle, unanswered_since, counters: Counters { failures, .. }, .. } =
+            &*self.shared;
         let started = Instant::now();
         let mut backoff = FIRST_BACKOFF;
         let answer = loop {

@@ -9,12 +9,14 @@ mod kind;
 mod memory;
 pub mod s3;
 mod throttle;
+mod tiers;
 mod trial;
 
 pub use backend::{Backend, BackendError, Condition, Listed, Object, Page, Version};
 pub use bucket::{Bucket, Created, StoreError, Swapped};
 pub use kind::StoreKind;
 pub use memory::{MemoryBackend, listed_in};
+pub use tiers::{Segments, pairing};
 
 /// A restore puts this key first and deletes it last. It sorts after every entry of the catalog's log, so no
 /// node of any release starts on a bucket that holds it.

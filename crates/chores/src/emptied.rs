@@ -54,7 +54,7 @@ pub(crate) async fn empty_dropped_databases(
             if listed.is_empty() {
                 emptied.insert(database);
             }
-            files.delete(listed).await;
+            files.delete_from_both_tiers(listed).await;
         }
     }
     if *emptied != before && catalog.level() >= seal.level {

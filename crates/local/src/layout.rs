@@ -37,6 +37,8 @@ pub struct Layout {
     pub storage: Storage,
     /// Appended to every `windlass serve`.
     pub serve_flags: Vec<String>,
+    /// Set for every `windlass serve`.
+    pub serve_variables: Vec<(String, String)>,
 }
 
 /// 192 random bits.
@@ -72,6 +74,7 @@ impl Layout {
         node.set_flag("--store", urls);
         node.set_flag("--store-bucket", bucket);
         node.argv.extend(self.serve_flags.iter().cloned());
+        node.env.extend(self.serve_variables.iter().cloned());
         processes.extend((0..self.nodes).map(|index| Self::node_like(&node, &self.dir, self.port, index)));
         Cluster { token: token.1, processes }
     }
@@ -83,6 +86,22 @@ impl Layout {
         node.set_flag("--peer-listen", loopback(port + NODE_PEER_PORTS + index));
         node.set_flag("--name", node.name.clone());
         node
+    }
+
+    /// `count` further store processes, after the `last` so far and with its other settings.
+    pub fn ring_after(last: &Process, dir: &Path, count: u16) -> Option<Vec<Process>> {
+        let (index, port): (u16, u16) =
+            (last.flag("--index")?.parse().ok()?, last.url.rsplit(':').next()?.parse().ok()?);
+        let added: Vec<_> = (1..=count).map(|step| loopback(port + step)).collect();
+        let peers = format!("{}+{}", last.flag("--peers")?, added.join(","));
+        let store = |step| {
+            let mut store = last.clone();
+            place(&mut store, dir, format!("store{}", index + step + 1), port + step);
+            store.set_flag("--peers", &peers);
+            store.set_flag("--index", index + step);
+            store
+        };
+        Some((1..=count).map(store).collect())
     }
 
     /// The ports that a cluster starting at `port` uses for its first `count` processes of each role.

@@ -6,6 +6,7 @@
 mod config;
 mod lifecycle;
 mod node;
+mod segment_store;
 mod session;
 
 pub use config::NodeConfig;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use windlass_base::Env;
+use windlass_blob::pairing::PairingError;
 use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::Departure;
 use windlass_cluster::{Arrival, Membership, Watched};
@@ -16,6 +17,7 @@ use windlass_peer::Network;
 use windlass_shard::Shards;
 
 use crate::node::{Phase, State};
+use crate::segment_store::SegmentStore;
 use crate::{Fatal, NodeConfig, Session};
 
 /// The mean pause between two attempts to join.
@@ -78,6 +80,8 @@ impl Lifecycle {
         let (trial, log) = tokio::join!(biased; self.bucket.test_conditions(), open);
         trial?;
         let log = log.map_err(CommitError::Log)?;
+        let segment_store = SegmentStore::new(scope, &self.bucket, &log);
+        segment_store.admit(false).await?;
         let membership = self.meet(&log);
         let _ = timeout(WARM_UP, log.preload(std::mem::take(&mut self.config.familiar))).await;
         let NodeConfig { name, url, version, .. } = &self.config;
@@ -92,6 +96,7 @@ impl Lifecycle {
             }
             error => error.into(),
         })?;
+        segment_store.admit(true).await?;
         let shards = Shards::start(
             scope,
             self.bucket.clone(),
@@ -124,7 +129,11 @@ impl Lifecycle {
         };
         tracing::info!(name, %incarnation, level = %log.current().level(), "joined the cluster");
         self.set_phase(Phase::Member(Arc::new(session), membership));
-        Err(log.stopped().await.into())
+        tokio::select! {
+            biased;
+            halt = log.stopped() => Err(halt.into()),
+            why = segment_store.agree() => Err(Ended::Fatal(why)),
+        }
     }
 
     /// Ties this process to the cluster whose log it has opened. From now on an emptied bucket is an error,
@@ -190,6 +199,15 @@ impl From<StoreError> for Ended {
         match error {
             StoreError::Unavailable(reason) => Self::StoreAway(reason),
             StoreError::Refused(_) => Self::Fatal(error.to_string()),
+        }
+    }
+}
+
+impl From<PairingError> for Ended {
+    fn from(error: PairingError) -> Self {
+        match error {
+            PairingError::Mismatch(why) => Self::Fatal(why),
+            PairingError::Store(error) => error.into(),
         }
     }
 }

@@ -22,6 +22,8 @@ pub struct Config {
     pub cache_dir: Option<PathBuf>,
     /// How much of the disk that folder may take.
     pub disk_cache_bytes: u64,
+    /// Bytes of segments that may wait in the main bucket for the segment store. Beyond them, flushes wait too.
+    pub segment_backlog_bytes: u64,
     pub streams: windlass_stream::Config,
     /// How long a busy node gathers writes for one object of its own WAL.
     pub wal_linger: Duration,
@@ -54,6 +56,7 @@ impl Config {
             working_bytes: bytes / 4,
             cache_dir: None,
             disk_cache_bytes: 8 << 30,
+            segment_backlog_bytes: 1 << 30,
             wal_linger: Duration::from_millis(40),
             streams: windlass_stream::Config::with_memory(bytes / 8),
             flush_interval: Duration::from_secs(60),

@@ -28,12 +28,17 @@ impl Files<'_> {
 
     /// The keys of all a database's manifests and segments.
     pub async fn of_database(self, database: DatabaseId) -> Result<Vec<String>, StoreError> {
-        let listed = self.bucket.list(&database_directory(database), None).await?;
+        let listed = self.bucket.segments().list(&database_directory(database)).await?;
         Ok(listed.into_iter().map(|listed| listed.key).collect())
     }
 
     /// Waits out an outage of the store.
     pub async fn delete(self, keys: Vec<String>) {
         insist(self.env, "delete objects", || self.bucket.delete_all(&keys)).await;
+    }
+
+    /// The same for keys that may be segments'.
+    pub async fn delete_from_both_tiers(self, keys: Vec<String>) {
+        insist(self.env, "delete segments", || self.bucket.segments().delete_all(&keys)).await;
     }
 }

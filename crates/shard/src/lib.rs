@@ -43,6 +43,7 @@ mod sweep;
 mod takeover;
 mod tenure;
 mod tenures;
+mod tiers;
 mod volume;
 mod wal;
 mod write;

@@ -41,6 +41,7 @@ pub(crate) struct Owner {
     pub engine: Engine,
     pub clock: Arc<Clock>,
     pub cache: Arc<Cache>,
+    pub backlog: crate::tiers::Backlog,
     pub metrics: ShardMetrics,
     pub unflushed: Budget,
     pub wal: OwnWal,
@@ -73,6 +74,7 @@ impl Owner {
             engine: Engine::new(env.clone(), cluster, config.index_cache_bytes)
                 .with_scans_of(Scans::bytes_each(&config)),
             cache: Arc::new(Cache::new(env, bucket.clone(), cluster, &config)),
+            backlog: crate::tiers::Backlog::new(env.metrics()),
             metrics: ShardMetrics::new(env.metrics()),
             unflushed: Budget::new(config.unflushed_bytes),
             wal: OwnWal::new(&config),

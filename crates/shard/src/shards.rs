@@ -59,6 +59,7 @@ impl Shards {
         env.spawn(wal::trim::trim_own_wal(owner.clone()));
         env.spawn(crate::cache::tend::run(owner.clone()));
         env.spawn(damage::watch(owner.clone()));
+        env.spawn(crate::tiers::run(owner.clone()));
         env.spawn(scan::expire(owner.clone()));
         // The network outlives an incarnation, and must not keep its memtables alive.
         let (for_writes, for_scans) = (Arc::downgrade(&owner), Arc::downgrade(&owner));

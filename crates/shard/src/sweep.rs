@@ -144,7 +144,7 @@ async fn unlisted(
 }
 
 pub(crate) async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, Error> {
-    let listed = owner.bucket.list(&shard_directory(database, shard), None).await?;
+    let listed = owner.bucket.segments().list(&shard_directory(database, shard)).await?;
     Ok(listed.iter().filter_map(|listed| FileId::parse(&listed.key)).collect())
 }
 
@@ -157,5 +157,5 @@ pub(crate) async fn delete_segments(
     for key in &keys {
         owner.cache.remove(key).await;
     }
-    owner.files().delete(keys).await;
+    owner.files().delete_from_both_tiers(keys).await;
 }

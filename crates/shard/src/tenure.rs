@@ -316,7 +316,8 @@ impl Tenure {
         let Built { bytes, summary } = built.clone();
         let part = Part::new(self.shard.id, self.shard.epoch, rank, summary);
         let key = part.file().key(self.shard.database);
-        let put = insist(&self.env, "store a segment", || owner.bucket.put(&key, bytes.clone()));
+        let put =
+            insist(&self.env, "store a segment", || crate::tiers::put(owner, self, &key, bytes.clone()));
         futures::join!(
             put,
             owner.cache.insert(&key, 0, bytes.clone()),

@@ -135,7 +135,7 @@ impl Volumes<'_> {
         if part.volume.is_none() {
             return Ok((part, None));
         }
-        let root = self.bucket.get_range(&part.file().key(self.database), root_of(&part)).await?;
+        let root = self.bucket.segments().get_range(&part.file().key(self.database), root_of(&part)).await?;
         Ok((part, root))
     }
 }

@@ -38,7 +38,7 @@ mod state;
 mod tls;
 
 pub use args::{Args, Latency};
-pub use backup::{Backup, BackupArgs, Copied, Place, SchemaTest, backup, restore};
+pub use backup::{Backup, BackupArgs, Contents, Copied, Place, backup, restore};
 
 /// The highest store level that this binary supports. It governs the store's files and the messages
 /// between its processes, and has nothing to do with the database's level.

@@ -33,8 +33,9 @@ pub enum Harm {
 pub struct Rig {
     pub cluster: Arc<Cluster>,
     pub nodes: Vec<String>,
-    /// The bundled store's processes, or MinIO.
+    /// The bundled store's processes but for those that were retired, or MinIO.
     pub stores: Vec<String>,
+    pub segment_store: Option<Minio>,
     pub network: Option<Network>,
     pub args: ClusterArgs,
     minio: Option<Minio>,
@@ -47,8 +48,16 @@ impl Rig {
         let cluster = Arc::new(Cluster::start(options).await?);
         let stores = if minio.is_some() { vec![MINIO.into()] } else { cluster.names(Role::Store) };
         let nodes = cluster.names(Role::Node);
-        let rig =
-            Self { cluster, nodes, stores, network, args: args.clone(), minio, harms: Mutex::default() };
+        let rig = Self {
+            cluster,
+            nodes,
+            stores,
+            segment_store: None,
+            network,
+            args: args.clone(),
+            minio,
+            harms: Mutex::default(),
+        };
         // Started by the checker, a process gets its group ID and its exit status can be read.
         rig.cluster.stop().await?;
         rig.cut(&[])?;
@@ -58,6 +67,20 @@ impl Rig {
         }
         rig.heal().await?;
         Ok(rig)
+    }
+
+    pub async fn grow_store(&mut self) -> Result<()> {
+        let first = self.cluster.processes().len();
+        for (number, name) in (first..).zip(self.cluster.define_stores(3)?) {
+            let prefix = self.network.map(|network| network.prefix(number)).unwrap_or_default();
+            self.cluster.edit(&name, |process| drop(process.argv.splice(..prefix.len(), prefix)))?;
+            self.stores.push(name);
+        }
+        self.heal().await
+    }
+
+    pub fn has_grown(&self) -> bool {
+        self.cluster.names(Role::Store).len() > self.args.store_nodes.into()
     }
 
     pub fn on_minio(&self) -> bool {
@@ -156,7 +179,7 @@ impl Rig {
             self.cluster.spawn(&process.name)?;
         }
         let deadline = Instant::now() + READY_WITHIN;
-        for process in &processes {
+        for process in processes.iter().filter(|it| it.role == Role::Node || self.stores.contains(&it.name)) {
             let ready = tokio::time::timeout_at(deadline, self.cluster.wait_ready(&process.name)).await;
             ready.with_context(|| {
                 format!("{} is not ready after {READY_WITHIN:?}. {}", process.name, process.log_tail())

@@ -18,7 +18,7 @@ use windlass_load::local::ClusterArgs;
 use windlass_load::mix::{MixArgs, Run, unix_now};
 
 use crate::event::Promise;
-use crate::faults::{Driver, Fault};
+use crate::faults::{Driver, Fault, MoveArgs};
 use crate::history::History;
 use crate::judge::{Findings, Judge};
 use crate::network::Network;
@@ -68,6 +68,8 @@ pub struct CheckArgs {
     /// calm, no eviction of bystanders
     #[arg(long)]
     pub untimed: bool,
+    #[command(flatten)]
+    pub moves: MoveArgs,
     #[command(flatten)]
     pub cluster: ClusterArgs,
     /// Whether the cluster starts on release 0.3.0, to be upgraded
@@ -126,6 +128,7 @@ pub async fn short_check(binary: &Path, minio: Option<&Path>) -> Result<()> {
         scale: 0.001,
         storm: 20.0,
         untimed: true,
+        moves: MoveArgs::default(),
         starts_old: false,
         cluster: ClusterArgs { minio: minio.map(PathBuf::from), ..ClusterArgs::new(binary, 3) },
     };
@@ -140,6 +143,7 @@ pub async fn short_check(binary: &Path, minio: Option<&Path>) -> Result<()> {
 pub async fn check(args: &CheckArgs, network: Option<Network>) -> Result<Verdict> {
     check_with(args, network, async |driver| {
         driver.workload.adopt_scoped_token().await?;
+        driver.begin_moves(&args.moves).await?;
         inflict_faults(driver, args).await
     })
     .await

@@ -215,6 +215,16 @@ impl Cluster {
         Ok(name)
     }
 
+    /// Describes a further ring of store processes, and returns their names. They are not started.
+    pub fn define_stores(&self, count: u16) -> Result<Vec<String>> {
+        let file = &mut self.state.lock().file;
+        let last = file.with_role(Role::Store).last().context("the cluster has no store process to copy")?;
+        let ring = Layout::ring_after(last, &self.dir, count).context("the store cannot grow")?;
+        let names = ring.iter().map(|store| store.name.clone()).collect();
+        file.processes.extend(ring);
+        Ok(names)
+    }
+
     /// Starts one more node, waits until it is ready and returns its name.
     pub async fn add_node(&self) -> Result<String> {
         let name = self.define_node()?;

@@ -14,6 +14,19 @@ pub struct ExternalS3 {
     pub secret_key: String,
 }
 
+impl ExternalS3 {
+    /// The variables that make it a node's segment store.
+    pub fn as_segment_store(&self) -> BTreeMap<String, String> {
+        let values = [
+            ("", &self.url),
+            ("_BUCKET", &self.bucket),
+            ("_ACCESS_KEY", &self.access_key),
+            ("_SECRET_KEY", &self.secret_key),
+        ];
+        values.map(|(end, value)| (format!("WINDLASS_SEGMENT_STORE{end}"), value.clone())).into()
+    }
+}
+
 #[derive(Clone)]
 pub struct Options {
     pub binary: PathBuf,

@@ -35,7 +35,7 @@ pub fn directory(key: &str) -> &str {
 /// Refuses a key that a URL or a listing could not carry unchanged.
 pub(super) fn check(key: &str) -> Result<(), crate::BackendError> {
     let is_plain = key.len() <= MAX_KEY_BYTES
-        && !key.contains(char::is_control)
+        && (!key.contains(char::is_control) || key == crate::pairing::GUARD)
         && key.split('/').all(|part| !matches!(part, "" | "." | ".."));
     is_plain.then_some(()).ok_or_else(|| crate::BackendError::Refused(format!("{key:?} cannot be a key")))
 }

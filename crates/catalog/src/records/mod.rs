@@ -145,6 +145,7 @@ registry! {
     64 FREE_SLOTS      Event(FreeSlots)        "trimming a stream past a shard that cannot be flushed";
     65 STREAM_PLAN     Setting                 "streams that are opened ahead of the load";
     66 PACKED_ROWS     Format                  "packed rows in streams";
+    67 SEGMENT_STORE   Format                  "a segment store";
 }
 
 /// The ID of a named hold on the level.

@@ -11,7 +11,7 @@ mod repair;
 mod segments;
 mod slots;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use windlass_base::{DatabaseId, Env, ShardId, TableId};
@@ -95,6 +95,20 @@ impl Report {
 /// Checks the catalog and every object that it leads to. This writes nothing.
 pub async fn verify(env: &Env, bucket: &Bucket, depth: Depth) -> Result<Report, Unfinished> {
     Ok(verify_with(&mut Census::take(env, bucket).await?, depth).await?)
+}
+
+/// The keys of the segments that the bucket's shards read. It fails if the catalog or a manifest is damaged.
+pub async fn needed_segments(env: &Env, bucket: &Bucket) -> Result<BTreeSet<String>, Unfinished> {
+    let census = Census::take(env, bucket).await?;
+    match census.catalog_fault.clone().or(census.unknown().next().map(|(_, damage)| damage.to_string())) {
+        Some(why) => Err(Unfinished(why)),
+        None => Ok(segments::needed(&census).await?.into_values().flat_map(BTreeMap::into_keys).collect()),
+    }
+}
+
+/// Whether `key` names a segment.
+pub fn is_segment(key: &str) -> bool {
+    crate::layout::database_of(key).is_some() && windlass_manifest::FileId::parse(key).is_some()
 }
 
 async fn verify_with(census: &mut Census, depth: Depth) -> Result<Report, Error> {

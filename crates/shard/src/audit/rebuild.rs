@@ -31,9 +31,9 @@ pub(super) async fn rebuild(census: &Census, shard: &Shard, older: Option<Bytes>
     let (mut doubts, mut parts) = (Vec::new(), Vec::new());
     let lineage = [&shard.ancestors[..], &[shard.id]].concat();
     for &writer in &lineage {
-        for listed in census.bucket.list(&shard_directory(shard.database, writer), None).await? {
+        for listed in census.bucket.segments().list(&shard_directory(shard.database, writer)).await? {
             let Some(file) = FileId::parse(&listed.key) else { continue };
-            let Some(object) = census.bucket.get(&listed.key).await? else { continue };
+            let Some(object) = census.bucket.segments().get(&listed.key).await? else { continue };
             let summary = known.iter().find(|it| it.file() == file).map(|it| it.summary.clone());
             let inspected = census.env.compute(move || inspect(&object.body, cluster, file.segment)).await;
             match summary.map_or(inspected.map(|it| Summary { stamp: Sequence(file.epoch.0), ..it }), Ok) {

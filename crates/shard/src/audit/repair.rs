@@ -73,7 +73,6 @@ impl Repair<'_> {
 
     async fn mend(&self, census: &mut Census, finding: &Finding) -> Result<Outcome, Error> {
         let key = &finding.damage.key;
-        let found = self.bucket.get(key).await?;
         let sound_copy = match (self.copy_of(key).await?, &finding.object) {
             (Some(copy), Object::Segment(_, part)) => {
                 segments::fault_of(census, part, copy.clone()).await.is_none().then_some(copy)
@@ -83,9 +82,16 @@ impl Repair<'_> {
             _ => None,
         };
         if let Some(copy) = sound_copy {
-            self.bucket.put(key, copy).await?;
+            match finding.object {
+                Object::Segment(..) => self.bucket.segments().put(key, copy).await?,
+                _ => self.bucket.put(key, copy).await?,
+            }
             return Ok(Outcome::FromBackup);
         }
+        let found = match finding.object {
+            Object::Segment(..) => None,
+            _ => self.bucket.get(key).await?,
+        };
         let outcome = |is_lossless, doubts| match (is_lossless, self.accept_loss) {
             (true, _) => Outcome::Derived,
             (false, true) => Outcome::GivenUp(doubts),

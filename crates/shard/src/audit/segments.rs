@@ -15,26 +15,34 @@ use super::{Depth, Finding, Object, Report, Rows};
 use crate::layout::database_directory;
 use crate::{Damage, Error};
 
-pub(super) async fn check(
-    census: &Census,
-    depth: Depth,
-    only: Option<&BTreeSet<String>>,
-    report: &mut Report,
-) -> Result<(), Error> {
+/// The parts that some shard reads, by database and key.
+pub(super) async fn needed(census: &Census) -> Result<BTreeMap<DatabaseId, BTreeMap<String, Part>>, Error> {
     let mut by_database = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (shard, manifest) in census.sound() {
         let mut parts = Vec::new();
         census.volumes(shard.database).walk(manifest.parts.clone(), &mut |part, _| parts.push(part)).await?;
         let parts = parts.into_iter().filter(|part| part.may_reach(shard.range));
         let keyed = parts.map(|part| (part.file().key(shard.database), part));
-        let wanted = keyed.filter(|(key, _)| only.is_none_or(|only| only.contains(key)));
-        by_database.entry(shard.database).or_default().extend(wanted);
+        by_database.entry(shard.database).or_default().extend(keyed);
+    }
+    Ok(by_database)
+}
+
+pub(super) async fn check(
+    census: &Census,
+    depth: Depth,
+    only: Option<&BTreeSet<String>>,
+    report: &mut Report,
+) -> Result<(), Error> {
+    let mut by_database = needed(census).await?;
+    for parts in by_database.values_mut() {
+        parts.retain(|key, _| only.is_none_or(|only| only.contains(key)));
     }
     for (database, mut parts) in by_database.into_iter().filter(|(_, parts)| !parts.is_empty()) {
         report.segments += parts.len();
         report.segment_bytes += parts.values().map(|part| part.summary.bytes).sum::<u64>();
         if depth == Depth::Listings {
-            let listed = census.bucket.list(&database_directory(database), None).await?;
+            let listed = census.bucket.segments().list(&database_directory(database)).await?;
             let sizes: HashMap<_, _> = listed.into_iter().map(|it| (it.key, it.size)).collect();
             parts.retain(|key, part| sizes.get(key) != Some(&part.summary.bytes));
         }
@@ -47,7 +55,7 @@ pub(super) async fn check(
 
 async fn check_one(census: &Census, database: DatabaseId, part: &Part) -> Result<Option<Finding>, Error> {
     let key = part.file().key(database);
-    let body = census.bucket.get(&key).await?.map(|object| object.body);
+    let body = census.bucket.segments().get(&key).await?.map(|object| object.body);
     let damage = match &body {
         None => Damage::missing(key),
         Some(body) => match fault_of(census, part, body.clone()).await {
@@ -87,7 +95,7 @@ fn tables_in(
 /// Has every manifest list, in place of a segment, a copy of those of its tables that are intact, and in place
 /// of a volume the segments that it may have listed.
 pub(super) async fn give_up(census: &mut Census, database: DatabaseId, lost: &Part) -> Result<(), Error> {
-    let body = census.bucket.get(&lost.file().key(database)).await?.map(|object| object.body);
+    let body = census.bucket.segments().get(&lost.file().key(database)).await?.map(|object| object.body);
     let tables = tables_in(census, lost, body.as_ref()).unwrap_or_default();
     let intact: Arc<BTreeSet<_>> =
         Arc::new(tables.iter().filter(|table| table.2).map(|table| table.0).collect());
@@ -122,7 +130,7 @@ pub(super) async fn give_up(census: &mut Census, database: DatabaseId, lost: &Pa
                         // Under the epoch of the claim, no sweep takes it for garbage before a newer claim has come.
                         let output =
                             Part::new(holder, next.claimed.unwrap_or(part.epoch), part.rank, summary);
-                        census.bucket.put(&output.file().key(database), bytes).await?;
+                        census.bucket.segments().put(&output.file().key(database), bytes).await?;
                         outputs.push(output);
                     }
                 }

@@ -26,7 +26,7 @@ pub(super) async fn check(
     for stream in census.catalog.streams() {
         let ids = stream.kept(known_end(census, stream).await?).map(|slot| SlotId::of(stream, slot));
         let ids = ids.filter(|id| only.is_none_or(|only| only.contains(&id.key())));
-        let checks: Vec<_> = ids.map(|id| check_slot(census, id)).collect();
+        let checks: Vec<_> = ids.map(|id| check_slot(census, id, only.is_some())).collect();
         report.wal_objects += checks.len();
         let findings: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
         report.findings.extend(findings.into_iter().flatten());
@@ -59,13 +59,14 @@ async fn known_end(census: &Census, stream: &Stream) -> Result<u64, Error> {
     Ok(slots.iter().fold(end, |end, id| if id.slot == end { end + 1 } else { end }))
 }
 
-async fn check_slot(census: &Census, id: SlotId) -> Result<Option<Finding>, Error> {
+/// Slots are trimmed all the time, so what one held is worked out only when it has failed twice.
+async fn check_slot(census: &Census, id: SlotId, is_suspect: bool) -> Result<Option<Finding>, Error> {
     let body = census.bucket.get(&id.key()).await?.map(|object| object.body);
     let Err(damage) = body.as_ref().ok_or(slot::Damage::Missing).and_then(|body| read(census, id, body))
     else {
         return Ok(None);
     };
-    let holds = salvage(census, id, body).await?.1;
+    let holds = if is_suspect { salvage(census, id, body).await?.1 } else { Vec::new() };
     Ok(Some(Finding { damage: Damage::of_slot(id.key(), damage), holds, object: Object::Slot(id) }))
 }
 

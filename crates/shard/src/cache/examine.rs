@@ -60,7 +60,7 @@ impl StoredSegment {
 
     async fn examine_alone(&self) -> Result<Option<Damage>, StoreError> {
         let _alone = self.cache.examining.lock().await;
-        let damage = match self.cache.bucket.get(&self.key).await? {
+        let damage = match self.cache.bucket.segments().get(&self.key).await? {
             Some(object) => self.check(object.body).await.err(),
             None => Some(Damage::missing(&self.key)),
         };
@@ -79,7 +79,7 @@ impl StoredSegment {
     async fn restore_alone(&self) -> Result<(), StoreError> {
         let _alone = self.cache.examining.lock().await;
         if let Some(copy) = self.cached_copy().await {
-            self.cache.bucket.put(&self.key, copy).await?;
+            self.cache.bucket.segments().put(&self.key, copy).await?;
             tracing::warn!(key = self.key, "a lost or damaged segment was written again from the cache");
         }
         Ok(())
@@ -94,7 +94,7 @@ impl StoredSegment {
         self.check(copy.clone()).await.ok().map(|()| copy)
     }
 
-    async fn check(&self, object: Bytes) -> Result<(), Damage> {
+    pub async fn check(&self, object: Bytes) -> Result<(), Damage> {
         let (cluster, id) = (self.cache.cluster, self.part.summary.id);
         let inspected = self.cache.env.compute(move || inspect(&object, cluster, id)).await;
         inspected.map(drop).map_err(|error| Damage::unreadable(&self.key, error))

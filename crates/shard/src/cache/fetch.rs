@@ -114,7 +114,7 @@ impl StoredSegment {
         let (cache, key) = (Arc::clone(&self.cache), self.key.clone());
         let (start, end) = (blocks.start * BLOCK_BYTES, self.size().min(blocks.end * BLOCK_BYTES));
         let get = async move {
-            let got = cache.bucket.get_range(&key, start as u64..end as u64).await;
+            let got = cache.bucket.segments().get_range(&key, start as u64..end as u64).await;
             let bytes = got
                 .map_err(|error| SegmentError::Unavailable(error.to_string()))?
                 .ok_or(SegmentError::Gone)?;

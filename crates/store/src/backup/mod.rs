@@ -8,12 +8,14 @@
 //! | `index2.partial` | What an unfinished backup has copied so far |
 //! | `incoming/KEY` | A newer form of an object that the last finished backup still needs |
 
+mod contents;
 mod index;
 mod look;
 mod place;
 mod restore;
 mod source;
 mod take;
+mod tiers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,15 +24,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use windlass_base::Env;
-use windlass_blob::s3::{S3, S3Args};
-use windlass_blob::{Bucket, StoreError};
+use windlass_blob::s3::{S3, S3Args, SegmentStoreArgs};
+use windlass_blob::{Bucket, StoreError, pairing};
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::contents::Contents;
 use self::index::Index;
 use self::place::Files;
 pub use self::place::Place;
 pub use self::restore::restore;
-pub use self::take::{SchemaTest, backup};
+pub use self::take::backup;
 
 const INDEX: &str = "index2";
 const OLD_INDEX: &str = "index";
@@ -52,6 +55,8 @@ const NAMED_FAILURES: usize = 20;
 pub struct BackupArgs {
     pub place: Place,
     pub store: S3Args,
+    pub segment_store: SegmentStoreArgs,
+    pub contents: Contents,
     /// Finish even though some objects cannot be copied. It is still an error.
     pub accept_loss: bool,
 }
@@ -66,6 +71,7 @@ pub struct Copied {
 }
 
 /// A finished backup, to read from.
+#[derive(Clone)]
 pub struct Backup {
     files: Files,
     index: Index,
@@ -126,10 +132,10 @@ fn connect(args: &S3Args) -> Result<Bucket, StoreError> {
     Ok(Bucket::new(&Env::system(), Arc::new(S3::new(args)?)))
 }
 
-/// A starting node leaves these when it tests the store. It does so even in an emptied bucket that it then
-/// refuses, which must still count as empty.
-fn is_trial(key: &str) -> bool {
-    key.starts_with("cluster/trial-")
+/// Keys that are about the bucket, and are no part of the cluster's data. A starting node leaves trials even in an
+/// emptied bucket that it then refuses, which must still count as empty.
+fn is_left_out(key: &str) -> bool {
+    key.starts_with("cluster/trial-") || pairing::is_own(key) || key == pairing::MARK
 }
 
 /// The reasons why objects could not be copied, as the lines of an error.

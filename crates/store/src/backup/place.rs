@@ -37,6 +37,7 @@ impl fmt::Display for Place {
 }
 
 /// The files of a backup, by their names within it.
+#[derive(Clone)]
 pub enum Files {
     Folder(PathBuf),
     Bucket(Bucket, String),

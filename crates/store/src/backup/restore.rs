@@ -9,17 +9,30 @@ use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use windlass_base::Env;
+use windlass_blob::pairing::{self, Pairer};
 use windlass_blob::{Bucket, Created, Listed, RESTORE_MARKER, StoreError, Swapped};
 
 use super::index::{Entry, Index, stamp};
 use super::{
-    Backup, BackupArgs, CONCURRENT_COPIES, Copied, NOTE_PROGRESS_EVERY, connect, describe_failures, is_trial,
+    Backup, BackupArgs, CONCURRENT_COPIES, Copied, NOTE_PROGRESS_EVERY, connect, describe_failures,
+    is_left_out,
 };
 
 /// Makes an empty bucket, or one that an earlier restore left unfinished, equal to the backup. With `prepare` it
 /// is left unfinished, so that a later run has only to add what a later backup adds.
 pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
-    let (backup, bucket) = (Backup::open(&args.place).await?, connect(&args.store)?);
+    let (backup, bucket) =
+        (Backup::open(&args.place).await?, args.segment_store.add_to(connect(&args.store)?)?);
+    pairing::attach(&bucket).await?;
+    let mut pairer = None;
+    if bucket.segments().has_store() {
+        let (cluster, level) = (args.contents.pairing_of)(backup.clone()).await?;
+        pairer
+            .insert(Pairer { env: Env::system(), bucket: bucket.clone(), cluster, level })
+            .admit(false)
+            .await?;
+    }
     let mut present = contents(&bucket).await?;
     let mut done = match bucket.get(RESTORE_MARKER).await? {
         Some(marker) => Index::decode(&marker.body).unwrap_or_default(),
@@ -38,6 +51,9 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
             done
         }
     };
+    if let Some(pairer) = pairer {
+        pairer.pair_at_once().await?;
+    }
     done.0.retain(|key, put| match (*put, backup.index.get(key), present.get(key)) {
         (Some(put), Some(wanted), Some(listed)) => {
             put.sum == wanted.sum && put.stamp == stamp(&listed.version)
@@ -46,12 +62,14 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     });
     let stale: Vec<String> =
         present.extract_if(.., |key, _| backup.index.get(key).is_none()).map(|it| it.0).collect();
-    bucket.delete_all(&stale).await?;
+    delete(&bucket, &stale).await?;
 
     let (mut copied, mut failures) =
         (Copied { unchanged: done.0.len(), ..Copied::default() }, BTreeMap::new());
     let wanted: Vec<&str> = backup.keys().filter(|key| done.get(key).is_none()).collect();
-    let carry = async |key| (key, carry(&backup, &bucket, key, present.get(key)).await);
+    let tier_of =
+        |key| bucket.segments().store().filter(|_| (args.contents.is_segment)(key)).unwrap_or(&bucket);
+    let carry = async |key| (key, carry(&backup, tier_of(key), key, present.get(key)).await);
     let (mut puts, mut noted) =
         (stream::iter(wanted).map(carry).buffer_unordered(CONCURRENT_COPIES), Instant::now());
     while let Some((key, put)) = puts.next().await {
@@ -73,10 +91,7 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
         bucket.put(RESTORE_MARKER, done.encode()).await?;
     } else {
         // An older form of a lost object would be taken for the right one.
-        bucket
-            .delete_all(
-                &failures.keys().filter(|key| present.contains_key(*key)).cloned().collect::<Vec<_>>(),
-            )
+        delete(&bucket, &Vec::from_iter(failures.keys().filter(|key| present.contains_key(*key)).cloned()))
             .await?;
         bucket.delete(RESTORE_MARKER).await?;
     }
@@ -90,10 +105,16 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     Ok(copied)
 }
 
+async fn delete(bucket: &Bucket, keys: &[String]) -> Result<()> {
+    bucket.segments().delete_all(keys).await?;
+    Ok(bucket.segments().catch_up().await?)
+}
+
+/// What both tiers hold.
 async fn contents(bucket: &Bucket) -> Result<BTreeMap<String, Listed>> {
-    let listed = bucket.list("", None).await?.into_iter();
+    let listed = bucket.segments().list("").await?.into_iter();
     Ok(listed
-        .filter(|it| !is_trial(&it.key) && it.key != RESTORE_MARKER)
+        .filter(|it| !is_left_out(&it.key) && it.key != RESTORE_MARKER)
         .map(|it| (it.key.clone(), it))
         .collect())
 }
@@ -104,7 +125,7 @@ async fn recognise(bucket: &Bucket, backup: &Backup, present: &BTreeMap<String, 
         bail!("the bucket is not empty: it holds {stranger}");
     }
     let check = async |key: &String| {
-        let found = bucket.get(key).await?.map(|object| Entry::of(&object.body, &object.version));
+        let found = bucket.segments().get(key).await?.map(|object| Entry::of(&object.body, &object.version));
         let is_ours = found.map(|it| it.sum) == backup.index.get(key).map(|it| it.sum);
         ensure!(is_ours, "the bucket is not empty: it holds another {key}");
         Ok((key.clone(), found))

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::future::OptionFuture;
 use windlass_base::Env;
-use windlass_blob::s3::{S3, S3Args};
+use windlass_blob::pairing::{self, SEGMENTS};
+use windlass_blob::s3::{S3, S3Args, StoreName};
 use windlass_blob::{Bucket, Listed, Object, StoreError};
 
-use super::is_trial;
+use super::{BackupArgs, is_left_out};
 use crate::snapshot;
 
 /// How long one endpoint is asked for a snapshot before the next is.
@@ -20,7 +22,12 @@ const HINTS: &str = "cluster/";
 
 pub type Listing = BTreeMap<String, Listed>;
 
+#[derive(Clone)]
 pub struct Source {
+    /// With its segment store, and through every endpoint.
+    whole: Bucket,
+    store: Option<StoreName>,
+    /// The same, or the one endpoint that has the snapshot.
     bucket: Bucket,
     /// The folder of a snapshot, or nothing.
     root: String,
@@ -31,26 +38,44 @@ pub fn is_hint(key: &str) -> bool {
 }
 
 impl Source {
-    pub async fn open(args: &S3Args) -> Result<Self> {
-        let whole = Arc::new(S3::new(args)?);
-        let bucket = Bucket::new(&Env::system(), whole.clone());
-        bucket.list(HINTS, None).await?;
+    /// The bucket itself, with its segment store.
+    pub async fn open(args: &BackupArgs) -> Result<Self> {
+        let client = Arc::new(S3::new(&args.store)?);
+        let whole = args.segment_store.add_to(Bucket::new(&Env::system(), client.clone()))?;
+        pairing::attach(&whole).await?;
+        Ok(Self { bucket: whole.clone(), whole, store: client.store_name(), root: String::new() })
+    }
+
+    pub fn segment_store(&self) -> Option<&Bucket> {
+        self.whole.segments().store()
+    }
+
+    /// Fails if segments have begun to leave the bucket since it was opened.
+    pub async fn check_untiered(&self) -> Result<()> {
+        pairing::attach(&self.whole).await?;
+        ensure!(
+            self.segment_store().is_none(),
+            "the cluster has just begun to use its segment store; run this again"
+        );
+        Ok(())
+    }
+
+    /// A snapshot of the main bucket, or else the same as `self`.
+    pub async fn snapshot(&self, args: &S3Args) -> Result<Self> {
         let mut failure = None;
         for endpoint in &args.endpoints {
             // A snapshot is known only to the process that took it.
             let one = Arc::new(S3::new(&S3Args { endpoints: vec![endpoint.clone()], ..args.clone() })?);
             let at_one = Bucket::new(&Env::system(), one.clone());
             match at_one.with_patience(SNAPSHOT_PATIENCE).get(snapshot::TAKE).await {
-                Ok(_)
-                    if one.store_name().zip(whole.store_name()).is_some_and(|(one, whole)| one != whole) =>
-                {
+                Ok(_) if one.store_name().zip(self.store).is_some_and(|(one, whole)| one != whole) => {
                     failure = Some(StoreError::Refused(format!("{endpoint} is of another store")));
                 }
                 Ok(Some(name)) => {
                     let root = format!("{}{}/", snapshot::FOLDER, name.body.escape_ascii());
-                    return Ok(Self { bucket: at_one, root });
+                    return Ok(Self { bucket: at_one, root, ..self.clone() });
                 }
-                Ok(None) => return Ok(Self { bucket, root: String::new() }),
+                Ok(None) => return Ok(self.clone()),
                 Err(error) => failure = Some(error),
             }
         }
@@ -62,18 +87,26 @@ impl Source {
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Object>, StoreError> {
-        self.bucket.get(&format!("{}{key}", self.root)).await
+        match (self.bucket.get(&format!("{}{key}", self.root)).await?, self.segment_store()) {
+            (None, Some(far)) if key.starts_with(SEGMENTS) => far.get(key).await,
+            (found, _) => Ok(found),
+        }
     }
 
     /// Whether the store answers at all, which tells one bad object from an outage.
     pub async fn answers(&self) -> bool {
-        self.list(HINTS).await.is_ok()
+        let far = OptionFuture::from(self.segment_store().map(|far| far.get(pairing::MARK)));
+        self.list(HINTS).await.is_ok() && far.await.is_none_or(|mark| mark.is_ok())
     }
 
-    pub async fn list(&self, directory: &str) -> Result<Listing> {
-        let listed = self.bucket.list(&format!("{}{directory}", self.root), None).await?.into_iter();
-        let named = listed.map(|it| (it.key[self.root.len()..].to_owned(), it));
-        Ok(named.filter(|(key, _)| !is_trial(key)).collect())
+    /// A snapshot lists the main bucket alone.
+    pub async fn list(&self, directory: &str) -> Result<Listing, StoreError> {
+        let listed = match directory.is_empty() || directory.starts_with(SEGMENTS) {
+            true => self.bucket.segments().list(&format!("{}{directory}", self.root)).await?,
+            false => self.bucket.list(&format!("{}{directory}", self.root), None).await?,
+        };
+        let named = listed.into_iter().map(|it| (it.key[self.root.len()..].to_owned(), it));
+        Ok(named.filter(|(key, _)| !is_left_out(key)).collect())
     }
 
     /// Gives the snapshot's space back. It would lapse in a minute anyway.

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_blob::{Listed, RESTORE_MARKER};
 use xxhash_rust::xxh3::xxh3_128;
@@ -13,8 +12,8 @@ use super::index::{Entry, Index, stamp};
 use super::place::{Files, can_name_a_file};
 use super::source::{Listing, Source, is_hint};
 use super::{
-    BackupArgs, CONCURRENT_COPIES, Copied, INCOMING, INDEX, NOTE_PROGRESS_EVERY, OBJECTS, OLD_INDEX,
-    PARTIAL_INDEX, describe_failures, finished_index,
+    BackupArgs, CONCURRENT_COPIES, Contents, Copied, INCOMING, INDEX, NOTE_PROGRESS_EVERY, OBJECTS,
+    OLD_INDEX, PARTIAL_INDEX, describe_failures, finished_index,
 };
 
 /// A bucket with no snapshots is looked at this many times, this far apart.
@@ -24,18 +23,17 @@ const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// An entry of this log never changes, so two buckets that differ in one are of different histories.
 pub(super) const CATALOG_LOG: &str = "catalog/log/";
 
-/// Says whether an entry of the catalog's log does nothing but add tables and columns.
-pub type SchemaTest = fn(Bytes) -> bool;
-
 pub(super) struct Run {
-    schema_test: SchemaTest,
-    files: Files,
+    pub contents: Contents,
+    pub files: Files,
     /// The last finished backup, or nothing.
     last: Index,
     /// The newest copy of each object that is in place.
-    held: Index,
+    pub held: Index,
     /// Why objects cannot be read.
-    failures: BTreeMap<String, String>,
+    pub failures: BTreeMap<String, String>,
+    /// What is wrong with the catalog or a manifest.
+    pub fault: Option<String>,
     copied: Copied,
 }
 
@@ -47,18 +45,30 @@ enum Fetched {
 
 /// Copies what the backup lacks of the bucket, while the cluster runs, and then drops what the bucket no longer
 /// has. The result holds every point that was acknowledged before it began.
-pub async fn backup(args: &BackupArgs, schema_test: SchemaTest) -> Result<Copied> {
+pub async fn backup(args: &BackupArgs) -> Result<Copied> {
     let files = Files::new(&args.place)?;
     let _lock = files.lock()?;
-    let mut run = Run::resume(files, args, schema_test).await?;
-    let source = Source::open(&args.store).await?;
-    let index = run.catch_up(&source).await;
-    source.release().await;
+    let mut run = Run::resume(files, args).await?;
+    let live = Source::open(args).await?;
+    let index = match live.segment_store() {
+        Some(far) => run.catch_up_both(args, &live, far).await,
+        None => {
+            let source = live.snapshot(&args.store).await?;
+            let index = run.catch_up_one(&source).await;
+            source.release().await;
+            live.check_untiered().await.and(index)
+        }
+    };
     let noted = run.note_progress().await;
     let index = index?;
     noted?;
 
-    run.failures.retain(|key, _| index.0.get(key) == Some(&None));
+    let lacking = index.0.iter().filter(|(_, entry)| entry.is_none()).map(|(key, _)| key);
+    let why = |key: &String| run.failures.get(key).cloned().unwrap_or(format!("{key}: it is missing"));
+    run.failures = lacking.map(|key| (key.clone(), why(key))).collect();
+    if run.failures.is_empty() {
+        run.failures.extend(run.fault.take().map(|fault| (String::new(), fault)));
+    }
     let is_last_whole = !run.last.0.is_empty() && run.last.0.values().all(Option::is_some);
     if !run.failures.is_empty() && is_last_whole && !args.accept_loss {
         bail!(
@@ -73,7 +83,7 @@ pub async fn backup(args: &BackupArgs, schema_test: SchemaTest) -> Result<Copied
 }
 
 impl Run {
-    async fn resume(files: Files, args: &BackupArgs, schema_test: SchemaTest) -> Result<Self> {
+    async fn resume(files: Files, args: &BackupArgs) -> Result<Self> {
         let (last, partial) = (finished_index(&files).await?, files.read(PARTIAL_INDEX).await?);
         ensure!(
             last.is_some() || partial.is_some() || files.is_empty().await?,
@@ -83,11 +93,12 @@ impl Run {
         files.make_private();
         let partial = partial.and_then(|text| Index::decode(&text).ok()).unwrap_or_default();
         let mut run = Self {
-            schema_test,
+            contents: args.contents,
             files,
             last: last.unwrap_or_default(),
             held: Index::default(),
             failures: BTreeMap::new(),
+            fault: None,
             copied: Copied::default(),
         };
         // Whatever is in `incoming/` may belong to the last backup, if that was cut off as it tidied up.
@@ -105,8 +116,15 @@ impl Run {
         self.files.commit(PARTIAL_INDEX, self.held.encode()).await
     }
 
+    /// [`Self::catch_up`], where `source` lists the segments too.
+    pub(super) async fn catch_up_one(&mut self, source: &Source) -> Result<Index> {
+        let mut index = self.catch_up(source).await?;
+        self.add_needed(&mut index).await;
+        Ok(index)
+    }
+
     /// Copies until one whole state of the bucket is held, and returns its index.
-    async fn catch_up(&mut self, source: &Source) -> Result<Index> {
+    pub(super) async fn catch_up(&mut self, source: &Source) -> Result<Index> {
         for _ in 0..MAX_ROUNDS {
             let listing = source.list("").await?;
             ensure!(!listing.contains_key(RESTORE_MARKER), "the bucket holds an unfinished restore");
@@ -138,7 +156,7 @@ impl Run {
 
     /// Asks this of an entry that has just been copied.
     pub(super) async fn only_adds_schema(&self, key: &str) -> Result<bool> {
-        Ok(self.files.read(&format!("{OBJECTS}{key}")).await?.is_some_and(self.schema_test))
+        Ok(self.files.read(&format!("{OBJECTS}{key}")).await?.is_some_and(self.contents.only_adds_schema))
     }
 
     /// Copies what is new in `listing`, and returns its index unless an object changed or went meanwhile.

@@ -8,18 +8,23 @@ use std::path::Path;
 use tokio::net::{TcpListener, TcpStream};
 use windlass_blob::s3::S3Args;
 use windlass_blob::{Bucket, RESTORE_MARKER};
-use windlass_store::{Backup, BackupArgs, Copied, Place, restore};
+use windlass_store::{Backup, BackupArgs, Contents, Place, backup, restore};
 
 use crate::cluster::{Cluster, bucket_at, files};
 use crate::minio::Minio;
 use crate::{check_samples, put_samples};
 
-async fn backup(args: &BackupArgs) -> anyhow::Result<Copied> {
-    windlass_store::backup(args, |entry| entry == "a column").await
-}
+/// Of a bucket with no segment store.
+const CONTENTS: Contents = Contents {
+    only_adds_schema: |entry| entry == "a column",
+    is_segment: |_| false,
+    needed_segments: |_| Box::pin(async { Ok(Default::default()) }),
+    pairing_of: |_| unreachable!(),
+};
 
 fn ends(folder: &Path, store: S3Args) -> BackupArgs {
-    BackupArgs { place: Place::Folder(folder.to_owned()), store, accept_loss: false }
+    let (place, segment_store) = (Place::Folder(folder.to_owned()), Default::default());
+    BackupArgs { place, store, segment_store, accept_loss: false, contents: CONTENTS }
 }
 
 async fn contents(bucket: &Bucket) -> Vec<(String, bytes::Bytes)> {

@@ -109,6 +109,10 @@ pub enum Fault {
     AllClocksWrong,
     /// A backup is taken, restored into a second cluster, and read there
     Backup,
+    /// With --two-tiers: SIGSTOP to the segment store, while every node flushes
+    PauseSegmentStore,
+    /// With --grow-store: a store process is told to give its groups away
+    RetireStore,
 }
 
 impl Fault {
@@ -135,7 +139,16 @@ impl Fault {
                     | AllClocksWrong
                     | Backup
             );
-        (!self.fakes_clocks() || clock::library().is_some())
+        let suits_the_moves = match self {
+            PauseSegmentStore => rig.segment_store.is_some(),
+            RetireStore => rig.has_grown(),
+            // These count on every group having its replicas on the processes that they pick.
+            _ if self.spoils_replica() => !rig.has_grown(),
+            TwoEmptyReplicas | EmptiedBucket | BlockedStoreLog => !rig.has_grown(),
+            _ => true,
+        };
+        suits_the_moves
+            && (!self.fakes_clocks() || clock::library().is_some())
             && (!cuts && !mounts || rig.network.is_some())
             && (!our_store || !rig.on_minio() && rig.stores.len() >= 3)
     }

@@ -8,6 +8,7 @@ mod disks;
 mod floods;
 mod kinds;
 mod logs;
+mod moves;
 mod objects;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use windlass_load::mix::{Phase, PhaseKind, Run};
 
 use self::catalog::Blow;
 pub use self::kinds::Fault;
+pub use self::moves::MoveArgs;
 use crate::event::{Event, Promise, View};
 use crate::rig::{Harm, Rig};
 use crate::workload::Workload;
@@ -113,6 +115,8 @@ impl Driver {
             Fault::BlockedStoreLog => self.block_log(&stores[0], &stores[1..2]).await?,
             Fault::FullDisk => self.fill_disks(&stores[..1]).await?,
             Fault::AllDisksFull => self.fill_disks(&stores).await?,
+            Fault::PauseSegmentStore => self.pause_segment_store().await,
+            Fault::RetireStore => self.retire_store(&stores[0]).await?,
             Fault::DamagedCache => self.damage_caches().await?,
             Fault::Backup => self.backup_and_restore().await?,
             _ if fault.spoils_replica() => self.spoil_replica(fault, &stores).await?,

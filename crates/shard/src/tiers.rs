@@ -1,0 +1,179 @@
+//! Getting segments into the segment store, where the cluster has one.
+//!
+//! A new segment goes straight there. If that is slow or away, it goes to the main bucket, so that no flush, split or
+//! move waits for it. Each owner later carries across whatever its shards have in the main bucket, which is also how
+//! a cluster's old segments get there. Once that backlog reaches its bound, flushes do wait. Memory then fills, and
+//! writes get 503.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use windlass_base::metrics::{Counter, Gauge, Metrics};
+use windlass_base::{Epoch, HashMap, HashSet, ShardId};
+use windlass_blob::StoreError;
+use windlass_manifest::{FileId, Part};
+
+use crate::Error;
+use crate::cache::StoredSegment;
+use crate::layout::shard_directory;
+use crate::owner::Owner;
+use crate::tenure::{Phase, Tenure};
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// Each is whole in memory.
+const MOVES_AT_ONCE: usize = 4;
+
+#[derive(PartialEq)]
+enum Look {
+    UnderWay,
+    FoundNothing,
+}
+
+pub(crate) struct Backlog {
+    /// For each tenure, the last look at the main bucket, unless it has put a segment there since.
+    looks: Mutex<HashMap<(ShardId, Epoch), Look>>,
+    bytes: Gauge,
+    moved_bytes: Counter,
+    silence: Gauge,
+}
+
+impl Backlog {
+    pub fn new(metrics: &Metrics) -> Self {
+        Self {
+            looks: Mutex::default(),
+            bytes: metrics
+                .gauge("segment_backlog_bytes", "Bytes of segments that wait for the segment store"),
+            moved_bytes: metrics
+                .counter("segment_moved_bytes", "Bytes of segments moved to the segment store"),
+            silence: metrics
+                .gauge("segment_store_silence_seconds", "How long the segment store has given no answer"),
+        }
+    }
+}
+
+/// Puts a new segment of `tenure` in one tier or the other.
+pub(crate) async fn put(owner: &Owner, tenure: &Tenure, key: &str, body: Bytes) -> Result<(), StoreError> {
+    let (segments, backlog, bytes) = (owner.bucket.segments(), &owner.backlog, body.len() as i64);
+    if segments.offer(key, body.clone()).await {
+        return Ok(());
+    }
+    if segments.are_tiered() && (backlog.bytes.get() + bytes) as u64 > owner.config.segment_backlog_bytes {
+        return segments.put(key, body).await;
+    }
+    owner.bucket.put(key, body).await?;
+    if segments.are_tiered() {
+        backlog.bytes.inc_by(bytes);
+        backlog.looks.lock().remove(&tenure.id());
+    }
+    Ok(())
+}
+
+/// Keeps carrying this node's segments across.
+pub(crate) async fn run(owner: Arc<Owner>) {
+    let (segments, mut last_error) = (owner.bucket.segments(), None);
+    while segments.has_store() {
+        sleep(owner.env.jitter(LOOK_EVERY)).await;
+        if !segments.are_tiered() {
+            continue;
+        }
+        let watch = async {
+            loop {
+                owner.backlog.silence.set(segments.silence().as_secs() as i64);
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        let error = tokio::select! {
+            biased;
+            () = watch => None,
+            passed = pass(&owner) => passed.err(),
+        };
+        if let (Some(error), None) = (&error, &last_error) {
+            tracing::warn!(%error, "segments wait in the main bucket");
+        }
+        last_error = error;
+    }
+}
+
+async fn pass(owner: &Owner) -> Result<(), Error> {
+    let (backlog, mut tenures) = (&owner.backlog, owner.tenures());
+    {
+        // Before the listings, so that a put which ends after them is seen by the next pass.
+        let mut looks = backlog.looks.lock();
+        let all: HashSet<_> = tenures.iter().map(|tenure| tenure.id()).collect();
+        looks.retain(|id, look| all.contains(id) && *look == Look::FoundNothing);
+        tenures.retain(|tenure| tenure.phase() >= Phase::Replaying && !looks.contains_key(&tenure.id()));
+        looks.extend(tenures.iter().map(|tenure| (tenure.id(), Look::UnderWay)));
+    }
+    let (counted, mut found) = (backlog.bytes.get(), Vec::new());
+    for tenure in &tenures {
+        found.push(in_main_bucket(owner, tenure).await?);
+    }
+    let files: HashMap<_, _> = found.iter().flatten().collect();
+    backlog.bytes.inc_by(files.into_values().sum::<i64>() - counted);
+    owner.bucket.segments().catch_up().await?;
+    for (tenure, files) in tenures.iter().zip(found) {
+        let parts = listed_among(owner, tenure, &files).await?;
+        // What it has written and does not list yet is looked for again.
+        if parts.is_empty() && files.keys().all(|file| (file.shard, file.epoch) != tenure.id()) {
+            backlog.looks.lock().entry(tenure.id()).and_modify(|look| *look = Look::FoundNothing);
+        }
+        let mut moves =
+            stream::iter(parts).map(|part| carry(owner, tenure, part)).buffer_unordered(MOVES_AT_ONCE);
+        while moves.try_next().await?.is_some() {}
+    }
+    Ok(())
+}
+
+/// The segments of a shard and its ancestors that the main bucket has, with their sizes.
+async fn in_main_bucket(owner: &Owner, tenure: &Tenure) -> Result<HashMap<FileId, i64>, StoreError> {
+    let mut found = HashMap::default();
+    for &writer in tenure.shard.ancestors.iter().chain([&tenure.shard.id]) {
+        let objects = owner.bucket.list(&shard_directory(tenure.shard.database, writer), None).await?;
+        found.extend(objects.iter().filter_map(|it| Some((FileId::parse(&it.key)?, it.size as i64))));
+    }
+    Ok(found)
+}
+
+/// Those of `files` that a tenure lists, itself or in a volume. The rest are garbage, or another heir's.
+async fn listed_among(
+    owner: &Owner,
+    tenure: &Tenure,
+    files: &HashMap<FileId, i64>,
+) -> Result<Vec<Part>, Error> {
+    let own: Vec<Part> = tenure.segments().iter().map(|segment| segment.part.clone()).collect();
+    let mut parts: Vec<Part> = own.iter().filter(|part| files.contains_key(&part.file())).cloned().collect();
+    if parts.len() < files.len() {
+        parts.clear();
+        let mut keep = |part: Part, _| parts.extend(files.contains_key(&part.file()).then_some(part));
+        owner.volumes(tenure.shard.database).walk(own, &mut keep).await?;
+    }
+    // Heirs that share segments then seldom carry the same one at once.
+    parts.sort_by_cached_key(|_| owner.env.random());
+    Ok(parts)
+}
+
+async fn carry(owner: &Owner, tenure: &Tenure, part: Part) -> Result<(), StoreError> {
+    // The tenure's own handle keeps a compaction from deleting it until it has arrived.
+    let listed = tenure.segments().iter().find(|it| it.part.file() == part.file()).cloned();
+    let segment =
+        listed.unwrap_or_else(|| StoredSegment::new(owner.cache.clone(), tenure.shard.database, part).into());
+    if segment.damage().is_some() || tenure.has_ended() {
+        return Ok(());
+    }
+    let body = match owner.bucket.get(&segment.key).await {
+        Ok(None) => return Ok(()),
+        Ok(Some(object)) if segment.check(object.body.clone()).await.is_ok() => object.body,
+        Err(error @ StoreError::Unavailable(_)) => return Err(error),
+        // A damaged copy stays where it is, and never replaces a good one.
+        _ => return segment.examine().await.map(drop).or(Ok(())),
+    };
+    let bytes = body.len();
+    owner.bucket.segments().put(&segment.key, body).await?;
+    owner.backlog.bytes.dec_by(bytes as i64);
+    owner.backlog.moved_bytes.inc_by(bytes as u64);
+    Ok(())
+}

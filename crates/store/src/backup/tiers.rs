@@ -1,0 +1,67 @@
+//! Backups of a cluster whose segments are in a second bucket. The backup itself has one tier, so it can be restored
+//! into one bucket or two.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use windlass_blob::pairing::SEGMENTS;
+use windlass_blob::{Bucket, Listed};
+
+use super::BackupArgs;
+use super::index::Index;
+use super::source::{Listing, Source};
+use super::take::Run;
+
+/// How many snapshots are tried.
+const MAX_SNAPSHOTS: usize = 20;
+
+fn by_key(listed: Vec<Listed>) -> Listing {
+    listed.into_iter().map(|it| (it.key.clone(), it)).collect()
+}
+
+impl Run {
+    /// A snapshot of the main bucket does not keep segments from being deleted in the other. So those are copied first,
+    /// and the few that are new right after the snapshot. If one that it needs was merged away even so, another is taken.
+    pub(super) async fn catch_up_both(
+        &mut self,
+        args: &BackupArgs,
+        live: &Source,
+        far: &Bucket,
+    ) -> Result<Index> {
+        self.copy(live, &by_key(far.list(SEGMENTS, None).await?)).await?;
+        let mut missed_before = BTreeSet::new();
+        for _ in 0..MAX_SNAPSHOTS {
+            let source = live.snapshot(&args.store).await?;
+            if !source.is_snapshot() {
+                return self.catch_up_one(live).await;
+            }
+            let tried = self.try_snapshot(&source, far).await;
+            source.release().await;
+            let (index, missed) = tried?;
+            // One that was gone before this snapshot was taken is lost, and waiting will not bring it.
+            if missed.is_subset(&missed_before) {
+                return Ok(index);
+            }
+            missed_before = missed;
+        }
+        bail!(
+            "segments were replaced during each of {MAX_SNAPSHOTS} tries. What was copied is kept: run this again"
+        )
+    }
+
+    /// The index of a snapshot and its segments, and those of them that could not be had.
+    async fn try_snapshot(&mut self, source: &Source, far: &Bucket) -> Result<(Index, BTreeSet<String>)> {
+        let segments = by_key(far.list(SEGMENTS, None).await?);
+        self.copy(source, &segments).await?;
+        let mut index = self.catch_up(source).await?;
+        let missed = self.add_needed(&mut index).await;
+        if self.fault.is_some() {
+            // Any segment may then be what a repair will need.
+            for (key, entry) in segments.into_keys().filter_map(|key| self.held.get(&key).map(|it| (key, it)))
+            {
+                index.0.entry(key).or_insert(Some(entry));
+            }
+        }
+        Ok((index, missed))
+    }
+}
