@@ -104,7 +104,7 @@ async fn a_shard_without_an_owner_does_not_keep_the_stream_growing() {
 }
 
 /// More than a single row takes.
-const FATAL_BYTES: usize = 1000;
+const FATAL_BYTES: usize = 400;
 
 #[tokio::test(start_paused = true)]
 async fn rows_that_panic_set_their_shard_aside_until_an_owner_can_apply_them() {
