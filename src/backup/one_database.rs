@@ -157,6 +157,7 @@ impl Copy {
         let mut send = async |text: &mut String, count: &mut u64| {
             let (text, lines) = (std::mem::take(text).into(), std::mem::take(count));
             let chunk = Chunk {
+                may_overtake: false,
                 database: self.name.clone(),
                 precision: "ns".into(),
                 text,

@@ -155,6 +155,7 @@ impl<'a> Cutter<'a> {
         let precision = if is_exact { "ns".into() } else { self.args.precision.clone() };
         let database = self.export.database(self.args)?;
         (self.steps)(Step::Write(Chunk {
+            may_overtake: false,
             database,
             precision,
             text: text.into(),

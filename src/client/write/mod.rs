@@ -1,7 +1,7 @@
 //! `windlass write`: loads files or standard input.
 //!
-//! Requests go one at a time, so a later line overwrites an earlier one just as it would within a request.
-//! Meanwhile other threads read the input and make the next request of it.
+//! A request waits for the one before, unless they are known to share no point. So a later line overwrites an earlier
+//! one just as it would within a request. Meanwhile other threads read the input and make the next request of it.
 
 mod export;
 mod input;
@@ -109,6 +109,8 @@ pub struct Chunk {
     pub numbers: Numbers,
     /// Its lines of data, not counting comments and blank lines.
     pub lines: u64,
+    /// It overwrites nothing of the chunk before, and gives its columns the same kinds.
+    pub may_overtake: bool,
 }
 
 /// Takes each step of an input, and fails once no more are wanted.

@@ -5,6 +5,8 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use reqwest::{Method, StatusCode};
 use serde_json::Value;
@@ -16,6 +18,8 @@ use super::table::Known;
 use super::{Chunk, Step};
 use crate::client::{Client, reason};
 
+/// A chunk is compared only with the one before it.
+const MAX_IN_FLIGHT: usize = 2;
 const ATTEMPTS: u32 = 30;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PRINTED_ERRORS: u64 = 100;
@@ -43,21 +47,35 @@ impl Load {
         mut steps: Receiver<Result<Step>>,
         bar: &ProgressBar,
     ) -> Result<()> {
-        let mut next_line = 1;
-        while let Some(step) = steps.recv().await {
-            let stopped = |error: anyhow::Error| match next_line {
-                1 => error,
-                line => error.context(format!("stopped at line {line}, with the lines before it done")),
+        let (client, mut sent, mut next_line) = (self.client.clone(), FuturesOrdered::new(), 1);
+        let stopped = |error: anyhow::Error, next_line| match next_line {
+            1 => error,
+            line => error.context(format!("stopped at line {line}, with the lines before it done")),
+        };
+        let mut next = None::<Option<Result<Step>>>;
+        loop {
+            let may_start = |step: &mut Option<_>| match step {
+                Some(Ok(Step::Write(Chunk { may_overtake: true, .. }))) => sent.len() < MAX_IN_FLIGHT,
+                Some(Ok(Step::Refuse { .. })) => true,
+                _ => sent.is_empty(),
             };
-            match step.map_err(stopped)? {
-                Step::Write(chunk) => {
-                    let refusal = self.send(&chunk).await.map_err(stopped)?;
-                    bar.suspend(|| self.report(name, &chunk, &refusal));
-                    next_line = chunk.numbers.of(newlines(&chunk.text));
-                    self.lines += chunk.lines;
-                    self.bytes += chunk.text.len() as u64;
-                    self.databases.insert(chunk.database);
+            let Some(step) = next.take_if(may_start) else {
+                tokio::select! {
+                    Some(answer) = sent.next() => {
+                        let (chunk, refusal): (Chunk, _) = Result::map_err(answer, |it| stopped(it, next_line))?;
+                        bar.suspend(|| self.report(name, &chunk, &refusal));
+                        next_line = chunk.numbers.of(newlines(&chunk.text));
+                        self.lines += chunk.lines;
+                        self.bytes += chunk.text.len() as u64;
+                        self.databases.insert(chunk.database);
+                    }
+                    step = steps.recv(), if next.is_none() => next = Some(step),
                 }
+                continue;
+            };
+            let Some(step) = step else { return Ok(()) };
+            match step.map_err(|error| stopped(error, next_line))? {
+                Step::Write(chunk) => sent.push_back(send(&client, chunk, self.lines == 0)),
                 Step::Refuse { line, reason, text } => {
                     (self.lines, self.refused) = (self.lines + 1, self.refused + 1);
                     if self.printed < MAX_PRINTED_ERRORS {
@@ -74,7 +92,6 @@ impl Load {
                 }
             }
         }
-        Ok(())
     }
 
     pub fn finish(self, took: Duration) -> Result<()> {
@@ -128,32 +145,6 @@ impl Load {
         answer["results"][0]["error"].as_str().map_or(Ok(()), |error| bail!("{error}"))
     }
 
-    /// Sends a chunk until its outcome is certain, which is safe because every line has a timestamp. Returns the
-    /// answer that lists its refused lines, or null.
-    async fn send(&self, chunk: &Chunk) -> Result<Value> {
-        for attempt in 1.. {
-            let request = self.client.write_request(&chunk.database, chunk.text.clone());
-            let error = match request.query(&[("precision", &chunk.precision)]).send().await {
-                Ok(response) if response.status() == StatusCode::NO_CONTENT => return Ok(Value::Null),
-                Ok(response) => match (response.status(), reason(response).await) {
-                    (StatusCode::BAD_REQUEST, (_, body)) if body["data"].is_array() => return Ok(body),
-                    (status, (message, _)) if !status.is_server_error() => bail!("{message}"),
-                    (_, (message, _)) => anyhow::Error::msg(message),
-                },
-                // A node that was never there is a wrong URL, not a restart.
-                Err(error) if error.is_connect() && self.lines == 0 => {
-                    return Err(self.client.unreachable(error));
-                }
-                Err(error) => self.client.unreachable(error),
-            };
-            if attempt == ATTEMPTS {
-                return Err(error);
-            }
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
-        unreachable!("the last attempt returns")
-    }
-
     fn report(&mut self, name: &str, chunk: &Chunk, refusal: &Value) {
         let listed = refusal["data"].as_array().map_or(&[][..], Vec::as_slice);
         self.refused += refusal["refused_lines"].as_u64().unwrap_or(listed.len() as u64);
@@ -172,6 +163,32 @@ impl Load {
             self.printed += 1;
         }
     }
+}
+
+/// Sends a chunk until its outcome is certain, which is safe because every line has a timestamp. Adds the
+/// answer that lists its refused lines, or null.
+async fn send(client: &Client, chunk: Chunk, is_first: bool) -> Result<(Chunk, Value)> {
+    for attempt in 1.. {
+        let request = client.write_request(&chunk.database, chunk.text.clone());
+        let error = match request.query(&[("precision", &chunk.precision)]).send().await {
+            Ok(response) if response.status() == StatusCode::NO_CONTENT => return Ok((chunk, Value::Null)),
+            Ok(response) => match (response.status(), reason(response).await) {
+                (StatusCode::BAD_REQUEST, (_, body)) if body["data"].is_array() => return Ok((chunk, body)),
+                (status, (message, _)) if !status.is_server_error() => bail!("{message}"),
+                (_, (message, _)) => anyhow::Error::msg(message),
+            },
+            // A node that was never there is a wrong URL, not a restart.
+            Err(error) if error.is_connect() && is_first => {
+                return Err(client.unreachable(error));
+            }
+            Err(error) => client.unreachable(error),
+        };
+        if attempt == ATTEMPTS {
+            return Err(error);
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+    unreachable!("the last attempt returns")
 }
 
 /// The load goes on even if nobody reads its messages any more.

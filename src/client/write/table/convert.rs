@@ -1,20 +1,23 @@
 //! From rows to line protocol, with an account of whatever is not saved.
 
-use std::collections::HashSet;
-use std::hash::{BuildHasher, RandomState};
-use std::io::Write;
+use std::collections::HashMap;
+use std::hash::BuildHasher;
 
 use anyhow::{Context, Result};
 use csv::StringRecord;
+use foldhash::fast::RandomState;
 use windlass_base::ColumnKind;
 use windlass_line::spell;
 
 use super::columns::Reading;
 use super::number::{boolean, is_missing};
 use super::time::{Reader, Zone};
+use crate::client::write::lines::newlines;
 use crate::client::write::{Args, CHUNK_BYTES, Chunk, Numbers, Step, Steps};
 
-/// How many rows are remembered, to notice one that overwrites another.
+/// Chunks start at this size and double, so that the cluster has work while a small file is still being read.
+const FIRST_CHUNK_BYTES: usize = CHUNK_BYTES / 16;
+/// About how many rows are remembered, to notice one that overwrites another.
 const REMEMBERED_ROWS: usize = 100_000;
 /// An integer of more digits may not be exactly a float.
 const EXACT_DIGITS: usize = 15;
@@ -37,6 +40,7 @@ pub struct Converter<'a> {
     /// The position and kind of each tag, and of each field, with its name and `=` as a line has them.
     tags: Vec<(usize, Vec<u8>)>,
     fields: Vec<(usize, ColumnKind, Vec<u8>)>,
+    has_strings: bool,
     unnamed: Vec<usize>,
     times: Reader,
     zone: Zone,
@@ -44,7 +48,11 @@ pub struct Converter<'a> {
     /// The line in the file of each line of `text`.
     numbers: Vec<u64>,
     rows: u64,
-    recent: (RandomState, HashSet<u64>),
+    /// How many chunks have gone.
+    chunks: u32,
+    /// By the hash of a row's series and time, the last chunk that had it. All of the last two chunks are here.
+    recent: HashMap<u64, u32, RandomState>,
+    may_overtake: bool,
     markers: Occurrences,
     valueless: Occurrences,
     comments: Occurrences,
@@ -75,6 +83,7 @@ impl<'a> Converter<'a> {
             database: args.database()?,
             times: Reader::new(reading.order, args.precision()),
             zone: Zone::new(args.table.zone, reading.descending),
+            has_strings: fields.iter().any(|field| field.1 == ColumnKind::String),
             reading,
             steps,
             table,
@@ -84,7 +93,9 @@ impl<'a> Converter<'a> {
             text: Vec::new(),
             numbers: Vec::new(),
             rows: 0,
-            recent: Default::default(),
+            chunks: 0,
+            recent: HashMap::default(),
+            may_overtake: true,
             markers: Occurrences::default(),
             valueless: Occurrences::default(),
             comments: Occurrences::default(),
@@ -100,10 +111,10 @@ impl<'a> Converter<'a> {
         let start = self.text.len();
         let reason = match problem.map_or_else(|| self.append(line, cells), |problem| Err(problem.into())) {
             Ok(true) => {
-                let lines = crate::client::write::lines::newlines(&self.text[start..]);
+                let lines = if self.has_strings { newlines(&self.text[start..]) } else { 1 };
                 self.numbers.extend(std::iter::repeat_n(line, lines as usize));
                 self.rows += 1;
-                return if self.text.len() >= CHUNK_BYTES { self.flush() } else { Ok(()) };
+                return if self.text.len() >= self.chunk_bytes() { self.flush() } else { Ok(()) };
             }
             Ok(false) => None,
             Err(reason) => Some(reason),
@@ -191,27 +202,36 @@ impl<'a> Converter<'a> {
         if text.len() == series_end {
             return Ok(false);
         }
-        let (hasher, recent) = &mut self.recent;
-        if recent.len() == REMEMBERED_ROWS {
-            recent.clear();
-        }
-        if !recent.insert(hasher.hash_one((&text[start..series_end], time))) {
+        let hash = self.recent.hasher().hash_one((&text[start..series_end], time));
+        if let Some(chunk) = self.recent.insert(hash, self.chunks) {
             self.repeats.add(line);
+            self.may_overtake &= chunk + 1 != self.chunks;
         }
-        _ = writeln!(text, " {time}");
+        text.push(b' ');
+        text.extend_from_slice(itoa::Buffer::new().format(time).as_bytes());
+        text.push(b'\n');
         Ok(true)
+    }
+
+    fn chunk_bytes(&self) -> usize {
+        FIRST_CHUNK_BYTES << self.chunks.min((CHUNK_BYTES / FIRST_CHUNK_BYTES).ilog2())
     }
 
     fn flush(&mut self) -> Result<()> {
         let (text, lines) = (std::mem::take(&mut self.text), std::mem::take(&mut self.rows));
         let (database, numbers) = (self.database.into(), Numbers::Each(std::mem::take(&mut self.numbers)));
-        self.text.reserve(text.len());
+        if self.recent.len() >= REMEMBERED_ROWS {
+            self.recent.retain(|_, chunk| *chunk == self.chunks);
+        }
+        self.chunks += 1;
+        self.text.reserve(self.chunk_bytes() + self.chunk_bytes() / 8);
         (self.steps)(Step::Write(Chunk {
             database,
             precision: "ns".into(),
             text: text.into(),
             numbers,
             lines,
+            may_overtake: std::mem::replace(&mut self.may_overtake, true),
         }))
     }
 

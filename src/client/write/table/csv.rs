@@ -50,7 +50,11 @@ fn reader<R: Read>(input: R, delimiter: u8, line_end: u8) -> Reader<R> {
 }
 
 /// A quote after a blank is an ordinary character to the reader, though not to whoever typed it.
+#[inline]
 pub fn unpadded(cell: &str) -> &str {
+    if let [b'!'..=b'~', .., b'!'..=b'~'] = cell.as_bytes() {
+        return cell;
+    }
     let trimmed = cell.trim();
     let quoted =
         trimmed.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).filter(|_| cell.starts_with(' '));

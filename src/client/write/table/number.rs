@@ -56,7 +56,7 @@ impl Decimal {
     }
 
     pub fn read(self, cell: &str) -> Option<f64> {
-        let mut plain = Vec::new();
+        let mut plain = Vec::with_capacity(cell.len());
         self.append(cell, &mut plain)?;
         str::from_utf8(&plain).ok()?.parse().ok()
     }

@@ -11,25 +11,24 @@ struct Command {
 
 const CLEAN: &str = "t,id=WT\\ 1 Power\\ [kW]=1234.5,state=\"run\",ok=t 1741825800000000000\nt,id=WT2 Power\\ [kW]=-0.25 1741825800000000000\n";
 
+fn read_steps(file: impl AsRef<[u8]>, flags: &[&str], steps: Steps) -> Result<()> {
+    let args = Command::parse_from([&["write", "--db=d", "--table=t", "--tags=id"], flags].concat()).args;
+    let copy = tempfile::NamedTempFile::new()?;
+    std::fs::write(&copy, file)?;
+    read(&args, &[("n".into(), ColumnKind::Integer)].into(), copy.path(), &ProgressBar::hidden(), steps)
+}
+
 /// The lines that would be sent, and then each refusal.
 fn load(file: impl AsRef<[u8]>, flags: &[&str]) -> Result<String> {
-    let args = Command::parse_from([&["write", "--db=d", "--table=t", "--tags=id"], flags].concat()).args;
-    let (copy, mut sent, mut refused) = (tempfile::NamedTempFile::new()?, String::new(), String::new());
-    std::fs::write(&copy, file)?;
-    read(
-        &args,
-        &[("n".into(), ColumnKind::Integer)].into(),
-        copy.path(),
-        &ProgressBar::hidden(),
-        &mut |step| {
-            match step {
-                Step::Write(chunk) => sent += str::from_utf8(&chunk.text)?,
-                Step::Refuse { line, reason, .. } => refused += &format!("{line}: {reason}\n"),
-                _ => {}
-            }
-            Ok(())
-        },
-    )?;
+    let (mut sent, mut refused) = (String::new(), String::new());
+    read_steps(file, flags, &mut |step| {
+        match step {
+            Step::Write(chunk) => sent += str::from_utf8(&chunk.text)?,
+            Step::Refuse { line, reason, .. } => refused += &format!("{line}: {reason}\n"),
+            _ => {}
+        }
+        Ok(())
+    })?;
     Ok(sent + &refused)
 }
 
@@ -86,6 +85,40 @@ fn bad_rows_are_reported_by_line() {
     assert_eq!(refused.lines().count(), expected.len(), "{refused}");
     for (refusal, (line, cause)) in refused.lines().zip(expected) {
         assert!(refusal.starts_with(&format!("{line}: ")) && refusal.contains(cause), "{refusal}");
+    }
+}
+
+#[test]
+fn a_chunk_may_overtake_the_one_before_unless_it_repeats_one_of_its_rows() {
+    let row = |number: u32| format!("{},a,1\n", 1_741_825_800 + if number == 15_000 { 5 } else { number });
+    let mut flags = Vec::new();
+    read_steps("time,id,v\n".to_owned() + &(0..30_000).map(row).collect::<String>(), &[], &mut |step| {
+        flags.extend(if let Step::Write(chunk) = step { Some(chunk.may_overtake) } else { None });
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(flags, [true, false, true]);
+}
+
+#[test]
+fn usual_and_unusual_spellings_of_a_time_agree() {
+    let clocks = [
+        "14:30:05.25Z",
+        "14:30:05,250",
+        "16:30:05.250000000+02:00",
+        "02:30:05.25 PM",
+        "14:30:05.2500000001 UTC",
+    ];
+    let file: String = clocks.iter().map(|clock| format!("2025-03-01 {clock};a;1\n")).collect();
+    assert_eq!(
+        load(format!("time;id;v\n{file}"), &[]).unwrap(),
+        "t,id=a v=1 1740839405250000000\n".repeat(5)
+    );
+    for clock in ["25:00", "14:61:00", "14:30:05.", "14:30:05Q"] {
+        assert!(
+            load(format!("time,id,v\n2025-03-01 {clock},a,1"), &[]).unwrap().contains("is not a time"),
+            "{clock}"
+        );
     }
 }
 

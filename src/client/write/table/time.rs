@@ -5,7 +5,10 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use chrono::format::{Item, Parsed, StrftimeItems, parse_and_remainder};
-use chrono::{DateTime, Datelike, MappedLocalTime, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, TimeZone};
+use chrono::{
+    DateTime, Datelike, Days, FixedOffset, MappedLocalTime, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta,
+    TimeZone,
+};
 use chrono_tz::Tz;
 use windlass_line::Precision;
 
@@ -57,6 +60,8 @@ pub struct Reader {
     precision: Precision,
     /// The last date, as it was written and as it was read.
     last: (String, NaiveDate),
+    /// The same of the last offset from UTC, in seconds.
+    last_offset: (String, i32),
 }
 
 impl Reader {
@@ -66,14 +71,16 @@ impl Reader {
             dates: forms(&[&DATES[..], &ordered].concat()),
             precision,
             last: (String::new(), NaiveDate::MIN),
+            last_offset: Default::default(),
         }
     }
 
     pub fn read(&mut self, text: &str) -> Option<Written> {
-        let is_compact_date =
-            self.precision == Precision::Auto && matches!(text.find('T').unwrap_or(text.len()), 8 | 14);
-        let Some((date, rest)) = self.date(text).or_else(|| compact_date(text).filter(|_| is_compact_date))
-        else {
+        let is_auto = self.precision == Precision::Auto;
+        let compact = || {
+            (is_auto && matches!(text.find('T').unwrap_or(text.len()), 8 | 14)).then(|| compact_date(text))?
+        };
+        let Some((date, rest)) = self.date(text).or_else(compact) else {
             return self.count(text).map(Written::Instant);
         };
         let clock = rest.trim_start_matches([' ', 'T', ',', '_']);
@@ -83,15 +90,20 @@ impl Reader {
             "24:00" | "24:00:00" => ("00:00", 1),
             other => (other, 0),
         };
-        readings(&TIME_FORMS, clock).find_map(|(parsed, zone)| {
-            let time: NaiveTime = parsed.to_naive_time().ok()?;
-            let local = date.and_time(time) + TimeDelta::days(days);
-            let offset = match zone.trim().trim_start_matches("UTC").trim_start_matches("GMT") {
-                "" if zone.is_empty() => return Some(Written::Local(local)),
-                "" | "Z" => 0,
-                offset => readings(&OFFSET_FORMS, offset).find(|(_, rest)| rest.is_empty())?.0.offset()?,
-            };
-            (local - TimeDelta::seconds(offset.into())).and_utc().timestamp_nanos_opt().map(Written::Instant)
+        let date = date.checked_add_days(Days::new(days))?;
+        let mut finish = |(time, zone): (NaiveTime, &str)| {
+            let local = date.and_time(time);
+            if zone.is_empty() {
+                return Some(Written::Local(local));
+            }
+            if zone != self.last_offset.0 {
+                self.last_offset = (zone.into(), offset(zone)?);
+            }
+            nanos(local, self.last_offset.1).map(Written::Instant)
+        };
+        usual_clock(clock).and_then(&mut finish).or_else(|| {
+            readings(&TIME_FORMS, clock)
+                .find_map(|(parsed, zone)| finish((parsed.to_naive_time().ok()?, zone)))
         })
     }
 
@@ -101,6 +113,10 @@ impl Reader {
             text.strip_prefix(&self.last.0).filter(|rest| !self.last.0.is_empty() && ends_date(rest))
         {
             return Some((self.last.1, rest));
+        }
+        // No form of date starts with so many digits, and trying them all would cost a count ten times its reading.
+        if text.bytes().take_while(u8::is_ascii_digit).count() > 8 {
+            return None;
         }
         let mut dates = readings(&self.dates, text)
             .filter_map(|(parsed, rest)| Some((parsed.to_naive_date().ok()?, rest)));
@@ -127,6 +143,35 @@ impl Reader {
         })?;
         (self.precision != Precision::Auto || LIKELY.contains(&nanos)).then_some(nanos)
     }
+}
+
+/// `14:30`, `14:30:00` or that with a fraction, and what follows. The general parser takes ten times as long.
+fn usual_clock(text: &str) -> Option<(NaiveTime, &str)> {
+    let pair = |at: usize| match *text.as_bytes().get(at..at + 2)? {
+        [tens @ b'0'..=b'9', ones @ b'0'..=b'9'] => Some(u32::from((tens - b'0') * 10 + (ones - b'0'))),
+        _ => None,
+    };
+    let has = |at: usize, mark: u8| text.as_bytes().get(at) == Some(&mark);
+    let (hour, minute) = (pair(0).filter(|_| has(2, b':'))?, pair(3)?);
+    let (second, mut end, mut nanos) = if has(5, b':') { (pair(6)?, 8, 0) } else { (0, 5, 0) };
+    if end == 8 && has(end, b'.') {
+        let places = text[9..].bytes().take_while(u8::is_ascii_digit).count();
+        end += 1 + places;
+        nanos = text[9..end].parse::<u32>().ok()?.checked_mul(10u32.pow(9u32.checked_sub(places as u32)?))?;
+    }
+    Some((NaiveTime::from_hms_nano_opt(hour, minute, second, nanos)?, &text[end..]))
+}
+
+fn offset(zone: &str) -> Option<i32> {
+    match zone.trim().trim_start_matches("UTC").trim_start_matches("GMT") {
+        "" | "Z" => Some(0),
+        offset => readings(&OFFSET_FORMS, offset).find(|(_, rest)| rest.is_empty())?.0.offset(),
+    }
+}
+
+/// Since 1970, of a time that is `offset` seconds ahead of UTC.
+fn nanos(local: NaiveDateTime, offset: i32) -> Option<i64> {
+    local.checked_sub_offset(FixedOffset::east_opt(offset)?)?.and_utc().timestamp_nanos_opt()
 }
 
 /// `20250301`, which `T` or six more digits may follow.
