@@ -139,13 +139,13 @@ impl Cell {
         Self::new(BOOLEAN, boolean.into())
     }
 
-    /// A signed integer, or a decimal with so many `places`, if it needs no tail. It has no branch on which.
+    /// A signed integer, or a decimal with so many `places`, of at most eight characters. It has no branch on which.
     #[inline(always)]
-    pub fn number(is_integer: bool, negative: bool, magnitude: u64, places: usize) -> Option<Self> {
+    pub fn number(is_integer: bool, negative: bool, magnitude: u32, places: usize) -> Self {
         let kind = std::hint::select_unpredictable(is_integer, INTEGER, DECIMAL + places as u32);
-        let payload = (magnitude as u32 ^ u32::from(negative).wrapping_neg()).wrapping_add(negative.into());
-        ((magnitude < 1 << (PAYLOAD_BITS - 1)) & (places <= MAX_SCALE.into()))
-            .then(|| Self::new(kind, payload))
+        let payload = (magnitude ^ u32::from(negative).wrapping_neg()).wrapping_add(negative.into());
+        debug_assert!(magnitude < 1 << (PAYLOAD_BITS - 1) && places <= MAX_SCALE.into());
+        Self::new(kind, payload)
     }
 
     /// Encodes `value` if it needs no tail.

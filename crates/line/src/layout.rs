@@ -182,6 +182,7 @@ impl Columns {
         if let Some(length) = self.spelt_in(vectors, slot, text) {
             return Some((slot, length));
         }
+        std::hint::cold_path();
         // Fields that are only left out teach nothing: the next line may have them again.
         for _ in 0..if *lessons > 0 { MAX_OMITTED } else { 0 } {
             slot = self.after(slot);
@@ -207,14 +208,16 @@ impl Columns {
 
     #[inline(always)]
     fn after(&self, previous: &Slot) -> &Slot {
-        self.slot(previous.next.load(Relaxed))
+        // SAFETY: every slot that the crate passes in is of this layout, and only ever names one of its slots.
+        unsafe { self.slots.get_unchecked(previous.next.load(Relaxed) as usize) }
     }
 
     /// The length of a slot's spelling, if it starts `text`.
     #[inline(always)]
     fn spelt_in(&self, vectors: impl Vectors, slot: &Slot, text: &Window) -> Option<usize> {
-        let (spelling, length) =
-            (window::at(&self.spellings, slot.offset as usize)?, usize::from(slot.length));
+        // SAFETY: the slot is of this layout, whose spellings end in a window of padding.
+        let spelling = unsafe { &*self.spellings.as_ptr().add(slot.offset as usize).cast::<Window>() };
+        let length = usize::from(slot.length);
         let same = vectors.equal(text, spelling).trailing_ones() as usize;
         (length.wrapping_sub(1) < same).then_some(length)
     }

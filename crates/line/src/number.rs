@@ -64,8 +64,8 @@ fn digits(body: &[u8], mut at: usize, mut number: u64) -> (u64, usize) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Short {
     pub negative: bool,
-    /// Of all the digits.
-    pub magnitude: u64,
+    /// Of all the digits, which are at most eight.
+    pub magnitude: u32,
     /// The bytes from the point on.
     pub fraction: usize,
     /// In bytes.
@@ -89,7 +89,7 @@ pub(crate) fn short(text: &[u8; SHORT_BYTES]) -> Option<Short> {
         }
         _ => (values, whole),
     };
-    let (magnitude, size) = (fold(digits, end), sign + end as usize);
+    let (magnitude, size) = (fold(digits, end) as u32, sign + end as usize);
     let is_all = end < 8 || !matches!(text[8], b'.' | b'0'..=b'9');
     (whole > 0 && is_all).then_some(Short { negative, magnitude, fraction: (end - whole) as usize, size })
 }

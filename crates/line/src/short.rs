@@ -123,6 +123,7 @@ fn fields_by(vectors: impl Vectors, place: &mut Place<'_>, body: &[u8], fields: 
 #[inline(always)]
 fn value(vectors: impl Vectors, kind: ColumnKind, text: &[u8; SHORT_BYTES]) -> Option<(Cell, usize)> {
     if !matches!(kind, ColumnKind::Float | ColumnKind::Integer) {
+        std::hint::cold_path();
         let (boolean, size) = number::boolean(u64::from_le_bytes(*text.first_chunk()?))?;
         return (kind == ColumnKind::Boolean).then(|| (Cell::boolean(boolean), size));
     }
@@ -131,8 +132,8 @@ fn value(vectors: impl Vectors, kind: ColumnKind, text: &[u8; SHORT_BYTES]) -> O
     // Integers and floats alternate in no pattern, so nothing here branches on which it is.
     let is_right = ((text[size] == b'i') & (fraction == 0)) | !is_integer;
     // A mantissa has no negative zero.
-    let has_sign = (magnitude != 0) | !negative;
-    let cell = Cell::number(is_integer, negative, magnitude, fraction.saturating_sub(1))?;
+    let has_sign = magnitude >= u32::from(negative);
+    let cell = Cell::number(is_integer, negative, magnitude, fraction.saturating_sub(1));
     (is_right & has_sign).then_some((cell, size + usize::from(is_integer)))
 }
 

@@ -8,20 +8,21 @@ use super::{Vectors, Window};
 use crate::number::{SHORT_BYTES, Short};
 
 const LANES: usize = 16;
+const DIGITS: usize = 8;
 
-/// By where a number's whole part ends and where all of it does: the shuffle that moves its digits to the right end,
-/// over the point. A place with its top bit set gives zero.
-static ALIGNMENTS: [[[u8; LANES]; LANES]; LANES] = {
-    let mut table = [[[0x80; LANES]; LANES]; LANES];
+/// By the length of a number's whole part, and that of its point and fraction: the shuffle that moves its digits to the
+/// right end of eight bytes. A place with its top bit set gives zero.
+static ALIGNMENTS: [[[u8; DIGITS]; LANES]; LANES] = {
+    let mut table = [[[0x80; DIGITS]; LANES]; LANES];
     let mut index = 0;
     while index < LANES * LANES {
-        let (whole, end) = (index / LANES, index % LANES);
-        let (mut from, mut to) = (end, LANES);
-        while from > 0 {
+        let (whole, fraction) = (index / LANES, index % LANES);
+        let (mut from, mut to) = (whole + fraction, DIGITS);
+        while from > 0 && to > 0 {
             from -= 1;
             if from != whole {
                 to -= 1;
-                table[whole][end][to] = from as u8;
+                table[whole][fraction][to] = from as u8;
             }
         }
         index += 1;
@@ -93,19 +94,18 @@ impl Vectors for Avx2 {
             let first = others & others.wrapping_neg();
             let (whole, size) =
                 (others.trailing_zeros() as usize, (others ^ (first & point)).trailing_zeros() as usize);
-            if size >= LANES || whole == usize::from(negative) {
+            let (sign, fraction) = (usize::from(negative), size - whole);
+            if size - sign > DIGITS || whole == sign {
                 return None;
             }
             // A minus sign becomes a leading zero.
             let digits = _mm_subs_epu8(characters, _mm_set1_epi8(b'0' as i8));
-            let digits =
-                _mm_shuffle_epi8(digits, transmute::<[u8; LANES], __m128i>(ALIGNMENTS[whole % LANES][size]));
+            let alignment = i64::from_le_bytes(ALIGNMENTS[whole % LANES][fraction % LANES]);
+            let digits = _mm_shuffle_epi8(digits, _mm_cvtsi64_si128(alignment));
             let pairs = _mm_maddubs_epi16(digits, _mm_set1_epi16(1 << 8 | 10));
             let fours = _mm_madd_epi16(pairs, _mm_set1_epi32(1 << 16 | 100));
-            let eights = _mm_madd_epi16(_mm_packus_epi32(fours, fours), _mm_set1_epi32(1 << 16 | 10_000));
-            let halves = _mm_cvtsi128_si64(eights) as u64;
-            let magnitude = (halves & 0xffff_ffff) * 100_000_000 + (halves >> 32);
-            Some(Short { negative, magnitude, fraction: size - whole, size })
+            let eight = _mm_madd_epi16(_mm_packus_epi32(fours, fours), _mm_set1_epi32(1 << 16 | 10_000));
+            Some(Short { negative, magnitude: _mm_cvtsi128_si32(eight) as u32, fraction, size })
         }
     }
 }

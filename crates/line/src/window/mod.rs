@@ -18,7 +18,7 @@ pub(crate) trait Vectors: Copy {
     /// The bytes that may end a tag's value or need a closer look: blanks, commas, backslashes and all but ASCII.
     fn tag_stops(self, text: &Window) -> u32;
 
-    /// It may give up on any number, and does on one that ends past 15 bytes.
+    /// Gives up on a number of more than eight characters, not counting its sign.
     fn number(self, text: &[u8; SHORT_BYTES]) -> Option<Short>;
 }
 
@@ -124,7 +124,7 @@ mod tests {
             let places = if has_point { digits(&unsigned[whole + 1..]) } else { 0 };
             let length = whole + usize::from(has_point) + places;
             let values = unsigned[..length].iter().filter(|byte| byte.is_ascii_digit());
-            let magnitude = values.fold(0, |number, digit| number * 10 + u64::from(digit - b'0'));
+            let magnitude = values.fold(0, |number, digit| number * 10 + u32::from(digit - b'0'));
             let negative = text[0] == b'-';
             let expected = (whole > 0).then_some(Short {
                 negative,
