@@ -13,6 +13,9 @@ use crate::codec::decimal;
 /// In a renumbering, a row that is left out.
 pub const DROPPED: u32 = u32::MAX;
 
+/// With a value in one of this many rows, or more, passing over all rows is quicker than sorting.
+const DENSE: usize = 8;
+
 /// The values of one column.
 #[derive(Debug)]
 pub struct Cells {
@@ -143,6 +146,28 @@ impl Cells {
         let Some(last_fall) = self.rows.windows(2).rposition(|pair| pair[0] >= pair[1]) else { return };
         let highest = self.rows[..=last_fall].iter().copied().max().unwrap_or(0);
         let end = last_fall + 1 + self.rows[last_fall + 1..].partition_point(|&row| row <= highest);
+        let kept = if (highest as usize) < end * DENSE { self.scatter(end, highest) } else { self.sort(end) };
+        self.rows.drain(kept..end);
+        self.words.drain(kept..end);
+    }
+
+    /// Settles the first `end` values, in rows up to `highest`, by putting each in its place. Returns how many are left.
+    fn scatter(&mut self, end: usize, highest: u32) -> usize {
+        let mut places = vec![(false, 0); highest as usize + 1];
+        self.rows[..end]
+            .iter()
+            .zip(&self.words)
+            .for_each(|(&row, &word)| places[row as usize] = (true, word));
+        let mut kept = 0;
+        for (row, (is_set, word)) in (0..).zip(places) {
+            (self.rows[kept], self.words[kept]) = (row, word);
+            kept += usize::from(is_set);
+        }
+        kept
+    }
+
+    /// The same, for few values among many rows.
+    fn sort(&mut self, end: usize) -> usize {
         let mut pairs: Vec<_> = self.rows[..end].iter().copied().zip(self.words.iter().copied()).collect();
         pairs.sort_by_key(|pair| pair.0);
         let mut kept = 0;
@@ -150,8 +175,7 @@ impl Cells {
             (self.rows[kept], self.words[kept]) = same[same.len() - 1];
             kept += 1;
         }
-        self.rows.drain(kept..end);
-        self.words.drain(kept..end);
+        kept
     }
 }
 

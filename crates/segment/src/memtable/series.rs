@@ -2,7 +2,8 @@
 //!
 //! Where two blocks of one epoch hold the same time, the later block has the later write. A row joins
 //! an earlier block only if that keeps this true. So a late row, a resent one or one with other fields
-//! starts a block of its own, and the timely rows after it go on in theirs.
+//! may start a block of its own, and the timely rows after it go on in theirs. Requests that overtake one another,
+//! as in any load over several connections, fill a few blocks side by side.
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use windlass_scan::TimeRange;
 use super::block::{Block, Scratch};
 
 /// Only this many of the latest blocks may grow.
-const OPEN_BLOCKS: usize = 4;
+const OPEN_BLOCKS: usize = 6;
 
 #[derive(Clone)]
 pub struct Series {
@@ -44,21 +45,34 @@ impl Series {
     ) {
         let time = row.time();
         self.time = self.time.union(TimeRange::at(time));
-        let mut untried = self.open.iter().rposition(|block| block.time.max >= time).map_or(0, |at| at + 1);
-        // The block that ends latest is the likeliest to hold the rows before this one.
-        let likeliest = (untried..self.open.len()).max_by_key(|&at| self.open[at].time.max);
-        let mut next = likeliest;
-        while let Some(block) = next.and_then(|at| self.open.get_mut(at)) {
+        let mut refused = 0;
+        while let Some(at) = self.best_fit(time, refused) {
+            let block = &mut self.open[at];
             let before = block.bytes();
             if block.epoch == epoch && block.try_push(row, batch, scratch) {
                 *bytes += block.bytes() - before;
                 return;
             }
-            untried += usize::from(Some(untried) == likeliest);
-            next = Some(untried);
-            untried += 1;
+            refused |= 1 << at;
         }
         self.start_block(Block::new(row, epoch, batch), bytes);
+    }
+
+    /// Of the open blocks that may take a row at `time` and have no bit in `refused`, the one that ends latest. That
+    /// leaves the others for later rows, and is the likeliest to hold the row before this one.
+    #[inline(always)]
+    fn best_fit(&self, time: i64, refused: u8) -> Option<usize> {
+        let mut best = None::<(usize, i64)>;
+        for (at, block) in self.open.iter().enumerate().rev() {
+            if block.time.max < time {
+                if refused & 1 << at == 0 && best.is_none_or(|(_, max)| max < block.time.max) {
+                    best = Some((at, block.time.max));
+                }
+            } else if at == 0 || block.holds(time) {
+                break;
+            }
+        }
+        best.map(|(at, _)| at)
     }
 
     #[inline(never)]

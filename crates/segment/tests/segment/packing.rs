@@ -128,6 +128,38 @@ async fn a_memtable_of_slow_readings_takes_under_half_of_its_rows() {
 }
 
 #[tokio::test]
+async fn requests_that_overtake_one_another_take_little_more_memory_and_a_resent_one_wins() {
+    let request = |number: i64, copy: i64| {
+        let mut builder = RowsBuilder::default();
+        for time in 3 * number..3 * number + 3 {
+            builder.push(
+                TABLE,
+                &[],
+                time,
+                (0..10).map(|field| (ColumnId(2 + 5 * field), Value::Integer(copy))),
+            );
+        }
+        builder.finish()
+    };
+    let (mut rng, mut order) = (StdRng::seed_from_u64(1), Vec::from_iter(0..600));
+    let (mut in_order, mut shard, mut model) = (Shard::new(1), Shard::new(1), Model::default());
+    order.iter().for_each(|&number| in_order.write(request(number, 0)));
+    order.sort_by_cached_key(|number| number + rng.random_range(0..10));
+    for (index, &number) in order.iter().enumerate() {
+        let resent = (index % 100 == 99).then(|| request(order[index - index / 100], 1));
+        for rows in [request(number, 0)].into_iter().chain(resent) {
+            model.write(&rows);
+            shard.write(rows);
+        }
+    }
+    assert!(shard.memtables[0].bytes() < in_order.memtables[0].bytes() * 9 / 8);
+    let scan = Scan::rows(TABLE, vec![Column { id: ColumnId(2), kind: KINDS[2] }]);
+    model.check(&scan, &shard.scan(&scan).await.unwrap());
+    shard.flush().await;
+    model.check(&scan, &shard.scan(&scan).await.unwrap());
+}
+
+#[tokio::test]
 async fn a_large_flush_is_one_set_of_several_segments() {
     let (mut shard, mut model, rows) = (Shard::new(1), Model::default(), walks(20, 60));
     shard.engine =

@@ -74,6 +74,25 @@ impl Block {
         }
     }
 
+    /// Whether a row has this time, which is no later than the last row's and is likely to be near it.
+    #[inline(never)]
+    pub fn holds(&self, time: i64) -> bool {
+        if time < self.time.min || self.interval != 0 {
+            return time >= self.time.min && time.abs_diff(self.time.min).is_multiple_of(self.interval);
+        }
+        // The last row that is no later lies in `low..=high`.
+        let (mut high, mut stride) = (usize::from(self.rows) - 1, 1);
+        let mut low = high;
+        while self.time_at(low) > time {
+            (high, low, stride) = (low - 1, low.saturating_sub(stride), 2 * stride);
+        }
+        while low < high {
+            let middle = (low + high).div_ceil(2);
+            if self.time_at(middle) > time { high = middle - 1 } else { low = middle }
+        }
+        self.time_at(low) == time
+    }
+
     #[inline(always)]
     fn time_at(&self, row: usize) -> i64 {
         match self.interval {
