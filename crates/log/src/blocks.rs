@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 use tokio::sync::OnceCell;
-use windlass_base::{DecodeError, Hasher, Reader, Writer};
+use windlass_base::metrics::{Counter, Histogram};
+use windlass_base::{DecodeError, Env, Hasher, Reader, Writer};
 use windlass_catalog::MemberState;
 use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
 use windlass_catalog::records::BLOCK_KEEPERS;
@@ -70,14 +71,23 @@ impl<T: Clone> Slots<T> {
 pub(crate) struct Blocks {
     decoded: Slots<Arc<Block>>,
     kept: Slots<Bytes>,
+    /// Held while the root is read for the sake of a missing pack.
+    pub root_read: tokio::sync::Mutex<()>,
+    pub loads: Counter,
+    pub loading: Histogram,
 }
 
 impl Blocks {
-    pub fn new(bytes: usize) -> Self {
+    pub fn new(env: &Env, bytes: usize) -> Self {
         let kept = bytes / KEPT_SHARE;
         Self {
             decoded: Slots(Mutex::new(sized_cache(bytes - kept))),
             kept: Slots(Mutex::new(sized_cache(kept))),
+            root_read: Default::default(),
+            loads: env
+                .metrics()
+                .counter("catalog_schema_loads", "Tables and directories that were not cached"),
+            loading: env.metrics().seconds("catalog_load_seconds", "Time to read a table or directory"),
         }
     }
 
@@ -96,7 +106,7 @@ impl Blocks {
 impl Replica {
     /// `None` if the block's pack is gone.
     pub async fn read_block(&self, run: RunId, place: &BlockRef) -> Result<Option<Arc<Block>>, LogError> {
-        let cluster = self.current().cluster();
+        let cluster = self.chain.current().cluster();
         let read = async {
             let key = Key(run, place.pack, place.offset, place.stored_bytes);
             let keepers = self.keepers(key);
@@ -126,7 +136,7 @@ impl Replica {
 
     /// The members whose names hash highest with the block, so that a restart moves only its own blocks.
     fn keepers(&self, key: Key) -> Vec<Address> {
-        let catalog = self.current();
+        let catalog = self.chain.current();
         if catalog.level() < BLOCK_KEEPERS.level() || catalog.members().len() <= self.config.direct_readers {
             return Vec::new();
         }

@@ -55,10 +55,10 @@ impl Replica {
         let (header, wishes) = (batch.header, seen.is_some());
         // A gatherer may lack an entry that one of its askers has.
         let needed = seen.iter().flatten().copied().fold(header.have, Sequence::max);
-        self.batches_taken.inc();
+        self.inbox.taken.inc();
         // In this order, since the entry that made us a member may not have reached us yet.
         let caught_up = self.catch_up(needed).await;
-        if caught_up.is_err() || header.to != self.me() {
+        if caught_up.is_err() || header.to != self.chain.me() {
             return Reply::Gone;
         }
         // Loading here, side by side, keeps one cold table from holding up everybody's entry. The batch takes
@@ -74,14 +74,14 @@ impl Replica {
         tokio::select! {
             biased;
             outcomes = answered => match outcomes {
-                Ok(outcomes) if wishes => Reply::Outcomes { outcomes, news: self.news(header.have) },
+                Ok(outcomes) if wishes => Reply::Outcomes { outcomes, news: self.chain.news(header.have) },
                 Ok(outcomes) => {
                     let refusals = outcomes.into_iter().filter_map(Outcome::into_verdict).collect();
-                    Reply::Judged { refusals, news: self.news(header.have) }
+                    Reply::Judged { refusals, news: self.chain.news(header.have) }
                 }
-                Err(_) => Reply::Again(self.news(header.have)),
+                Err(_) => Reply::Again(self.chain.news(header.have)),
             },
-            _ = self.halted() => Reply::Again(self.news(header.have)),
+            _ = self.chain.halted() => Reply::Again(self.chain.news(header.have)),
         }
     }
 }
@@ -102,7 +102,7 @@ pub(crate) async fn commit_batches(replica: Arc<Replica>) {
     };
     loop {
         // Before the pause too, so that after a hand-over the senders hear at once that they must go elsewhere.
-        committer.gather(&replica.current());
+        committer.gather(&replica.chain.current());
         if committer.batches.is_empty() {
             replica.inbox.wake.notified().await;
             continue;
@@ -112,7 +112,7 @@ pub(crate) async fn commit_batches(replica: Arc<Replica>) {
         }
         if let Err(error) = committer.round().await {
             tracing::debug!(%error, "could not commit a catalog entry");
-            replica.escalate(error);
+            replica.chain.escalate(error);
             sleep(replica.env.jitter(RETRY_AFTER)).await;
         }
     }
@@ -142,7 +142,7 @@ impl Committer<'_> {
     /// Takes the batches that are ready, and sends back those that are stale. Returns whether we have the role.
     fn gather(&mut self, base: &Catalog) -> bool {
         self.replica.inbox.take_ready(&mut self.batches);
-        let coordinating = base.coordinator().is_some() && base.coordinator() == self.replica.me();
+        let coordinating = base.coordinator().is_some() && base.coordinator() == self.replica.chain.me();
         self.batches.retain(|Waiting { batch: Batch { header, .. }, arrived, .. }| {
             let ours = header.term == base.term() && (coordinating || header.role != Role::Coordinator);
             ours && arrived.elapsed() <= BATCH_LIFETIME
@@ -152,7 +152,7 @@ impl Committer<'_> {
 
     /// One try at one entry.
     async fn round(&mut self) -> Result<(), LogError> {
-        let base = self.replica.live()?;
+        let base = self.replica.chain.live()?;
         let coordinating = self.gather(&base);
         if self.batches.is_empty() {
             return Ok(());
@@ -195,7 +195,7 @@ impl Committer<'_> {
                 .into_iter()
                 .map(|part| async move { Ok::<_, LogError>((part, self.replica.load(part).await?)) });
             held.extend(futures::future::try_join_all(loads).await?);
-            if self.replica.sequence() != base.sequence() {
+            if self.replica.chain.sequence() != base.sequence() {
                 return Ok(None);
             }
         }
@@ -208,8 +208,9 @@ impl Committer<'_> {
         held: &HashMap<Part, PartState>,
     ) -> Result<Proposal, Vec<Part>> {
         let replica = self.replica;
-        let mut loaded =
-            |part| held.get(&part).cloned().or_else(|| replica.schemas.lock().get_at(part, base.sequence()));
+        let mut loaded = |part| {
+            held.get(&part).cloned().or_else(|| replica.chain.schemas.lock().get_at(part, base.sequence()))
+        };
         let mut draft = Draft::new(base, replica.config.limits, &mut loaded);
         let (mut verdicts, mut missing, mut takes_role) = (Vec::new(), Vec::new(), coordinating);
         let mut judged = 0;
@@ -241,8 +242,8 @@ impl Committer<'_> {
         }
         // A stand-in puts even an empty entry: that ends the term, and with it the copies of these batches
         // that the silent coordinator may still hold.
-        let joined = || Some(draft.catalog().member_named(replica.name.get()?)?.incarnation);
-        let entry = replica.me().or_else(|| joined().filter(|_| draft.record_bytes() > 0));
+        let joined = || Some(draft.catalog().member_named(replica.chain.identity.name.get()?)?.incarnation);
+        let entry = replica.chain.me().or_else(|| joined().filter(|_| draft.record_bytes() > 0));
         let entry = entry.filter(|_| draft.record_bytes() > 0 || !coordinating).map(|incarnation| {
             let (nonce, wall_time) = (replica.env.random(), replica.env.wall_nanos());
             draft.seal(Author { incarnation, takes_role, nonce, wall_time })
@@ -253,7 +254,7 @@ impl Committer<'_> {
     /// Puts an entry, and applies whichever entry won. Returns whether it was this one.
     async fn put(&mut self, base: &Catalog, entry: Entry) -> Result<bool, LogError> {
         let (replica, began) = (self.replica, Instant::now());
-        let (were_kept, anchor) = (replica.keys_are_kept(), replica.anchor());
+        let (were_kept, anchor) = (replica.keys_are_kept(), replica.chain.anchor());
         if anchor.sequence != base.sequence() {
             return Ok(false);
         }
@@ -268,7 +269,7 @@ impl Committer<'_> {
         }
         if let Created::Lost(rival) = created {
             match decode_entry(entry.sequence, rival.body) {
-                Ok(rival) => replica.accept(rival)?,
+                Ok(rival) => replica.chain.accept(rival)?,
                 Err(halt) => return Err(replica.survive_next_entry(halt.into()).await),
             }
             replica.tail.request();
@@ -276,7 +277,7 @@ impl Committer<'_> {
         }
         self.commits.inc();
         // The entry stands even if it is our own eviction, or our tail read brought that just now.
-        let _ = replica.accept(entry.clone());
+        let _ = replica.chain.accept(entry.clone());
         let pushes = replica.announce(&entry);
         self.putting.observe(began.elapsed().as_secs_f64());
         let least = if base.level() >= PEER_V2.level() { SUSTAINED_PERIOD } else { SUSTAINED_DEAR_PERIOD };

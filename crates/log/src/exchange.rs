@@ -53,14 +53,14 @@ impl Hearing {
 impl Replica {
     /// Sends a batch once. `None` means that it should be sent again.
     pub async fn attempt(&self, lane: Lane, asks: Vec<Ask>) -> Result<Option<Vec<Outcome>>, LogError> {
-        let (catalog, count) = (self.live()?, asks.len());
+        let (catalog, count) = (self.chain.live()?, asks.len());
         let (route, have) = (self.route_in(lane, &catalog), catalog.sequence());
         let header = Header {
-            to: route.to.as_ref().map(|member| member.incarnation).or(self.me()),
+            to: route.to.as_ref().map(|member| member.incarnation).or(self.chain.me()),
             term: route.term,
             role: route.role,
-            sender: self.me(),
-            channel: self.nonce,
+            sender: self.chain.me(),
+            channel: self.chain.identity.nonce,
             number: self.outbox.sent.fetch_add(1, Relaxed) + 1,
             have,
         };
@@ -88,7 +88,7 @@ impl Replica {
             self.learn(news).await?;
             return Ok(Some(outcomes));
         }
-        if self.route_in(lane, &self.current()) == route {
+        if self.route_in(lane, &self.chain.current()) == route {
             sleep(self.env.jitter(RESEND_AFTER)).await;
         }
         Ok(None)
@@ -101,7 +101,7 @@ impl Replica {
         let mut reply = std::pin::pin!(async {
             let reply = self.network.call(&address, Service::Log, request).await;
             let reply = reply.ok().and_then(|reply| Reply::decode(&reply).ok());
-            reply.inspect(|_| self.hearing.note(member)).unwrap_or(Reply::Gone)
+            reply.inspect(|_| self.outbox.hearing.note(member)).unwrap_or(Reply::Gone)
         });
         let overdue = async {
             let silent = timeout(BUSY_PATIENCE, self.falls_silent(route, member)).await.is_ok();
@@ -122,14 +122,14 @@ impl Replica {
         let (address, mut heard) = (member.peer_address.as_str().into(), Instant::now());
         loop {
             sleep_until(heard + patience).await;
-            let _alone = self.hearing.asking.lock().await;
-            if let Some(later) = self.hearing.last_from(member).filter(|&at| at > heard) {
+            let _alone = self.outbox.hearing.asking.lock().await;
+            if let Some(later) = self.outbox.hearing.last_from(member).filter(|&at| at > heard) {
                 heard = later;
                 continue;
             }
             let question = async {
                 if route.gathers {
-                    return self.fetch(&address, self.sequence()).await;
+                    return self.fetch(&address, self.chain.sequence()).await;
                 }
                 // So that an entry which we merely lacked is not taken for a sign of life afterwards.
                 self.tail.request();
@@ -137,8 +137,8 @@ impl Replica {
                 self.ask_relay(&address).await
             };
             match timeout(patience, question).await {
-                Ok(Some(())) => self.hearing.note(member),
-                _ if self.hearing.last_from(member) > Some(heard) => {}
+                Ok(Some(())) => self.outbox.hearing.note(member),
+                _ if self.outbox.hearing.last_from(member) > Some(heard) => {}
                 _ => return,
             }
             heard = Instant::now();
@@ -147,10 +147,10 @@ impl Replica {
 
     /// Waits until batches should go some other way.
     async fn rerouted(&self, lane: Lane, route: &Route) {
-        let (mut entries, mut doubts) = (self.every_entry.subscribe(), self.doubts.subscribe());
+        let (mut entries, mut doubts) = (self.chain.every_entry.subscribe(), self.chain.doubts.subscribe());
         // A gatherer is only left when it is doubted. Otherwise it passes the batch on, whatever has changed.
-        while route.gathers && !self.doubts.borrow().avoids(route)
-            || !route.gathers && self.route_in(lane, &self.current()) == *route
+        while route.gathers && !self.chain.doubts.borrow().avoids(route)
+            || !route.gathers && self.route_in(lane, &self.chain.current()) == *route
         {
             tokio::select! {
                 biased;
@@ -164,7 +164,7 @@ impl Replica {
     /// store is keeping us waiting too.
     async fn doubt(&self, route: &Route) -> Result<(), LogError> {
         if let Some(gatherer) = route.to.as_ref().filter(|_| route.gathers) {
-            self.doubts.send_modify(|doubts| doubts.note_silent_gatherer(gatherer.incarnation));
+            self.chain.doubts.send_modify(|doubts| doubts.note_silent_gatherer(gatherer.incarnation));
             return Ok(());
         }
         let began = Instant::now();
@@ -172,9 +172,9 @@ impl Replica {
         if let Some(member) = &route.to
             && began.elapsed() < SLOW_READ
             && catalog.term() == route.term
-            && !self.coordinator_is_at_work(SIGN_OF_LIFE)
+            && !self.chain.coordinator_is_at_work(SIGN_OF_LIFE)
         {
-            self.doubts.send_modify(|doubts| doubts.note_silent(&catalog, member.incarnation));
+            self.chain.doubts.send_modify(|doubts| doubts.note_silent(&catalog, member.incarnation));
         }
         Ok(())
     }

@@ -67,12 +67,17 @@ impl Log {
     /// If this log has tried to join under another name.
     pub async fn join(&self, name: &str, url: &str, version: &str) -> Result<Incarnation, CommitError> {
         let replica = &self.0;
-        assert_eq!(replica.name.get_or_init(|| name.into()), name, "a log joins under one name");
+        assert_eq!(
+            replica.chain.identity.name.get_or_init(|| name.into()),
+            name,
+            "a log joins under one name"
+        );
         self.refuse_a_copy().await?;
         self.serve_peers();
         let peer_address = replica.network.address().to_string();
         let node = NodeInfo { name: name.into(), url: url.into(), peer_address, version: version.into() };
-        let (level, nonce, joined_at) = (replica.config.level, replica.nonce, replica.env.wall_nanos());
+        let (level, nonce, joined_at) =
+            (replica.config.level, replica.chain.identity.nonce, replica.env.wall_nanos());
         for attempt in 1.. {
             let follows = self.current().last_run_of(name);
             match self.commit(Change::Join { node: node.clone(), follows, level, joined_at, nonce }).await {
@@ -83,10 +88,10 @@ impl Log {
         }
         // The join was put in the coordinator's bucket, and ours may be a restored copy of that. Behind a
         // relay we would not notice for seconds, and would acknowledge writes that only the copy holds.
-        replica.patiently(replica.check_anchor(replica.anchor())).await?;
-        replica.has_joined.store(true, SeqCst);
+        replica.patiently(replica.check_anchor(replica.chain.anchor())).await?;
+        replica.chain.identity.has_joined.store(true, SeqCst);
         // Granted but not a member: a namesake joined in the same entry.
-        Ok(replica.me().ok_or_else(|| replica.stop(Halt::Departed(Departure::Replaced)))?)
+        Ok(replica.chain.me().ok_or_else(|| replica.chain.stop(Halt::Departed(Departure::Replaced)))?)
     }
 
     /// Halts if the member that would commit our join has entries that our bucket lacks. The join would land in
@@ -104,7 +109,7 @@ impl Log {
             return Ok(());
         }
         let why = format!("it lacks entry {sequence}, which the running member '{}' has", member.name);
-        Err(replica.stop(Halt::WrongBucket(why)))
+        Err(replica.chain.stop(Halt::WrongBucket(why)))
     }
 
     /// This node's incarnation.
@@ -112,7 +117,7 @@ impl Log {
     /// # Panics
     /// If it has not joined.
     pub fn incarnation(&self) -> Incarnation {
-        self.0.me().expect("the log has joined")
+        self.0.chain.me().expect("the log has joined")
     }
 
     /// The highest level that this node supports.
@@ -122,17 +127,17 @@ impl Log {
 
     /// The newest catalog that this node has. Others may have newer ones.
     pub fn current(&self) -> Arc<Catalog> {
-        self.0.current()
+        self.0.chain.current()
     }
 
     /// Follows [`Self::current`].
     pub fn subscribe(&self) -> watch::Receiver<Arc<Catalog>> {
-        self.0.every_entry.subscribe()
+        self.0.chain.every_entry.subscribe()
     }
 
     /// Follows [`Self::current`], but not through entries that only create tables and columns.
     pub fn subscribe_topology(&self) -> watch::Receiver<Arc<Catalog>> {
-        self.0.topology.subscribe()
+        self.0.chain.topology.subscribe()
     }
 
     /// A catalog with every entry that was committed before this future was first polled.
@@ -155,14 +160,14 @@ impl Log {
     /// What a node whose last entry is `have` needs in order to be as far as this one. Sent along with a message
     /// that names a sequence, it spares the receiver a call of its own.
     pub fn news(&self, have: Sequence) -> News {
-        self.0.news(have)
+        self.0.chain.news(have)
     }
 
     /// A catalog at least as new as that of the node which gave this news. If that node took the news after a
     /// [`Self::fresh`] which it began on our request, this one is fresh too.
     pub async fn learn(&self, news: News) -> Result<Arc<Catalog>, LogError> {
         self.0.learn(news).await?;
-        self.0.live()
+        self.0.chain.live()
     }
 
     /// The member to which this node should refer a database's requests, if there is one: the writer of the stream
@@ -173,12 +178,13 @@ impl Log {
         }
         let stream = catalog.stream(catalog.route(database.shards().first()?)?.stream)?;
         let writer = catalog.member(stream.writer())?;
-        (writer.state == MemberState::Active && Some(writer.incarnation) != self.0.me()).then_some(writer)
+        (writer.state == MemberState::Active && Some(writer.incarnation) != self.0.chain.me())
+            .then_some(writer)
     }
 
     /// When this node last saw a member join or depart, by its monotonic clock and by its wall clock.
     pub fn members_changed_at(&self) -> (Instant, i64) {
-        self.0.members_changed_at()
+        self.0.chain.members_changed_at()
     }
 
     /// A table as of [`Self::current`] at some moment during the call.
@@ -204,7 +210,7 @@ impl Log {
 
     /// What [`Self::table`] would give, if the table exists and is in memory.
     pub fn cached_table(&self, database: DatabaseId, name: &str) -> Option<Arc<TableSchema>> {
-        self.0.schemas.lock().table(database, name).flatten()
+        self.0.chain.schemas.lock().table(database, name).flatten()
     }
 
     /// A database's tables, as of [`Self::current`] at some moment during the call.
@@ -214,7 +220,7 @@ impl Log {
 
     /// The directories and then the tables that are in memory, for [`Self::preload`] after a restart.
     pub fn loaded_parts(&self) -> Vec<Part> {
-        let mut parts = self.0.schemas.lock().parts();
+        let mut parts = self.0.chain.schemas.lock().parts();
         parts.sort_unstable_by_key(|&part| (part.table.is_some(), part));
         parts
     }
@@ -251,10 +257,10 @@ impl Log {
     /// Has intents judged in order, each on its own. On return [`Self::current`] shows those granted.
     pub async fn commit_all(&self, intents: Vec<Intent>) -> Result<Vec<Result<(), Refusal>>, LogError> {
         if intents.iter().any(|intent| self.0.is_own_leave(intent)) {
-            self.0.is_leaving.store(true, SeqCst);
+            self.0.chain.identity.is_leaving.store(true, SeqCst);
         }
         // Nothing above the level is sent, since an older coordinator could not even read it.
-        let mut catalog = self.0.live()?;
+        let mut catalog = self.0.chain.live()?;
         if intents.iter().any(|intent| intent.check_level(&catalog).is_err()) {
             catalog = self.fresh().await?;
         }
@@ -284,25 +290,26 @@ impl Log {
 
     /// Says which members are thought dead, in place of those said before. Commits go round them at once.
     pub fn suspect(&self, members: impl IntoIterator<Item = Incarnation>) {
-        let suspects = members.into_iter().filter(|&member| Some(member) != self.0.me()).collect();
+        let suspects = members.into_iter().filter(|&member| Some(member) != self.0.chain.me()).collect();
         self.0
+            .chain
             .doubts
             .send_if_modified(|doubts| std::mem::replace(&mut doubts.suspects, suspects) != doubts.suspects);
     }
 
     /// The coordinator or, if it is suspected, the member whose next commit would take its place.
     pub fn acting_coordinator(&self) -> Option<Incarnation> {
-        self.0.doubts.borrow().candidates(&self.current()).next().map(|member| member.incarnation)
+        self.0.chain.doubts.borrow().candidates(&self.current()).next().map(|member| member.incarnation)
     }
 
     /// Why the log has halted, if it has.
     pub fn halt(&self) -> Option<Halt> {
-        if let Err(LogError::Halted(halt)) = self.0.live() { Some(halt) } else { None }
+        if let Err(LogError::Halted(halt)) = self.0.chain.live() { Some(halt) } else { None }
     }
 
     /// Waits until the log halts. It has then applied nothing past the entry that caused it.
     pub async fn stopped(&self) -> Halt {
-        self.0.halted().await
+        self.0.chain.halted().await
     }
 
     fn serve_peers(&self) {
@@ -334,7 +341,7 @@ impl Replica {
         intent
             .changes
             .iter()
-            .any(|change| matches!(*change, Change::Leave { member } if Some(member) == self.me()))
+            .any(|change| matches!(*change, Change::Leave { member } if Some(member) == self.chain.me()))
     }
 
     pub(crate) async fn answer(&self, request: Request) -> Reply {

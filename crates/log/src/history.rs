@@ -76,7 +76,7 @@ pub(crate) async fn pack_old_entries(replica: Arc<Replica>) {
     let mut next = None;
     loop {
         sleep(PACK_EVERY).await;
-        if !replica.is_coordinator() {
+        if !replica.chain.is_coordinator() {
             next = None;
         } else if let Err(error) = replica.pack_round(&mut next).await {
             tracing::info!(%error, "could not pack the catalog's old entries");
@@ -87,7 +87,8 @@ pub(crate) async fn pack_old_entries(replica: Arc<Replica>) {
 impl Replica {
     /// Whether the keys after this node's newest entry are kept for it, unless it has promised otherwise since.
     pub fn keys_are_kept(&self) -> bool {
-        self.current().level() < PACKED_LOG.level() || self.me().is_some() && !self.is_leaving.load(SeqCst)
+        self.chain.current().level() < PACKED_LOG.level()
+            || self.chain.me().is_some() && !self.chain.identity.is_leaving.load(SeqCst)
     }
 
     /// Whether what was just learned from the key of the entry after `have` may be believed. `were_kept` is from
@@ -105,17 +106,17 @@ impl Replica {
             return Reply::Gone;
         }
         self.promised.fetch_max(kept.0, SeqCst);
-        self.me().map_or(Reply::Gone, |member| Reply::Promised { member })
+        self.chain.me().map_or(Reply::Gone, |member| Reply::Promised { member })
     }
 
     /// Packs the stretches from `next` on that no starting node needs. `next` is looked up if it is not known.
     async fn pack_round(&self, next: &mut Option<Sequence>) -> Result<(), LogError> {
-        let checkpointed = self.schemas.lock().root.sequence();
+        let checkpointed = self.chain.schemas.lock().root.sequence();
         let kept = Sequence(
             *stretch_of(Sequence(checkpointed.0.saturating_sub(self.config.unpacked_entries))).start(),
         );
         // In this order, so that whoever is missing from the members has its departure counted.
-        let (catalog, last_loss) = (self.live()?, self.last_member_lost_at());
+        let (catalog, last_loss) = (self.chain.live()?, self.chain.last_member_lost_at());
         if catalog.level() < PACKED_LOG.level() {
             return Ok(());
         }
@@ -161,7 +162,7 @@ impl Replica {
     async fn pack(&self, catalog: &Catalog, first: Sequence, may_free: bool) -> Result<(), LogError> {
         let read = |sequence| async move {
             let missing = || Halt::Damaged(format!("{} is missing", entry_key(sequence)));
-            match self.copy_of(sequence) {
+            match self.chain.copy_of(sequence) {
                 Some(entry) => Ok::<_, LogError>(entry),
                 None => Ok(read_entry(&self.bucket, sequence).await?.ok_or_else(missing)?),
             }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
-use windlass_base::{HashMap, HashSet, Sequence};
+use windlass_base::metrics::Counter;
+use windlass_base::{Env, HashMap, HashSet, Sequence};
 
 use crate::message::{Batch, Header, Outcome};
 use crate::replica::PATIENCE;
@@ -17,10 +18,10 @@ const MAX_QUEUED_BATCHES: usize = 4096;
 /// A batch that has waited this long has been sent again or given up.
 pub(crate) const BATCH_LIFETIME: Duration = Duration::from_secs(3);
 
-#[derive(Default)]
 pub(crate) struct Inbox {
     queue: Mutex<Queue>,
     pub wake: Notify,
+    pub taken: Counter,
 }
 
 #[derive(Default)]
@@ -48,6 +49,12 @@ pub(crate) struct Waiting {
 }
 
 impl Inbox {
+    pub fn new(env: &Env) -> Self {
+        let taken =
+            env.metrics().counter("catalog_batches", "Batches of intents that this node was to commit");
+        Self { queue: Mutex::default(), wake: Notify::new(), taken }
+    }
+
     /// Queues a batch, unless it is a copy or a later one of its sender has been taken.
     ///
     /// One that was merely overtaken on the way goes in front of those that overtook it, as if it had not been.
@@ -122,7 +129,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_overtaken_batch_regains_its_place_until_a_later_one_is_taken() {
-        let inbox = Inbox::default();
+        let inbox = Inbox::new(&Env::seeded(1));
         assert_eq!(pass(&inbox, &[3, 1, 5, 2, 3, 1, 5]), [1, 2, 3, 5]);
         assert_eq!(pass(&inbox, &[4, 5, 7, 6]), [6, 7]);
     }

@@ -21,6 +21,7 @@
 
 mod audit;
 mod blocks;
+mod chain;
 mod checkpoint;
 mod config;
 mod coordinator;

@@ -44,7 +44,8 @@ pub(crate) async fn open(
     let mut asked_at = None;
     loop {
         let outcome = replay(&replica).await;
-        let (catalog, anchored) = (replica.current(), replica.copy_of(replica.sequence()).is_some());
+        let (catalog, anchored) =
+            (replica.chain.current(), replica.chain.copy_of(replica.chain.sequence()).is_some());
         let reached = Some((catalog.sequence(), anchored));
         match outcome {
             Ok(()) if anchored => return Ok(replica),
@@ -67,16 +68,16 @@ pub(crate) async fn open(
 
 /// Reads on to the tail. The root's own entry matters only if none follows it, as the anchor.
 async fn replay(replica: &Replica) -> Result<(), LogError> {
-    let (bucket, start) = (&replica.bucket, replica.current());
+    let (bucket, start) = (&replica.bucket, replica.chain.current());
     let rest = async {
         let tail = read_entries(bucket, start.sequence().next(), WINDOW);
-        tail.try_for_each(|entry| std::future::ready(replica.accept(entry))).await?;
-        Ok(replica.sequence())
+        tail.try_for_each(|entry| std::future::ready(replica.chain.accept(entry))).await?;
+        Ok(replica.chain.sequence())
     };
     let (own, replayed) =
         futures::join!(read_entry(bucket, start.sequence()), replay_whole(bucket, start.sequence(), rest));
     match own {
-        Ok(Some(entry)) if entry.hash() == start.hash() => replica.remember_first(entry),
+        Ok(Some(entry)) if entry.hash() == start.hash() => replica.chain.remember_first(entry),
         Err(error @ LogError::Unavailable(_)) => return Err(error),
         _ => {}
     }

@@ -10,11 +10,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
-use windlass_base::{HashMap, Sequence};
+use windlass_base::metrics::Histogram;
+use windlass_base::{Env, HashMap, Sequence};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Intent, Refusal};
 
 use crate::LogError;
+use crate::exchange::Hearing;
 use crate::message::{Ask, Outcome};
 use crate::replica::{PATIENCE, Replica};
 
@@ -51,11 +53,19 @@ struct Call {
 }
 
 /// The intents that wait to be sent.
-#[derive(Default)]
 pub(crate) struct Outbox {
     lanes: [Queue; 2],
     /// How many batches have been sent.
     pub sent: AtomicU64,
+    pub hearing: Hearing,
+    judging: Histogram,
+}
+
+impl Outbox {
+    pub fn new(env: &Env) -> Self {
+        let judging = env.metrics().seconds("catalog_verdict_seconds", "Time from an intent to its verdict");
+        Self { lanes: Default::default(), sent: AtomicU64::new(0), hearing: Hearing::default(), judging }
+    }
 }
 
 struct Queue {
@@ -96,7 +106,8 @@ pub(crate) async fn send_batches(replica: Arc<Replica>, lane: Lane) {
                 calls.push(call);
             }
         }
-        let gatherers = if lane == Lane::Wishes { replica.current().members().len().isqrt() } else { 0 };
+        let gatherers =
+            if lane == Lane::Wishes { replica.chain.current().members().len().isqrt() } else { 0 };
         let least = SPACING_PER_GATHERER * gatherers as u32;
         let spacing = (*queue.latency.lock() / BATCHES_PER_LATENCY).max(least).min(MAX_SPACING);
         next_send = Instant::now() + if count < full { spacing } else { Duration::ZERO };
@@ -122,7 +133,7 @@ impl Replica {
             let order = |intent: &Intent| Ask { seen: Sequence(0), intent: intent.encode().into() };
             judged = verdicts(self.enqueue(Lane::Orders, intents.iter().map(order).collect()).await?);
         }
-        self.judging.observe(began.elapsed().as_secs_f64());
+        self.outbox.judging.observe(began.elapsed().as_secs_f64());
         Ok(judged.expect("only a wish can be outdated"))
     }
 

@@ -29,20 +29,20 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 impl Replica {
     /// Spreads an entry that this node has put, and returns how many members it goes to.
     pub fn announce(&self, entry: &Entry) -> usize {
-        let catalog = self.current();
+        let catalog = self.chain.current();
         let relays = self.stream_relays(&catalog);
         if relays.is_empty() || catalog.topology_sequence() >= entry.sequence {
             self.push(entry, Incarnation(0), Incarnation(u64::MAX));
             return catalog.members().len();
         }
-        let others = relays.iter().filter(|relay| Some(relay.incarnation) != self.me());
+        let others = relays.iter().filter(|relay| Some(relay.incarnation) != self.chain.me());
         others.for_each(|relay| self.push_to(relay, entry, relay.incarnation));
         relays.len()
     }
 
     /// Sends an entry towards the members after `after`, up to and including `through`.
     fn push(&self, entry: &Entry, after: Incarnation, through: Incarnation) {
-        let (catalog, doubts) = (self.current(), self.doubts.borrow());
+        let (catalog, doubts) = (self.chain.current(), self.chain.doubts.borrow());
         let wanted = |member: &&Arc<Member>| {
             member.incarnation != entry.author.incarnation && !doubts.suspects.contains(&member.incarnation)
         };
@@ -59,13 +59,13 @@ impl Replica {
     /// Applies a pushed entry and passes it on.
     pub async fn pushed(&self, object: Bytes, through: Incarnation) {
         let Ok(entry) = Entry::decode(object) else { return };
-        if entry.cluster != self.current().cluster() || entry.sequence.0 == 0 {
+        if entry.cluster != self.chain.current().cluster() || entry.sequence.0 == 0 {
             return;
         }
         let before = Sequence(entry.sequence.0 - 1);
         // First, because the entry may say who the members to pass it to are.
-        if self.catch_up(before).await.and_then(|_| self.accept(entry.clone())).is_ok()
-            && let Some(me) = self.me()
+        if self.catch_up(before).await.and_then(|_| self.chain.accept(entry.clone())).is_ok()
+            && let Some(me) = self.chain.me()
         {
             self.push(&entry, me, through);
         }

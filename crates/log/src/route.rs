@@ -94,7 +94,7 @@ impl Replica {
     /// Silence never makes a node take the role itself. If it is the one that is cut off, the rest could not
     /// reach their new coordinator, and the role would go back and forth.
     pub fn route(&self, catalog: &Catalog) -> Route {
-        let (doubts, me) = (self.doubts.borrow(), self.me());
+        let (doubts, me) = (self.chain.doubts.borrow(), self.chain.me());
         let silent = doubts.silent(catalog);
         let chosen = doubts.candidates(catalog).find(|member| {
             if Some(member.incarnation) == me {
@@ -129,7 +129,7 @@ impl Replica {
     /// The first member of this node's stretch that has no other duty. It joined before this node, so nodes with
     /// different views cannot form a cycle.
     fn gatherer(&self, catalog: &Catalog) -> Option<Arc<Member>> {
-        let (me, members) = (self.me()?, catalog.members().len());
+        let (me, members) = (self.chain.me()?, catalog.members().len());
         // A writer is referred its databases' requests, so it has merged their wishes already.
         let is_writer = |member| catalog.streams().any(|stream| stream.writer() == member);
         if members <= self.config.direct_readers || is_writer(me) {
@@ -137,7 +137,7 @@ impl Replica {
         }
         let all: Vec<_> = catalog.members().collect();
         let bits = stretch_bits(&all, members.isqrt() + 2);
-        let doubts = self.doubts.borrow();
+        let doubts = self.chain.doubts.borrow();
         let is_free = |member: &&Arc<Member>| {
             member.state == MemberState::Active
                 && Some(member.incarnation) != catalog.coordinator()

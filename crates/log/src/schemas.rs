@@ -207,16 +207,16 @@ impl Replica {
     pub async fn load(&self, part: Part) -> Result<PartState, LogError> {
         loop {
             let root = {
-                let mut schemas = self.schemas.lock();
+                let mut schemas = self.chain.schemas.lock();
                 match schemas.with(part, PartState::clone) {
                     Some(state) => return Ok(state),
                     None => schemas.root.clone(),
                 }
             };
-            self.schema_loads.inc();
+            self.blocks.loads.inc();
             let began = Instant::now();
-            let read = self.read_part(&root, part).await.map_err(|error| self.escalate(error))?;
-            self.loading.observe(began.elapsed().as_secs_f64());
+            let read = self.read_part(&root, part).await.map_err(|error| self.chain.escalate(error))?;
+            self.blocks.loading.observe(began.elapsed().as_secs_f64());
             let state = match read {
                 Ok(state) => state,
                 Err((run, why)) => {
@@ -224,13 +224,13 @@ impl Replica {
                     continue;
                 }
             };
-            let mut schemas = self.schemas.lock();
+            let mut schemas = self.chain.schemas.lock();
             if let Some(state) = schemas.with(part, PartState::clone) {
                 return Ok(state);
             }
             // Otherwise the entries between the two roots have left the tail.
             if schemas.root.sequence() == root.sequence() {
-                return schemas.install(part, state).map_err(|error| self.escalate(error.into()));
+                return schemas.install(part, state).map_err(|error| self.chain.escalate(error.into()));
             }
         }
     }
@@ -240,7 +240,7 @@ impl Replica {
         database: DatabaseId,
         name: &str,
     ) -> Result<Option<Arc<TableSchema>>, LogError> {
-        if let Some(known) = self.schemas.lock().table(database, name) {
+        if let Some(known) = self.chain.schemas.lock().table(database, name) {
             return Ok(known);
         }
         loop {
@@ -251,19 +251,21 @@ impl Replica {
             if let Some(schema) = self.load(Part::table(database, table)).await?.into_table() {
                 return Ok(Some(schema));
             }
-            if self.current().may_hold_table(database, table) {
-                return Err(self.stop(Halt::Damaged(format!("table {database}.{table} has no schema"))));
+            if self.chain.current().may_hold_table(database, table) {
+                return Err(self
+                    .chain
+                    .stop(Halt::Damaged(format!("table {database}.{table} has no schema"))));
             }
         }
     }
 
     /// Pins the tables that intents will be judged against, and lists those that are not in memory.
     pub fn pin_tables(&self, intents: &[Intent]) -> (Vec<Pin>, Vec<(DatabaseId, String)>) {
-        let (catalog, mut pins, mut cold) = (self.current(), Vec::new(), Vec::new());
+        let (catalog, mut pins, mut cold) = (self.chain.current(), Vec::new(), Vec::new());
         for change in intents.iter().flat_map(|intent| &intent.changes) {
             if let Change::EnsureTable { database, table, .. } = change
                 && let Some(database) = catalog.database_named(database)
-                && self.schemas.lock().pin(database.id, table, &mut pins).is_none()
+                && self.chain.schemas.lock().pin(database.id, table, &mut pins).is_none()
             {
                 cold.push((database.id, table.clone()));
             }
@@ -277,9 +279,9 @@ impl Replica {
             let mut pins = Vec::new();
             // The directory first, or it might make way for the tables that it lists.
             let _ = self.load(Part::directory(database)).await;
-            self.schemas.lock().pin(database, &table, &mut pins);
+            self.chain.schemas.lock().pin(database, &table, &mut pins);
             let _ = self.load_table(database, &table).await;
-            self.schemas.lock().pin(database, &table, &mut pins);
+            self.chain.schemas.lock().pin(database, &table, &mut pins);
             pins
         };
         futures::stream::iter(tables).map(load).buffer_unordered(PREFETCH_WINDOW).concat().await

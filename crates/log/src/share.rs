@@ -138,7 +138,7 @@ impl Share {
 impl Replica {
     /// Waits until this node may read the store for itself.
     pub async fn permit(&self) -> Permit<'_> {
-        self.share.permit(Tariff::of_member(&self.current(), &self.config)).await
+        self.tail.share.permit(Tariff::of_member(&self.chain.current(), &self.config)).await
     }
 }
 

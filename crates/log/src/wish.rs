@@ -21,13 +21,13 @@ use crate::replica::Replica;
 impl Replica {
     /// The wishes that stand for these intents, if all are of that kind and the level allows.
     pub fn wishes_for(&self, intents: &[Intent]) -> Option<Vec<Ask>> {
-        let catalog = self.current();
-        self.me().filter(|_| catalog.level() >= PEER_V2.level())?;
+        let catalog = self.chain.current();
+        self.chain.me().filter(|_| catalog.level() >= PEER_V2.level())?;
         // A schema may be newer than `catalog`. If a drop lies between the two, the wish is outdated.
         let trimmed = |change: &Change| {
             let Change::EnsureTable { database, table, columns } = change else { return None };
             let id = catalog.database_named(database)?.id;
-            let schema = self.schemas.lock().table(id, table).flatten();
+            let schema = self.chain.schemas.lock().table(id, table).flatten();
             let kind_of = |name: &str| Some(schema.as_ref()?.column(name)?.kind);
             let columns =
                 columns.iter().filter(|(name, kind)| kind_of(name) != Some(*kind)).cloned().collect();
@@ -51,11 +51,11 @@ impl Replica {
             return Ok(());
         }
         let catalog = self.fresh().await?;
-        let mut loaded = |part| self.schemas.lock().get_at(part, catalog.sequence());
+        let mut loaded = |part| self.chain.schemas.lock().get_at(part, catalog.sequence());
         let mut draft = Draft::new(&catalog, self.config.limits, &mut loaded);
         for (intent, verdict) in intents.iter().zip(verdicts) {
             if self.meets_a_limit(intent, &catalog)
-                && let Verdict::Refused(refusal @ Refusal::Limit(_)) = draft.admit(self.me(), intent)
+                && let Verdict::Refused(refusal @ Refusal::Limit(_)) = draft.admit(self.chain.me(), intent)
             {
                 *verdict = Err(refusal);
             }
@@ -64,7 +64,7 @@ impl Replica {
     }
 
     pub fn meets_limits(&self, intents: &[Intent]) -> bool {
-        let catalog = self.current();
+        let catalog = self.chain.current();
         intents.iter().any(|intent| self.meets_a_limit(intent, &catalog))
     }
 
@@ -73,7 +73,7 @@ impl Replica {
         let [Change::EnsureTable { database, table, .. }] = &intent.changes[..] else { return false };
         let Some(database) = catalog.database_named(database) else { return false };
         let limits = self.config.limits.for_database(database);
-        match self.schemas.lock().table(database.id, table) {
+        match self.chain.schemas.lock().table(database.id, table) {
             Some(Some(schema)) => schema.column_count() >= limits.columns_per_table,
             Some(None) => database.table_count as usize >= limits.tables_per_database,
             None => false,
@@ -82,11 +82,11 @@ impl Replica {
 
     /// Passes on the wishes of a neighbour whose last entry is `have`, among this node's own.
     pub async fn gather(&self, have: Sequence, wishes: Vec<Ask>) -> Reply {
-        if self.me().is_none() {
+        if self.chain.me().is_none() {
             return Reply::Gone;
         }
         match self.enqueue(Lane::Wishes, wishes).await {
-            Ok(outcomes) => Reply::Outcomes { outcomes, news: self.news(have) },
+            Ok(outcomes) => Reply::Outcomes { outcomes, news: self.chain.news(have) },
             Err(LogError::Unavailable(_)) => Reply::Busy,
             Err(LogError::Halted(_)) => Reply::Gone,
         }

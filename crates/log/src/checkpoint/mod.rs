@@ -56,7 +56,7 @@ impl Replica {
     }
 
     fn tail_is_long(&self, slack: usize) -> bool {
-        let schemas = self.schemas.lock();
+        let schemas = self.chain.schemas.lock();
         schemas.tail.len() >= self.config.checkpoint_entries.max(1).saturating_mul(slack)
             || schemas.tail_bytes >= TAIL_BYTES * slack
     }
@@ -64,13 +64,13 @@ impl Replica {
 
 /// Writes checkpoints while this node is the coordinator, and follows them otherwise.
 pub(crate) async fn keep_tail_short(replica: Arc<Replica>) {
-    let mut entries = replica.every_entry.subscribe();
+    let mut entries = replica.chain.every_entry.subscribe();
     let mut writer = None;
     loop {
         let step = if replica.repairs.is_running() {
             writer = None;
             Ok(())
-        } else if replica.is_coordinator() {
+        } else if replica.chain.is_coordinator() {
             step(&replica, &mut writer).await
         } else {
             writer = None;
@@ -78,9 +78,9 @@ pub(crate) async fn keep_tail_short(replica: Arc<Replica>) {
         };
         if let Err(error) = &step {
             tracing::debug!(%error, "could not write or read a checkpoint");
-            replica.escalate(error.clone());
+            replica.chain.escalate(error.clone());
         }
-        let stuck = step.is_err() || !replica.is_coordinator() && replica.tail_is_long(FOLLOWER_SLACK);
+        let stuck = step.is_err() || !replica.chain.is_coordinator() && replica.tail_is_long(FOLLOWER_SLACK);
         sleep(if stuck { replica.env.jitter(RETRY_AFTER) } else { MIN_INTERVAL }).await;
         if !stuck && writer.as_ref().is_none_or(|writer: &Writer| writer.merging.is_none()) {
             let _ = entries.changed().await;
@@ -156,7 +156,7 @@ impl Writer {
 
     /// Writes the tail as a run and swaps in a root over it. Returns whether the swap was won.
     async fn store_root(&mut self, replica: &Replica) -> Result<bool, LogError> {
-        let (held, catalog, tail) = replica.schemas.lock().snapshot();
+        let (held, catalog, tail) = replica.chain.schemas.lock().snapshot();
         if held.generation != self.root.generation {
             return Ok(false);
         }

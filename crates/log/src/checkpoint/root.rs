@@ -26,14 +26,14 @@ pub(crate) fn sound<T>(
 impl Replica {
     /// The stored root or else what is wrong with it, and the version of whatever is stored.
     pub async fn stored_root(&self) -> Result<(Result<Arc<Root>, String>, Option<Version>), LogError> {
-        let held = self.schemas.lock().root.clone();
+        let held = self.chain.schemas.lock().root.clone();
         let Some(object) = self.bucket.get(ROOT_KEY).await? else {
             let unwritten = (held.generation == 0).then_some(held);
             return Ok((unwritten.ok_or_else(|| format!("{ROOT_KEY} is missing")), None));
         };
         let root = match Root::decode(&object.body, self.config.level) {
             Ok(root) if root.catalog.cluster() != held.catalog.cluster() => {
-                return Err(self.stop(Halt::WrongBucket("its checkpoint is another cluster's".into())));
+                return Err(self.chain.stop(Halt::WrongBucket("its checkpoint is another cluster's".into())));
             }
             Ok(root) if root.generation < held.generation => Err(format!("{ROOT_KEY} is older than it was")),
             Ok(root) => Ok(Arc::new(root)),
@@ -42,7 +42,7 @@ impl Replica {
                 halt => {
                     // If the level rose without us, the log has our eviction first, and that is the better reason.
                     self.fresh().await?;
-                    return Err(self.stop(halt));
+                    return Err(self.chain.stop(halt));
                 }
             },
         };
@@ -59,7 +59,7 @@ impl Replica {
 
     pub async fn move_to(&self, root: &Arc<Root>) -> Result<(), LogError> {
         self.catch_up(root.sequence()).await?;
-        if self.schemas.lock().rebase(root.clone()) {
+        if self.chain.schemas.lock().rebase(root.clone()) {
             self.blocks.forget_all_but(root);
         }
         Ok(())
@@ -90,8 +90,8 @@ impl Replica {
     /// Moves on from a root with a run that cannot be read. Usually a newer root has merged that run away, and
     /// all who find that out at once share one read.
     pub async fn leave_run(&self, stale: &Root, run: RunId, why: String) -> Result<(), LogError> {
-        let alone = self.root_read.lock().await;
-        if self.schemas.lock().root.generation > stale.generation {
+        let alone = self.blocks.root_read.lock().await;
+        if self.chain.schemas.lock().root.generation > stale.generation {
             return Ok(());
         }
         match self.stored_root().await?.0 {
@@ -106,7 +106,7 @@ impl Replica {
     /// Reads blocks straight from the store. If they are damaged it fails, and a repair begins.
     pub async fn read_or_repair(&self, run: RunId, places: &[BlockRef]) -> Result<Vec<Block>, LogError> {
         let Some(first) = places.first() else { return Ok(Vec::new()) };
-        let read = read_blocks(&self.bucket, self.current().cluster(), run, places).await;
+        let read = read_blocks(&self.bucket, self.chain.current().cluster(), run, places).await;
         sound(run, first, read)?.map_err(|why| self.begin_repair(Damage::Run(run), why))
     }
 

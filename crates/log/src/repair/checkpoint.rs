@@ -103,7 +103,7 @@ pub(crate) async fn repair_checkpoints(replica: Arc<Replica>) {
                 }
             });
             if !beyond_repair {
-                replica.escalate(error);
+                replica.chain.escalate(error);
             }
             sleep(if beyond_repair { RETRY_AFTER_DAMAGE } else { RETRY_AFTER_OUTAGE }).await;
             // An operator may have put a missing pack back.
@@ -122,13 +122,13 @@ impl Replica {
         let stage = tokio::select! {
             biased;
             state = ended => state.map(|state| state.stage.clone()).unwrap_or_default(),
-            halt = self.halted() => return Err(halt.into()),
+            halt = self.chain.halted() => return Err(halt.into()),
         };
         if let Stage::Failed(why) = stage { Err(LogError::Unavailable(why)) } else { Ok(()) }
     }
 
     async fn replace_checkpoint(&self, damage: Damage, why: &str) -> Result<(), LogError> {
-        let catalog = self.current();
+        let catalog = self.chain.current();
         if let Some(coordinator) = self.route(&catalog).to {
             ask(&*self.network, &catalog, &coordinator, damage, COORDINATORS_TURN).await;
             sleep(self.env.jitter(STAGGER * catalog.members().len() as u32)).await;
@@ -145,8 +145,8 @@ impl Replica {
             };
             // The new root must not be of an earlier entry than the one that it replaces.
             self.fresh().await?;
-            self.check_anchor(self.anchor()).await?;
-            let (held, catalog, tail) = self.schemas.lock().snapshot();
+            self.check_anchor(self.chain.anchor()).await?;
+            let (held, catalog, tail) = self.chain.schemas.lock().snapshot();
             let id = RunId { generation, nonce: self.env.random() };
             let (mut runs, newest) = match damage {
                 Damage::Run(_) => (Vec::new(), replay.through(self, &catalog).await?),
@@ -168,8 +168,8 @@ impl Replica {
     async fn generation_after_lost_root(&self) -> Result<u64, LogError> {
         let packs = self.bucket.list(PACK_DIRECTORY, None).await?;
         let named = packs.iter().filter_map(|pack| run_of_pack(&pack.key)).map(|run| run.generation);
-        let held = self.schemas.lock().root.generation;
-        Ok(named.fold(held, u64::max) + self.sequence().0)
+        let held = self.chain.schemas.lock().root.generation;
+        Ok(named.fold(held, u64::max) + self.chain.sequence().0)
     }
 }
 

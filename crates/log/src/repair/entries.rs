@@ -30,9 +30,9 @@ pub(crate) async fn ask_for_entry(network: &dyn Network, catalog: &Catalog, sequ
 impl Replica {
     /// Makes sure that the bucket has an entry, if this node still holds it.
     pub async fn restore_entry(&self, sequence: Sequence) -> Result<(), LogError> {
-        let Some(entry) = self.copy_of(sequence) else { return Ok(()) };
+        let Some(entry) = self.chain.copy_of(sequence) else { return Ok(()) };
         // First, or a bucket that was put back to an earlier state would be refilled entry by entry.
-        self.check_anchor(self.anchor()).await?;
+        self.check_anchor(self.chain.anchor()).await?;
         self.put_back(&entry, true).await
     }
 
@@ -50,13 +50,13 @@ impl Replica {
             return Err(error);
         }
         let follows = before.is_ok_and(|before| before.is_some_and(|it| it.hash() == anchor.previous));
-        self.put_back(anchor, follows && self.has_joined.load(SeqCst)).await
+        self.put_back(anchor, follows && self.chain.identity.has_joined.load(SeqCst)).await
     }
 
     /// Halts if the bucket holds another sound entry in its place, or none and not `may_be_lost`.
     async fn put_back(&self, entry: &Entry, may_be_lost: bool) -> Result<(), LogError> {
         let (sequence, key, copy) = (entry.sequence, entry_key(entry.sequence), entry.object.clone());
-        let wrong_bucket = |why| Err(self.stop(Halt::WrongBucket(why)));
+        let wrong_bucket = |why| Err(self.chain.stop(Halt::WrongBucket(why)));
         let won = match self.bucket.get(&key).await? {
             Some(found) if found.body == copy => return Ok(()),
             Some(found) if Entry::decode(found.body.clone()).is_ok() => {
@@ -75,8 +75,8 @@ impl Replica {
 
     /// Turns damage to the entry after this node's newest into a failed call, and has a peer repair it.
     pub async fn survive_next_entry(&self, error: LogError) -> LogError {
-        let LogError::Halted(damaged @ Halt::Damaged(_)) = error else { return self.escalate(error) };
-        let catalog = self.current();
+        let LogError::Halted(damaged @ Halt::Damaged(_)) = error else { return self.chain.escalate(error) };
+        let catalog = self.chain.current();
         ask_for_entry(&*self.network, &catalog, catalog.sequence().next()).await;
         LogError::Unavailable(damaged.to_string())
     }

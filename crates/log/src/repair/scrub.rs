@@ -18,7 +18,7 @@ pub(crate) async fn scrub(replica: Arc<Replica>) {
     let mut turn = 0;
     loop {
         sleep(PAUSE).await;
-        if replica.is_coordinator() {
+        if replica.chain.is_coordinator() {
             if let Err(error) = replica.scrub_one(turn).await {
                 tracing::debug!(%error, "could not scrub the catalog");
             }
@@ -30,7 +30,7 @@ pub(crate) async fn scrub(replica: Arc<Replica>) {
 impl Replica {
     /// Takes the root, some blocks and an entry in turn.
     async fn scrub_one(&self, turn: usize) -> Result<(), LogError> {
-        let (root, round) = (self.schemas.lock().root.clone(), turn / 3);
+        let (root, round) = (self.chain.schemas.lock().root.clone(), turn / 3);
         match turn % 3 {
             0 => self.refresh_root().await.map(drop),
             1 => {
@@ -43,7 +43,7 @@ impl Replica {
                 self.read_or_repair(run, places).await.map(drop)
             }
             _ => {
-                let entries = self.sequence().0 - root.sequence().0 + 1;
+                let entries = self.chain.sequence().0 - root.sequence().0 + 1;
                 self.restore_entry(Sequence(root.sequence().0 + round as u64 % entries)).await
             }
         }

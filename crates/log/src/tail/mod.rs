@@ -49,6 +49,7 @@ pub(crate) struct Tail {
     wake: Notify,
     /// Whether this node has read the store itself since [`poll`] last asked.
     has_looked: AtomicBool,
+    pub share: Share,
     /// Apart from the node's own, so that its debts never hold up those for whom it reads.
     relay_share: Share,
     /// With the topology that they are for.
@@ -71,6 +72,7 @@ impl Tail {
             confirmed: Mutex::new(None),
             wake: Notify::new(),
             has_looked: AtomicBool::new(false),
+            share: Share::new(),
             relay_share: Share::new(),
             stream_relays: Mutex::default(),
             failure: Mutex::new(None),
@@ -107,7 +109,7 @@ impl Replica {
             let mut confirmed = self.tail.confirmed.lock();
             *confirmed = asked.max(*confirmed);
             drop(confirmed);
-            self.live()
+            self.chain.live()
         })
         .await
     }
@@ -116,20 +118,20 @@ impl Replica {
     pub async fn recent(&self, age: Duration) -> Result<(Instant, Arc<Catalog>), LogError> {
         let (now, confirmed) = (Instant::now(), *self.tail.confirmed.lock());
         match confirmed.filter(|&at| now.duration_since(at) <= age) {
-            Some(at) => Ok((at, self.live()?)),
+            Some(at) => Ok((at, self.chain.live()?)),
             None => Ok((now, self.fresh().await?)),
         }
     }
 
     /// A catalog that holds an entry which is known to exist.
     pub async fn catch_up(&self, sequence: Sequence) -> Result<Arc<Catalog>, LogError> {
-        if self.sequence() >= sequence {
-            return self.live();
+        if self.chain.sequence() >= sequence {
+            return self.chain.live();
         }
         let fetch = async {
             if let Some(relay) = self.source_of_entries() {
                 let _alone = self.tail.fetching.lock().await;
-                if self.sequence() < sequence {
+                if self.chain.sequence() < sequence {
                     self.fetch(&relay, sequence).await;
                 }
             }
@@ -141,7 +143,7 @@ impl Replica {
         };
         let catalog = tokio::select! {
             biased;
-            () = self.reach(sequence) => self.live()?,
+            () = self.reach(sequence) => self.chain.live()?,
             never = fetch => never,
             catalog = read => catalog?,
         };
@@ -154,7 +156,7 @@ impl Replica {
 
     /// Applies the entries that came with some news, and returns how far the log is said to go.
     pub fn hear(&self, news: News) -> Result<Sequence, LogError> {
-        news.entries.into_iter().try_for_each(|entry| self.accept_from_peer(entry))?;
+        news.entries.into_iter().try_for_each(|entry| self.chain.accept_from_peer(entry))?;
         Ok(news.sequence)
     }
 
@@ -171,8 +173,9 @@ impl Replica {
 
     /// Waits for an entry to arrive, by whatever way.
     async fn reach(&self, sequence: Sequence) {
-        if self.sequence() < sequence {
-            let _ = self.every_entry.subscribe().wait_for(|catalog| catalog.sequence() >= sequence).await;
+        if self.chain.sequence() < sequence {
+            let _ =
+                self.chain.every_entry.subscribe().wait_for(|catalog| catalog.sequence() >= sequence).await;
         }
     }
 }
@@ -183,7 +186,7 @@ pub(crate) async fn poll(replica: Arc<Replica>) {
     let mut looked = Instant::now();
     loop {
         let begun = tail.begun.load(SeqCst);
-        let members = replica.current().members().len() as u32;
+        let members = replica.chain.current().members().len() as u32;
         sleep(replica.env.jitter((POLL_PER_MEMBER * members).clamp(POLL, LONGEST_POLL))).await;
         if tail.begun.load(SeqCst) == begun {
             tail.request();
@@ -191,7 +194,7 @@ pub(crate) async fn poll(replica: Arc<Replica>) {
         if looked.elapsed() >= OWN_LOOK.max(OWN_LOOK_PER_MEMBER * members) {
             if !tail.has_looked.swap(false, SeqCst) {
                 let _permit = replica.permit().await;
-                let _ = timeout(READ_TIMEOUT, replica.check_anchor(replica.anchor())).await;
+                let _ = timeout(READ_TIMEOUT, replica.check_anchor(replica.chain.anchor())).await;
             }
             looked = Instant::now();
         }

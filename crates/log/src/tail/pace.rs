@@ -107,22 +107,25 @@ impl<'a> Pace<'a> {
 
     /// Whom to ask now. `None` if there is only the store, and the share is spent.
     fn source(&mut self) -> Option<Source<'a>> {
-        let (replica, catalog) = (self.replica, self.replica.current());
+        let (replica, catalog) = (self.replica, self.replica.chain.current());
         let nearby = !replica.bucket.kind().is_billed();
-        let wanted = (catalog.topology_sequence(), nearby, replica.me().is_some());
+        let wanted = (catalog.topology_sequence(), nearby, replica.chain.me().is_some());
         if std::mem::replace(&mut self.planned_for, wanted) != wanted || self.replan_at <= Instant::now() {
             self.replan_at = Instant::now() + REPLAN_EVERY;
             self.plan = Plan::new(replica, &catalog, nearby);
         }
         let Plan { tariff, ref relays, pulls } = self.plan;
         if relays.is_empty() {
-            let share =
-                if matches!(tariff, Tariff::Relay(_)) { &replica.tail.relay_share } else { &replica.share };
+            let share = if matches!(tariff, Tariff::Relay(_)) {
+                &replica.tail.relay_share
+            } else {
+                &replica.tail.share
+            };
             let permit = share.try_permit(tariff);
             return permit.inspect_err(|&later| self.affordable_at = later).ok().map(Source::Store);
         }
         let direct = nearby && !pulls && catalog.members().len() <= replica.config.nearby_readers;
-        let spare = direct.then(|| replica.share.spare(tariff)).flatten();
+        let spare = direct.then(|| replica.tail.share.spare(tariff)).flatten();
         let patience = (self.relayed.0 * RELAY_PATIENCE).clamp(MIN_RELAY_PATIENCE, MAX_RELAY_PATIENCE);
         Some(Source::Relays { spare, relays: relays.iter().take(RELAYS_ASKED).cloned().collect(), patience })
     }
@@ -130,7 +133,7 @@ impl<'a> Pace<'a> {
     /// Asks for another read if callers wait on a relay that has begun to drain. It may leave before it answers, and
     /// only then would the next be asked.
     fn avoid_draining_relay(&self) {
-        let (tail, catalog) = (&self.replica.tail, self.replica.current());
+        let (tail, catalog) = (&self.replica.tail, self.replica.chain.current());
         if tail.wanted.load(SeqCst) > *tail.done.borrow()
             && let Some(relay) = self.plan.relays.first()
             && !catalog.members().any(|it| is_active(it) && *it.peer_address.as_str() == **relay)
@@ -181,7 +184,7 @@ pub(crate) async fn serve_readers(replica: Arc<Replica>) {
         planned_for: (Sequence(0), false, false),
         replan_at: now,
     };
-    let (mut reads, mut topology) = (FuturesUnordered::new(), replica.topology.subscribe());
+    let (mut reads, mut topology) = (FuturesUnordered::new(), replica.chain.topology.subscribe());
     loop {
         let start = pace.next_start(reads.len());
         if start.is_some_and(|start| start <= Instant::now()) {

@@ -65,7 +65,7 @@ impl Replica {
     /// Answers a node for which this one is the relay.
     pub async fn relay(&self, request: Bytes) -> Bytes {
         let news = match Sequence::decode(&request) {
-            Ok(have) => self.fresh().await.ok().map(|_| self.news(have)),
+            Ok(have) => self.fresh().await.ok().map(|_| self.chain.news(have)),
             Err(_) => None,
         };
         news.encode().into()
@@ -91,7 +91,7 @@ impl Replica {
     async fn find_tail(&self, permit: Permit<'_>, rounds: u64) -> Result<bool, LogError> {
         self.tail.from_store.inc();
         self.tail.has_looked.store(true, SeqCst);
-        let (were_kept, anchor) = (self.keys_are_kept(), self.anchor());
+        let (were_kept, anchor) = (self.keys_are_kept(), self.chain.anchor());
         let from = anchor.sequence;
         if were_kept {
             let stop = self.read_keys(permit, anchor, rounds).await?;
@@ -104,9 +104,9 @@ impl Replica {
                 }
             }
         }
-        let anchor = self.anchor();
+        let anchor = self.chain.anchor();
         let entries = read_entries(&self.bucket, anchor.sequence.next(), MAX_WINDOW as usize);
-        let rest = entries.try_for_each(|entry| std::future::ready(self.accept(entry)));
+        let rest = entries.try_for_each(|entry| std::future::ready(self.chain.accept(entry)));
         match futures::try_join!(rest, self.check_anchor(anchor)) {
             Ok(_) => Ok(true),
             Err(error) => Err(self.survive_next_entry(error).await),
@@ -121,7 +121,7 @@ impl Replica {
             return Ok(stop);
         }
         for round in 1..rounds {
-            let gained = self.sequence().0 - from.0;
+            let gained = self.chain.sequence().0 - from.0;
             from = Sequence(from.0 + gained);
             let window = (gained + round - 1).min(MAX_WINDOW);
             // A read is two gets. Only the last round counts, or a node far behind would never be out of debt.
@@ -146,7 +146,7 @@ impl Replica {
     ) -> Result<Option<Stop>, LogError> {
         match read {
             Ok(Some(_)) if !self.keys_are_kept() => Ok(Some(Stop::Leaving)),
-            Ok(Some(entry)) => self.accept(entry).map(|()| None),
+            Ok(Some(entry)) => self.chain.accept(entry).map(|()| None),
             Ok(None) => Ok(Some(Stop::After(last))),
             Err(error) => Err(self.survive_next_entry(error).await),
         }
@@ -155,9 +155,10 @@ impl Replica {
     /// Succeeds once this node has what the relay found. Entries that the reply lacks come by push, if at all.
     pub async fn ask_relay(&self, relay: &Address) -> Option<()> {
         self.tail.from_relay.inc();
-        let reply = self.network.call(relay, Service::Tail, self.sequence().encode().into()).await.ok()?;
+        let reply =
+            self.network.call(relay, Service::Tail, self.chain.sequence().encode().into()).await.ok()?;
         let sequence = self.hear(Option::<News>::decode(&reply).ok()??).ok()?;
-        if self.sequence() < sequence && self.source_of_entries().is_some() {
+        if self.chain.sequence() < sequence && self.source_of_entries().is_some() {
             return None;
         }
         self.reach(sequence).await;
@@ -167,7 +168,7 @@ impl Replica {
     /// Takes the entries that a member has, once it has the entry `through`. That costs the store nothing.
     pub async fn fetch(&self, member: &Address, through: Sequence) -> Option<()> {
         self.tail.fetches.inc();
-        let request = Request::Fetch { have: self.sequence(), through }.encode().into();
+        let request = Request::Fetch { have: self.chain.sequence(), through }.encode().into();
         let reply = self.network.call(member, Service::Log, request).await.ok()?;
         let Reply::Again(news) = Reply::decode(&reply).ok()? else { return None };
         self.hear(news).ok().map(drop)
@@ -178,12 +179,12 @@ impl Replica {
         if through > have {
             self.pushed_in_time(through).await;
         }
-        self.live().map_or(Reply::Gone, |_| Reply::Again(self.news(have)))
+        self.chain.live().map_or(Reply::Gone, |_| Reply::Again(self.chain.news(have)))
     }
 
     /// Whom to fetch entries from, if this node is not pushed them all.
     pub(super) fn source_of_entries(&self) -> Option<Address> {
-        let Plan { relays, pulls, .. } = Plan::new(self, &self.current(), false);
+        let Plan { relays, pulls, .. } = Plan::new(self, &self.chain.current(), false);
         relays.into_iter().next().filter(|_| pulls)
     }
 }

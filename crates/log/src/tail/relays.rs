@@ -38,7 +38,7 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub fn new(replica: &Replica, catalog: &Catalog, nearby: bool) -> Self {
-        let (me, config) = (replica.me(), &replica.config);
+        let (me, config) = (replica.chain.me(), &replica.config);
         let (members, tariff) = (catalog.members().len(), Tariff::of_member(catalog, config));
         let alone = |tariff| Self { tariff, relays: Vec::new(), pulls: false };
         let Some(me) = me.and_then(|me| catalog.member(me)).filter(|_| tariff != Tariff::Free) else {
