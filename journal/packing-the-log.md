@@ -22,3 +22,11 @@ a read in flight.
 What it costs: each crash leaves the entries that were unpacked at the time, 256 to 384 and up to 20 s more, as objects for good. A new coordinator
 does not know of crashes before the checkpoint that it started from, and treats that entry as one. The seeded simulation does not pack, since its
 checks read every entry by its key; `crates/log/tests/log/packing.rs` stalls nodes instead.
+
+## Packs of packs, built and taken out again
+
+Packs still leave 4.9 million keys a year at 20 entries a second, all on one group of the bundled store. Putting each 32 packs into one object
+was built, and a small model of it held, also with a node of 0.4.0. But an entry can then be in three places, which it passes through in order, so a node
+that is no member needs three round trips in a row to be sure of the tail, and not two. That took a cold start on a store with S3's latency
+past its limit in `checkpoints.rs`, to 96 ms, and failed the test of a roll in `overload.rs`. Only the bundled store gains from fewer keys. So the way
+forward is a record that allows such objects, committed only there, which spares every other cluster the third read.
