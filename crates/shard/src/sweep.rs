@@ -23,10 +23,11 @@ use crate::cache::StoredSegment;
 use crate::layout::{FileId, shard_directory};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
-use crate::volume::Met;
+use crate::volume::{Met, Volumes};
 use crate::{Error, damage};
 use windlass_base::insist;
 use windlass_manifest::Part;
+use windlass_scan::TimeRange;
 
 /// How often replaced segments are checked for scans that still read them.
 const SCAN_POLL: Duration = Duration::from_millis(500);
@@ -45,10 +46,12 @@ pub(crate) async fn after_compaction(owner: Arc<Owner>, shard: Arc<Shard>, input
     let (own, inherited): (Vec<_>, Vec<_>) =
         inputs.iter().map(|input| input.part.file()).partition(|file| file.shard == shard.id);
     delete_segments(&owner, shard.database, own.into_iter()).await;
+    // Only the volumes of their time can list them.
+    let time = inputs.iter().fold(TimeRange::EMPTY, |time, input| time.union(input.part.summary.time));
+    let volumes = Volumes { time, ..owner.volumes(shard.database) };
     for &ancestor in &shard.ancestors {
-        if inherited.iter().any(|file| file.shard == ancestor) {
-            sweep_ancestor(&owner, shard.database, ancestor).await;
-        }
+        let files = inherited.iter().filter(|file| file.shard == ancestor).copied().collect();
+        sweep_ancestor(&owner, volumes, ancestor, files).await;
     }
 }
 
@@ -75,8 +78,9 @@ pub(crate) fn hand_over_scans(
 pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let shard = &tenure.shard;
     // What this tenure removes later is left to `after_compaction`, which waits for its scans.
-    let listed: Vec<_> = tenure.segments().iter().map(|segment| segment.part.clone()).collect();
-    let intervals = if listed.iter().any(|part| part.volume.is_some()) { LONG_HISTORY_INTERVALS } else { 1 };
+    let listed: HashSet<_> = tenure.segments().iter().map(|segment| segment.part.file()).collect();
+    let is_long = tenure.segments().iter().any(|segment| segment.part.volume.is_some());
+    let intervals = if is_long { LONG_HISTORY_INTERVALS } else { 1 };
     sleep(owner.config.deletion_delay + owner.env.jitter(owner.config.flush_interval * intervals)).await;
     let before = tenure.segments();
     let stored = insist(&owner.env, "list segments", || list(&owner, shard.database, shard.id)).await;
@@ -84,29 +88,38 @@ pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     if damage::lacks_any(&before, shard.id, &stored).await {
         return;
     }
+    let earlier: Vec<_> =
+        stored.into_iter().filter(|it| it.epoch < shard.epoch && !listed.contains(it)).collect();
+    let (volumes, parts) =
+        (owner.volumes(shard.database), || before.iter().map(|it| it.part.clone()).collect());
+    let garbage = insist(&owner.env, "read volumes", || unlisted(volumes, earlier.clone(), parts())).await;
     drop(before);
-    let earlier: Vec<_> = stored.into_iter().filter(|file| file.epoch < shard.epoch).collect();
-    let unlisted = || unlisted(&owner, shard.database, earlier.clone(), listed.clone());
-    let garbage = insist(&owner.env, "read volumes", unlisted).await;
     delete_segments(&owner, shard.database, garbage.into_iter()).await;
     for &ancestor in &shard.ancestors {
-        sweep_ancestor(&owner, shard.database, ancestor).await;
+        let files = insist(&owner.env, "list segments", || list(&owner, shard.database, ancestor)).await;
+        sweep_ancestor(&owner, volumes, ancestor, files).await;
     }
 }
 
-async fn sweep_ancestor(owner: &Owner, database: DatabaseId, ancestor: ShardId) {
-    let garbage = insist(&owner.env, "sweep a split shard", || released(owner, database, ancestor)).await;
+/// Deletes those of a split shard's `files` that no heir lists.
+async fn sweep_ancestor(owner: &Owner, volumes: Volumes<'_>, ancestor: ShardId, files: Vec<FileId>) {
+    let garbage =
+        insist(&owner.env, "sweep a split shard", || released(owner, volumes, ancestor, files.clone())).await;
     if !garbage.is_empty() {
         // Another heir may have let go of these only now, and its scans are not known here.
         sleep(owner.config.deletion_delay).await;
-        delete_segments(owner, database, garbage.into_iter()).await;
+        delete_segments(owner, volumes.database, garbage.into_iter()).await;
     }
 }
 
-/// The segments of a split shard that none of its heirs lists. An heir that has since been split itself
+/// Those of a split shard's `files` that none of its heirs lists. An heir that has since been split itself
 /// has a sealed manifest, which lists all that its own heirs do.
-async fn released(owner: &Owner, database: DatabaseId, ancestor: ShardId) -> Result<Vec<FileId>, Error> {
-    let mut files = list(owner, database, ancestor).await?;
+async fn released(
+    owner: &Owner,
+    volumes: Volumes<'_>,
+    ancestor: ShardId,
+    mut files: Vec<FileId>,
+) -> Result<Vec<FileId>, Error> {
     let heirs: Vec<_> = owner.log.current().heirs_of(ancestor).map(|heir| heir.id).collect();
     let asked = if windlass_base::obeys("An inherited segment stays until every heir lets go") {
         heirs.len()
@@ -117,29 +130,24 @@ async fn released(owner: &Owner, database: DatabaseId, ancestor: ShardId) -> Res
         if files.is_empty() {
             break;
         }
-        let stored = match owner.manifests(database).read(heir).await {
+        let stored = match owner.manifests(volumes.database).read(heir).await {
             Ok(None) | Err(Error::Damage(_)) => return Ok(Vec::new()),
             Ok(Some(stored)) => stored,
             Err(error) => return Err(error),
         };
-        files = unlisted(owner, database, files, stored.manifest.parts).await?;
+        files = unlisted(volumes, files, stored.manifest.parts).await?;
     }
     Ok(files)
 }
 
 /// Those of `files` that are not among `parts` or in their volumes. None, if a volume is gone or damaged.
-async fn unlisted(
-    owner: &Owner,
-    database: DatabaseId,
-    files: Vec<FileId>,
-    parts: Vec<Part>,
-) -> Result<Vec<FileId>, Error> {
+async fn unlisted(volumes: Volumes<'_>, files: Vec<FileId>, parts: Vec<Part>) -> Result<Vec<FileId>, Error> {
     let mut files: BTreeSet<_> = files.into_iter().collect();
     let mut strike = |part: Part, met| match met {
         Met::Unreadable => files.clear(),
         Met::Segment | Met::Opened => _ = files.remove(&part.file()),
     };
-    owner.volumes(database).walk(parts, &mut strike).await?;
+    volumes.walk(parts, &mut strike).await?;
     Ok(files.into_iter().collect())
 }
 

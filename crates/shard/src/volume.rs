@@ -13,6 +13,7 @@ use windlass_blob::Bucket;
 use windlass_catalog::ShardRange;
 use windlass_catalog::records::{SEGMENT_V2, VOLUMES};
 use windlass_manifest::{Edit, Part, Volume};
+use windlass_scan::TimeRange;
 use windlass_segment::{RangeReader, SegmentError, SegmentFormat, VolumePlan, listing_of, plan_volume};
 
 use crate::cache::StoredSegment;
@@ -42,6 +43,7 @@ pub(crate) async fn bind(owner: &Owner, tenure: &Tenure, count: usize) -> Result
     let bound: Vec<_> = inputs.iter().map(|&position| segments[start + position].clone()).collect();
     let parts = || bound.iter().map(|segment| &segment.part);
     let for_engine: Vec<_> = bound.iter().map(StoredSegment::for_engine).collect();
+    let _turn = owner.turns.compactions.wait().await;
     let built = match owner.engine.bind(&for_engine, Part::encode_all(parts()).into()).await {
         Ok(built) => built,
         Err(error) => return Err(compact::explain(&bound, error).await),
@@ -101,15 +103,18 @@ pub(crate) struct Volumes<'a> {
     pub bucket: &'a Bucket,
     pub cluster: ClusterId,
     pub database: DatabaseId,
+    /// Parts with no row in it are passed over.
+    pub time: TimeRange,
 }
 
 impl Volumes<'_> {
     /// Visits `parts` and all that they list, in order.
     pub async fn walk(
         self,
-        parts: Vec<Part>,
+        mut parts: Vec<Part>,
         visit: &mut (impl FnMut(Part, Met) + Send),
     ) -> Result<(), Error> {
+        parts.retain(|part| part.summary.time.overlaps(self.time));
         let mut read = stream::iter(parts).map(|part| self.read(part)).buffered(READS_AT_ONCE);
         while let Some((part, root)) = read.next().await.transpose()? {
             match root.and_then(|root| decode(self.cluster, &part, &root, ShardRange::ALL).ok()) {
@@ -142,6 +147,6 @@ impl Volumes<'_> {
 
 impl Owner {
     pub fn volumes(&self, database: DatabaseId) -> Volumes<'_> {
-        Volumes { bucket: &self.bucket, cluster: self.cluster, database }
+        Volumes { bucket: &self.bucket, cluster: self.cluster, database, time: TimeRange::ALL }
     }
 }

@@ -67,6 +67,11 @@ fn choose_settings(sim: &Sim) {
     config.receiver.layout_cache_bytes = world.pick(&[1, 1 << 20]);
     config.shards.flush_interval = Duration::from_millis(world.pick(&[300, 2_000, 10_000, 60_000]));
     config.shards.flush_bytes = world.pick(&[1 << 10, 1 << 30, 1 << 30]);
+    if config.shards.flush_interval == Duration::from_secs(2) {
+        // Volumes, which would otherwise take gigabytes.
+        let binding = &mut config.shards.binding;
+        (binding.settled_bytes, binding.segments, binding.volumes) = (0, 2, 2);
+    }
     config.shards.wal_bytes = world.pick(&[2 << 10, 1 << 30, 1 << 30]);
     config.shards.deletion_delay = Duration::from_millis(world.pick(&[0, 1_000, 30_000]));
     config.shards.index_cache_bytes = world.pick(&[1, 1 << 20]);

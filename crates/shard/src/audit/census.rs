@@ -13,6 +13,7 @@ use windlass_manifest::{Inheritance, Manifest};
 
 use super::{Finding, Object, Rows};
 use crate::claim::Manifests;
+use crate::volume::Volumes;
 use crate::{Damage, Error};
 
 pub(super) const READS_AT_ONCE: usize = 16;
@@ -90,8 +91,13 @@ impl Census {
         Manifests { bucket: &self.bucket, cluster: self.catalog.cluster(), database }
     }
 
-    pub fn volumes(&self, database: DatabaseId) -> crate::volume::Volumes<'_> {
-        crate::volume::Volumes { bucket: &self.bucket, cluster: self.catalog.cluster(), database }
+    pub fn volumes(&self, database: DatabaseId) -> Volumes<'_> {
+        Volumes {
+            time: windlass_scan::TimeRange::ALL,
+            bucket: &self.bucket,
+            cluster: self.catalog.cluster(),
+            database,
+        }
     }
 
     /// Each manifest that could be read, with the shard that depends on it.
