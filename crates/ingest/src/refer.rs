@@ -40,7 +40,7 @@ const TRIFLE_BYTES: usize = 2 << 10;
 /// How long a writer waits for schemas and new columns. The receiver then has time left to try, and to fail cleanly.
 const PARSE_PATIENCE: Duration = Duration::from_millis(1200);
 /// More text than this is parsed away from the event loop.
-const LARGE_BYTES: usize = 512 << 10;
+pub(crate) const LARGE_BYTES: usize = 512 << 10;
 
 /// A request's body as it arrived.
 pub struct Sent<'a> {

@@ -24,11 +24,14 @@ use crate::expiry::{self, Unexpired};
 use crate::plan::{Asks, Need, Plan};
 use crate::progress::{Obstacle, Progress};
 use crate::receiver::{Request, Shared};
+use crate::refer::LARGE_BYTES;
 use crate::refusals::Refusals;
 
 /// Parsing stays on the request's thread, where the body is in cache, and lets other tasks run
 /// after this much text: under half a millisecond when the caches are cold.
 const BYTES_PER_TURN: usize = 48 << 10;
+/// A large body is parsed away from the event loop, where each turn wakes another thread.
+const BYTES_PER_TURN_ASIDE: usize = 4 << 20;
 const DEFERRED_LINES_PER_TURN: usize = 64;
 const MAX_CONCURRENT_LOADS: usize = 64;
 const SMALLEST_ROW_BYTES: usize = 32;
@@ -137,7 +140,7 @@ impl<'a> Resolution<'a> {
             is_repeat: progress.has_added_schema() || progress.is_exposed(),
             ask_for_each: false,
             encoder: Encoder::default(),
-            rows: RowsBuilder::with_capacity(request.body.len() / 3 + request.lines * SMALLEST_ROW_BYTES),
+            rows: RowsBuilder::with_capacity(request.body.len() / 2 + request.lines * SMALLEST_ROW_BYTES),
             late_rows: RowsBuilder::default(),
             deferred: Vec::new(),
             settled: 0,
@@ -170,7 +173,8 @@ impl<'a> Resolution<'a> {
         let scope = self.database.as_deref().map(|database| Scope { catalog: &self.catalog, database });
         let mut layouts =
             Unexpired::new(Cached::new(&self.shared.layouts, scope), self.database.as_deref(), clock.now);
-        let (mut next, mut turn_ends) = (first_line(body), BYTES_PER_TURN);
+        let turn = if body.len() < LARGE_BYTES { BYTES_PER_TURN } else { BYTES_PER_TURN_ASIDE };
+        let (mut next, mut turn_ends) = (first_line(body), turn);
         let young = clock.now.saturating_sub(YOUNG.as_nanos() as i64);
         while let Some(start) = next {
             let encoded = self.encoder.encode(body, start, clock, &mut layouts, &mut self.rows);
@@ -191,7 +195,7 @@ impl<'a> Resolution<'a> {
                 skip_line(body, start)
             });
             if end > turn_ends {
-                turn_ends = end + BYTES_PER_TURN;
+                turn_ends = end + turn;
                 yield_now().await;
             }
             next = next_line(body, end);
