@@ -93,7 +93,7 @@ pub(crate) async fn look_for_losses(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     writers.sort_unstable();
     writers.dedup();
     for writer in writers {
-        if let Ok(stored) = sweep::list(&owner, tenure.shard.database, writer).await {
+        if let Ok(stored) = sweep::present(&owner, tenure.shard.database, writer, &segments).await {
             lacks_any(&segments, writer, &stored).await;
         }
     }

@@ -151,7 +151,26 @@ async fn unlisted(volumes: Volumes<'_>, files: Vec<FileId>, parts: Vec<Part>) ->
     Ok(files.into_iter().collect())
 }
 
-pub(crate) async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, Error> {
+/// A list that has those of `segments` which `writer` wrote and the store holds. With volumes among them, its directory
+/// is far longer than they are, so each is asked for instead.
+pub(crate) async fn present(
+    owner: &Owner,
+    database: DatabaseId,
+    writer: ShardId,
+    segments: &[Arc<StoredSegment>],
+) -> Result<Vec<FileId>, Error> {
+    if segments.iter().all(|segment| segment.part.volume.is_none()) {
+        return list(owner, database, writer).await;
+    }
+    let mut found = Vec::new();
+    for segment in segments.iter().filter(|segment| segment.part.shard == writer) {
+        let first_byte = owner.bucket.segments().get_range(&segment.key, 0..1).await?;
+        found.extend(first_byte.map(|_| segment.part.file()));
+    }
+    Ok(found)
+}
+
+async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, Error> {
     let listed = owner.bucket.segments().list(&shard_directory(database, shard)).await?;
     Ok(listed.iter().filter_map(|listed| FileId::parse(&listed.key)).collect())
 }

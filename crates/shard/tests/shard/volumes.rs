@@ -70,6 +70,11 @@ async fn a_new_owner_reads_only_the_volumes_that_a_query_needs() {
     assert_eq!(latest(&cluster, table, RETIRED).await, [(RETIRED, 0, 0)]);
     assert!(gets() <= 22, "{} gets", gets());
 
+    let lists = b.link.count("list shard/");
+    b.shards.flush_all().await;
+    pass(1).await;
+    assert_eq!(b.link.count("list shard/"), lists);
+
     // Its sweep finds the segments that only volumes list.
     let keys = cluster.segment_keys().await;
     pass(1200).await;
