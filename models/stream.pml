@@ -6,6 +6,7 @@
  *
  * Scenes:  TAKEOVER  the shard gets a second owner    TRIM   slots are deleted; another database writes
  *          DELETE    rows are deleted, then retired   RAISE  the old node is evicted, and the level rises
+ *          FREE      with TRIM: a stuck shard holds the floor, and slots above it are freed
  *          RIVALS    two nodes end a generation at once
  *          DRAIN     a writer ends its own            LOW_WATER  a writer forgets the IDs that a receiver is done with
  * NO_... takes one rule out. SHOW_... demands that a state is never reached, to prove that it is.
@@ -35,6 +36,7 @@
 
 /* The catalog. One entry ends a generation and opens the next. */
 byte open, end[GENERATIONS], epoch, floor;
+byte freed[GENERATIONS], freed_to; /* Sets of slots, and the position after the last. */
 bit deleted, retired, evicted, raised;
 
 /* The store. Only one writer puts rows at a key, and always the same bytes, so they are kept apart. */
@@ -184,8 +186,10 @@ inline admission(r, g) {
 #ifdef NO_FLOOR_BEFORE_DELETE
 #define DELETABLE(p) ((p) < reported)
 #else
-#define DELETABLE(p) ((p) < floor)
+#define DELETABLE(p) ((p) < floor || HAS(freed, p))
 #endif
+
+#define IS_SETTLED(p) (SLOT(p) < (GEN(p) < open -> end[GEN(p)] : settled[GEN(p)]))
 
 inline slot(p) {
     if
@@ -205,6 +209,12 @@ inline slot(p) {
 #ifdef TRIM
     :: d_step { HAS(present, p) && DELETABLE(p) -> printf("slot %d.%d is deleted\n", GEN(p), SLOT(p)); TAKE(present, p) }
 #endif
+#ifdef FREE
+    :: d_step {
+        IS_SETTLED(p) && !HAS(freed, p) && (p < reported || !row[p]) ->
+        printf("slot %d.%d is freed\n", GEN(p), SLOT(p)); ADD(freed, p);
+        if :: freed_to <= p -> freed_to = p + 1 :: else fi }
+#endif
 #ifdef NO_SEAL_FOR_GOOD
     :: d_step { HAS(sealed, p) && DELETABLE(p) -> printf("seal %d.%d is deleted\n", GEN(p), SLOT(p)); TAKE(sealed, p) }
 #endif
@@ -213,8 +223,10 @@ inline slot(p) {
 
 #ifdef NO_END_ABOVE_FLOOR
 #define END_IS_VALID(p) true
-#else
+#elif defined(NO_END_ABOVE_FREED)
 #define END_IS_VALID(p) ((p) >= floor)
+#else
+#define END_IS_VALID(p) ((p) >= floor && (p) >= freed_to)
 #endif
 
 /* Anybody may do this at any time, and give up at any step. It starts after any slot that it knows to be
@@ -265,14 +277,16 @@ inline drain(g) {
 #ifdef NO_APPLY_ONLY_SETTLED
 #define IS_VALID(p) (GEN(p) < open -> SLOT(p) < end[GEN(p)] : HAS(present, p))
 #else
-#define IS_VALID(p) (SLOT(p) < (GEN(p) < open -> end[GEN(p)] : settled[GEN(p)]))
+#define IS_VALID(p) IS_SETTLED(p)
 #endif
 #if defined(NO_END_AT_FIRST_HOLE)
 #define MAY_PASS(p) true
 #elif defined(NO_TENURE_WITH_FLOOR)
 #define MAY_PASS(p) ((p) < floor)
+#elif defined(NO_TENURE_WITH_FREED)
+#define MAY_PASS(p) ((p) < floor && epoch == o || HAS(freed, p))
 #else
-#define MAY_PASS(p) ((p) < floor && epoch == o)
+#define MAY_PASS(p) (((p) < floor || HAS(freed, p)) && epoch == o)
 #endif
 #ifdef NO_CATCH_UP
 #define CAUGHT_UP(p) true
@@ -407,7 +421,7 @@ active proctype cluster() {
 #ifdef TAKEOVER
     :: d_step { epoch == 0 -> printf("the shard moves\n"); epoch = 1 }
 #endif
-#ifdef TRIM
+#if defined(TRIM) && !defined(FREE)
     :: d_step { /* An idle shard does not hold it back. */
         floor < reported || IS_VALID(floor) && !row[floor] || GEN(floor) < open && SLOT(floor) >= end[GEN(floor)] ->
         printf("the floor rises\n"); floor++ }

@@ -1,12 +1,13 @@
 //! A writer's knowledge of where each range's rows lie, and of which nobody has fetched. It does no I/O.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_base::{DatabaseId, Sequence};
+use windlass_base::{DatabaseId, HashMap, Sequence, ShardId};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{ShardRange, Stream};
+use windlass_catalog::{Shard, ShardRange, Stream};
 
 use crate::config::ROWS_WAIT;
 use crate::message::Want;
@@ -26,9 +27,7 @@ const MAX_BACKLOGS: [(u64, Duration); 3] =
 /// The settled slots from the floor on.
 #[derive(Default)]
 pub(crate) struct Index {
-    databases: BTreeMap<DatabaseId, Vec<Lane>>,
-    /// The databases that may have rows waiting.
-    waiting: BTreeSet<DatabaseId>,
+    databases: HashMap<DatabaseId, Vec<Lane>>,
     /// The bytes of rows in each slot, and its index, encoded for the next writer.
     slots: BTreeMap<u64, (u64, Vec<u8>)>,
     /// The batches settled since the load was last measured.
@@ -109,7 +108,6 @@ impl Index {
     /// Adds the next slot, and tells `urgent` of each range whose owner should come for its rows now.
     pub fn settle(&mut self, slot: &SlotIndex, now: Instant, mut urgent: impl FnMut(&Part)) {
         self.recent_batches += slot.batches.len();
-        self.waiting.extend(slot.parts.iter().map(|part| part.database));
         self.add(slot, now, |lane, part| {
             lane.waiting_bytes += u64::from(part.length);
             lane.recent_bytes += u64::from(part.length);
@@ -207,41 +205,35 @@ impl Index {
         )
     }
 
-    /// Offers each range with waiting rows to `owned`, which gives the shards of one owner among it. Returns those
-    /// to announce now, with their bytes, and otherwise when there may be some. Once the rows of one have waited
-    /// long enough all are announced, so that they share a fetch.
-    pub fn take_due<S: IntoIterator>(
+    /// Returns those of an owner's shards to announce now, with their waiting bytes, and otherwise when there may be some.
+    /// Once the rows of one have waited long enough all are announced, so that they share a fetch.
+    pub fn take_due(
         &mut self,
         now: Instant,
         wait: Duration,
-        mut owned: impl FnMut(DatabaseId, ShardRange) -> Option<S>,
-    ) -> Result<Vec<(S::Item, u64)>, Instant> {
+        shards: &[Arc<Shard>],
+    ) -> Result<Vec<(ShardId, u64)>, Instant> {
         // Rows that are announced too late for the writer's memory cost a get each.
         let wait = self.kept_only.map_or(wait, |kept| wait.min((kept / 3).max(ROWS_WAIT / 16)));
-        let databases = &mut self.databases;
-        self.waiting
-            .retain(|id| databases.get(id).is_some_and(|it| it.iter().any(|lane| lane.waiting_bytes > 0)));
         let (mut mine, mut next) = (Vec::new(), now + wait);
-        for &database in &self.waiting {
-            for (at, lane) in
-                databases[&database].iter().enumerate().filter(|(_, lane)| lane.waiting_bytes > 0)
-            {
-                let Some(shards) = owned(database, lane.range) else { continue };
+        for shard in shards {
+            let lanes = self.databases.get(&shard.database).into_iter().flatten().enumerate();
+            for (at, lane) in lanes.filter(|(_, lane)| lane.waiting_bytes > 0 && lane.range.overlaps(&shard.range)) {
                 match lane.told.map(|told| told + REMINDER).filter(|&again| again > now) {
                     Some(again) => next = next.min(again),
                     None => {
                         next = lane.waiting_since().map_or(next, |since| next.min(since + wait));
-                        mine.push((database, at, shards));
+                        mine.push((shard, at));
                     }
                 }
             }
         }
         let mut due = Vec::new();
-        for (database, at, shards) in mine {
-            let lane = &mut databases.get_mut(&database).expect("it was just read")[at];
+        for (shard, at) in mine {
+            let lane = &mut self.databases.get_mut(&shard.database).expect("it was just read")[at];
             if next <= now || lane.waiting_bytes >= URGENT_BYTES {
                 lane.told = Some(now);
-                due.extend(shards.into_iter().map(|shard| (shard, lane.waiting_bytes)));
+                due.push((shard.id, lane.waiting_bytes));
             }
         }
         if due.is_empty() { Err(next) } else { Ok(due) }

@@ -18,8 +18,8 @@ use crate::damage::{Damage, Fault, LOOK_AGAIN};
 use crate::owner::Owner;
 use crate::tenure::{Contents, Tenure};
 
-/// Other tasks get a turn after this many bytes of rows: about a millisecond.
-const BYTES_PER_TURN: usize = 256 << 10;
+/// Other tasks get a turn after this many bytes of rows: half a millisecond with cold caches.
+const BYTES_PER_TURN: usize = 64 << 10;
 /// After this many bytes, more have surely come meanwhile, and are fetched without waiting to be told.
 const BUSY_BYTES: usize = 1 << 20;
 /// The share of the memory for unflushed rows that is kept for fetches on which a query waits.

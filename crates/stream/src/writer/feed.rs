@@ -54,6 +54,9 @@ pub(super) struct Owner {
     pub stirred: Arc<Notify>,
     /// Its shards that hold the floor too far back.
     pub overdue: Vec<ShardId>,
+    /// All its shards on this stream, by the topology at `shards_as_of`.
+    shards: Vec<Arc<Shard>>,
+    shards_as_of: Sequence,
 }
 
 impl Feed {
@@ -217,17 +220,15 @@ impl Writer {
         let deadline = Instant::now() + held;
         loop {
             let (now, catalog) = (Instant::now(), self.node.log.current());
-            let owned = |database, range| {
-                let shards = catalog.database(database)?.shards_in(range).iter();
-                let mut own =
-                    shards.filter(|shard| shard.owner == Some(owner)).map(|shard| shard.id).peekable();
-                own.peek().is_some().then_some(own)
-            };
             let next = {
-                let mut feed = self.feed.lock();
+                let feed = &mut *self.feed.lock();
                 let asker = feed.owners.get_mut(&owner).filter(|it| Arc::ptr_eq(&it.stirred, &stirred))?;
                 let overdue = std::mem::take(&mut asker.overdue);
-                match feed.index.take_due(now, wait, owned) {
+                if std::mem::replace(&mut asker.shards_as_of, catalog.topology_sequence()) != asker.shards_as_of {
+                    let is_carried = |it: &&Arc<Shard>| catalog.route(it).is_some_and(|it| it.uses(self.stream.id));
+                    asker.shards = catalog.shards_of(owner).filter(is_carried).cloned().collect();
+                }
+                match feed.index.take_due(now, wait, &asker.shards) {
                     Err(next) if overdue.is_empty() && now < deadline => next.min(deadline),
                     waiting => return Some(Reply::Due { waiting: waiting.unwrap_or_default(), overdue }),
                 }
