@@ -218,7 +218,9 @@ impl Index {
         let (mut mine, mut next) = (Vec::new(), now + wait);
         for shard in shards {
             let lanes = self.databases.get(&shard.database).into_iter().flatten().enumerate();
-            for (at, lane) in lanes.filter(|(_, lane)| lane.waiting_bytes > 0 && lane.range.overlaps(&shard.range)) {
+            for (at, lane) in
+                lanes.filter(|(_, lane)| lane.waiting_bytes > 0 && lane.range.overlaps(&shard.range))
+            {
                 match lane.told.map(|told| told + REMINDER).filter(|&again| again > now) {
                     Some(again) => next = next.min(again),
                     None => {

@@ -94,3 +94,26 @@ async fn a_writer_that_drains_hands_its_indexes_on() {
     cluster.hand(table, &c).await;
     assert_eq!(cluster.read(table).await, rows(0..200));
 }
+
+#[tokio::test(start_paused = true)]
+async fn when_every_member_writes_a_stream_the_heaviest_gives_shards_to_the_lightest() {
+    let mut config = Config::default();
+    (config.streams.standing, config.streams.divide_above) = (Some(4), 100);
+    let (cluster, nodes, _) = trio(config).await;
+    let tables = cluster.tables(1..32, &nodes[0]).await;
+    let stream_of =
+        |table: &Table| cluster.client.log.current().route(&cluster.shard(*table)).unwrap().stream;
+    let newest = tables.iter().map(stream_of).max().unwrap();
+    let hot: Vec<_> = tables.iter().filter(|table| stream_of(table) == newest).collect();
+    assert_eq!(hot.len(), 8);
+    for time in 0..200 {
+        futures::future::join_all(hot.iter().map(|&&table| cluster.append(table, &rows(time..time + 1))))
+            .await;
+        settle().await;
+    }
+    let catalog = cluster.client.log.current();
+    let mut writers: Vec<_> =
+        hot.iter().map(|table| catalog.stream(stream_of(table)).unwrap().writer()).collect();
+    writers.sort();
+    assert!(writers.chunk_by(|a, b| a == b).all(|of_one| of_one.len() <= 3), "{writers:?}");
+}

@@ -10,7 +10,7 @@ use windlass_blob::{Backend, Condition};
 use windlass_catalog::Change;
 use windlass_shard::{Config, Sandbox};
 
-use crate::harness::{Cluster, Node, Table, fleet, pass};
+use crate::harness::{Cluster, Node, Point, Table, pass};
 use crate::streams::{rows, trio};
 
 impl Cluster {
@@ -106,13 +106,17 @@ async fn a_shard_without_an_owner_does_not_keep_the_stream_growing() {
 /// More than a single row takes.
 const FATAL_BYTES: usize = 400;
 
+fn large() -> Vec<Point> {
+    (0..2000).map(|device| (device, 9, 9)).collect()
+}
+
 #[tokio::test(start_paused = true)]
 async fn rows_that_panic_set_their_shard_aside_until_an_owner_can_apply_them() {
     let on_apply = |bytes| assert!(bytes < FATAL_BYTES, "a bug");
     let (mut cluster, [a, _b, c], table) = trio(Config { on_apply, ..Config::default() }).await;
     let other = cluster.table("other", &a).await;
     cluster.write(table, &rows(0..1)).await;
-    cluster.write(table, &fleet(1, 1)).await;
+    cluster.write(table, &large()).await;
     let key = cluster.keys("wal/").await.remove(1);
     for owner in [&a, &c] {
         cluster.hand(table, owner).await;
@@ -124,7 +128,7 @@ async fn rows_that_panic_set_their_shard_aside_until_an_owner_can_apply_them() {
     }
     cluster.config = Config::default();
     cluster.replace(&[&c], "mended", &[table]).await;
-    assert_eq!(cluster.read(table).await.len(), 101);
+    assert_eq!(cluster.read(table).await.len(), 2001);
 }
 
 #[derive(Debug)]
@@ -147,12 +151,12 @@ async fn after_two_owners_have_died_the_rows_are_tried_in_a_sandbox() {
     let other = cluster.table("other", &a).await;
     a.shards.flush_all().await;
     cluster.write_singly(table, &rows(0..3)).await;
-    cluster.write(table, &fleet(9, 9)).await;
+    cluster.write(table, &large()).await;
     cluster.write(table, &rows(3..4)).await;
     cluster.write(other, &rows(0..1)).await;
     let key = cluster.keys("wal/").await.remove(3);
     let d = cluster.replace(&[&a], "d", &[table, other]).await;
-    assert_eq!(cluster.read(table).await.len(), 104, "one death is no reason");
+    assert_eq!(cluster.read(table).await.len(), 2004, "one death is no reason");
     cluster.replace(&[&d], "e", &[table, other]).await;
     assert!(cluster.failure_of(table).await.contains(&format!("{key} holds rows")));
     assert_eq!(cluster.read(other).await, rows(0..1));

@@ -1,4 +1,4 @@
-//! Deciding when a writer ends its own generation: to leave the stream to another member, to divide it, to share
+//! Deciding when a writer ends its own generation: to leave the stream to another member, to divide it, to even out its load, to share
 //! it with standing streams that are empty, or to fold it into a newer one.
 
 use std::collections::BTreeMap;
@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use windlass_base::{DatabaseId, HashMap, Incarnation, ShardId};
-use windlass_catalog::{Catalog, Database, Destination, Handoff, MemberState, ShardRange};
+use windlass_catalog::{Catalog, Database, Destination, Handoff, MemberState, ShardRange, Stream};
 
 use super::{Retirement, Writer};
 use crate::config::PING_PATIENCE;
@@ -31,8 +32,16 @@ const MANY_STREAMS: f64 = 12.0;
 const CALM: Duration = Duration::from_secs(8);
 /// Streams are folded while they take less than this share of the load that divides one, together.
 const FOLD_BELOW: f64 = 0.65;
+/// A stream that cannot be divided compares itself with this many others, about this often, and gives some shards to the
+/// lightest if that has less than this share of its load.
+const COMPARED: usize = 3;
+const EVEN_OUT_EVERY: Duration = Duration::from_secs(3);
+const MUCH_LIGHTER: f64 = 0.7;
 /// No stream is opened for less than this share of that load.
 const WORTH_A_STREAM: f64 = 0.125;
+
+/// The bytes that each range was sent since the last look.
+type Loads = [(DatabaseId, ShardRange, u64)];
 
 impl Writer {
     pub(super) async fn balance(&self) {
@@ -61,6 +70,7 @@ impl Writer {
         let node = &*self.node;
         let (mut looked, mut demand) = (Instant::now(), node.env.cpu_demand());
         let (mut calm_until, mut usual, mut last_strain) = (looked + CALM, 0.0, 0.0);
+        let mut even_out_due = looked + self.env.jitter(EVEN_OUT_EVERY);
         loop {
             sleep(LOOK_EVERY).await;
             let seconds = std::mem::replace(&mut looked, Instant::now()).elapsed().as_secs_f64();
@@ -90,6 +100,15 @@ impl Writer {
             if !handoffs.is_empty() {
                 return handoffs;
             }
+            if let Some(fold) = self.fold_into_own(&catalog) {
+                return vec![fold];
+            }
+            if load > 1.0 && even_out_due <= looked {
+                even_out_due = looked + self.env.jitter(EVEN_OUT_EVERY);
+                if let Some(handoff) = self.even_out(&catalog, &loads, usual).await {
+                    return vec![handoff];
+                }
+            }
             if usual > FOLD_BELOW || catalog.standing_streams().any(|it| it.id == self.stream.id) {
                 calm_until = looked + CALM;
             } else if calm_until <= looked {
@@ -113,8 +132,8 @@ impl Writer {
             .collect()
     }
 
-    /// Cuts the shards into runs of about half of `limit` bytes each, for empty streams and then for members that write none.
-    fn divide(&self, catalog: &Catalog, loads: &[(DatabaseId, ShardRange, u64)], limit: f64) -> Vec<Handoff> {
+    /// The same, each with its bytes.
+    fn weighed_shards(&self, catalog: &Catalog, loads: &Loads) -> Vec<(ShardId, f64)> {
         let mut by_shard = HashMap::<ShardId, f64>::default();
         for &(database, range, bytes) in loads {
             let shards = catalog.database(database).map_or(&[][..], |database| database.shards_in(range));
@@ -122,6 +141,11 @@ impl Writer {
                 .iter()
                 .for_each(|it| *by_shard.entry(it.id).or_default() += bytes as f64 / shards.len() as f64);
         }
+        self.shards(catalog).into_iter().map(|id| (id, by_shard.get(&id).copied().unwrap_or(0.0))).collect()
+    }
+
+    /// Cuts the shards into runs of about half of `limit` bytes each, for empty streams and then for members that write none.
+    fn divide(&self, catalog: &Catalog, loads: &Loads, limit: f64) -> Vec<Handoff> {
         let is_free = |id: &Incarnation| catalog.streams().all(|stream| stream.writer() != *id);
         let active = catalog.possible_writers().into_iter().filter(|it| it.state == MemberState::Active);
         let mut free: Vec<_> = active.map(|member| member.incarnation).filter(is_free).collect();
@@ -129,10 +153,13 @@ impl Writer {
         let others = free.iter().filter(|&&it| Some(it) != catalog.coordinator()).count();
         let rank = catalog.streams().position(|stream| stream.id == self.stream.id).unwrap_or(0);
         free[..others].rotate_left(rank * others / catalog.streams().len().max(1));
-        let shards =
-            self.shards(catalog).into_iter().map(|id| (id, by_shard.get(&id).copied().unwrap_or(0.0)));
         let empty = self.empty_streams(catalog);
-        let runs = runs(shards.collect(), limit / 2.0, limit * WORTH_A_STREAM, empty.len() + free.len() + 1);
+        let runs = runs(
+            self.weighed_shards(catalog, loads),
+            limit / 2.0,
+            limit * WORTH_A_STREAM,
+            empty.len() + free.len() + 1,
+        );
         let to_others =
             runs.into_iter().skip(1).zip(empty.into_iter().chain(free.into_iter().map(Destination::New)));
         to_others.map(|(shards, to)| Handoff { shards, to }).collect()
@@ -146,7 +173,7 @@ impl Writer {
 
     /// Gives whole databases to the empty streams, if this stream has the most. That is how a cluster that has grown
     /// comes to use them before the load divides it.
-    fn share(&self, catalog: &Catalog, loads: &[(DatabaseId, ShardRange, u64)]) -> Vec<Handoff> {
+    fn share(&self, catalog: &Catalog, loads: &Loads) -> Vec<Handoff> {
         let empty = self.empty_streams(catalog);
         if empty.is_empty() {
             return Vec::new();
@@ -168,6 +195,35 @@ impl Writer {
         let shards =
             |run: Vec<&Arc<Database>>| run.iter().flat_map(|it| it.shards()).map(|it| it.id).collect();
         runs.map(shards).zip(empty).map(|(shards, to)| Handoff { shards, to }).collect()
+    }
+
+    /// Once every member writes a stream, the heaviest limits the whole cluster: requests in flight pile up before it.
+    async fn even_out(&self, catalog: &Catalog, loads: &Loads, load: f64) -> Option<Handoff> {
+        let is_active = |id| catalog.member(id).is_some_and(|it| it.state == MemberState::Active);
+        let is_other = |it: &&Arc<Stream>| it.writer() != self.node.me && is_active(it.writer());
+        // A member's newest stream is the one into which it folds its others.
+        let newest: BTreeMap<_, _> = catalog.streams().filter(is_other).map(|it| (it.writer(), it)).collect();
+        let mut others: Vec<_> = newest.into_values().collect();
+        others.sort_by_cached_key(|_| self.env.random());
+        let ask = async |stream| Some((self.node.ping(catalog, stream, PING_PATIENCE).await?, stream));
+        let answers =
+            join_all(others.into_iter().take(COMPARED).map(|it| ask(&**it)).collect::<Vec<_>>()).await;
+        let (percent, lightest) = answers.into_iter().flatten().min_by_key(|&(percent, _)| percent)?;
+        let share = Some(percent as f64 / 100.0 / load).filter(|&share| share < MUCH_LIGHTER)?;
+        let shards = tail_of(self.weighed_shards(catalog, loads), (1.0 - share) / 2.0);
+        let is_newer = lightest.id > self.stream.id;
+        let to =
+            if is_newer { Destination::Existing(lightest.id) } else { Destination::New(lightest.writer()) };
+        (!shards.is_empty()).then_some(Handoff { shards, to })
+    }
+
+    /// A member that writes two streams makes twice the puts for nothing.
+    fn fold_into_own(&self, catalog: &Catalog) -> Option<Handoff> {
+        let newest = catalog.streams().filter(|it| it.writer() == self.node.me).last()?.id;
+        let is_kept =
+            newest == self.stream.id || catalog.standing_streams().any(|it| it.id == self.stream.id);
+        let shards = (!is_kept).then(|| self.shards(catalog)).filter(|shards| !shards.is_empty())?;
+        Some(Handoff { shards, to: Destination::Existing(newest) })
     }
 
     /// Gives everything to the next stream, if its load is below `room`.
@@ -197,6 +253,19 @@ fn runs<T>(items: Vec<(T, f64)>, usual: f64, least: f64, most: usize) -> Vec<Vec
         (last, left) = (last + load, left - load);
     }
     runs
+}
+
+/// Items from the end of a list that have at most about this share of its load, and at least half of that.
+fn tail_of<T>(items: Vec<(T, f64)>, share: f64) -> Vec<T> {
+    let wanted = share * items.iter().map(|(_, load)| load).sum::<f64>();
+    let mut left = wanted;
+    let fits = |&(_, load): &(T, f64)| {
+        let fits = load > 0.0 && load < left * 1.5;
+        left -= if fits { load } else { 0.0 };
+        fits
+    };
+    let taken = items.into_iter().rev().filter(fits).map(|(item, _)| item).collect();
+    if left <= wanted / 2.0 { taken } else { Vec::new() }
 }
 
 #[cfg(test)]

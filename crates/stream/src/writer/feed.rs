@@ -224,8 +224,11 @@ impl Writer {
                 let feed = &mut *self.feed.lock();
                 let asker = feed.owners.get_mut(&owner).filter(|it| Arc::ptr_eq(&it.stirred, &stirred))?;
                 let overdue = std::mem::take(&mut asker.overdue);
-                if std::mem::replace(&mut asker.shards_as_of, catalog.topology_sequence()) != asker.shards_as_of {
-                    let is_carried = |it: &&Arc<Shard>| catalog.route(it).is_some_and(|it| it.uses(self.stream.id));
+                if std::mem::replace(&mut asker.shards_as_of, catalog.topology_sequence())
+                    != asker.shards_as_of
+                {
+                    let is_carried =
+                        |it: &&Arc<Shard>| catalog.route(it).is_some_and(|it| it.uses(self.stream.id));
                     asker.shards = catalog.shards_of(owner).filter(is_carried).cloned().collect();
                 }
                 match feed.index.take_due(now, wait, &asker.shards) {
