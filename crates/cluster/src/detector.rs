@@ -229,7 +229,7 @@ impl Detector {
         if rest.is_empty() {
             return self.call_roll(sample, timing.second_opinion()).await;
         }
-        let mut first = self.call_roll(sample, timing.probe_interval()).await;
+        let mut first = self.call_roll(sample, timing.probe_interval() / 2).await;
         if first.silent.iter().all(is_suspect) {
             rest.clear();
         }

@@ -16,6 +16,17 @@ use crate::loads::Loads;
 
 /// The most shards moved for balance at once. A move costs a flush and a cold cache.
 const MAX_BALANCE_MOVES: usize = 64;
+/// The most shards that are taken in exchange for one.
+const MAX_EXCHANGED: usize = 3;
+
+/// Each member's shards that no planned move names yet.
+type Movable<'a> = BTreeMap<Incarnation, Vec<&'a Arc<Shard>>>;
+
+struct Exchange<'a> {
+    given: &'a Arc<Shard>,
+    to: Incarnation,
+    taken: Vec<&'a Arc<Shard>>,
+}
 
 /// The active members and what each carries, updated as moves are planned.
 pub(crate) struct Planner<'a> {
@@ -98,7 +109,7 @@ impl<'a> Planner<'a> {
     pub fn balance(mut self, hot: u64) -> Vec<Change> {
         let (loads, mean) = (self.loads, self.mean_strain());
         let tolerated = hot.saturating_mul(5).clamp(mean * 3 / 20, mean * 2 / 5);
-        let mut movable: BTreeMap<Incarnation, Vec<&Arc<Shard>>> = BTreeMap::new();
+        let mut movable = Movable::new();
         for shard in self.catalog.shards().filter(|shard| self.has_active_owner(shard)) {
             movable.entry(shard.owner.expect("it has an owner")).or_default().push(shard);
         }
@@ -118,14 +129,46 @@ impl<'a> Planner<'a> {
             let ideal = (gap as f64 / (from.strength.recip() + to.strength.recip())) as u64;
             let useful = shards.iter().enumerate().filter(|(_, shard)| loads.weight(shard) <= ideal * 4 / 3);
             match useful.min_by_key(|(_, shard)| loads.weight(shard).abs_diff(ideal)) {
-                Some((index, _)) => {
-                    let home = self.catalog.member(light).map(|member| member.name.clone());
-                    moves.push(self.assign(shards.swap_remove(index), light, home));
-                }
-                None => drop(movable.remove(&heavy)),
+                Some((index, _)) => moves.push(self.rehome(shards.swap_remove(index), light)),
+                None => match self.exchange(heavy, &movable, tolerated / 2) {
+                    Some(Exchange { given, to, taken }) => {
+                        for shards in movable.values_mut() {
+                            shards.retain(|shard| *shard != given && !taken.contains(shard));
+                        }
+                        moves.push(self.rehome(given, to));
+                        moves.extend(taken.into_iter().map(|shard| self.rehome(shard, heavy)));
+                    }
+                    None => drop(movable.remove(&heavy)),
+                },
             }
         }
         moves
+    }
+
+    /// For a member whose shards are all too large to give away: its smallest, against smaller ones of another member.
+    /// The harder pressed of the two must end up lighter by `gain` than `heavy` is now.
+    fn exchange(&self, heavy: Incarnation, movable: &Movable<'a>, gain: u64) -> Option<Exchange<'a>> {
+        let (weight, from) = (|shard: &Shard| self.loads.weight(shard), self.members[&heavy]);
+        let given = *movable[&heavy].iter().min_by_key(|shard| weight(shard))?;
+        let with = |(&to, shards): (&Incarnation, &Vec<&'a Arc<Shard>>)| {
+            let worst = |net: u64| {
+                Carrier { weight: from.weight - net, ..from }.strain(0).max(self.members[&to].strain(net))
+            };
+            let (mut shards, mut net) = (shards.clone(), weight(given));
+            shards.sort_by_key(|shard| Reverse(weight(shard)));
+            let mut helps = |shard: &&Arc<Shard>| {
+                let less = net.checked_sub(weight(shard)).filter(|&less| worst(less) < worst(net));
+                less.map(|less| net = less).is_some()
+            };
+            let taken = shards.into_iter().filter(&mut helps).take(MAX_EXCHANGED).collect();
+            (worst(net), Exchange { given, to, taken })
+        };
+        let best = movable.iter().filter(|it| *it.0 != heavy).map(with).min_by_key(|it| it.0)?;
+        (best.0 + gain <= from.strain(0)).then_some(best.1)
+    }
+
+    fn rehome(&mut self, shard: &Shard, owner: Incarnation) -> Change {
+        self.assign(shard, owner, self.catalog.member(owner).map(|member| member.name.clone()))
     }
 
     fn assign(&mut self, shard: &Shard, owner: Incarnation, home: Option<String>) -> Change {

@@ -13,8 +13,9 @@ use crate::config::ROWS_WAIT;
 use crate::message::Want;
 use crate::slot::{Part, SlotIndex};
 
-/// An owner is told at once of this many waiting bytes. A query may have to wait for them, about half a millisecond.
-const URGENT_BYTES: u64 = 128 << 10;
+/// An owner is told at once of this many waiting bytes, as unpacked. A query may have to wait for them, about a
+/// millisecond. With many more, an owner would not see a step in its load until it was far above the limit for a shard.
+const URGENT_BYTES: u64 = 192 << 10;
 /// An owner with more than this waiting may be slow or stopped, and is not sent rows unasked.
 const MAX_PUSHED_BYTES: u64 = 4 * URGENT_BYTES;
 /// An owner that was told, and has not fetched, is told again after this.
@@ -58,6 +59,8 @@ struct Entry {
     offset: u32,
     length: u32,
     checksum: u32,
+    /// What it takes to apply. 0 if it is inherited.
+    plain_bytes: u32,
     settled_at: Instant,
 }
 
@@ -94,7 +97,7 @@ impl Lane {
 
     fn fetch_through(&mut self, slot: u64) {
         let taken = self.from(self.fetched).take_while(|entry| entry.slot < slot);
-        self.waiting_bytes -= taken.map(|entry| u64::from(entry.length)).sum::<u64>();
+        self.waiting_bytes -= taken.map(|entry| u64::from(entry.plain_bytes)).sum::<u64>();
         (self.fetched, self.told) = (self.fetched.max(slot), None);
     }
 }
@@ -102,14 +105,20 @@ impl Lane {
 impl Index {
     /// Adds a slot of an earlier generation, which counts as fetched: owners look for themselves when one ends.
     pub fn inherit(&mut self, slot: &SlotIndex, now: Instant) {
-        self.add(slot, now, |lane, _| lane.fetched = lane.fetched.max(slot.slot + 1));
+        self.add(slot, &[], now, |lane, _, _| lane.fetched = lane.fetched.max(slot.slot + 1));
     }
 
     /// Adds the next slot, and tells `urgent` of each range whose owner should come for its rows now.
-    pub fn settle(&mut self, slot: &SlotIndex, now: Instant, mut urgent: impl FnMut(&Part)) {
+    pub fn settle(
+        &mut self,
+        slot: &SlotIndex,
+        plain_bytes: &[u32],
+        now: Instant,
+        mut urgent: impl FnMut(&Part),
+    ) {
         self.recent_batches += slot.batches.len();
-        self.add(slot, now, |lane, part| {
-            lane.waiting_bytes += u64::from(part.length);
+        self.add(slot, plain_bytes, now, |lane, part, plain_bytes| {
+            lane.waiting_bytes += u64::from(plain_bytes);
             lane.recent_bytes += u64::from(part.length);
             if lane.waiting_bytes >= URGENT_BYTES && lane.told.is_none() {
                 urgent(part);
@@ -117,10 +126,18 @@ impl Index {
         });
     }
 
-    fn add(&mut self, slot: &SlotIndex, now: Instant, mut count: impl FnMut(&mut Lane, &Part)) {
+    fn add(
+        &mut self,
+        slot: &SlotIndex,
+        plain_bytes: &[u32],
+        now: Instant,
+        mut count: impl FnMut(&mut Lane, &Part, u32),
+    ) {
         self.slots
             .insert(slot.slot, (slot.parts.iter().map(|part| u64::from(part.length)).sum(), slot.encode()));
-        for (part, place) in slot.places() {
+        for ((part, place), &plain_bytes) in
+            slot.places().zip(plain_bytes.iter().chain(std::iter::repeat(&0)))
+        {
             let Part { database, range, length, checksum } = *part;
             let lanes = self.databases.entry(database).or_default();
             let at = lanes.iter().position(|lane| lane.range == range).unwrap_or_else(|| {
@@ -137,15 +154,22 @@ impl Index {
                 lanes.len() - 1
             });
             let (lane, offset) = (&mut lanes[at], place.start as u32);
-            let entry =
-                Entry { slot: slot.slot, stamp: slot.stamp, offset, length, checksum, settled_at: now };
+            let entry = Entry {
+                slot: slot.slot,
+                stamp: slot.stamp,
+                offset,
+                length,
+                checksum,
+                plain_bytes,
+                settled_at: now,
+            };
             match lane.entries.back() {
                 Some(last) if last.slot > entry.slot => {
                     lane.entries.insert(lane.entries.partition_point(|it| it.slot < entry.slot), entry);
                 }
                 _ => lane.entries.push_back(entry),
             }
-            count(lane, part);
+            count(lane, part, plain_bytes);
         }
     }
 
@@ -276,7 +300,7 @@ impl Index {
         self.databases.retain(|&database, lanes| {
             for lane in lanes.iter_mut().filter(|lane| lane.entries.front().is_some_and(|it| it.slot < end)) {
                 lane.entries.retain(|entry| !stream.is_trimmed(entry.slot));
-                lane.waiting_bytes = lane.from(lane.fetched).map(|entry| u64::from(entry.length)).sum();
+                lane.waiting_bytes = lane.from(lane.fetched).map(|entry| u64::from(entry.plain_bytes)).sum();
             }
             lanes.retain(|lane| !lane.entries.is_empty());
             kept(database) && !lanes.is_empty()

@@ -255,6 +255,12 @@ impl Node {
             // A task of its own, so that a seal is not left without its commit.
             let (node, settled) = (self.clone(), settled.max(self.links.settled(id.0)));
             let _ = self.env.spawn(async move { succession::take_over(&node, id, settled).await }).await;
+            // Its other streams would each be found silent in turn.
+            for other in catalog.streams().filter(|it| it.writer() == stream.writer() && it.id != id.0) {
+                let (node, id) = (self.clone(), (other.id, other.current().number));
+                self.env
+                    .spawn(async move { succession::take_over(&node, id, node.links.settled(id.0)).await });
+            }
         }
         Reply::Elsewhere(self.log.current().sequence())
     }

@@ -208,8 +208,10 @@ impl Fleet {
         catalog.shards().map(|shard| name(shard.owner.expect("a shard has no owner"))).collect()
     }
 
-    /// The points that each node has saved as an owner.
-    pub fn points_saved(&self) -> Vec<u64> {
+    /// The points that each node has saved as an owner. It is told of few rows only after a while, so this has it fetch them.
+    pub async fn points_saved(&self) -> Vec<u64> {
+        let sessions: Vec<_> = self.processes.values().filter_map(|it| it.node.session()).collect();
+        futures::future::join_all(sessions.iter().map(|it| it.shards.flush_all())).await;
         self.processes.values().map(|it| it.env.metrics().counter("shard_points", "").get()).collect()
     }
 

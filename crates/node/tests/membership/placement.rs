@@ -81,9 +81,11 @@ async fn uneven_traffic_is_spread_within_25_seconds() {
         let writes = (1..=60).map(|n| fleet.write((second + n) % NODES, n, lines(1500 / n)));
         let (outcomes, ()) = tokio::join!(futures::future::join_all(writes), seconds(1.0));
         assert!(outcomes.iter().all(|outcome| *outcome == Outcome::Saved));
-        saved.push(fleet.points_saved());
+        if second >= 23 {
+            saved.push(fleet.points_saved().await);
+        }
     }
-    let late: Vec<u64> = saved[24].iter().zip(&saved[23]).map(|(after, before)| after - before).collect();
+    let late: Vec<u64> = saved[1].iter().zip(&saved[0]).map(|(after, before)| after - before).collect();
     let (most, all) = (late.iter().max().unwrap(), late.iter().sum::<u64>());
     assert!(most * NODES * 10 < all * 13, "a node has over 1.3 times its share: {late:?}");
 }
@@ -108,10 +110,10 @@ async fn a_step_on_one_table_spreads_in_one_split_and_merges_again_when_it_has_c
     assert_eq!(fleet.owners().len(), 1);
     for cycle in 1..=3 {
         steady(&fleet, "t", 700, cycle * 1000..cycle * 1000 + 15).await;
-        let before = fleet.points_saved();
+        let before = fleet.points_saved().await;
         steady(&fleet, "t", 700, cycle * 1000 + 15..cycle * 1000 + 25).await;
         let shares: Vec<_> =
-            fleet.points_saved().iter().zip(before).map(|(after, before)| after - before).collect();
+            fleet.points_saved().await.iter().zip(before).map(|(after, before)| after - before).collect();
         assert!(shares.iter().max().unwrap() * 4 < shares.iter().sum(), "{shares:?}");
         seconds(180.0).await;
         assert_eq!(fleet.owners().len(), 1);

@@ -99,8 +99,9 @@ async fn a_writer_that_drains_hands_its_indexes_on() {
 async fn when_every_member_writes_a_stream_the_heaviest_gives_shards_to_the_lightest() {
     let mut config = Config::default();
     (config.streams.standing, config.streams.divide_above) = (Some(4), 100);
-    let (cluster, nodes, _) = trio(config).await;
-    let tables = cluster.tables(1..32, &nodes[0]).await;
+    let cluster = Cluster::streamed(config).await;
+    let nodes = cluster.grow(0..3).await;
+    let tables = cluster.tables(0..32, &nodes[0]).await;
     let stream_of =
         |table: &Table| cluster.client.log.current().route(&cluster.shard(*table)).unwrap().stream;
     let newest = tables.iter().map(stream_of).max().unwrap();

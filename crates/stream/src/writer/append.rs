@@ -238,7 +238,7 @@ impl Writer {
                     node.metrics.put_seconds.observe(began.elapsed().as_secs_f64());
                     let alone = in_flight.is_empty() && self.intake.lock().queue.backlog().is_none();
                     pace.settled(slot.judges.len(), alone);
-                    self.settle(slot.index, slot.object);
+                    self.settle(slot.index, &slot.plain_bytes, slot.object);
                     slot.judges.into_iter().for_each(|judge| _ = judge.send(Verdict::Saved));
                 }
                 Some((read, batches)) = reads.next() => match cutter.cut(self, read, batches) {

@@ -20,6 +20,8 @@ const TRAIL_RANGES: usize = 128;
 pub(super) struct Slot {
     pub index: SlotIndex,
     pub object: Bytes,
+    /// The size of each part's rows once they are unpacked.
+    pub plain_bytes: Vec<u32>,
     pub judges: Vec<Judge>,
     _memory: Vec<Reservation>,
 }
@@ -53,16 +55,16 @@ impl Cutter {
         drop(intake);
 
         // None of these was acknowledged before another was sent, so any order among them is right.
-        let mut ranges = BTreeMap::<_, Vec<&[u8]>>::new();
+        let mut ranges = BTreeMap::<_, Vec<&Packed>>::new();
         for batch in &passed {
             for (range, rows) in &batch.parts {
-                ranges.entry((batch.database, range.start, range.end)).or_default().push(rows.as_bytes());
+                ranges.entry((batch.database, range.start, range.end)).or_default().push(rows);
             }
         }
         let parts = ranges.iter().map(|(&(database, start, end), rows)| {
             let mut checksum = crc32fast::Hasher::new();
-            rows.iter().for_each(|rows| checksum.update(rows));
-            let length = rows.iter().map(|rows| rows.len() as u32).sum();
+            rows.iter().for_each(|rows| checksum.update(rows.as_bytes()));
+            let length = rows.iter().map(|rows| rows.as_bytes().len() as u32).sum();
             Part { database, range: ShardRange { start, end }, length, checksum: checksum.finalize() }
         });
         let own = SlotIndex {
@@ -80,10 +82,13 @@ impl Cutter {
         let (stream, generation) = writer.id();
         let trail = Some(self.extend_trail(&own)).filter(|_| catalog.level() >= SLOT_V2.level());
         let mut head = Head { stream, generation, salvaged: false, earlier, own, trail };
-        let object = head.encode(catalog.cluster(), ranges.into_values().flatten());
+        let plain_bytes =
+            ranges.values().map(|rows| rows.iter().map(|it| it.plain_bytes() as u32).sum()).collect();
+        let object =
+            head.encode(catalog.cluster(), ranges.into_values().flatten().map(|it| &it.as_bytes()[..]));
         self.recent.push(head.own.clone());
         let (judges, _memory) = passed.into_iter().map(|batch| (batch.judge, batch.memory)).unzip();
-        Some(Slot { index: head.own, object, judges, _memory })
+        Some(Slot { index: head.own, object, plain_bytes, judges, _memory })
     }
 
     /// Returns the trail as it was before this slot.

@@ -83,10 +83,10 @@ impl Feed {
 
 impl Writer {
     /// Lets owners see the next slot. This comes before its acknowledgements.
-    pub(super) fn settle(&self, index: SlotIndex, object: Bytes) {
+    pub(super) fn settle(&self, index: SlotIndex, plain_bytes: &[u32], object: Bytes) {
         let (now, catalog, budget) = (Instant::now(), self.node.log.current(), &self.node.cached);
         let feed = &mut *self.feed.lock();
-        feed.index.settle(&index, now, |part| {
+        feed.index.settle(&index, plain_bytes, now, |part| {
             let shards = catalog.database(part.database).map_or(&[][..], |it| it.shards_in(part.range));
             let owners = shards.iter().filter_map(|shard| feed.owners.get(&shard.owner?));
             owners.for_each(|owner| owner.stirred.notify_one());
