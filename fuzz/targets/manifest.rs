@@ -26,7 +26,8 @@ async fn object(flushes: u64) -> Vec<u8> {
     }
     if flushes % 4 == 2 {
         let volume = Volume::of(manifest.parts.iter());
-        (manifest.parts[0].volume, manifest.parts[0].summary.format) = (Some(volume.into()), SegmentFormat::VOLUME);
+        (manifest.parts[0].volume, manifest.parts[0].summary.format) =
+            (Some(volume.into()), SegmentFormat::VOLUME);
     }
     manifest.encode(CLUSTER)
 }
