@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use tokio::time::sleep;
 use windlass_base::Env;
 
-use crate::{Bucket, Condition, StoreError, Version};
+use crate::{Bucket, Condition, Created, StoreError, Version};
 
 const RIVALS: usize = 6;
 
@@ -44,11 +44,12 @@ pub(crate) async fn run(bucket: &Bucket, env: &Env) -> Result<(), StoreError> {
 async fn is_atomic(bucket: &Bucket, key: &str) -> Result<bool, StoreError> {
     let created = match winners(bucket, key, "create", Condition::Absent).await?.as_slice() {
         [version] => version.clone(),
-        // The winner's reply was lost, or the store turned all away because they overlapped.
-        [] => {
-            let put = bucket.put_if(key, &"alone".into(), Condition::Always).await?;
-            put.ok_or_else(|| StoreError::Unavailable(format!("the put of {key} met a rival")))?
-        }
+        // The winner's reply was lost, or the store turned all away because they overlapped. This put is conditional
+        // too: a late copy of any other would bring its version back, and a second rival would then win.
+        [] => match bucket.create(key, "alone".into()).await? {
+            Created::Won(version) => version,
+            Created::Lost(found) => found.version,
+        },
         _ => return Ok(false),
     };
     Ok(winners(bucket, key, "swap", Condition::Holds(created)).await?.len() <= 1)
