@@ -48,6 +48,8 @@ enum Command {
     Table(admin::Args<admin::table::Command>),
     /// Drop and rename fields
     Field(admin::Args<admin::field::Command>),
+    /// Create, list and drop rollups, which keep figures for longer than the raw rows
+    Rollup(admin::Args<admin::rollup::Command>),
     /// Delete rows by time and tags
     Delete(admin::rows::Args),
     /// List the running queries of the whole cluster, and kill one
@@ -88,6 +90,7 @@ fn main() -> ExitCode {
         Command::Database(args) => on_this_thread(args.run(admin::database::run)),
         Command::Table(args) => on_this_thread(args.run(admin::table::run)),
         Command::Field(args) => on_this_thread(args.run(admin::field::run)),
+        Command::Rollup(args) => on_this_thread(args.run(admin::rollup::run)),
         Command::Delete(args) => on_this_thread(admin::rows::run(args)),
         Command::Queries(args) => on_this_thread(args.run(admin::queries::run)),
         Command::Token(args) => on_this_thread(args.run(admin::token::run)),

@@ -39,6 +39,7 @@ async fn check(input: &[u8]) -> Option<()> {
     _ = inspect(input.rest(), CLUSTER, summary.id);
     let mut shard = Shard::new(u64::MAX);
     shard.segments.push(Segment {
+        rolled: None,
         summary,
         reader: Arc::new(Bytes::copy_from_slice(input.rest())),
         visible: None,

@@ -3,6 +3,7 @@
 pub mod database;
 pub mod field;
 pub mod queries;
+pub mod rollup;
 pub mod rows;
 pub mod table;
 pub mod token;

@@ -66,7 +66,8 @@ pub async fn list(client: &Client) -> Result<()> {
     for row in &mut rows {
         let shortened =
             row["earlier_retention_period"].as_str().map(|period| format!("retention was {period}"));
-        row["what"] = shortened.unwrap_or_else(|| "dropped".into()).into();
+        let rollup = row["rollup"].as_str().map(|name| format!("dropped the rollup {name}"));
+        row["what"] = shortened.or(rollup).unwrap_or_else(|| "dropped".into()).into();
     }
     print_rows(&rows, &["undo_until", "what", "db", "table", "field"]);
     Ok(())

@@ -137,6 +137,11 @@ impl Database {
     }
 }
 
+/// How often it is worth freeing what has expired under a retention: sixteen times in that, and at least hourly.
+pub fn expiry_step(retention: Duration) -> Duration {
+    Duration::from_secs(3600).min(retention / 16)
+}
+
 pub(crate) fn kept_from(retention: Option<Duration>, now: i64) -> i64 {
     let nanos = retention.and_then(|period| u64::try_from(period.as_nanos()).ok());
     nanos.map_or(i64::MIN, |nanos| now.saturating_sub_unsigned(nanos))

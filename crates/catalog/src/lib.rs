@@ -41,7 +41,7 @@ pub mod wire;
 
 pub use attachments::Attachments;
 pub use audit::{Deed, MAX_DEEDS};
-pub use database::Database;
+pub use database::{Database, expiry_step};
 pub use draft::{Draft, Limits, Loaded, Verdict};
 pub use entry::{Author, Entry, ReplayError};
 pub use hold::{Hold, MAX_HOLDS};

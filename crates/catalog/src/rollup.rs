@@ -16,16 +16,13 @@ use std::time::Duration;
 use windlass_base::{RollupId, Sequence, TableId};
 
 use crate::database::kept_from;
-use crate::{Catalog, Change, Database, RowFilter, wire_enum, wire_struct};
+use crate::{Catalog, Change, Database, RowFilter, expiry_step, wire_enum, wire_struct};
 
 /// The most rollups of one database, counting the dropped ones that can be brought back.
 pub const MAX_ROLLUPS: usize = 16;
 /// The narrowest and the widest bucket.
 pub const ROLLUP_WIDTHS: std::ops::RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(31 * 24 * 3600);
-/// A time is closed once it lags by this share of its retention, or by an hour.
-const CLOSINGS_PER_RETENTION: u32 = 16;
-const MAX_BETWEEN_CLOSINGS: Duration = Duration::from_secs(3600);
 
 /// What an operator asks for. It never changes, but for the name.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -204,9 +201,8 @@ impl Rollup {
     /// Whether closing at `now` would free enough to be worth a round of all shards.
     fn lags(&self, database: &Database, now: i64) -> bool {
         let lags = |closed: i64, period: Option<Duration>| {
-            let step = period.map(|period| MAX_BETWEEN_CLOSINGS.min(period / CLOSINGS_PER_RETENTION));
             let expired = kept_from(period, now);
-            self.bucket_start(expired) > closed && kept_from(step, expired) >= closed
+            self.bucket_start(expired) > closed && kept_from(period.map(expiry_step), expired) >= closed
         };
         let own = database.tables_with_rules().map(|(table, _)| table);
         let mut own = own.chain(self.closed.own.iter().map(|own| own.0)).filter(|&table| self.covers(table));

@@ -1,9 +1,10 @@
 //! What the coordinator does for the bucket as a whole: it cleans up after departures and drops, retires row deletions,
-//! and records which shards have a manifest.
+//! hands expired rows over to rollups, and records which shards have a manifest.
 //!
 //! Every member runs this, and acts while its catalog names it as the coordinator. Two at once do no harm, nor does one
 //! with an old catalog.
 
+mod close;
 mod emptied;
 mod retire;
 mod vouch;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use windlass_base::{Env, Sequence};
 use windlass_blob::Bucket;
+use windlass_clock::Clock;
 use windlass_gather::Reader;
 use windlass_log::Log;
 use windlass_shard::{Error, Files, delete_departed_wals};
@@ -21,18 +23,21 @@ use windlass_shard::{Error, Files, delete_departed_wals};
 /// A put can land after its node has departed or its database was dropped. So a pass is made this often in any case.
 const PATROL_EVERY: Duration = Duration::from_secs(240);
 
+type Outcome = Result<(), Box<dyn std::error::Error + Send + Sync>>;
+
 struct Chores {
     env: Env,
     bucket: Bucket,
     log: Log,
     reader: Reader,
+    clock: Arc<Clock>,
     interval: Duration,
 }
 
 /// Does the chores until `env` is cancelled, at a pace that follows the shards' `flush_interval`.
-pub fn start(env: &Env, bucket: Bucket, reader: Reader, flush_interval: Duration) {
+pub fn start(env: &Env, bucket: Bucket, reader: Reader, clock: Arc<Clock>, flush_interval: Duration) {
     let log = reader.log().clone();
-    let chores = Arc::new(Chores { env: env.clone(), bucket, log, reader, interval: flush_interval });
+    let chores = Arc::new(Chores { env: env.clone(), bucket, log, reader, clock, interval: flush_interval });
     env.spawn(retire::run(chores.clone()));
     env.spawn(vouch::run(chores.clone()));
     env.spawn(async move { chores.patrol().await });

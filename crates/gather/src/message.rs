@@ -11,7 +11,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use windlass_base::{DatabaseId, DecodeError, Epoch, Incarnation, Reader, Sequence, ShardId, Writer};
+use windlass_base::{
+    DatabaseId, DecodeError, Epoch, Incarnation, Reader, RollupId, Sequence, ShardId, Writer,
+};
 use windlass_scan::{Frame, Scan, TimeRange};
 
 /// The longest that an owner keeps a request waiting.
@@ -119,6 +121,8 @@ pub struct SegmentInfo {
     /// The oldest format among the `segments` that it stands for, which are several if it is a volume.
     pub format: u8,
     pub segments: u64,
+    /// The rollup whose figures it holds, if not raw rows.
+    pub rollup: Option<RollupId>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -255,7 +259,7 @@ impl Reply {
             Self::Purged => out.put_u8(10),
             Self::Segments(segments) => {
                 // Any other format means that the level has risen, so the asker knows the longer reply.
-                let is_plain = segments.iter().all(|it| (it.format, it.segments) == (1, 1));
+                let is_plain = segments.iter().all(|it| (it.format, it.segments, it.rollup) == (1, 1, None));
                 out.put_u8(if is_plain { 9 } else { SEGMENTS_WITH_FORMATS });
                 out.put_list(segments, |out, segment| segment.encode(out, is_plain));
             }
@@ -301,6 +305,7 @@ impl SegmentInfo {
         if !is_plain {
             out.put_u8(self.format);
             out.put_varint(self.segments);
+            out.put_option(self.rollup, |out, id| out.put_varint(id));
         }
     }
 
@@ -314,6 +319,7 @@ impl SegmentInfo {
             time: TimeRange { min: input.i64()?, max: input.i64()? },
             format: if is_plain { 1 } else { input.u8()? },
             segments: if is_plain { 1 } else { input.varint()? },
+            rollup: if is_plain { None } else { input.option(Reader::varint)? },
         })
     }
 }

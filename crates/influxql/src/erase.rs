@@ -26,6 +26,10 @@ pub(crate) async fn changes(erase: &Erase, databases: &Databases, now: i64) -> R
     for measurement in &erase.from {
         for found in databases.find(measurement, Policies::All).await? {
             let Some(mut table) = found.load().await? else { continue };
+            if let Some(rollup) = &table.rollup {
+                let name = &rollup.terms.name;
+                return Err(invalid(format!("{name} is a rollup, which follows its raw rows: delete those")));
+            }
             let (database, id) = (table.schema.database, table.schema.id);
             if erase.whole_series && erase.condition.is_none() {
                 changes.push(Change::DropTable { database, table: id });
@@ -72,7 +76,12 @@ async fn row_filters(table: &Table, condition: &Condition) -> Result<Vec<RowFilt
     if let Some(field) = field {
         return Err(invalid(format!("rows are deleted by time and tags, and {field} is a field")));
     }
-    let combinations = series(table, condition, &tags).await?;
+    let mut combinations = series(table, condition, &tags).await?;
+    // A series whose raw rows have expired is still in its rollups.
+    for rolled_up in table.through_rollups() {
+        let all_time = Condition { range: TimeRange::ALL, ..condition.clone() };
+        combinations.extend(series(&rolled_up, &all_time, &tags).await?);
+    }
     if combinations.len() > MAX_DELETES_PER_TABLE {
         let limit = format!("at most {MAX_DELETES_PER_TABLE} can be deleted at a time");
         return Err(invalid(format!(

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use windlass_base::ColumnKind;
-use windlass_catalog::{AUTOGEN, Catalog, Change, Database, policy_database};
+use windlass_catalog::{AUTOGEN, Catalog, Change, Database, RollupChange, policy_database};
 use windlass_sql::{Error, Result};
 
 use crate::output::{Layout, Series};
@@ -162,6 +162,10 @@ impl Manager<'_> {
     async fn drop_policy(&self, database: &str, policy: &str) -> Outcome<()> {
         if policy == AUTOGEN {
             return Err(invalid("autogen is the database itself, and cannot be dropped apart from it").into());
+        } else if let Some((found, rollup)) =
+            self.catalog.rollup_as_policy(&policy_database(database, policy))
+        {
+            return self.host.commit(RollupChange::Destroy { id: rollup.id, until: None }.of(found)).await;
         } else if self.default_of(database) == policy {
             self.set_default(database, AUTOGEN).await?;
         }
@@ -190,13 +194,15 @@ pub(crate) async fn policies(database: Option<String>, databases: &Databases) ->
         .unwrap_or(AUTOGEN);
     let autogen = catalog.database_named(base).map(|stored| (AUTOGEN, stored));
     let others = catalog.policies(base).filter(|(policy, _)| *policy != AUTOGEN || autogen.is_none());
+    let stored =
+        autogen.into_iter().chain(others).map(|(policy, stored)| (policy, stored, stored.shown_retention()));
+    let rollups = autogen.into_iter().flat_map(|(_, base)| {
+        base.listed_rollups().map(move |rollup| (&*rollup.terms.name, base, rollup.terms.retention))
+    });
     let mut rows = Vec::new();
-    for (policy, stored) in autogen.into_iter().chain(others).collect::<Vec<_>>() {
+    for (policy, stored, period) in stored.chain(rollups).collect::<Vec<_>>() {
         if databases.open_if_allowed(&stored.name).await?.is_some() {
-            let seconds = stored
-                .shown_retention()
-                .filter(|period| *period != Duration::MAX)
-                .map_or(0, |period| period.as_secs());
+            let seconds = period.map_or(0, |period| period.as_secs());
             // What InfluxDB 1 would choose. It means nothing here.
             let group = if seconds == 0 || seconds >= 180 * DAY {
                 7 * DAY

@@ -164,16 +164,14 @@ impl Buckets {
 
     /// Some times around `time` that are all in its bucket. In a zone, a quarter of an hour at most.
     pub fn stretch_from(self, time: i64) -> TimeRange {
-        self.grain(time).containing(time)
+        self.grain(|_| if time < YEAR_2012 { SECOND } else { QUARTER_HOUR }).containing(time)
     }
 
-    /// Buckets of a fixed width, around `time`, of which none spans two of these.
-    fn grain(self, time: i64) -> TimeBucket {
-        let steady = if time < YEAR_2012 { SECOND } else { QUARTER_HOUR };
-        TimeBucket {
-            width: self.zone.map_or(self.width, |_| common_divisor(self.width, steady)),
-            origin: self.offset,
-        }
+    /// Buckets of a fixed width, of which none spans two of these. `steady` gives what the zone's offsets and clock
+    /// changes are multiples of.
+    fn grain(self, steady: impl FnOnce(Tz) -> i64) -> TimeBucket {
+        let steady = self.zone.map_or(0, steady);
+        TimeBucket { width: common_divisor(self.width, steady), origin: self.offset }
     }
 
     /// The start of the bucket after the one that begins at `start`.
@@ -193,7 +191,11 @@ impl Buckets {
             [TimeRange { min: i64::MIN, max: YEAR_2012 - 1 }, TimeRange { min: YEAR_2012, max: i64::MAX }];
         let parts =
             if self.zone.is_some() { eras.map(|era| era.intersect(range)).into() } else { vec![range] };
-        parts.into_iter().filter(|part| !part.is_empty()).map(|part| (part, self.grain(part.min))).collect()
+        parts
+            .into_iter()
+            .filter(|part| !part.is_empty())
+            .map(|part| (part, self.grain(|zone| windlass_sql::zone_grain(&zone, part).unwrap_or(SECOND))))
+            .collect()
     }
 }
 

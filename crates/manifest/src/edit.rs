@@ -1,6 +1,6 @@
 //! The changes that a shard's owner makes to its manifest.
 
-use windlass_base::{Epoch, StreamPosition};
+use windlass_base::{Epoch, HashMap, StreamPosition};
 use windlass_catalog::ShardRange;
 
 use crate::{Manifest, Part, Slot, Unflushed};
@@ -22,8 +22,11 @@ pub enum Edit {
         /// How far each part of the shard has followed its stream. Empty if it is on none.
         streamed: Vec<(ShardRange, StreamPosition)>,
     },
-    /// Puts `outputs` in the place of `inputs[anchor]`, and removes all of `inputs`, which are in order.
+    /// Puts `outputs` in the place of `inputs[anchor]`, and removes all of `inputs`, which are in order. The
+    /// outputs get the mark that all inputs have.
     Replace { inputs: Vec<Part>, anchor: usize, outputs: Vec<Part> },
+    /// Adds segments of rollups, and gives raw parts the marks that they have in `rolled`.
+    RollUp { rolled: Vec<Part>, parts: Vec<Part> },
 }
 
 /// An edit names a part that the manifest does not list.
@@ -54,8 +57,22 @@ impl Manifest {
                 self.append(parts);
             }
             Edit::Replace { inputs, anchor, outputs } => self.replace(inputs, *anchor, outputs)?,
+            Edit::RollUp { rolled, parts } => {
+                let marks: HashMap<_, _> =
+                    rolled.iter().map(|it| ((it.file(), it.visible.start), it.rolled)).collect();
+                for part in &mut self.parts {
+                    part.rolled =
+                        marks.get(&(part.file(), part.visible.start)).copied().unwrap_or(part.rolled);
+                }
+                self.append(parts);
+            }
         }
         Ok(())
+    }
+
+    /// Has every rollup computed anew wherever the raw rows still are, as is needed once a part is lost or replaced.
+    pub fn forget_marks(&mut self) {
+        self.parts.iter_mut().for_each(|part| part.rolled = None);
     }
 
     /// A put whose reply was lost may have listed them already.
@@ -74,7 +91,8 @@ impl Manifest {
                 continue;
             }
             if found == anchor {
-                parts.extend_from_slice(outputs);
+                let rolled = Part::common_mark(inputs.iter());
+                parts.extend(outputs.iter().map(|output| Part { rolled, ..output.clone() }));
             }
             found += 1;
         }

@@ -14,7 +14,7 @@
 //!   extras      a list of: tag | bytes
 //! ```
 //!
-//! Only a manifest that lists a volume is stored in the third form. A reader passes over an extra that it does not know.
+//! Only a manifest that lists a volume, a rollup or a mark is stored in the third form. A reader passes over an extra that it does not know.
 //!
 //! All lie under one key. A node that slept through the raise of the level so loses its next compare-and-set,
 //! before it can delete anything.
@@ -23,12 +23,15 @@ use windlass_base::{ClusterId, DecodeError, Reader, Seal, SealError, ShardId, St
 use windlass_catalog::ShardRange;
 use windlass_catalog::records::{MANIFEST_V1, MANIFEST_V2, VOLUMES};
 use windlass_catalog::wire::Wire;
-use windlass_segment::{SegmentFormat, Summary};
+use windlass_scan::TimeRange;
+use windlass_segment::{Rolled, SegmentFormat, Summary};
 
 use crate::{Manifest, Part, Rank, Slot, Tier, Unflushed, Volume};
 
-/// The tag of a part's extra.
+/// The tags of a part's extras.
 const VOLUME: u64 = 1;
+const ROLLUP: u64 = 2;
+const ROLLED: u64 = 3;
 
 /// Why an object is not a shard's manifest.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -176,7 +179,9 @@ impl Part {
     /// The earliest that holds all of it.
     fn form(&self) -> Form {
         match (self.rank, self.visible, self.summary.format, self.tier) {
-            _ if self.volume.is_some() => Form::Third,
+            _ if self.volume.is_some() || self.summary.rollup.is_some() || self.rolled.is_some() => {
+                Form::Third
+            }
             (Rank::NONE, ShardRange::ALL, SegmentFormat::FIRST, Tier::MAIN) => Form::First,
             _ => Form::Second,
         }
@@ -193,11 +198,19 @@ impl Part {
             out.put_u8(self.tier.0);
         }
         if form == Form::Third {
-            out.put_list(&self.volume, |out, volume| {
+            let volume = self.volume.as_ref().map(|volume| {
                 let mut body = Vec::new();
                 volume.put(&mut body);
-                out.put_varint(VOLUME);
-                out.put_bytes(&body);
+                (VOLUME, body)
+            });
+            let rollup = self.summary.rollup.map(|id| (ROLLUP, id.encode()));
+            let rolled = self.rolled.map(|Rolled { sequence, pending }| {
+                (ROLLED, (sequence, (!pending.is_empty()).then_some([pending.min, pending.max])).encode())
+            });
+            let extras: Vec<_> = [volume, rollup, rolled].into_iter().flatten().collect();
+            out.put_list(&extras, |out, (tag, body)| {
+                out.put_varint(*tag);
+                out.put_bytes(body);
             });
         }
     }
@@ -208,10 +221,18 @@ impl Part {
             (part.rank, part.visible) = (Rank(input.varint()?), take_visible(input)?);
             (part.summary.format, part.tier) = (SegmentFormat(input.u8()?), Tier(input.u8()?));
         }
-        if form == Form::Third
-            && let Some((_, body)) = take_extras(input)?.into_iter().find(|extra| extra.0 == VOLUME)
-        {
-            part.volume = Some(Volume::take(&mut Reader::new(body))?.into());
+        for (tag, body) in if form == Form::Third { take_extras(input)? } else { Vec::new() } {
+            match tag {
+                VOLUME => part.volume = Some(Volume::take(&mut Reader::new(body))?.into()),
+                ROLLUP => part.summary.rollup = Some(Wire::decode(body)?),
+                ROLLED => {
+                    let (sequence, pending): (_, Option<[i64; 2]>) = Wire::decode(body)?;
+                    let pending =
+                        pending.map(|[min, max]| TimeRange { min, max }).filter(|it| !it.is_empty());
+                    part.rolled = Some(Rolled { sequence, pending: pending.unwrap_or_default() });
+                }
+                _ => {}
+            }
         }
         if part.summary.is_volume() != (part.depth() > 0) {
             return Err(DecodeError("a part is only half a volume"));

@@ -107,7 +107,7 @@ fn weave(parts: &mut Vec<Part>, next: usize, part: Part) -> usize {
         if (other.file(), other.tier) == (part.file(), part.tier)
             && let Some(joined) = bridge(other, &part)
         {
-            other.visible = joined;
+            (other.visible, other.rolled) = (joined, Part::common_mark([&*other, &part].into_iter()));
             return place + index;
         }
     }

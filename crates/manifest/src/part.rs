@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use windlass_base::{DatabaseId, Epoch, ShardId};
+use windlass_base::{DatabaseId, Epoch, RollupId, Sequence, ShardId};
 use windlass_catalog::{Position, ShardRange};
-use windlass_segment::{SegmentId, Summary};
+use windlass_scan::TimeRange;
+use windlass_segment::{Rolled, SegmentId, Summary};
 
 use crate::Volume;
 
@@ -21,6 +22,8 @@ pub struct Part {
     pub tier: Tier,
     /// If the segment is a volume.
     pub volume: Option<Arc<Volume>>,
+    /// How far its rows are in the shard's rollups. In a volume's listing this means nothing: the volume's counts.
+    pub rolled: Option<Rolled>,
 }
 
 /// A segment's place in the write order. It is in the segment's key, so that a lost manifest can be rebuilt.
@@ -55,11 +58,36 @@ impl Tier {
 impl Part {
     /// The whole of a segment.
     pub fn new(shard: ShardId, epoch: Epoch, rank: Rank, summary: Summary) -> Self {
-        Self { shard, epoch, rank, summary, visible: ShardRange::ALL, tier: Tier::MAIN, volume: None }
+        Self {
+            shard,
+            epoch,
+            rank,
+            summary,
+            visible: ShardRange::ALL,
+            tier: Tier::MAIN,
+            volume: None,
+            rolled: None,
+        }
     }
 
     pub fn file(&self) -> FileId {
-        FileId { shard: self.shard, epoch: self.epoch, segment: self.summary.id, rank: self.rank }
+        FileId {
+            shard: self.shard,
+            epoch: self.epoch,
+            segment: self.summary.id,
+            rank: self.rank,
+            rollup: self.summary.rollup,
+        }
+    }
+
+    /// The times of its rows that a rollup created by the entry `since` may lack.
+    pub fn pending(&self, since: Sequence) -> TimeRange {
+        Rolled::pending(self.rolled, self.summary.time, since)
+    }
+
+    /// The mark that all the rows of `parts` have.
+    pub(crate) fn common_mark<'a>(parts: impl Iterator<Item = &'a Self> + Clone) -> Option<Rolled> {
+        Rolled::of_all(parts.map(|part| (part.rolled, part.summary.time)))
     }
 
     /// False if it certainly has no row in `range`.
@@ -101,12 +129,20 @@ pub struct FileId {
     pub epoch: Epoch,
     pub segment: SegmentId,
     pub rank: Rank,
+    /// In the key, so that a rebuilt manifest does not take a rollup's figures for rows.
+    pub rollup: Option<RollupId>,
 }
 
 impl FileId {
     pub fn key(self, database: DatabaseId) -> String {
-        let Self { shard, epoch, segment: SegmentId { set, part }, rank } = self;
+        let Self { shard, epoch, segment: SegmentId { set, part }, rank, rollup } = self;
         match rank {
+            Rank(rank) if let Some(rollup) = rollup => {
+                format!(
+                    "shard/{database}/{shard}/{epoch}-{set:016x}-{part}-{rank:x}-{rollup:x}",
+                    rollup = rollup.0
+                )
+            }
             Rank::NONE => format!("shard/{database}/{shard}/{epoch}-{set:016x}-{part}"),
             Rank(rank) => format!("shard/{database}/{shard}/{epoch}-{set:016x}-{part}-{rank:x}"),
         }
@@ -122,6 +158,7 @@ impl FileId {
             epoch: Epoch(words.next()?.parse().ok()?),
             segment: SegmentId { set: hex(words.next()?)?, part: words.next()?.parse().ok()? },
             rank: Rank(words.next().map_or(Some(0), hex)?),
+            rollup: words.next().map_or(Some(None), |word| Some(Some(RollupId(hex(word)?))))?,
         };
         words.next().is_none().then_some(file)
     }

@@ -105,7 +105,13 @@ impl Lifecycle {
             self.config.shards.clone(),
         );
         let reader = Reader::new(scope, network.clone(), log.clone());
-        windlass_chores::start(scope, self.bucket.clone(), reader, self.config.shards.flush_interval);
+        windlass_chores::start(
+            scope,
+            self.bucket.clone(),
+            reader,
+            shards.clock(),
+            self.config.shards.flush_interval,
+        );
         membership.serve(scope, &log, incarnation, shards.clone());
         let neighbours = Neighbours {
             streams: shards.streams().clone(),

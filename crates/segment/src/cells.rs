@@ -17,7 +17,7 @@ pub const DROPPED: u32 = u32::MAX;
 const DENSE: usize = 8;
 
 /// The values of one column.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Cells {
     pub kind: ColumnKind,
     /// The row of each word. Rising once settled.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
-use windlass_base::{ClusterId, Env, Hasher, Sequence, TableId, Turns};
+use windlass_base::{ClusterId, Env, Hasher, RollupId, Sequence, TableId, Turns};
 use windlass_scan::{Scan, TimeRange};
 
 use crate::format::{Layout, PIECE_BYTES, Root, TableEntry, TableIndex};
@@ -41,6 +41,8 @@ pub struct Engine {
     format: SegmentFormat,
     pub(crate) cluster: ClusterId,
     pub(crate) erase: Option<Erase>,
+    /// The rollup whose segments it writes, if not raw ones.
+    layer: Option<RollupId>,
     turns: Option<(Turns, u64)>,
     cache: Arc<Cache<CacheKey, Decoded, ByHeapBytes, Hasher>>,
 }
@@ -96,7 +98,7 @@ impl Engine {
             .expect("both capacities are given");
         let cache = Cache::with_options(options, ByHeapBytes, Hasher::default(), DefaultLifecycle::default());
         let (sizes, format) = (Sizes::default(), SegmentFormat::FIRST);
-        Self { env, sizes, format, cluster, erase: None, turns: None, cache: Arc::new(cache) }
+        Self { env, sizes, format, cluster, erase: None, layer: None, turns: None, cache: Arc::new(cache) }
     }
 
     #[must_use]
@@ -111,7 +113,7 @@ impl Engine {
     }
 
     pub(crate) fn layout(&self) -> Layout {
-        Layout { format: self.format, sizes: self.sizes }
+        Layout { rollup: self.layer, format: self.format, sizes: self.sizes }
     }
 
     /// An engine, with the same cache, whose scans hide what `erase` removes and whose flushes and
@@ -119,6 +121,17 @@ impl Engine {
     #[must_use]
     pub fn erasing(&self, erase: Erase) -> Self {
         Self { erase: Some(erase), ..self.clone() }
+    }
+
+    /// The engine that rewrites the segments of a rollup, or with `None` raw ones.
+    pub(crate) fn for_layer(&self, layer: Option<RollupId>) -> Self {
+        let erase = match (self.erase.clone(), layer) {
+            (Some(Erase { sequence, of_table }), Some(rollup)) => {
+                Some(Erase { sequence, of_table: Arc::new(move |table| of_table(table).for_rollup(rollup)) })
+            }
+            (erase, _) => erase,
+        };
+        Self { erase, layer, ..self.clone() }
     }
 
     /// The same engine, which takes one of `turns` for each job that it gives to a compute thread.
@@ -140,7 +153,8 @@ impl Engine {
             return Err(SegmentError::Unavailable("a volume is judged by its segments".into()));
         }
         let (root, keep) = (self.root(segment).await?, segment.narrow(keep));
-        let (mut waste, expiring, deleted) = Waste::of(&segment.summary, &root, &keep, self.erase.as_ref());
+        let erase = self.for_layer(segment.summary.rollup).erase;
+        let (mut waste, expiring, deleted) = Waste::of(&segment.summary, &root, &keep, erase.as_ref());
         for table in expiring {
             let index = self.index(segment, table.table, TimeRange::ALL).await?;
             waste.expired_bytes += index.map_or(0, |index| table.expired_bytes(&index.chunks));
@@ -175,7 +189,9 @@ impl Engine {
 
     /// Merges `segments`, which are oldest first. See [`crate::plan_compaction`] for which may be.
     pub fn compact(&self, segments: Vec<Segment>, keep: Keep) -> Compaction {
-        Compaction::new(self, segments, keep)
+        let layer = segments.first().and_then(|segment| segment.summary.rollup);
+        assert!(segments.iter().all(|it| it.summary.rollup == layer), "a merge takes segments of one kind");
+        Compaction::new(&self.for_layer(layer), segments, keep)
     }
 
     /// Decodes the indexes that would hold up the first scans of the `keep` tables in `segment`. Returns where

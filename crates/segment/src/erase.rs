@@ -14,7 +14,7 @@ use windlass_batch::SeriesKey;
 use windlass_scan::TimeRange;
 
 use crate::format::{Chunk, Root, TableIndex};
-use crate::{Keep, Summary};
+use crate::{Keep, RollupRules, Summary};
 
 /// The erasures of one catalog.
 #[derive(Clone)]
@@ -32,6 +32,8 @@ pub struct Erasures {
     /// Each with the sequence of its drop. A row that has no other field no longer exists.
     pub dropped_columns: Vec<(ColumnId, Sequence)>,
     pub deletes: Vec<Delete>,
+    /// Those that cover the table.
+    pub rollups: Vec<RollupRules>,
 }
 
 /// Removes the rows in `time` of the series that have all of `tags`, if stamped below `sequence`.
@@ -55,7 +57,7 @@ pub struct Waste {
 
 impl Default for Erasures {
     fn default() -> Self {
-        Self { keep_from: i64::MIN, dropped_columns: Vec::new(), deletes: Vec::new() }
+        Self { keep_from: i64::MIN, dropped_columns: Vec::new(), deletes: Vec::new(), rollups: Vec::new() }
     }
 }
 
@@ -102,6 +104,15 @@ pub(crate) struct Holes(Vec<(Sequence, TimeRange)>);
 impl Holes {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Leaves nothing but `windows`, which rise.
+    pub fn keep_only(&mut self, windows: &[TimeRange]) {
+        let starts = [Some(i64::MIN)].into_iter().chain(windows.iter().map(|it| it.max.checked_add(1)));
+        let ends = windows.iter().map(|it| it.min.checked_sub(1)).chain([Some(i64::MAX)]);
+        let gaps = starts.zip(ends).filter_map(|(min, max)| Some(TimeRange { min: min?, max: max? }));
+        self.0.extend(gaps.map(|gap| (Sequence(u64::MAX), gap)));
+        self.0.sort_by_key(|hole| hole.1.min);
     }
 
     /// Whether a row that was stamped `stamp` is deleted.

@@ -16,6 +16,7 @@ pub fn inspect(object: &[u8], cluster: ClusterId, id: SegmentId) -> Result<Summa
     let (root_bytes, root_at) =
         root_bytes.zip(root_at).ok_or(DecodeError("it does not end in a directory"))?;
     let mut summary = Summary {
+        rollup: None,
         id,
         format: SegmentFormat::FIRST,
         bytes: object.len() as u64,

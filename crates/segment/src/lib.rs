@@ -39,7 +39,7 @@ pub use erase::{Delete, Erase, Erasures, Waste};
 pub use flush::Flush;
 pub use inspect::{inspect, inspect_tables};
 pub use memtable::{Memtable, Snapshot, WriteOrder};
-pub use scan::{Execution, SCAN_BYTES, Size};
+pub use scan::{Execution, RollUp, Rolled, RollupRules, SCAN_BYTES, Size};
 pub use source::{RangeReader, Segment, SegmentError};
 pub use summary::{Built, SegmentFormat, SegmentId, Summary};
 pub use volume::{Binding, VolumePlan, listing_of, plan_volume};

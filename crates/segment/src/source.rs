@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use windlass_base::{DecodeError, SealError};
 
-use crate::{Built, Keep, Summary};
+use crate::{Built, Keep, Rolled, Summary};
 
 /// Why a scan or a compaction stopped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,6 +57,7 @@ pub struct Segment {
     pub reader: Arc<dyn RangeReader>,
     /// The series that count, if not all do. A list may hold one segment twice, for different series.
     pub visible: Option<Keep>,
+    pub rolled: Option<Rolled>,
 }
 
 impl Segment {
@@ -101,7 +102,7 @@ fn are_whole(buffers: &[Bytes], ranges: &[Range<u64>]) -> bool {
 impl From<Built> for Segment {
     /// A segment that stays in memory.
     fn from(built: Built) -> Self {
-        Self { summary: built.summary, reader: Arc::new(built.bytes), visible: None }
+        Self { summary: built.summary, reader: Arc::new(built.bytes), visible: None, rolled: None }
     }
 }
 

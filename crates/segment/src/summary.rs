@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use windlass_base::{DecodeError, Level, Reader, Sequence, TableId, Writer};
+use windlass_base::{DecodeError, Level, Reader, RollupId, Sequence, TableId, Writer};
 use windlass_scan::TimeRange;
 
 /// Far more than any segment, and little enough that sums of sizes cannot overflow.
@@ -54,6 +54,8 @@ pub struct Summary {
     pub id: SegmentId,
     /// Left out by [`Self::encode`]: a manifest stores it apart, if it is not the first.
     pub format: SegmentFormat,
+    /// The rollup whose figures it holds, in place of raw rows. A manifest stores that apart too.
+    pub rollup: Option<RollupId>,
     /// The size of the object.
     pub bytes: u64,
     /// The size of the directory of tables, which ends the object.
@@ -104,6 +106,7 @@ impl Summary {
         let summary = Self {
             id: SegmentId { set: reader.u64()?, part: reader.varint()? },
             format: SegmentFormat::FIRST,
+            rollup: None,
             bytes: reader.varint()?,
             root_bytes: reader.varint()?,
             tables: reader.varint()?..=reader.varint()?,

@@ -1,5 +1,6 @@
 //! Running compactions. Which segments to merge is [`plan_compaction`]'s choice.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -163,12 +164,29 @@ fn is_barrier(segment: &StoredSegment) -> bool {
     segment.part.volume.is_some() || segment.damage().is_some()
 }
 
+/// The raw segments, and then those of each rollup, with their positions. The order of one layer's is no matter to another.
+pub(crate) fn layers(
+    segments: &[Arc<StoredSegment>],
+) -> impl Iterator<Item = (Vec<usize>, Vec<Arc<StoredSegment>>)> {
+    let rollups: BTreeSet<_> = segments.iter().map(|segment| segment.part.summary.rollup).collect();
+    rollups.into_iter().map(|rollup| {
+        segments
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.part.summary.rollup == rollup)
+            .map(|(at, it)| (at, it.clone()))
+            .unzip()
+    })
+}
+
 fn plan(segments: &[Arc<StoredSegment>], effort: Effort) -> Option<Plan> {
-    runs(segments, is_barrier).find_map(|(offset, run)| {
-        let Plan { inputs, anchor } = plan_compaction(&summaries(run), effort)?;
-        Some(Plan {
-            inputs: inputs.into_iter().map(|index| offset + index).collect(),
-            anchor: offset + anchor,
+    layers(segments).find_map(|(positions, layer)| {
+        runs(&layer, is_barrier).find_map(|(offset, run)| {
+            let Plan { inputs, anchor } = plan_compaction(&summaries(run), effort)?;
+            Some(Plan {
+                inputs: inputs.into_iter().map(|index| positions[offset + index]).collect(),
+                anchor: positions[offset + anchor],
+            })
         })
     })
 }
@@ -181,7 +199,8 @@ fn summaries(segments: &[Arc<StoredSegment>]) -> Vec<&Summary> {
 /// however far compaction fell behind.
 pub(crate) fn backlog(segments: &[Arc<StoredSegment>]) -> u64 {
     let mut bytes = 0;
-    for mut left in runs(segments, is_barrier).map(|(_, run)| summaries(run)) {
+    let layers: Vec<_> = layers(segments).map(|(_, layer)| layer).collect();
+    for mut left in layers.iter().flat_map(|layer| runs(layer, is_barrier)).map(|(_, run)| summaries(run)) {
         while let Some(due) = plan_compaction(&left, Effort::Routine) {
             bytes += due.inputs.iter().rev().map(|&index| left.remove(index).bytes).sum::<u64>();
         }
@@ -198,6 +217,9 @@ pub(crate) async fn compact(
     allowance: u64,
 ) -> Result<u64, Error> {
     let _alone = tenure.compacting.lock().await;
+    if plan(&tenure.segments(), effort).is_some() {
+        crate::rollup::before_merging(owner, tenure).await;
+    }
     let renews = effort == Effort::Full && format(&owner.log.current()) > SegmentFormat::FIRST;
     let plan = |segments: &[_]| plan(segments, effort).or_else(|| plan_renewal(segments).filter(|_| renews));
     let mut rewritten = 0;

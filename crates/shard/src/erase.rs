@@ -1,11 +1,12 @@
-//! Tells the engine what a catalog has erased: expired times, dropped fields and deleted rows.
+//! Tells the engine what a catalog has erased: expired times, dropped fields and deleted rows. Raw rows
+//! that have expired stay in the store until their rollups have taken over.
 
 use std::sync::Arc;
 
 use windlass_base::{DatabaseId, Sequence};
-use windlass_catalog::{Catalog, RowDelete};
+use windlass_catalog::{Catalog, Rollup, RowDelete};
 use windlass_scan::TimeRange;
-use windlass_segment::{Delete, Erase, Erasures};
+use windlass_segment::{Delete, Erase, Erasures, RollupRules};
 
 /// The erasures of one database at the time `now`. The catalog must be at least as new as the data.
 pub(crate) fn erasures(catalog: &Catalog, database: DatabaseId, now: i64) -> Erase {
@@ -26,10 +27,19 @@ pub(crate) fn erasures(catalog: &Catalog, database: DatabaseId, now: i64) -> Era
                 tags: vec![],
             })
         });
+        let rules_of = |rollup: &Arc<Rollup>| RollupRules {
+            id: rollup.id,
+            since: rollup.since,
+            width: rollup.width(),
+            counts_from: rollup.counts_from(table),
+            follows_from: rollup.follows_from(table),
+            kept_from: rollup.kept_from(now),
+        };
         Erasures {
-            keep_from: database.kept_from(table, now),
+            keep_from: database.stored_from(table, now),
             dropped_columns: rules.dropped_fields.clone(),
             deletes: rules.deletes.iter().map(delete).chain(expired).collect(),
+            rollups: database.rollups_of(table).map(rules_of).collect(),
         }
     };
     Erase { sequence: catalog.sequence(), of_table: Arc::new(of_table) }

@@ -49,6 +49,7 @@ fn batches() -> [Batch; 2] {
 
 fn manifest() -> Manifest {
     let summary = Summary {
+        rollup: None,
         format: windlass_segment::SegmentFormat::FIRST,
         id: SegmentId { set: 0xabcd, part: 1 },
         bytes: 4000,
@@ -124,6 +125,7 @@ fn replies() -> [Reply; 9] {
         time,
         format: 1,
         segments: 1,
+        rollup: None,
     };
     [
         Reply::Page(Page { run: 0x33, stamp: Sequence(200), frame, last: true }),

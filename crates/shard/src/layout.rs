@@ -59,12 +59,16 @@ mod tests {
             epoch: Epoch(70),
             segment: SegmentId { set: 0xab, part: 1 },
             rank: Rank::NONE,
+            rollup: None,
         };
         assert_eq!(file.key(DatabaseId(2)), "shard/2/5/70-00000000000000ab-1");
         assert_eq!(FileId::parse(&file.key(DatabaseId(2))), Some(file));
         let ranked = FileId { rank: Rank::NONE.next(Epoch(70)), ..file };
         assert_eq!(ranked.key(DatabaseId(2)), "shard/2/5/70-00000000000000ab-1-46000000");
         assert_eq!(FileId::parse(&ranked.key(DatabaseId(2))), Some(ranked));
+        let rolled_up = FileId { rollup: Some(windlass_base::RollupId(0x90)), ..ranked };
+        assert_eq!(rolled_up.key(DatabaseId(2)), "shard/2/5/70-00000000000000ab-1-46000000-90");
+        assert_eq!(FileId::parse(&rolled_up.key(DatabaseId(2))), Some(rolled_up));
         assert_eq!(manifest_key(DatabaseId(2), ShardId(5)), "shard/2/5/manifest");
         assert_eq!(FileId::parse("shard/2/5/manifest"), None);
     }

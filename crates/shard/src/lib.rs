@@ -36,6 +36,7 @@ mod metrics;
 mod owner;
 mod purge;
 mod reclaim;
+mod rollup;
 mod scan;
 mod shards;
 mod stream;

@@ -57,6 +57,7 @@ pub(crate) struct Turns {
     pub claims: Semaphore,
     pub flushes: Semaphore,
     pub compactions: compact::Turns,
+    pub rolling: crate::rollup::Rest,
 }
 
 impl Owner {
@@ -83,6 +84,7 @@ impl Owner {
             turns: Turns {
                 claims: Semaphore::new(CLAIMS_AT_ONCE),
                 flushes: Semaphore::new(FLUSHES_AT_ONCE),
+                rolling: Default::default(),
                 compactions: compact::Turns::new(config.working_bytes),
             },
             tenures: RwLock::default(),

@@ -1,4 +1,4 @@
-//! Carrying out a shard's row deletions, so that the coordinator can retire them.
+//! Carrying out a shard's row deletions and rolling up its closed times, so that the coordinator can retire and seal them.
 
 use std::sync::Arc;
 
@@ -7,10 +7,10 @@ use windlass_base::HashSet;
 use crate::owner::Owner;
 use crate::stream::{Goal, Stuck, catch_up};
 use crate::tenure::Tenure;
-use crate::{Error, flush, reclaim};
+use crate::{Error, flush, reclaim, rollup};
 
 /// Leaves a serving tenure with no row that a deletion in this node's catalog applies to, in its memory, its WAL
-/// or its segments. Returns false if the tenure ended first.
+/// or its segments, and with none that its rollups lack for a closed time. Returns false if the tenure ended first.
 pub(crate) async fn purge(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bool, Error> {
     // A batch that was admitted before a deletion can reach the memtable long after it.
     if windlass_base::obeys("A purge waits for earlier batches") {
@@ -24,6 +24,7 @@ pub(crate) async fn purge(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bo
     let (owner, purged) = (owner.clone(), tenure.clone());
     let rewrite = tenure.env.spawn(async move {
         let flushed = flush::spawn(&owner, &purged).await == Ok(Ok(()));
+        rollup::finish(&owner, &purged).await?;
         reclaim::reclaim(&owner, &purged, &mut HashSet::default()).await?;
         Ok(flushed && !purged.has_ended())
     });

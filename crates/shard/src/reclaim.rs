@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{HashMap, HashSet, Sequence, TableId};
-use windlass_catalog::{Catalog, Position};
+use windlass_catalog::{Catalog, Position, expiry_step};
 use windlass_segment::{Engine, Keep, Plan, SegmentError, Summary};
 
 use crate::cache::StoredSegment;
@@ -20,9 +20,6 @@ use windlass_manifest::Part;
 
 /// A segment is rewritten once one part in this many is waste, so freeing a byte costs at most three.
 const WASTE_SHARE: u64 = 4;
-/// A shard looks for expired rows this many times in its shortest retention, and at least hourly.
-const LOOKS_PER_RETENTION: u32 = 16;
-const MAX_BETWEEN_LOOKS: Duration = Duration::from_secs(3600);
 
 /// Tells a shard's parts apart.
 type Name = (FileId, Position);
@@ -58,7 +55,9 @@ impl Terms {
     fn of(catalog: &Catalog, tenure: &Tenure) -> Self {
         catalog.database(tenure.shard.database).map_or_else(Self::default, |database| Self {
             invalidated: database.invalidated,
-            shortest_retention: database.shortest_retention(),
+            shortest_retention: (database.rollups().iter().filter_map(|it| it.terms.retention))
+                .chain(database.shortest_retention())
+                .min(),
         })
     }
 }
@@ -71,7 +70,7 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
         // Deletes come in runs, and a shard that was only lent is gone again soon.
         sleep(owner.env.jitter(owner.config.flush_interval / 4)).await;
         let terms = Terms::of(&owner.log.current(), &tenure);
-        let rest = terms.shortest_retention.map(|period| MAX_BETWEEN_LOOKS.min(period / LOOKS_PER_RETENTION));
+        let rest = terms.shortest_retention.map(expiry_step);
         let again_at = Instant::now() + rest.unwrap_or_default();
         let mut seen = HashSet::default();
         loop {
@@ -252,7 +251,11 @@ fn is_all_erased(owner: &Owner, tenure: &Tenure, summary: &Summary) -> bool {
     let (now, catalog) = (owner.clock.for_destroying(), owner.log.current());
     let Some(database) = catalog.database(tenure.shard.database) else { return false };
     let is_erased = |table| {
-        catalog.is_table_dropped(database.id, table) || summary.time.max < database.kept_from(table, now)
+        let kept_from = match summary.rollup {
+            None => database.stored_from(table, now),
+            Some(id) => database.rollup(id).map_or(i64::MAX, |rollup| rollup.kept_from(now)),
+        };
+        catalog.is_table_dropped(database.id, table) || summary.time.max < kept_from
     };
     (summary.tables.start().0..=summary.tables.end().0).map(TableId).all(is_erased)
 }

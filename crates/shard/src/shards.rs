@@ -115,6 +115,11 @@ impl Shards {
         }
     }
 
+    /// The clock by which their rows expire.
+    pub fn clock(&self) -> Arc<windlass_clock::Clock> {
+        self.0.clock.clone()
+    }
+
     /// The present, in nanoseconds since 1970, for a decision that cannot be undone. No wrong clock makes it
     /// late; for some hours after the whole cluster was stopped it may be early.
     pub async fn settled_time(&self) -> Result<i64, TimeUnknown> {

@@ -270,11 +270,11 @@ impl Tenure {
 
     pub fn segment_infos(&self) -> Vec<SegmentInfo> {
         let info = |segment: &Arc<StoredSegment>| {
-            let Summary { points, time, .. } = segment.part.summary;
+            let Summary { points, time, rollup, .. } = segment.part.summary;
             let (bytes, series) = (segment.part.stored_bytes(), segment.part.series());
             let format = segment.part.formats().next().map_or(0, |(oldest, _)| oldest.0);
             let (shard, key, segments) = (self.shard.id, segment.key.clone(), segment.part.segments());
-            SegmentInfo { shard, key, bytes, series, points, time, format, segments }
+            SegmentInfo { shard, key, bytes, series, points, time, format, segments, rollup }
         };
         self.segments().iter().map(info).collect()
     }
@@ -442,7 +442,11 @@ impl Contents {
             self.segments.iter().map(|segment| (name(&segment.part), segment)).collect();
         let handle = |part: &Part| match known.get(&name(part)) {
             Some(&segment) if segment.part == *part => segment.clone(),
-            _ => Arc::new(StoredSegment::new(owner.cache.clone(), shard.database, part.clone())),
+            former => {
+                let new = Arc::new(StoredSegment::new(owner.cache.clone(), shard.database, part.clone()));
+                former.inspect(|former| _ = former.successor.set(new.clone()));
+                new
+            }
         };
         self.is_on_probation = manifest.claims_since_flush >= poison::SUSPICIOUS_CLAIMS;
         self.segments = manifest.parts.iter().map(handle).collect();

@@ -34,11 +34,14 @@ pub(crate) async fn bind(owner: &Owner, tenure: &Tenure, count: usize) -> Result
     let segments = tenure.segments();
     // A segment of an old format is still to be rewritten.
     let stays_out = |it: &StoredSegment| it.damage().is_some() || compact::is_outdated(it);
-    let due = compact::runs(&segments[..count.min(segments.len())], stays_out).find_map(|(start, run)| {
-        let listed: Vec<_> = run.iter().map(|it| (&it.part.summary, it.part.depth())).collect();
-        Some((start, plan_volume(&listed, owner.config.binding)?))
+    let due = compact::layers(&segments[..count.min(segments.len())]).find_map(|(_, layer)| {
+        let due = compact::runs(&layer, stays_out).find_map(|(start, run)| {
+            let listed: Vec<_> = run.iter().map(|it| (&it.part.summary, it.part.depth())).collect();
+            Some((start, plan_volume(&listed, owner.config.binding)?))
+        })?;
+        Some((layer, due))
     });
-    let Some((start, VolumePlan { inputs, place })) = due else { return Ok(None) };
+    let Some((segments, (start, VolumePlan { inputs, place }))) = due else { return Ok(None) };
     let last = start + inputs[inputs.len() - 1];
     let bound: Vec<_> = inputs.iter().map(|&position| segments[start + position].clone()).collect();
     let parts = || bound.iter().map(|segment| &segment.part);

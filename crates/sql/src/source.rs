@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use windlass_catalog::records::PEER_V2;
+use windlass_catalog::records::{PEER_V2, PEER_V3};
 use windlass_catalog::{Catalog, TableSchema, Token};
 use windlass_gather::NodeReply;
 pub use windlass_gather::message::SegmentInfo;
@@ -60,6 +60,11 @@ pub trait View: Send + Sync {
     /// Whether every owner can compute formulas and moments.
     fn has_formulas(&self) -> bool {
         self.catalog().level() >= PEER_V2.level()
+    }
+
+    /// Whether every owner can compute the course of a value.
+    fn has_courses(&self) -> bool {
+        self.catalog().level() >= PEER_V3.level()
     }
 
     async fn table_names(&self) -> Result<Vec<Arc<str>>>;

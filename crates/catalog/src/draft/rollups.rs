@@ -8,7 +8,7 @@ use windlass_base::{DatabaseId, RollupId, Sequence, TableId};
 use super::{Draft, Step, within};
 use crate::database::kept_from;
 use crate::names::check_length;
-use crate::records::{DropRollup, PutRollup};
+use crate::records::{DropRollup, PutRollup, VOLUMES};
 use crate::rollup::Horizon;
 use crate::{
     AUTOGEN, Database, MAX_ROLLUPS, ROLLUP_WIDTHS, Refusal, Rollup, RollupChange, RollupTerms, RowFilter,
@@ -48,6 +48,8 @@ impl Draft<'_> {
     }
 
     fn create_rollup(&mut self, database: &Database, terms: &RollupTerms, now: i64) -> Step {
+        // The manifests that can list its segments came with that row.
+        self.catalog.require("a rollup", VOLUMES.level()).map_err(Refusal::Gated)?;
         let mut terms = terms.clone();
         terms.tables.sort_unstable();
         terms.tables.dedup();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tokio::sync::Mutex;
-use windlass_catalog::AUTOGEN;
+use windlass_catalog::{AUTOGEN, Rollup};
 use windlass_quota::outside;
 use windlass_sql::{Error, Result, Source, View};
 
@@ -36,15 +36,15 @@ pub(crate) struct Databases {
 pub(crate) struct Found {
     view: Arc<dyn View>,
     pub name: Text,
+    rollup: Option<Arc<Rollup>>,
 }
 
 impl Found {
     pub async fn load(self) -> Result<Option<Table>> {
-        Ok(self.view.table(&self.name).await?.map(|schema| Table {
-            view: self.view,
-            schema,
-            name: self.name,
-        }))
+        let Self { view, name, rollup } = self;
+        let schema =
+            view.table(&name).await?.filter(|table| rollup.as_ref().is_none_or(|it| it.covers(table.id)));
+        Ok(schema.map(|schema| Table { view, schema, name, rollup, now: i64::MAX }))
     }
 }
 
@@ -63,7 +63,14 @@ impl Databases {
 
     pub async fn find(&self, measurement: &Measurement, unnamed: Policies) -> Result<Vec<Found>> {
         let ((database, policy), mut found) = (self.qualify(measurement)?, Vec::new());
-        for view in self.views(database, policy, unnamed).await? {
+        let (views, rollup) = match self.views(database, policy, unnamed).await {
+            Err(missing @ (Error::DatabaseNotFound(_) | Error::Denied(_))) => {
+                let (view, rollup) = self.rollup(database, policy).await?.ok_or(missing)?;
+                (vec![view], Some(rollup))
+            }
+            views => (views?, None),
+        };
+        for view in views {
             let names: Vec<_> = match &measurement.name {
                 Pattern::Name(name) => view.table(name).await?.map(|_| name.clone()).into_iter().collect(),
                 many => view
@@ -74,9 +81,26 @@ impl Databases {
                     .map(|name| text(name))
                     .collect(),
             };
-            found.extend(names.into_iter().map(|name| Found { view: view.clone(), name }));
+            found.extend(names.into_iter().map(|name| Found {
+                view: view.clone(),
+                name,
+                rollup: rollup.clone(),
+            }));
         }
         Ok(found)
+    }
+
+    /// The rollup that a policy means, and the view of its database.
+    async fn rollup(
+        &self,
+        database: &str,
+        policy: Option<&str>,
+    ) -> Result<Option<(Arc<dyn View>, Arc<Rollup>)>> {
+        let name =
+            policy.map_or(database.into(), |policy| windlass_catalog::policy_database(database, policy));
+        let Some((base, _)) = name.split_once('/') else { return Ok(None) };
+        let Some(view) = self.open_if_allowed(base).await? else { return Ok(None) };
+        Ok(view.catalog().rollup_as_policy(&name).map(|(_, rollup)| (view.clone(), rollup.clone())))
     }
 
     async fn views(

@@ -12,10 +12,12 @@ pub(crate) use decode::{Stretch, Watch};
 pub(crate) use filter::{Filter, one_of};
 use futures::TryStreamExt;
 use windlass_base::{ColumnId, ColumnKind, DatabaseId};
-use windlass_catalog::TableSchema;
+use windlass_catalog::{Rollup, TableSchema};
 use windlass_quota::claim;
-use windlass_scan::{Column, Datum, Frame, Merger, Output, Predicate, Scan, SortKey, Test, Top, Vector};
-use windlass_sql::{Error, Result, View};
+use windlass_scan::{
+    Column, Datum, Formula, Frame, Merger, Output, Predicate, Scan, SortKey, Test, Top, Vector,
+};
+use windlass_sql::{Error, Result, View, check_exact};
 
 use crate::output::Key;
 use crate::plan::position;
@@ -57,14 +59,26 @@ pub(crate) trait Collector: Send {
 
 #[derive(Clone)]
 pub(crate) struct Table {
-    view: Arc<dyn View>,
+    pub(crate) view: Arc<dyn View>,
     pub schema: Arc<TableSchema>,
     pub name: Text,
+    /// What it is read through, if not its raw rows.
+    pub rollup: Option<Arc<Rollup>>,
+    /// The statement's, once it is known.
+    pub now: i64,
 }
 
 impl Table {
     pub fn identity(&self) -> (&str, DatabaseId) {
         (&self.name, self.schema.database)
+    }
+
+    /// The same table through each of its rollups, with the dropped ones that can be brought back.
+    pub fn through_rollups(&self) -> Vec<Self> {
+        let catalog = self.view.catalog();
+        let rollups =
+            catalog.database(self.schema.database).into_iter().flat_map(|it| it.rollups_of(self.schema.id));
+        rollups.map(|rollup| Self { rollup: Some(rollup.clone()), ..self.clone() }).collect()
     }
 
     pub fn tags(&self) -> impl Iterator<Item = windlass_catalog::Column<'_>> {
@@ -102,6 +116,17 @@ impl Table {
         &self,
         filter: &Filter<'_>,
         output: Output,
+        take: impl FnMut(&Frame) -> Result<()> + Send,
+    ) -> Result<()> {
+        self.scan_computing(filter, output, Vec::new(), take).await
+    }
+
+    /// As [`Self::scan`], for an output that names `formulas`.
+    pub async fn scan_computing(
+        &self,
+        filter: &Filter<'_>,
+        output: Output,
+        formulas: Vec<Formula>,
         mut take: impl FnMut(&Frame) -> Result<()> + Send,
     ) -> Result<()> {
         if filter.is_hopeless() {
@@ -111,8 +136,11 @@ impl Table {
             time: filter.range,
             filters: filter.predicates.clone(),
             output,
+            formulas,
+            rollup: self.rollup.as_ref().map(|rollup| rollup.id),
             ..Scan::rows(self.schema.id, Vec::new())
         };
+        self.rollup.iter().try_for_each(|rollup| check_exact(&scan, rollup, self.now))?;
         let mut frames = self.view.scan(&scan).await?.ok_or_else(outdated)?;
         while let Some(frame) = frames.try_next().await? {
             claim(frame.bytes() * GROWTH)?;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use windlass_base::ColumnKind;
-use windlass_scan::TimeRange;
+use windlass_scan::{Moments, TimeRange};
 use windlass_sql::Result;
 
 use super::emit::{Emitter, stand_in};
@@ -66,6 +66,14 @@ impl<'a> Calls<'a> {
     pub fn add_point(&mut self, call: usize, bucket: i64, point: Point, weight: i64) {
         let reduction = &self.reductions[call];
         reduction.add(reduction.state_in(&mut self.series.current()[call], bucket), point, weight);
+    }
+
+    /// Adds many values to a `stddev` of the current series.
+    pub fn add_moments(&mut self, call: usize, bucket: i64, more: Moments) {
+        if let State::Moments(held) = self.reductions[call].state_in(&mut self.series.current()[call], bucket)
+        {
+            *held = held.merge(more);
+        }
     }
 
     /// The start of the bucket that holds `time`, or 0 without buckets.
@@ -146,7 +154,7 @@ impl Run<'_> {
             let wanted =
                 Wanted { tags: self.tags, columns: &columns, required: calls.active.len(), is_ordered };
             for table in self.tables {
-                let mut table = table.clone();
+                let mut table = Table { now: self.now, ..table.clone() };
                 while let Err(error) = self.read_calls(&table, range, &wanted, &mut calls).await {
                     table = table.after(error).await?;
                 }

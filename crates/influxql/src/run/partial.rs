@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use windlass_base::{ColumnId, ColumnKind};
-use windlass_scan::{Aggregate, Column, Frame, Function, Output, TimeBucket, TimeRange};
-use windlass_sql::Result;
+use windlass_scan::{
+    Aggregate, Column, Datum, Formula, Frame, Function, MAX_FORMULAS, Merger, Moments, Output, Step, Stretch,
+    TimeBucket, TimeRange,
+};
+use windlass_sql::{Error, Result, overlapping_series};
 
 use super::Run;
 use super::calls::Calls;
@@ -29,11 +32,16 @@ enum Partial {
         sum: usize,
         check: usize,
     },
+    /// With its other parts in the next vectors.
+    Moments(usize),
+    /// Only of a rollup, since it takes one series.
+    Course(usize),
 }
 
 pub(super) struct Partials {
     group_by: Vec<ColumnId>,
     aggregates: Vec<Aggregate>,
+    formulas: Vec<Formula>,
     buckets: Vec<(TimeRange, Option<TimeBucket>)>,
     keys: Keys,
     /// The vector of each plain column, which is a tag or missing.
@@ -51,19 +59,18 @@ impl Run<'_> {
             stored => stored.is_none().then_some(None),
         });
         let plain = plain.collect::<Option<_>>().filter(|_| filter.rest.is_empty())?;
-        let (mut aggregates, mut calls) = (Vec::new(), Vec::new());
+        let (mut aggregates, mut formulas, mut calls) = (Vec::new(), Vec::new(), Vec::new());
         for &call in active {
             let planned = &self.plan.calls[call];
             let Some(column) = table.column(&planned.input) else { continue };
             let cast = planned.input.cast;
             let is_exact = matches!(cast, Cast::Nothing | Cast::Field | Cast::To(ColumnKind::Float))
                 || cast == Cast::To(column.kind);
-            let mut vector = |function| {
-                let index = position(&mut aggregates, Aggregate::Of(function, column));
-                group_by.len()
-                    + index
-                    + aggregates[..index].iter().filter(|earlier| earlier.has_time()).count()
+            let mut vector_of = |aggregate| {
+                let index = position(&mut aggregates, aggregate);
+                group_by.len() + aggregates[..index].iter().map(Aggregate::vectors).sum::<usize>()
             };
+            let mut vector = |function| vector_of(Aggregate::Of(function, column));
             let partial =
                 match planned.call.reducer.as_ref().filter(|_| is_exact && column.kind != ColumnKind::Tag)? {
                     Reducer::Count => Partial::Count(vector(Function::Count)),
@@ -75,6 +82,16 @@ impl Run<'_> {
                         Partial::Selected(vector(if *lowest { Function::MinAt } else { Function::MaxAt }))
                     }
                     _ if !column.is_number() => return None,
+                    Reducer::Stddev if table.view.has_formulas() && formulas.len() < MAX_FORMULAS => {
+                        let mut as_float = || {
+                            Column::of_formula(position(&mut formulas, Formula(vec![Step::Field(column)])))
+                        };
+                        let float = if column.kind == ColumnKind::Float { column } else { as_float() };
+                        Partial::Moments(vector_of(Aggregate::Moments(float, float)))
+                    }
+                    Reducer::Integral(_) if table.rollup.is_some() => {
+                        Partial::Course(vector_of(Aggregate::Course { column, by_point: false }))
+                    }
                     Reducer::Spread => Partial::Extremes(vector(Function::Min), vector(Function::Max)),
                     Reducer::Mean => Partial::FloatSum {
                         sum: vector(Function::FloatSum),
@@ -99,7 +116,7 @@ impl Run<'_> {
             }
             None => vec![(filter.range, None)],
         };
-        Some(Partials { group_by, aggregates, buckets, keys, plain, calls })
+        Some(Partials { group_by, aggregates, formulas, buckets, keys, plain, calls })
     }
 }
 
@@ -111,7 +128,17 @@ impl Partials {
                 bucket,
                 aggregates: self.aggregates.clone(),
             };
-            table.scan(&Filter { range, ..filter.clone() }, output, |frame| self.add(frame, calls)).await?;
+            // Only all the stretches of a group together show whether they overlap.
+            let has_courses = self.calls.iter().any(|call| matches!(call.2, Partial::Course(_)));
+            let mut whole = has_courses.then(|| Merger::new(&output));
+            let take = |frame: &Frame| match &mut whole {
+                Some(whole) => whole.push(frame).map_err(|error| Error::Internal(error.to_string())),
+                None => self.add(frame, calls),
+            };
+            table
+                .scan_computing(&Filter { range, ..filter.clone() }, output, self.formulas.clone(), take)
+                .await?;
+            whole.map_or(Ok(()), |whole| self.add(&whole.finish(), calls))?;
         }
         Ok(())
     }
@@ -148,6 +175,21 @@ impl Partials {
                             calls.add_point(*call, bucket, point, count.map_or(1, word));
                         }
                     }
+                    Partial::Moments(first) => {
+                        let parts = std::array::from_fn(|part| f64::from_bits(word(first + part) as u64));
+                        Some(Moments::from_parts(parts))
+                            .filter(|all| all.count > 0.0)
+                            .inspect(|&all| calls.add_moments(*call, bucket, all));
+                    }
+                    Partial::Course(vector) => {
+                        let Datum::Text(text) = frame.vectors[vector].get(row) else { continue };
+                        let whole = Stretch::join(&mut Vec::from_iter(Stretch::from_text(text)));
+                        for (time, value) in
+                            whole.map_err(|_| overlapping_series("integral"))?.into_iter().flat_map(outline)
+                        {
+                            add(time, Value::Float(value), 1)?;
+                        }
+                    }
                     Partial::WholeSum { sum, check } => match (at(sum).float(), at(check).float()) {
                         (Some(wrapped), Some(near)) if (wrapped - near).abs() > i64::MAX as f64 => {
                             return Err(overflow());
@@ -158,5 +200,16 @@ impl Partials {
             }
         }
         Ok(())
+    }
+}
+
+/// Up to three points with the ends of `stretch` and the same area under them.
+fn outline(Stretch { first, last, area, .. }: Stretch) -> Vec<(i64, f64)> {
+    let middle = first.0.midpoint(last.0);
+    let [before, after] = [middle - first.0, last.0 - middle].map(|nanos| nanos as f64 / 1e9);
+    match last.0 - first.0 {
+        0 => vec![first],
+        1 => vec![first, last],
+        _ => vec![first, (middle, (2.0 * area - first.1 * before - last.1 * after) / (before + after)), last],
     }
 }

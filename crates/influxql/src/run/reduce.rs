@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use windlass_scan::Moments;
 use windlass_sql::Result;
 
 use crate::plan::Reducer;
@@ -47,12 +48,7 @@ pub(super) enum State {
         count: i64,
     },
     Range(Option<(Value, Value)>),
-    /// Welford's.
-    Moments {
-        count: f64,
-        mean: f64,
-        squares: f64,
-    },
+    Moments(Moments),
     Best(Option<Point>),
     Floats(Vec<f64>),
     Tally(BTreeMap<Value, Seen>),
@@ -104,7 +100,7 @@ impl Reduction<'_> {
             Some(Reducer::Count) => State::Count(0),
             Some(Reducer::Sum | Reducer::Mean) => State::Sum { halves: (0, 0), float: None, count: 0 },
             Some(Reducer::Spread) => State::Range(None),
-            Some(Reducer::Stddev) => State::Moments { count: 0.0, mean: 0.0, squares: 0.0 },
+            Some(Reducer::Stddev) => State::Moments(Moments::default()),
             Some(Reducer::First | Reducer::Last | Reducer::Min | Reducer::Max) => State::Best(None),
             Some(Reducer::Median) => State::Floats(Vec::new()),
             Some(Reducer::Percentile(_)) if self.only_floats => State::Floats(Vec::new()),
@@ -134,12 +130,8 @@ impl Reduction<'_> {
                 let (least, most) = range.take().unwrap_or((point.value.clone(), point.value.clone()));
                 *range = Some((least.min(point.value.clone()), most.max(point.value)));
             }
-            (State::Moments { count, mean, squares }, _) => {
-                let Some(value) = point.value.float() else { return };
-                let distance = value - *mean;
-                *count += 1.0;
-                *mean += distance / *count;
-                *squares += distance * (value - *mean);
+            (State::Moments(held), _) => {
+                *held = point.value.float().map_or(*held, |value| held.merge(Moments::of_pair(value, value)))
             }
             (State::Floats(floats), _) => floats.extend(point.value.float()),
             (State::Tally(tally), _) => {
@@ -198,7 +190,7 @@ impl Reduction<'_> {
             (State::Sum { halves, float: Some(float), .. }, _) => Value::Float(join(halves) as f64 + float),
             (State::Range(Some((least, most))), _) => Operator::Subtract.apply(&most, &least)?,
             // Of one point it is NaN, which is shown as null but is not filled.
-            (State::Moments { count, squares, .. }, _) => Value::Float((squares / (count - 1.0)).sqrt()),
+            (State::Moments(all), _) => Value::Float((all.spreads[0] / (all.count - 1.0)).sqrt()),
             (State::Floats(floats), Some(&Reducer::Percentile(percent))) => {
                 match percentile(floats, percent, f64::total_cmp) {
                     Some(float) => Value::Float(float),

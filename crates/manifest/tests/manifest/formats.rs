@@ -28,6 +28,7 @@ fn seal(level: Level) -> Seal {
 
 fn manifest() -> Manifest {
     let summary = Summary {
+        rollup: None,
         format: SegmentFormat::SECOND,
         id: SegmentId { set: 0xabcd, part: 1 },
         bytes: 4000,

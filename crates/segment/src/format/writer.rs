@@ -21,6 +21,7 @@ const CHUNK_TEXT_BYTES: usize = 1 << 20;
 /// How a set of segments is written.
 #[derive(Clone, Copy, Default)]
 pub struct Layout {
+    pub rollup: Option<windlass_base::RollupId>,
     pub format: SegmentFormat,
     pub sizes: Sizes,
 }
@@ -181,6 +182,7 @@ impl SegmentWriter {
         self.out.extend_from_slice(&root);
 
         let summary = Summary {
+            rollup: self.layout.rollup,
             id,
             format: self.layout.format,
             bytes: self.out.len() as u64,

@@ -8,6 +8,7 @@ use windlass_scan::{
     TimeRange, as_float,
 };
 
+use super::rollup::window_at;
 use super::view::{StoredChunk, View, in_common};
 use super::walk::Sink;
 use crate::cells::Cells;
@@ -29,8 +30,8 @@ pub struct AggregateSink<'a> {
     spans_times: Vec<i64>,
     /// A chunk's state for each aggregate.
     glanced: Vec<Option<u64>>,
-    /// Counts the series. See [`Groups::add_stretch`].
-    trail: u64,
+    /// How many have begun.
+    series: u64,
 }
 
 impl<'a> AggregateSink<'a> {
@@ -46,7 +47,7 @@ impl<'a> AggregateSink<'a> {
             spans_group: None,
             spans_times: Vec::new(),
             glanced: Vec::new(),
-            trail: 0,
+            series: 0,
         }
     }
 
@@ -66,7 +67,7 @@ impl<'a> AggregateSink<'a> {
         self.groups.slot(group, if self.bucket.is_some() { bucket.min } else { 0 })
     }
 
-    fn find_spans(&mut self, view: &View<'_>) {
+    pub fn find_spans(&mut self, view: &View<'_>) {
         let (times, group, mut start) = (view.times(), self.tag_group(view.key), 0);
         // Devices tend to sample in step, and then one's spans serve the next.
         if self.spans_group == Some(group) && self.spans_times == times {
@@ -109,19 +110,45 @@ impl<'a> AggregateSink<'a> {
         self.groups.add(index, spans.map(|(slot, _, values)| (slot, reduce(&cells.words[values]))));
     }
 
-    fn take_course(&mut self, index: usize, by_point: bool, cells: &Cells, times: &[i64]) {
-        let point = |at: usize| (times[cells.rows[at] as usize], as_float(cells.kind, cells.words[at]));
+    /// Calls `visit` with the slot and the position of each of the values in `rows`.
+    pub fn for_each_value(&mut self, rows: &[u32], mut visit: impl FnMut(&mut Groups, Slot, usize)) {
+        for (slot, _, values) in with_values(&self.spans, rows) {
+            values.for_each(|at| visit(&mut self.groups, slot, at));
+        }
+    }
+
+    /// Gives the trail of a time of the current series, of which another scan reads what is within some windows, or
+    /// what is between them. See [`Groups::add_stretch`].
+    pub fn trails(&self) -> impl Fn(&[TimeRange], i64) -> u64 + use<> {
+        let series = self.series;
+        move |windows, time| series << u32::BITS | window_at(windows, time) as u64
+    }
+
+    fn take_course(&mut self, index: usize, by_point: bool, view: &View<'_>, column: usize) {
+        let (cells, windows) = (view.cells(column), view.query.windows_of(view.key).unwrap_or_default());
+        let point =
+            |at: usize| (view.times()[cells.rows[at] as usize], as_float(cells.kind, cells.words[at]));
+        let trail = self.trails();
+        if by_point || windows.len() > 1 {
+            return self.for_each_value(&cells.rows, |groups, slot, at| {
+                let (time, value) = point(at);
+                groups.add_stretch(
+                    slot,
+                    index,
+                    Stretch::of_point(time, value),
+                    (!by_point).then(|| trail(windows, time)),
+                );
+            });
+        }
         for (slot, _, values) in with_values(&self.spans, &cells.rows) {
-            if by_point {
-                let each = values.map(point).map(|(time, value)| Stretch::of_point(time, value));
-                each.for_each(|stretch| self.groups.add_stretch(slot, index, stretch, None));
-            } else if let Some(stretch) = Stretch::of_points(values.map(point)) {
-                self.groups.add_stretch(slot, index, stretch, Some(self.trail));
+            if let Some(stretch) = Stretch::of_points(values.map(point)) {
+                self.groups.add_stretch(slot, index, stretch, Some(trail(&[], 0)));
             }
         }
     }
 
-    fn take_column(&mut self, index: usize, function: Function, cells: &Cells, times: &[i64]) {
+    /// Aggregates `cells` in each span. `times` has an entry for each row.
+    pub fn take_column(&mut self, index: usize, function: Function, cells: &Cells, times: &[i64]) {
         let plain = |word: Option<u64>| (word.map_or(Datum::Null, Datum::Word), 0);
         let words = |values: Range<usize>| Some(&cells.words[values]).filter(|words| !words.is_empty());
         let timed = |value: Option<usize>| {
@@ -159,7 +186,7 @@ impl<'a> AggregateSink<'a> {
 
 impl Sink for AggregateSink<'_> {
     fn start_series(&mut self) {
-        self.trail += 1;
+        self.series += 1;
         self.tag_group.take_if(|_| !self.group_by.is_empty());
     }
 
@@ -201,7 +228,7 @@ impl Sink for AggregateSink<'_> {
             }
             if let (Aggregate::Course { by_point, .. }, Some(column)) = (*aggregate, *input) {
                 view.load(column)?;
-                self.take_course(index, by_point, view.cells(column), view.times());
+                self.take_course(index, by_point, view, column);
                 continue;
             }
             if let Aggregate::Moments(x, y) = *aggregate {

@@ -1,9 +1,10 @@
 //! What reading a series costs, in decoded values. It bounds a slice's time and its frame's size.
 
 use windlass_base::ColumnKind;
-use windlass_scan::{Column, TimeRange};
+use windlass_scan::TimeRange;
 
-use super::source::{Source, chunks_in};
+use super::query::Query;
+use super::source::Source;
 use crate::format::TEXT_BYTES_PER_ROW;
 
 /// Starting on a run costs about this many values.
@@ -13,14 +14,17 @@ const VALUE_BYTES: usize = 8;
 
 /// The costs of one scan.
 #[derive(Clone, Copy)]
-pub struct Costs {
+pub struct Costs<'a> {
+    pub query: &'a Query,
     columns: usize,
     has_strings: bool,
 }
 
-impl Costs {
-    pub fn new(columns: &[Column]) -> Self {
+impl<'a> Costs<'a> {
+    pub fn new(query: &'a Query) -> Self {
+        let columns = &query.columns;
         Self {
+            query,
             columns: columns.len().max(1),
             has_strings: columns.iter().any(|column| column.kind == ColumnKind::String),
         }
@@ -48,7 +52,7 @@ impl Costs {
         };
         match source {
             Source::Stored { index, series, .. } => {
-                for (_, chunk) in chunks_in(index, series[position] as usize, time) {
+                for (_, chunk) in self.query.chunks_in(index, series[position] as usize, time) {
                     let text_rows = (chunk.weight - u32::from(chunk.rows)) as usize;
                     mark(chunk.time.min, cost(chunk.rows.into(), text_rows * TEXT_BYTES_PER_ROW));
                 }

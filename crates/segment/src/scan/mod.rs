@@ -16,6 +16,7 @@ mod job;
 mod pages;
 mod plan;
 mod query;
+mod rollup;
 mod rows;
 mod settled;
 mod slice;
@@ -30,11 +31,14 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use windlass_scan::{Frame, Merger, Output, Scan};
+use windlass_base::Sequence;
+use windlass_scan::{Frame, Merger, Output, Scan, TimeRange};
 
 use self::job::Job;
 use self::plan::Planner;
 use self::query::Query;
+use self::rollup::RolledScan;
+pub use self::rollup::{RollUp, Rolled, RollupRules};
 use self::slice::Slice;
 use self::source::Source;
 use self::walk::Walked;
@@ -83,6 +87,9 @@ pub enum Size {
 /// A scan in progress. It works only while [`Execution::next`] is polled, and stops when dropped.
 pub struct Execution {
     planner: Planner,
+    /// Of a scan that reads a rollup: what plans its parts, and then those that come after `planner`.
+    preparing: Option<BoxFuture<'static, Result<Vec<Planner>, SegmentError>>>,
+    later: VecDeque<Planner>,
     /// Of the current round.
     sources: Arc<[Source]>,
     slices: VecDeque<Slice>,
@@ -103,13 +110,15 @@ impl Execution {
         segments: Vec<Segment>,
         memtables: Vec<Snapshot>,
     ) -> Self {
+        let mut erasures = Erasures::of(engine.erase.as_ref(), scan.table, scan.time, Sequence(0));
+        let rolled = RolledScan::choose(&engine, &scan, &hashes, &erasures, &segments);
         let stored = segments
             .iter()
             .map(|segment| &segment.summary)
             .filter(|summary| summary.may_hold(scan.table, scan.time));
         let stamp =
             stored.map(|summary| summary.stamp).chain(memtables.iter().map(Snapshot::lowest_stamp)).min();
-        let erasures = Erasures::of(engine.erase.as_ref(), scan.table, scan.time, stamp.unwrap_or_default());
+        erasures.deletes.retain(|delete| Some(delete.sequence) > stamp);
         let time = scan.time.intersect(erasures.unexpired());
         let passes_through = match &scan.output {
             Output::Rows(_) => true,
@@ -117,13 +126,29 @@ impl Execution {
             Output::Aggregate { .. } => scan.output.lists_points(),
         };
         let query = Query::new(scan, hashes, erasures, FRAME_SLICES * engine.sizes.slice_cost);
+        let Some(rolled) = rolled.transpose() else {
+            return Self {
+                passes_through,
+                ..Self::of(Planner::new(engine, query, time, segments, memtables))
+            };
+        };
+        let idle = Planner::new(engine, query, TimeRange::EMPTY, Vec::new(), Vec::new());
         Self {
-            planner: Planner::new(engine, query, time, segments, memtables),
+            preparing: Some(async move { rolled?.plan(segments, memtables).await }.boxed()),
+            ..Self::of(idle)
+        }
+    }
+
+    fn of(planner: Planner) -> Self {
+        Self {
+            planner,
+            preparing: None,
+            later: VecDeque::new(),
             sources: Arc::new([]),
             slices: VecDeque::new(),
             running: FuturesOrdered::new(),
             merger: None,
-            passes_through,
+            passes_through: false,
             sharers: 1,
             failure: None,
         }
@@ -133,6 +158,7 @@ impl Execution {
     pub async fn size(&mut self) -> Result<Size, SegmentError> {
         self.plan().await.inspect_err(|failure| self.failure = Some(failure.clone()))?;
         Ok(match self.slices.len() {
+            _ if !self.later.is_empty() => Size::Merged,
             0 => Size::Small,
             1 if self.slices[0].cost <= self.planner.query.frame_values && !self.planner.goes_on() => {
                 Size::Small
@@ -161,7 +187,14 @@ impl Execution {
     }
 
     fn is_drained(&self) -> bool {
-        self.slices.is_empty() && self.running.is_empty() && !self.planner.has_more()
+        let has_planned_all = !self.planner.has_more() && self.preparing.is_none() && self.later.is_empty();
+        self.slices.is_empty() && self.running.is_empty() && has_planned_all
+    }
+
+    /// For a scan whose sinks return nothing.
+    async fn run_to_end(mut self) -> Result<(), SegmentError> {
+        while self.next_slice().await?.is_some() {}
+        Ok(())
     }
 
     async fn advance(&mut self) -> Result<Option<Frame>, SegmentError> {
@@ -188,7 +221,16 @@ impl Execution {
     }
 
     async fn plan(&mut self) -> Result<(), SegmentError> {
-        while self.slices.is_empty() && self.running.is_empty() && self.planner.has_more() {
+        if let Some(preparing) = &mut self.preparing {
+            self.later = preparing.await?.into();
+            self.preparing = None;
+        }
+        while self.slices.is_empty() && self.running.is_empty() {
+            if !self.planner.has_more() {
+                let Some(next) = self.later.pop_front() else { break };
+                self.planner = next;
+                continue;
+            }
             let (sources, slices) = self.planner.next_round().await?;
             (self.sources, self.slices) = (sources, slices.into());
         }

@@ -8,7 +8,6 @@ use windlass_base::{ColumnKind, DecodeError};
 use windlass_scan::{Column, TimeRange};
 
 use super::query::Query;
-use super::source::chunks_in;
 use crate::codec::run::Run;
 use crate::format::{Chunk, ColumnPages, TableIndex};
 use crate::{Segment, SegmentError};
@@ -84,7 +83,7 @@ impl Pages {
         witnesses: Witnesses,
     ) -> Self {
         let mut groups = Vec::new();
-        for (chunk, _) in series.iter().flat_map(|&series| chunks_in(index, series as usize, time)) {
+        for (chunk, _) in series.iter().flat_map(|&series| query.chunks_in(index, series as usize, time)) {
             let group = index.group_of(chunk) as u32;
             groups.extend((groups.last() != Some(&group)).then_some(group));
         }

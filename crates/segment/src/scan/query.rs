@@ -1,11 +1,15 @@
 //! A scan, prepared for running.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use windlass_base::{ColumnId, HashMap, TableId};
-use windlass_scan::{Column, Formula, Output, Predicate, Scan, Top};
+use windlass_scan::{Column, Formula, Output, Predicate, Scan, TimeRange, Top};
 
+use super::rollup::{Role, Windows, reaches};
+use super::source::chunks_in;
 use crate::Erasures;
+use crate::format::{Chunk, TableIndex};
 use crate::tags::TagFilter;
 
 /// What every part of an execution shares.
@@ -14,6 +18,9 @@ pub struct Query {
     pub hashes: RangeInclusive<u64>,
     pub erasures: Erasures,
     pub tags: TagFilter,
+    /// The only rows to read, if not all are.
+    pub windows: Option<Arc<Windows>>,
+    pub role: Role,
     /// The filters that must look at each row.
     pub filters: Vec<Predicate>,
     pub output: Output,
@@ -53,6 +60,8 @@ impl Query {
             hashes,
             erasures,
             tags,
+            windows: None,
+            role: Role::Answer,
             filters,
             output,
             formulas,
@@ -61,6 +70,30 @@ impl Query {
             inputs,
             positions,
         }
+    }
+
+    /// The latest time up to `time` at which a round or a slice may begin.
+    pub fn seam_before(&self, time: i64) -> i64 {
+        if let Role::Tally { rules, .. } = self.role { rules.bucket_of(time).min } else { time }
+    }
+
+    /// The times of a series that are read, if not all are.
+    #[inline]
+    pub fn windows_of(&self, key: &[u8]) -> Option<&[TimeRange]> {
+        self.windows.as_ref().map(|windows| windows.of(key))
+    }
+
+    /// The chunks of a series that are read for `time`, with their positions.
+    #[inline]
+    pub fn chunks_in<'a>(
+        &'a self,
+        index: &'a TableIndex,
+        series: usize,
+        time: TimeRange,
+    ) -> impl Iterator<Item = (usize, &'a Chunk)> {
+        let windows = self.windows.as_ref().map(|windows| windows.of(index.key(series)));
+        chunks_in(index, series, time)
+            .filter(move |(_, chunk)| windows.is_none_or(|it| reaches(it, chunk.time)))
     }
 
     /// The position in `columns` of one that is read.

@@ -26,7 +26,13 @@ pub struct Slice {
 
 /// Slices of up to about `limit` that cover `sources` in `time`. They are made smaller if that gives each of
 /// `threads` one.
-pub fn cut(sources: &[Source], time: TimeRange, costs: Costs, limit: usize, threads: usize) -> Vec<Slice> {
+pub fn cut(
+    sources: &[Source],
+    time: TimeRange,
+    costs: Costs<'_>,
+    limit: usize,
+    threads: usize,
+) -> Vec<Slice> {
     let mut marks = marks(sources, time, costs, limit);
     let total: usize = marks.iter().map(|mark| mark.1).sum();
     // Even slices finish together.
@@ -68,7 +74,12 @@ pub fn cut(sources: &[Source], time: TimeRange, costs: Costs, limit: usize, thre
 }
 
 /// Series keys, each with the cost in its source of the series since the mark before.
-fn marks(sources: &[Source], time: TimeRange, costs: Costs, limit: usize) -> Vec<(&[u8], usize)> {
+fn marks<'a>(
+    sources: &'a [Source],
+    time: TimeRange,
+    costs: Costs<'_>,
+    limit: usize,
+) -> Vec<(&'a [u8], usize)> {
     let (mut marks, step) = (Vec::new(), limit / MARKS_PER_SLICE / sources.len().max(1));
     for source in sources {
         let mut cost = 0;
@@ -93,11 +104,13 @@ fn end_of(source: &Source, mut start: usize, key: &[u8]) -> usize {
 }
 
 /// For a series whose history is too long for one job.
-fn cut_by_time(sources: &[Source], slice: &Slice, costs: Costs, limit: usize, out: &mut Vec<Slice>) {
+fn cut_by_time(sources: &[Source], slice: &Slice, costs: Costs<'_>, limit: usize, out: &mut Vec<Slice>) {
     let mut marks = Vec::new();
     for (source, positions) in slice.parts.iter().cloned() {
         for position in positions {
-            costs.by_time(&sources[source], position, slice.time, |time, cost| marks.push((time, cost)));
+            costs.by_time(&sources[source], position, slice.time, |time, cost| {
+                marks.push((costs.query.seam_before(time), cost))
+            });
         }
     }
     marks.sort_unstable();

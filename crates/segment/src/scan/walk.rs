@@ -11,9 +11,10 @@ use super::aggregate::AggregateSink;
 use super::filter;
 use super::pages::Pages;
 use super::query::Query;
+use super::rollup::{FiguresSink, Role, StaleSink, TallySink};
 use super::rows::{RowsSink, TopSink};
 use super::slice::Slice;
-use super::source::{Source, chunks_in};
+use super::source::Source;
 use super::view::{Place, StoredChunk, View};
 use crate::cpu::prefetch_value;
 use crate::memtable::{BlockView, Series};
@@ -65,6 +66,12 @@ pub fn run(
         pieces: Vec::new(),
         waiting: Vec::new(),
     };
+    match &query.role {
+        Role::Answer => {}
+        Role::AnswerFromFigures(figures) => return walk.run(FiguresSink::new(query, figures)),
+        Role::FindStale { rules, time, found } => return walk.run(StaleSink::new(*rules, *time, found)),
+        Role::Tally { rules, out } => return walk.run(TallySink::new(query, *rules, out)),
+    }
     match &query.output {
         Output::Top(top) if top.limit as usize * top.columns.len() <= query.frame_values => {
             walk.run(TopSink::new(query, top))
@@ -143,7 +150,8 @@ impl<'a> Walk<'a> {
     /// Lists the pieces of the next series. False if the pages need more witnesses.
     fn gather(&mut self, holders: &[usize]) -> Result<bool, DecodeError> {
         let View { query, pages, blocks, key, .. } = &mut self.view;
-        let holes = query.erasures.holes(key);
+        let mut holes = query.erasures.holes(key);
+        query.windows_of(key).inspect(|windows| holes.keep_only(windows));
         self.pieces.clear();
         blocks.clear();
         for &part in holders {
@@ -157,7 +165,7 @@ impl<'a> Walk<'a> {
                     continue;
                 }
             };
-            for (position, chunk) in chunks_in(index, series as usize, self.time) {
+            for (position, chunk) in query.chunks_in(index, series as usize, self.time) {
                 let slot = pages[part].slot_of(position);
                 let doubtful = pages[part].is_doubtful(slot, position)?;
                 if doubtful && !pages[part].has_all_witnesses() {

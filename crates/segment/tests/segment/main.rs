@@ -9,6 +9,7 @@ mod packing;
 mod pinned;
 mod planning;
 mod property;
+mod rollups;
 mod shard;
 
 /// The seeds of a test: `0..usual`, unless `SEEDS=first..end` says otherwise. Each is printed.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_catalog::records::{DATABASE_LIMIT, DEED, DEFAULT_POLICY, HOLD, ROLL};
-use windlass_catalog::{Catalog, Change, Deed, Intent, Quota, Scope, Token};
+use windlass_catalog::{Catalog, Change, Deed, Intent, Quota, RollupChange, Scope, Token};
 use windlass_log::Log;
 
 use super::cluster::timestamp;
@@ -164,6 +164,23 @@ fn describe(change: &Change, catalog: &Catalog) -> Described {
             ("roll", Scope::Cluster, roll.as_ref().map(windlass_roll::Roll::summary).unwrap_or_default())
         }
         Change::Attach(ref record) if record.skip_safe => ("describe", record.scope, String::new()),
+        Change::Rollup { database, ref change } => {
+            let name =
+                |id| catalog.database(database).and_then(|it| Some(it.rollup(id)?.terms.name.to_string()));
+            let (action, detail) = match *change {
+                RollupChange::Create { ref terms, .. } => (
+                    "create rollup",
+                    format!("{} every {}", terms.name, humantime::format_duration(terms.every)),
+                ),
+                RollupChange::Hide { id, .. } => ("drop rollup", name(id).unwrap_or_default()),
+                RollupChange::Destroy { id, .. } => {
+                    ("drop rollup", format!("{} {FINAL}", name(id).unwrap_or_default()))
+                }
+                RollupChange::Unhide { ref name, .. } => ("undrop rollup", format!("as {name}")),
+                RollupChange::Close { .. } | RollupChange::Seal { .. } => ("other", format!("{change:?}")),
+            };
+            (action, Scope::Database(database), detail)
+        }
         Change::Hold => ("hold upgrade", Scope::Cluster, String::new()),
         Change::Resume => ("resume upgrade", Scope::Cluster, String::new()),
         Change::Raise { level, .. } => ("finalize upgrade", Scope::Cluster, format!("level {level}")),

@@ -36,7 +36,10 @@ pub(super) async fn rebuild(census: &Census, shard: &Shard, older: Option<Bytes>
             let Some(object) = census.bucket.segments().get(&listed.key).await? else { continue };
             let summary = known.iter().find(|it| it.file() == file).map(|it| it.summary.clone());
             let inspected = census.env.compute(move || inspect(&object.body, cluster, file.segment)).await;
-            match summary.map_or(inspected.map(|it| Summary { stamp: Sequence(file.epoch.0), ..it }), Ok) {
+            match summary.map_or(
+                inspected.map(|it| Summary { stamp: Sequence(file.epoch.0), rollup: file.rollup, ..it }),
+                Ok,
+            ) {
                 Ok(summary) if summary.is_volume() => {}
                 Ok(summary) => {
                     parts.push((Part::new(writer, file.epoch, file.rank, summary), object.modified))
@@ -97,6 +100,7 @@ pub(super) async fn contents(
     parts.retain(|part| {
         !listed.contains(&part.file())
             && part.rank <= volume.rank
+            && part.summary.rollup == volume.summary.rollup
             && volume.summary.time.covers(part.summary.time)
             && volume.writers().any(|writer| writer == part.shard)
     });
@@ -105,7 +109,7 @@ pub(super) async fn contents(
 
 fn may_share_rows(a: &Summary, b: &Summary) -> bool {
     let tables_overlap = a.tables.start() <= b.tables.end() && b.tables.start() <= a.tables.end();
-    a.id.set != b.id.set && tables_overlap && a.time.overlaps(b.time)
+    a.id.set != b.id.set && a.rollup == b.rollup && tables_overlap && a.time.overlaps(b.time)
 }
 
 /// Whether deleted rows may be among the parts. Where it is not known whether a deletion came before a segment or

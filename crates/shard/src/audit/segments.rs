@@ -118,7 +118,8 @@ pub(super) async fn give_up(census: &mut Census, database: DatabaseId, lost: &Pa
             // Its owner makes the volumes anew.
             let parts = volumes.flatten(stored.manifest.parts.clone()).await?;
             let mut next = Manifest { parts: parts.clone(), ..stored.manifest.clone() };
-            for part in parts.iter().filter(|part| part.file() == lost.file()) {
+            next.forget_marks();
+            for part in next.parts.clone().iter().filter(|part| part.file() == lost.file()) {
                 let mut outputs = Vec::new();
                 if let Some(bytes) = body.clone().filter(|_| !intact.is_empty()) {
                     let (intact, visible) = (intact.clone(), part.visible);

@@ -154,6 +154,8 @@ pub(crate) struct StoredSegment {
     within: Option<Arc<Self>>,
     /// The part within this volume that it is suspected for.
     culprit: Mutex<Option<Part>>,
+    /// The handle that has taken its place since the part got another mark, and counts as read while this one is.
+    pub successor: std::sync::OnceLock<Arc<Self>>,
 }
 
 /// The ranges of one read, each with its bytes once they are found.
@@ -174,13 +176,19 @@ impl StoredSegment {
             is_still_listed: false.into(),
             within: None,
             culprit: Mutex::default(),
+            successor: Default::default(),
         }
     }
 
     pub fn for_engine(self: &Arc<Self>) -> Segment {
         let range = Some(self.part.visible).filter(|&range| range != ShardRange::ALL);
         let visible = range.map(|range| Arc::new(move |table| range.hashes_of(table)) as Keep);
-        Segment { summary: self.part.summary.clone(), reader: self.clone(), visible }
+        Segment {
+            summary: self.part.summary.clone(),
+            reader: self.clone(),
+            visible,
+            rolled: self.part.rolled,
+        }
     }
 
     fn size(&self) -> usize {

@@ -146,7 +146,7 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
     let _turn = owner.scans.helping.try_lock().map_err(|_| Reply::Busy)?;
     let catalog = catch_up(owner, help.sequence).await?;
     if windlass_base::obeys("A snapshot is not scanned past a retirement")
-        && invalidated(&catalog, help.database, help.scan.table) > help.sequence
+        && purged_for(&catalog, help.database, help.scan.table) > help.sequence
     {
         // The segments may need a deletion that this catalog has retired.
         return Err(Reply::Busy);
@@ -184,6 +184,12 @@ pub(super) async fn purge(owner: &Arc<Owner>, id: (ShardId, Epoch), sequence: Se
 
 fn invalidated(catalog: &Catalog, database: DatabaseId, table: TableId) -> Sequence {
     catalog.database(database).map_or(Sequence(0), |database| database.rules(table).invalidated)
+}
+
+/// The last entry that may have relied on a purge: a retirement of deletions, or the sealing of a rollup.
+fn purged_for(catalog: &Catalog, database: DatabaseId, table: TableId) -> Sequence {
+    let sealed = catalog.database(database).map(|database| database.sealed_at(table));
+    invalidated(catalog, database, table).max(sealed.unwrap_or_default())
 }
 
 async fn catch_up(owner: &Owner, sequence: Sequence) -> Result<Arc<Catalog>, Reply> {
@@ -252,7 +258,7 @@ impl Pinned {
     /// Whether `catalog` is sure to have every deletion that the snapshot needs.
     fn suits(&self, catalog: &Catalog, table: TableId) -> bool {
         !windlass_base::obeys("A snapshot is not scanned past a retirement")
-            || invalidated(catalog, self.pin.shard.database, table) <= self.purged_at
+            || purged_for(catalog, self.pin.shard.database, table) <= self.purged_at
     }
 }
 
@@ -267,12 +273,20 @@ impl Run {
             return Err(Reply::Retry("rows were erased from the table as the scan began".into()));
         }
         let Pin { shard, segments, memtables, stamp } = pinned.pin;
-        if catalog.is_table_dropped(shard.database, scan.table) {
+        let is_dropped = |id| catalog.database(shard.database).is_none_or(|it| it.rollup(id).is_none());
+        if catalog.is_table_dropped(shard.database, scan.table) || scan.rollup.is_some_and(is_dropped) {
             return Err(Reply::Dropped);
         }
         let hashes = shard.range.hashes_of(scan.table);
         let hashes = hashes.ok_or_else(|| Reply::Failed("a scan names a shard without its table".into()))?;
-        let relevant = |segment: &&Arc<StoredSegment>| segment.part.summary.may_hold(scan.table, scan.time);
+        // A scan of raw rows can do without a rollup that lacks a segment.
+        let damaged =
+            segments.iter().filter_map(|it| it.part.summary.rollup.filter(|_| it.damage().is_some()));
+        let unusable: Vec<_> = damaged.map(Some).filter(|&rollup| rollup != scan.rollup).collect();
+        let relevant = |segment: &&Arc<StoredSegment>| {
+            segment.part.summary.may_hold(scan.table, scan.time)
+                && !unusable.contains(&segment.part.summary.rollup)
+        };
         let segments = segments.iter().filter(relevant).cloned().collect();
         let stamp = stamp.max(invalidated(&catalog, shard.database, scan.table));
         let (scan, database) = (scan.clone(), shard.database);
@@ -283,7 +297,10 @@ impl Run {
     /// rows that a lengthening has saved meanwhile.
     async fn learn_time(&mut self, owner: &Owner) -> Result<(), Reply> {
         let period = |catalog: &Catalog| catalog.database(self.database)?.shown_retention_of(self.scan.table);
-        if period(&self.catalog).is_none() {
+        let found = self.catalog.database(self.database);
+        let rollup_expires =
+            found.is_some_and(|it| it.rollups_of(self.scan.table).any(|it| it.terms.retention.is_some()));
+        if period(&self.catalog).is_none() && !rollup_expires {
             return Ok(());
         }
         owner.clock.sync().await.map_err(|error| Reply::Retry(error.to_string()))?;

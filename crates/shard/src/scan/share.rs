@@ -29,7 +29,11 @@ const MAX_PARTS: usize = 16;
 pub(super) fn helpers(owner: &Owner, run: &Run) -> Vec<Arc<Member>> {
     let points: u64 = run.segments.iter().map(|segment| segment.part.summary.points).sum();
     // Rows are as slow to receive as to read, so more readers would not help.
-    if matches!(run.scan.output, Output::Rows(_)) || points < owner.config.shared_scan_points {
+    // Nor can a rollup be cut at any time, once its raw rows are gone.
+    if matches!(run.scan.output, Output::Rows(_))
+        || run.scan.rollup.is_some()
+        || points < owner.config.shared_scan_points
+    {
         return Vec::new();
     }
     let catalog = owner.log.current();

@@ -78,8 +78,8 @@ impl Node {
                 .unwrap();
         log.join(name, name, "test").await.unwrap();
         let reader = Reader::new(&env, network.clone(), log.clone());
-        windlass_chores::start(&env, bucket.clone(), reader, config.flush_interval);
-        let shards = Shards::start(&env, bucket, network.clone(), log.clone(), config.clone());
+        let shards = Shards::start(&env, bucket.clone(), network.clone(), log.clone(), config.clone());
+        windlass_chores::start(&env, bucket, reader, shards.clock(), config.flush_interval);
         Self { env, name: name.into(), link, network, log, shards }
     }
 

@@ -25,6 +25,7 @@ use crate::general::Names;
 use crate::parse::{Survey, fold_case};
 use crate::push::{Constants, Pick, Pusher, Stored, Wanted};
 use crate::table::{all_columns, named_schema};
+use crate::{check_exact, rollup_of};
 
 /// Constants are evaluated on the thread that also serves writes, and other functions can take any time.
 const CHEAP_FUNCTIONS: [&str; 8] = [
@@ -56,7 +57,13 @@ pub(crate) fn bind(
             binder.schema = union_schema(union, &binder.schema)?;
         }
         let schema = binder.schema.inner().clone();
-        Some((bind_table(query, table, binder, own_filter)?, schema))
+        let mut direct = bind_table(query, table, binder, own_filter)?;
+        if let Some(name) = &named.schema {
+            let rollup = rollup_of(&names.catalog(), name, table).ok()??;
+            check_exact(&direct.fetch.scan, &rollup, names.now).ok()?;
+            direct.fetch.scan.rollup = Some(rollup.id);
+        }
+        Some((direct, schema))
     });
     let (mut direct, schema) = each.next()??;
     for other in each {

@@ -26,6 +26,8 @@ pub(crate) struct Simple<'a> {
 
 pub(crate) struct Table<'a> {
     pub name: String,
+    /// Which may be a rollup.
+    pub schema: Option<String>,
     /// What its columns are qualified by.
     pub(super) qualifier: TableReference,
     /// A branch's own `WHERE`.
@@ -101,13 +103,18 @@ impl Table<'_> {
             name.0.iter().map(|part| part.as_ident().map(fold_case)).collect::<Option<_>>()?;
         let qualifier = match (&parts[..], alias) {
             _ if with_hints.len() + partitions.len() + index_hints.len() > 0 => return None,
-            ([schema, _], _) if schema != SCHEMA => return None,
             ([_] | [_, _], Some(alias)) => renaming(alias)?,
             ([table], None) => TableReference::bare(table.as_str()),
-            ([_, table], None) => TableReference::partial(SCHEMA, table.as_str()),
+            ([schema, table], None) => TableReference::partial(schema.as_str(), table.as_str()),
             _ => return None,
         };
-        Some(Self { name: parts.into_iter().next_back()?, qualifier, filter: None })
+        let mut parts = parts.into_iter().rev();
+        Some(Self {
+            name: parts.next()?,
+            schema: parts.next().filter(|schema| schema != SCHEMA),
+            qualifier,
+            filter: None,
+        })
     }
 }
 

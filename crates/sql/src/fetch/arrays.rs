@@ -12,10 +12,10 @@ use arrow::datatypes::{
     ArrowPrimitiveType, Float64Type, Int64Type, SchemaRef, TimestampNanosecondType, UInt64Type,
 };
 use windlass_base::ColumnKind;
-use windlass_scan::{Frame, Vector};
+use windlass_scan::{Datum, Frame, Moments, Stretch, Vector};
 
 use crate::error::OVERFLOW_ADVICE;
-use crate::functions::Selector;
+use crate::functions::{Selector, finisher};
 use crate::push::Pick;
 use crate::table::TIME_TYPE;
 use crate::{Error, Result};
@@ -36,7 +36,7 @@ pub(super) fn batches(
         let rows = start..frame.len().min(start + step);
         crate::guard::claim(rows.len() * row_bytes)?;
         picks.iter().try_for_each(|&pick| check_overflow(&frame, pick, rows.clone()))?;
-        let columns = picks.iter().map(|&pick| column(&frame, pick, rows.clone())).collect();
+        let columns = picks.iter().map(|&pick| column(&frame, pick, rows.clone())).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
     })
@@ -65,8 +65,8 @@ fn check_overflow(frame: &Frame, pick: Pick, mut rows: Range<usize>) -> Result<(
     }
 }
 
-fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> ArrayRef {
-    match pick {
+fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> Result<ArrayRef> {
+    Ok(match pick {
         Pick::Time => Arc::new(TimestampNanosecondArray::from(frame.time[rows].to_vec())),
         Pick::Vector(index) | Pick::IntegerSum { sum: index, .. } => values(&frame.vectors[index], rows),
         Pick::Times(index) => words::<TimestampNanosecondType>(&frame.vectors[index], rows),
@@ -75,17 +75,33 @@ fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> ArrayRef {
         Pick::Average { sum, count } => {
             sums(&frame.vectors[sum], rows, |row| frame.vectors[count].words[row])
         }
-        Pick::Moments(_) => unreachable!("no plan has a column of its type"),
+        Pick::Statistic { first, function } => {
+            let finish = finisher(function).expect("it was picked by that name");
+            let parts = |row: usize| {
+                std::array::from_fn(|part| f64::from_bits(frame.vectors[first + part].words[row]))
+            };
+            Arc::new(rows.map(|row| finish(Moments::from_parts(parts(row)))).collect::<Float64Array>())
+        }
+        Pick::Course { stretches, course, unit } => {
+            let finish = |row| course.finish(&mut stretches_at(&frame.vectors[stretches], row), unit);
+            Arc::new(rows.map(finish).collect::<Result<Float64Array>>()?)
+        }
         Pick::Point(index) => {
-            let halves =
-                [Pick::Vector(index), Pick::Times(index + 1)].map(|half| column(frame, half, rows.clone()));
+            let halves = [
+                column(frame, Pick::Vector(index), rows.clone())?,
+                column(frame, Pick::Times(index + 1), rows)?,
+            ];
             Arc::new(StructArray::new(
                 Selector::fields(halves[0].data_type(), &TIME_TYPE),
                 halves.into(),
                 None,
             ))
         }
-    }
+    })
+}
+
+pub(super) fn stretches_at(vector: &Vector, row: usize) -> Vec<Stretch> {
+    if let Datum::Text(text) = vector.get(row) { Stretch::from_text(text).collect() } else { Vec::new() }
 }
 
 /// SQL's sums start from zero and an owner's from the first value, which differs only in giving -0.0.

@@ -11,6 +11,9 @@ use super::Fetch;
 impl fmt::Display for Fetch {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "table={}", self.table.name)?;
+        if self.scan.rollup.is_some() {
+            f.write_str(" through a rollup")?;
+        }
         let TimeRange { min, max } = self.scan.time;
         for (label, time) in
             [("from", min), ("to", max)].into_iter().filter(|(_, t)| ![i64::MIN, i64::MAX].contains(t))
@@ -39,6 +42,7 @@ impl fmt::Display for Fetch {
                 let describe = |aggregate: &Aggregate| match aggregate {
                     Aggregate::Of(function, column) => format!("{function:?}({})", self.name(column.id)),
                     Aggregate::Moments(x, y) => format!("Moments({}, {})", self.name(x.id), self.name(y.id)),
+                    Aggregate::Course { column, .. } => format!("Course({})", self.name(column.id)),
                     other => format!("{other:?}"),
                 };
                 write!(f, ", aggregates=[{}]", join(aggregates, ", ", describe))

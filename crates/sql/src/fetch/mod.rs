@@ -1,6 +1,7 @@
 //! Running one scan and turning its frames into Arrow batches. Both routes read tables only through here.
 
 mod arrays;
+mod courses;
 mod describe;
 mod ties;
 
@@ -109,6 +110,12 @@ impl Fetch {
     pub async fn complete(mut self, mut frames: Frames, session: Arc<Session>) -> Result<Frames> {
         loop {
             let mut merged = merge(frames, &self.scan.output).await?;
+            if self.scan.rollup.is_none()
+                && courses::ask_by_point_if_interleaved(&mut self.scan.output, &merged, self.extra_tags)
+            {
+                frames = session.scan_alike(&self.table, &self.scan).await?;
+                continue;
+            }
             if self.extra_tags > 0 {
                 merged = ties::merge_series(merged, &mut self.scan.output, self.extra_tags);
             }

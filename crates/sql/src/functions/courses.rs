@@ -8,11 +8,13 @@ use arrow::datatypes::{
     DataType, Field, FieldRef, Float64Type, Int64Type, IntervalMonthDayNano, IntervalUnit, TimeUnit,
 };
 use datafusion::common::utils::SingleRowListArrayBuilder;
-use datafusion::common::{Result, ScalarValue, exec_err, plan_err};
+use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
 use datafusion::physical_expr::expressions::Literal;
+use windlass_scan::Stretch;
 
+use crate::overlapping_series;
 use crate::push::{DAY, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,24 +42,43 @@ impl Course {
         Arc::new(Function(self, Signature::user_defined(Volatility::Immutable)).into())
     }
 
-    /// Of points in order of time. `unit` is in nanoseconds.
-    fn of(self, points: &[(i64, f64)], unit: f64) -> Option<f64> {
-        let (first, last) = (points.first()?, points.last()?);
-        let steps = points.iter().zip(&points[1..]);
-        let area = |(from, to): (&(i64, f64), &(i64, f64))| {
-            from.1.midpoint(to.1) * (to.0.abs_diff(from.0) as f64 / unit)
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|course| course.name() == name)
+    }
+
+    /// The nanoseconds of a unit that is given as a constant, or of the default if there is no argument for it.
+    pub fn unit(argument: Option<Option<&ScalarValue>>) -> Option<i64> {
+        let Some(constant) = argument else { return Some(SECOND) };
+        let ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano { months: 0, days, nanoseconds })) =
+            constant?
+        else {
+            return None;
         };
-        Some(match self {
-            // Only the resets are summed, so a counter that never fell gives exactly its last less its first.
-            Self::Increase => {
-                steps.filter(|(from, to)| to.1 < from.1).fold(last.1 - first.1, |sum, it| sum + it.0.1)
+        i64::from(*days).checked_mul(DAY)?.checked_add(*nanoseconds).filter(|&unit| unit > 0)
+    }
+
+    /// Of all the stretches of a group. `unit` is in nanoseconds.
+    pub fn finish(self, stretches: &mut [Stretch], unit: i64) -> crate::Result<Option<f64>> {
+        let whole = Stretch::join(stretches).map_err(|_| overlapping_series(self.name()))?;
+        Ok(whole.map(|whole| match self {
+            Self::Increase => whole.increase(),
+            Self::Integral => whole.integral(unit as f64),
+            Self::TimeWeightedAverage => whole.time_weighted_average(),
+        }))
+    }
+
+    /// The aggregate that joins the stretches that owners have found, as text, and finishes them.
+    pub fn joining(self, unit: i64) -> Arc<AggregateUDF> {
+        let signature = Signature::exact(vec![DataType::Utf8], Volatility::Immutable);
+        Arc::new(
+            Joining {
+                name: format!("{}_of_stretches_in_{unit}", self.name()),
+                course: self,
+                unit,
+                signature,
             }
-            Self::Integral => steps.map(area).fold(0.0, |sum, area| sum + area),
-            Self::TimeWeightedAverage if first.0 == last.0 => first.1,
-            Self::TimeWeightedAverage => {
-                steps.map(area).sum::<f64>() / (last.0.abs_diff(first.0) as f64 / unit)
-            }
-        })
+            .into(),
+        )
     }
 }
 
@@ -102,18 +123,10 @@ impl AggregateUDFImpl for Function {
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        let unit = match args.exprs.get(2).map(|unit| unit.downcast_ref::<Literal>().map(Literal::value)) {
-            None => SECOND as f64,
-            Some(Some(ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano {
-                months: 0,
-                days,
-                nanoseconds,
-            })))) => f64::from(*days) * DAY as f64 + *nanoseconds as f64,
-            _ => 0.0,
-        };
-        if unit <= 0.0 {
+        let unit = args.exprs.get(2).map(|unit| unit.downcast_ref::<Literal>().map(Literal::value));
+        let Some(unit) = Course::unit(unit) else {
             return plan_err!("the unit of integral must be a constant interval above zero, without months");
-        }
+        };
         Ok(Box::new(Points { course: self.0, unit, points: Vec::new() }))
     }
 }
@@ -121,7 +134,7 @@ impl AggregateUDFImpl for Function {
 #[derive(Debug)]
 struct Points {
     course: Course,
-    unit: f64,
+    unit: i64,
     points: Vec<(i64, f64)>,
 }
 
@@ -150,15 +163,73 @@ impl Accumulator for Points {
         crate::guard::check()?;
         self.points.sort_by_key(|point| point.0);
         if self.points.windows(2).any(|pair| pair[0].0 == pair[1].0) {
-            let name = self.course.name();
-            return exec_err!(
-                "{name} follows one series, and a group has two values at one time: group by more tags"
-            );
+            return Err(overlapping_series(self.course.name()).into());
         }
-        Ok(self.course.of(&self.points, self.unit).into())
+        let mut whole = Stretch::of_points(self.points.iter().copied());
+        Ok(self.course.finish(whole.as_mut_slice(), self.unit)?.into())
     }
 
     fn size(&self) -> usize {
         size_of::<Self>() + self.points.capacity() * size_of::<(i64, f64)>()
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Joining {
+    name: String,
+    course: Course,
+    unit: i64,
+    signature: Signature,
+}
+
+impl AggregateUDFImpl for Joining {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Float64)
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        Ok(vec![Field::new(format!("{}[stretches]", args.name), DataType::Utf8, true).into()])
+    }
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(Box::new(Stretches { course: self.course, unit: self.unit, stretches: Vec::new() }))
+    }
+}
+
+#[derive(Debug)]
+struct Stretches {
+    course: Course,
+    unit: i64,
+    stretches: Vec<Stretch>,
+}
+
+impl Accumulator for Stretches {
+    fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        self.stretches.extend(columns[0].as_string::<i32>().iter().flatten().flat_map(Stretch::from_text));
+        Ok(())
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.update_batch(states)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        Ok(vec![Stretch::to_text(&std::mem::take(&mut self.stretches)).into()])
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        Ok(self.course.finish(&mut self.stretches, self.unit)?.into())
+    }
+
+    fn size(&self) -> usize {
+        size_of::<Self>() + self.stretches.capacity() * size_of::<Stretch>()
     }
 }

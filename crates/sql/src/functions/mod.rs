@@ -16,7 +16,7 @@ use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
 pub(crate) use floats::between;
 pub(crate) use named_cast::NAMED_CAST;
 pub(crate) use selector::Selector;
-pub(crate) use statistics::{Finish, finisher, merging_moments};
+pub(crate) use statistics::{Finish, finisher, merging_moments, statistic_named};
 pub(crate) use time::{bin_argument_types, date_bin_wallclock};
 
 pub(crate) fn scalar() -> Vec<Arc<ScalarUDF>> {
@@ -34,5 +34,5 @@ pub(crate) fn aggregate() -> Vec<Arc<AggregateUDF>> {
 /// Whether the aggregate of this name keeps every value that it is given.
 pub(crate) fn collects(name: &str) -> bool {
     matches!(name, "percentile" | "percentile_cont" | "median" | "array_agg" | "string_agg")
-        || Course::ALL.iter().any(|course| course.name() == name)
+        || Course::named(name).is_some()
 }

@@ -11,6 +11,15 @@ use windlass_scan::Moments;
 
 pub(crate) type Finish = fn(Moments) -> Option<f64>;
 
+/// The name of one of these, as a constant.
+pub(crate) fn statistic_named(name: &str) -> Option<&'static str> {
+    let of_one = ["var", "var_pop", "stddev", "stddev_pop"];
+    of_one
+        .into_iter()
+        .chain(["covar_samp", "covar_pop", "corr", "regr_slope", "regr_intercept"])
+        .find(|it| *it == name)
+}
+
 /// How to finish the aggregate of this name from the moments of its arguments, if it is one of these.
 pub(crate) fn finisher(name: &str) -> Option<Finish> {
     fn over(spread: f64, count: f64) -> Option<f64> {

@@ -34,7 +34,7 @@ use crate::parse::{Parsed, read_only};
 use crate::push::Constants;
 use crate::session::Session;
 use crate::table::{CATALOG, SCHEMA, full_schema, named_schema};
-use crate::{Result, Route, gapfill, guard, mend};
+use crate::{Result, Route, check_exact, gapfill, guard, mend, rollup_of};
 
 /// The functions, rules and settings that all queries share.
 pub(crate) fn shared_state() -> SessionState {
@@ -71,6 +71,7 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
     let tables: Vec<_> = tables.into_iter().flatten().collect();
     let (mut names, constants) = (Names::new(session), session.admitted.constants);
     let push_down = session.route != Route::Unassisted;
+    let (catalog, mut rollups) = (session.view.catalog(), Vec::new());
     for table in &tables {
         let schema = if survey.uses_every_column || !push_down {
             full_schema(table)
@@ -78,9 +79,24 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
             named_schema(table, survey)
         };
         guard::check_width(schema.fields().len())?;
-        let formulas = session.view.has_formulas().then(Default::default);
-        let source = scans::Source { table: table.clone(), schema, constants, push_down, formulas };
-        names.tables.insert(table.name.to_string(), Arc::new(source));
+        let source = |rollup: Option<_>| {
+            Arc::new(scans::Source {
+                table: table.clone(),
+                schema: schema.clone(),
+                constants,
+                push_down: push_down || rollup.is_some(),
+                formulas: session.view.has_formulas().then(Default::default),
+                has_courses: session.view.has_courses(),
+                rollup,
+            })
+        };
+        names.tables.insert((SCHEMA.into(), table.name.to_string()), source(None));
+        for name in survey.schemas.iter().filter(|name| *name.1 == *table.name) {
+            if let Some(rollup) = rollup_of(&catalog, &name.0, table)? {
+                names.tables.insert(name.clone(), source(Some(rollup.id)));
+                rollups.push(rollup);
+            }
+        }
     }
     guard::claim_for_planning(statement)?;
     let plan = match SqlToRel::new(&names).sql_statement_to_plan(statement.clone()) {
@@ -96,12 +112,18 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
     guard::claim_for_optimising(&plan)?;
     let plan = gapfill::rewrite(mend::analyse(plan, &session.engine.state)?, constants)?;
     let plan = scans::rewrite(optimize::optimize(plan, &session.engine.state, constants.now)?)?;
+    for fetch in if rollups.is_empty() { Vec::new() } else { scans::of_rollups(&plan) } {
+        let mut read = rollups.iter().filter(|rollup| Some(rollup.id) == fetch.scan.rollup);
+        read.try_for_each(|rollup| check_exact(&fetch.scan, rollup, constants.now))?;
+    }
     Ok(guard::guard_joins(guard::guard_windows(mend::finish(plan)?)?)?)
 }
 
 /// Readies a plan for running.
 pub(crate) async fn physical(plan: LogicalPlan, session: &Arc<Session>) -> Result<Physical> {
-    let plan = if session.route == Route::Unassisted { plan } else { parts::divide(plan, session).await? };
+    // Parts are cut by the raw rows, at any time.
+    let stays_whole = session.route == Route::Unassisted || !scans::of_rollups(&plan).is_empty();
+    let plan = if stays_whole { plan } else { parts::divide(plan, session).await? };
     Ok(Physical::new(&plan, false, session).await?)
 }
 

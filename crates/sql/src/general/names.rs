@@ -23,7 +23,8 @@ pub(crate) struct Names<'a> {
     session: &'a Arc<Session>,
     state: &'a SessionState,
     pub now: i64,
-    pub(super) tables: BTreeMap<String, Arc<dyn TableSource>>,
+    /// By schema, which may be a rollup, and name.
+    pub(super) tables: BTreeMap<(String, String), Arc<dyn TableSource>>,
 }
 
 impl<'a> Names<'a> {
@@ -35,14 +36,18 @@ impl<'a> Names<'a> {
             tables: BTreeMap::new(),
         }
     }
+
+    pub fn catalog(&self) -> Arc<windlass_catalog::Catalog> {
+        self.session.view.catalog()
+    }
 }
 
 impl ContextProvider for Names<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
         let found = match name.schema().unwrap_or(SCHEMA) {
             _ if name.catalog().is_some_and(|catalog| catalog != CATALOG) => None,
-            SCHEMA => self.tables.get(name.table()).cloned(),
-            schema => system::table(schema, name.table(), self.session).map(provider_as_source),
+            schema => (self.tables.get(&(schema.into(), name.table().into())).cloned())
+                .or_else(|| system::table(schema, name.table(), self.session).map(provider_as_source)),
         };
         found.ok_or_else(|| plan_datafusion_err!("table '{name}' not found"))
     }

@@ -21,7 +21,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::ScalarValue::Float64;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema};
-use datafusion::functions_aggregate::expr_fn::sum;
+use datafusion::functions_aggregate::expr_fn::{first_value, sum};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, Operator, Union, binary_expr, cast, lit, when,
@@ -31,8 +31,10 @@ use windlass_scan::Moments;
 
 use super::scans::{Read, ScanNode, lower};
 use crate::fetch::Fetch;
-use crate::functions::{finisher, merging_moments};
+use crate::functions::{Course, finisher, merging_moments};
+use crate::mend::unaliased;
 use crate::push::{Pick, Wanted};
+use crate::table::TIME;
 
 /// Enough for any change of unit. A constant beyond these is likely there to keep a sum in range.
 const SCALES: RangeInclusive<f64> = 1e-30..=1e30;
@@ -43,6 +45,10 @@ pub(super) fn split(aggregate: &Aggregate) -> Option<LogicalPlan> {
         aggregate.group_expr.iter().chain(&aggregate.aggr_expr).map(|e| e.clone().unalias()).collect();
     let mut branches = Vec::new();
     collect(&aggregate.input, exprs.clone(), keys, exprs.len(), &mut branches)?;
+    // The series of several tables may overlap in time.
+    if branches.len() > 1 && exprs.iter().any(|call| course_of(call).is_some()) {
+        return None;
+    }
     let input = match branches.len() {
         1 => Arc::unwrap_or_clone(branches.pop()?),
         _ => LogicalPlan::Union(Union::try_new(branches).ok()?),
@@ -102,6 +108,9 @@ fn collect(
 fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> Option<LogicalPlan> {
     let scan = read.scan()?;
     let mut wanted = Wanted::finer_groups(read.source.pusher(), keys.iter().chain(filters), scan.time)?;
+    let mut tags =
+        keys.iter().chain(filters).flat_map(Expr::column_refs).filter(|column| column.name != TIME);
+    let keeps_tags_apart = tags.all(|tag| keys.iter().any(|key| unaliased(key).try_as_col() == Some(tag)));
     let mut picks = Vec::new();
     let mut column = |pick: Pick| {
         picks.push(pick);
@@ -115,8 +124,9 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
     };
     let mut outputs: Vec<_> = keys.iter().map(&mut over_groups).collect::<Option<_>>()?;
     let filters: Vec<_> = filters.iter().map(&mut over_groups).collect::<Option<_>>()?;
+    let mut must_merge = false;
     for call in aggregates {
-        let (first, scaled) = (outputs.len(), without_scale(call));
+        let (first, scaled) = (outputs.len(), without_scale(call, read));
         match wanted.add(scaled.as_ref().map_or(call, |(call, ..)| call))? {
             Pick::Average { sum, count } => {
                 outputs.extend([Pick::Vector(sum), Pick::Count(count)].map(&mut column))
@@ -124,7 +134,18 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
             Pick::Point(value) => {
                 outputs.extend([Pick::Vector(value), Pick::Times(value + 1)].map(&mut column))
             }
-            Pick::Moments(first) => {
+            Pick::Course { stretches, .. } => {
+                // Where series overlap in time, their points are fetched, but only within one group of the scan.
+                (read.source.has_courses && (keeps_tags_apart || read.source.rollup.is_some()))
+                    .then_some(())?;
+                outputs.push(column(Pick::Vector(stretches)));
+                must_merge = true;
+            }
+            value if let Some(last) = picks_latest(call) => {
+                outputs.extend([value, wanted.time_of(value, last)?].map(&mut column));
+                must_merge = true;
+            }
+            Pick::Statistic { first, .. } => {
                 outputs.extend((first..first + Moments::PARTS).map(Pick::Vector).map(&mut column))
             }
             whole => outputs.push(column(whole)),
@@ -133,7 +154,8 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
             outputs[first] = binary_expr(outputs[first].clone(), operator, lit(scale));
         }
     }
-    let fetch = Fetch::new(read.source.table.clone(), scan, wanted, picks).unmerged();
+    let fetch = Fetch::new(read.source.table.clone(), scan, wanted, picks);
+    let fetch = if must_merge { fetch } else { fetch.unmerged() };
     let kinds = fetch.kinds();
     let fields = fetch
         .picks
@@ -153,19 +175,18 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
 ///
 /// That rounds differently, but no worse than another order of adding. An offset is left alone, because it may be
 /// there to keep digits that a sum of the bare values would lose. So is a constant that shrinks a float field, whose
-/// bare sum could overflow; integers, which arrive here cast, cannot.
-pub(super) fn without_scale(call: &Expr) -> Option<(Expr, Operator, f64)> {
+/// bare sum could overflow; integers, which arrive here cast, cannot. A rollup has only the bare sum.
+pub(super) fn without_scale(call: &Expr, read: &Read) -> Option<(Expr, Operator, f64)> {
     let Expr::AggregateFunction(call) = call else { return None };
-    let ("sum" | "avg", [Expr::BinaryExpr(product)]) = (call.func.name(), &call.params.args[..]) else {
-        return None;
-    };
-    let (value, scale) = match (&*product.left, product.op, &*product.right) {
+    let ("sum" | "avg", [value]) = (call.func.name(), &call.params.args[..]) else { return None };
+    let Expr::BinaryExpr(product) = unaliased(value) else { return None };
+    let (value, scale) = match (unaliased(&product.left), product.op, unaliased(&product.right)) {
         (value, Operator::Multiply | Operator::Divide, Expr::Literal(Float64(Some(scale)), _))
         | (Expr::Literal(Float64(Some(scale)), _), Operator::Multiply, value) => (value, *scale),
         _ => return None,
     };
     let shrinks = if product.op == Operator::Divide { scale.abs() > 1.0 } else { scale.abs() < 1.0 };
-    if shrinks && !matches!(value, Expr::Cast(_)) {
+    if shrinks && !matches!(value, Expr::Cast(_)) && read.source.rollup.is_none() {
         return None;
     }
     let mut bare = call.clone();
@@ -173,13 +194,31 @@ pub(super) fn without_scale(call: &Expr) -> Option<(Expr, Operator, f64)> {
     SCALES.contains(&scale.abs()).then_some((Expr::AggregateFunction(bare), product.op, scale))
 }
 
+/// The function and the unit, if `call` is `increase` or its like.
+fn course_of(call: &Expr) -> Option<(Course, i64)> {
+    let Expr::AggregateFunction(call) = call else { return None };
+    Course::named(call.func.name()).zip(Course::unit(call.params.args.get(2).map(Expr::as_literal)))
+}
+
+/// Whether `call` takes the row that sorts last by one key, if it is `first_value` or `last_value`.
+fn picks_latest(call: &Expr) -> Option<bool> {
+    let Expr::AggregateFunction(call) = call else { return None };
+    let name = Some(call.func.name()).filter(|name| matches!(*name, "first_value" | "last_value"))?;
+    Some(call.params.order_by.first()?.asc == (name == "last_value"))
+}
+
 /// The aggregates that combine `call`'s partial states, which are the next of `states`.
 fn combine(call: &Expr, states: &mut impl Iterator<Item = Expr>) -> Option<Vec<Expr>> {
+    if let Some((course, unit)) = course_of(call) {
+        return Some(vec![course.joining(unit).call(vec![states.next()?])]);
+    } else if let Some(last) = picks_latest(call) {
+        let (value, time) = (states.next()?, states.next()?);
+        return Some(vec![first_value(value, vec![time.sort(!last, false)])]);
+    }
     let Expr::AggregateFunction(call) = call else { return None };
     Some(match call.func.name() {
         "count" => vec![sum(states.next()?)],
         "avg" => states.take(2).map(sum).collect(),
-        "first_value" | "last_value" => return None,
         name if finisher(name).is_some() => {
             vec![merging_moments(name).call(states.take(Moments::PARTS).collect())]
         }

@@ -7,20 +7,21 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result, internal_datafusion_err};
 use datafusion::logical_expr::{
     Aggregate, Expr, Extension, LogicalPlan, Sort, TableProviderFilterPushDown, TableScan, TableSource,
     UserDefinedLogicalNodeCore,
 };
 use parking_lot::Mutex;
+use windlass_base::RollupId;
 use windlass_catalog::TableSchema;
 use windlass_scan::{Formula, Scan};
 
 use super::{latest, partial};
 use crate::fetch::Fetch;
 use crate::mend::unaliased;
-use crate::push::{Constants, Order, Pusher, Wanted};
+use crate::push::{Constants, Order, Pick, Pusher, Wanted};
 
 /// One of the database's tables, as the planner sees it.
 pub(super) struct Source {
@@ -30,6 +31,9 @@ pub(super) struct Source {
     /// False only for comparing answers: DataFusion then computes everything from whole rows.
     pub push_down: bool,
     pub formulas: Option<Mutex<Vec<Formula>>>,
+    /// Whether every owner can compute `increase` and its like.
+    pub has_courses: bool,
+    pub rollup: Option<RollupId>,
 }
 
 impl Source {
@@ -75,16 +79,33 @@ pub(super) fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(rewritten?.data)
 }
 
+/// The scans of `plan` that read a rollup.
+pub(super) fn of_rollups(plan: &LogicalPlan) -> Vec<Arc<Fetch>> {
+    let mut found = Vec::new();
+    let _ = plan.apply_with_subqueries(|plan| {
+        if let LogicalPlan::Extension(Extension { node }) = plan
+            && let Some(ScanNode { fetch, .. }) = node.as_any().downcast_ref()
+        {
+            found.extend(fetch.scan.rollup.map(|_| fetch.clone()));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found
+}
+
 fn groups(aggregate: &Aggregate) -> Option<LogicalPlan> {
     let read = Read::whole(&aggregate.input)?;
     let in_table = |exprs: &[Expr]| exprs.iter().map(|expr| read.in_table(expr)).collect::<Option<Vec<_>>>();
     let (keys, values) = (in_table(&aggregate.group_expr)?, in_table(&aggregate.aggr_expr)?);
     // Stored sums give these without reading the rows.
-    if values.iter().any(|call| partial::without_scale(unaliased(call)).is_some()) {
+    if values.iter().any(|call| partial::without_scale(unaliased(call), &read).is_some()) {
         return None;
     }
     let mut wanted = Wanted::groups(read.source.pusher(), &keys)?;
-    let picks = keys.iter().chain(&values).map(|expr| wanted.add(expr)).collect::<Option<_>>()?;
+    let picks: Vec<_> = keys.iter().chain(&values).map(|expr| wanted.add(expr)).collect::<Option<_>>()?;
+    if !read.source.has_courses && picks.iter().any(|pick| matches!(pick, Pick::Course { .. })) {
+        return None;
+    }
     ScanNode::plan(Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks), &aggregate.schema)
 }
 
@@ -142,7 +163,7 @@ impl<'a> Read<'a> {
     }
 
     pub fn scan(&self) -> Option<Scan> {
-        self.source.pusher().filtered(&self.table_scan.filters)
+        Some(Scan { rollup: self.source.rollup, ..self.source.pusher().filtered(&self.table_scan.filters)? })
     }
 
     fn fetch_rows(&self) -> Option<Fetch> {

@@ -18,6 +18,8 @@ const MAX_REFERENCES: usize = 256;
 pub(crate) struct Survey {
     /// The last part of each name in a `FROM`. Some may be `WITH` queries or system tables.
     pub tables: BTreeSet<String>,
+    /// The last two parts of those names that have them.
+    pub schemas: BTreeSet<(String, String)>,
     /// Every identifier, as the planner will read it.
     pub words: BTreeSet<String>,
     /// Whether the statement can use columns that it does not name.
@@ -67,6 +69,9 @@ impl Visitor for Survey {
     }
 
     fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<()> {
+        if let [.., schema, table] = &name.0[..] {
+            self.schemas.extend(schema.as_ident().map(fold_case).zip(table.as_ident().map(fold_case)));
+        }
         let Some(name) = last_part(name) else {
             return ControlFlow::Continue(());
         };

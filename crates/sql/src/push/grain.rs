@@ -14,24 +14,46 @@ pub(crate) const SECOND: i64 = 1_000_000_000;
 pub(crate) const MINUTE: i64 = 60 * SECOND;
 pub(crate) const HOUR: i64 = 60 * MINUTE;
 pub(crate) const DAY: i64 = 24 * HOUR;
-/// Since 2012, every zone's offsets and clock changes have fallen on quarters of an hour.
-const QUARTER_HOUR: i64 = 15 * MINUTE;
+/// Before this, zones had all kinds of offsets, some for a few days only.
 const YEAR_2012: i64 = 1_325_376_000 * SECOND;
+/// No zone's rules go further.
+const YEAR_2100: i64 = 4_102_444_800 * SECOND;
+/// Since 2012, no zone has kept an offset for less than this.
+const SHORTEST_OFFSET: i64 = 5 * DAY;
 
 /// The greatest common divisor. Zero divides nothing, and stands for "does not depend on time".
 pub(super) fn common_grain(a: i64, b: i64) -> i64 {
     if b == 0 { a.abs() } else { common_grain(b, a % b) }
 }
 
-/// What the offsets and clock changes of the zone in a call of `tz` are multiples of.
-fn zone_grain(call: &ScalarFunction, range: TimeRange) -> Option<i64> {
-    let Some(zone) = call.args.get(1) else { return Some(0) };
-    let zone = zone.as_literal()?.try_as_str()??;
-    if !zone.starts_with(['+', '-']) {
-        return (range.min >= YEAR_2012).then_some(QUARTER_HOUR);
+/// A divisor of an hour of which a zone's offsets and clock changes in `range` are multiples. `None` before 2012.
+pub fn zone_grain(zone: &impl TimeZone, range: TimeRange) -> Option<i64> {
+    let offset = |time: i64| i64::from(zone.timestamp_nanos(time).offset().fix().local_minus_utc()) * SECOND;
+    let mut time = (range.min >= YEAR_2012).then_some(range.min - range.min % SECOND)?.min(YEAR_2100);
+    let (mut held, mut grain) = (offset(time), HOUR);
+    while time < range.max.min(YEAR_2100) {
+        let mut later = time + SHORTEST_OFFSET;
+        if offset(later) != held {
+            while later - time > SECOND {
+                let middle = time + (later - time) / SECOND / 2 * SECOND;
+                if offset(middle) == held { time = middle } else { later = middle }
+            }
+            (grain, held) = (common_grain(common_grain(grain, later), held), offset(later));
+        }
+        time = later;
     }
-    let offset = zone.parse::<Tz>().ok()?.timestamp_nanos(0).offset().fix();
-    Some(i64::from(offset.local_minus_utc()) * SECOND)
+    Some(common_grain(grain, held))
+}
+
+/// What the offsets and clock changes of the zone in a call of `tz` are multiples of.
+fn grain_of_tz(call: &ScalarFunction, range: TimeRange) -> Option<i64> {
+    let Some(name) = call.args.get(1) else { return Some(0) };
+    let name = name.as_literal()?.try_as_str()??;
+    let zone = name.parse::<Tz>().ok()?;
+    match name.starts_with(['+', '-']) {
+        true => Some(i64::from(zone.timestamp_nanos(0).offset().fix().local_minus_utc()) * SECOND),
+        false => zone_grain(&zone, range),
+    }
 }
 
 impl Pusher<'_> {
@@ -57,7 +79,7 @@ impl Pusher<'_> {
     fn calendar_grain(&self, call: &ScalarFunction, range: TimeRange) -> Option<i64> {
         let [unit, time, origin @ ..] = &call.args[..] else { return None };
         let (time, zone_grain) = match time {
-            Expr::ScalarFunction(zone) if zone.name() == "tz" => (&zone.args[0], zone_grain(zone, range)?),
+            Expr::ScalarFunction(zone) if zone.name() == "tz" => (&zone.args[0], grain_of_tz(zone, range)?),
             _ => (time, 0),
         };
         let grain = match call.name() {
@@ -77,5 +99,15 @@ impl Pusher<'_> {
             _ => return None,
         };
         Some(common_grain(grain, zone_grain))
+    }
+}
+
+#[test]
+fn a_zone_divides_time_as_finely_as_its_offsets_do() {
+    let since_2012 = TimeRange { min: YEAR_2012, max: i64::MAX };
+    for (zone, minutes) in
+        [("Europe/Oslo", 60), ("Asia/Kolkata", 30), ("Australia/Lord_Howe", 30), ("Asia/Kathmandu", 15)]
+    {
+        assert_eq!(zone_grain(&zone.parse::<Tz>().unwrap(), since_2012), Some(minutes * MINUTE), "{zone}");
     }
 }

@@ -9,7 +9,8 @@ use windlass_scan::{Aggregate, Column, Function, Output, Scan, TimeBucket, TimeR
 use super::filter::without_float_cast;
 use super::grain::{DAY, HOUR, MINUTE, SECOND, common_grain};
 use super::{Pusher, Stored};
-use crate::functions::{Buckets, Selector, finisher};
+use crate::functions::{Buckets, Course, Selector, statistic_named};
+use crate::mend::unaliased;
 use crate::table::{TIME, TIME_TYPE, data_type};
 
 /// 1970-01-05, a Monday.
@@ -40,8 +41,17 @@ pub(crate) enum Pick {
     },
     /// A selector's struct, from this vector and the times that follow it.
     Point(usize),
-    /// The parts of some moments, from this vector on. Only an aggregate above can finish them.
-    Moments(usize),
+    /// A deviation or the like, from the parts of some moments that begin at the vector `first`.
+    Statistic {
+        first: usize,
+        function: &'static str,
+    },
+    /// From a vector of stretches. `unit` is in nanoseconds.
+    Course {
+        stretches: usize,
+        course: Course,
+        unit: i64,
+    },
 }
 
 impl Pick {
@@ -53,7 +63,7 @@ impl Pick {
             | Self::FloatSum(index)
             | Self::IntegerSum { sum: index, .. }
             | Self::Average { sum: index, .. } => data_type(kinds[index]),
-            Self::Moments(_) => DataType::Null,
+            Self::Statistic { .. } | Self::Course { .. } => DataType::Float64,
             Self::Point(index) => DataType::Struct(Selector::fields(&data_type(kinds[index]), &TIME_TYPE)),
         }
     }
@@ -184,6 +194,15 @@ impl<'a> Wanted<'a> {
         }
     }
 
+    /// The time of the row that [`Self::add`] took `value` from, which is a first or a last value.
+    pub fn time_of(&mut self, value: Pick, last: bool) -> Option<Pick> {
+        let Output::Aggregate { group_by, .. } = &self.output else { return None };
+        match value {
+            Pick::Vector(index) if index >= group_by.len() => Some(Pick::Times(index + 1)),
+            _ => self.state(if last { Aggregate::MaxTime } else { Aggregate::MinTime }).map(Pick::Times),
+        }
+    }
+
     /// `scan`, with this output.
     pub fn finish(self, scan: Scan) -> Scan {
         let mut scan = Scan { output: self.output, ..scan };
@@ -203,10 +222,20 @@ impl<'a> Wanted<'a> {
         if !params.order_by.is_empty() || params.null_treatment.is_some() {
             return None;
         }
-        match &params.args[..] {
-            [first, .., last] | [first @ last] if finisher(name).is_some() => {
+        // Where the optimiser has found an expression twice, it has given each a name.
+        let args: Vec<_> = params.args.iter().map(unaliased).collect();
+        match args[..] {
+            [value, time, ref unit @ ..] if let Some(course) = Course::named(name) => {
+                let column = self.pusher.column(without_float_cast(value)).filter(|it| it.is_number())?;
+                let unit = Course::unit(unit.first().map(|unit| unit.as_literal()))
+                    .filter(|_| self.pusher.formulas.is_some())?;
+                (self.pusher.stored(time)? == Stored::Time).then_some(())?;
+                let stretches = self.state(Aggregate::Course { column, by_point: false })?;
+                Some(Pick::Course { stretches, course, unit })
+            }
+            [first, .., last] | [first @ last] if let Some(function) = statistic_named(name) => {
                 let moments = Aggregate::Moments(self.pusher.float(first)?, self.pusher.float(last)?);
-                self.state(moments).map(Pick::Moments)
+                self.state(moments).map(|first| Pick::Statistic { first, function })
             }
             [Expr::Literal(value, _)] if name == "count" && !value.is_null() => {
                 self.state(Aggregate::CountRows).map(Pick::Count)

@@ -54,6 +54,7 @@ pub(super) static TABLES: [Definition; 6] = [
             ("max_time", TIME_TYPE),
             ("format", UInt64),
             ("segments", UInt64),
+            ("rollup", Utf8),
         ],
         rows: segments,
     },
@@ -152,6 +153,13 @@ fn shards(session: Arc<Session>, _: &Asked) -> Rows {
 
 fn segments(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
+        let catalog = session.view.catalog();
+        let database = catalog.database_named(&session.admitted.request.database);
+        let name_of = |id| match database.and_then(|it| it.rollup(id)).filter(|it| it.dropped_until.is_none())
+        {
+            Some(rollup) => rollup.terms.name.to_string(),
+            None => "(dropped)".into(),
+        };
         let rows = session.view.segments().await?.into_iter().map(|segment| {
             let (first, last) = (time(segment.time.min), time(segment.time.max));
             vec![
@@ -164,6 +172,7 @@ fn segments(session: Arc<Session>, _: &Asked) -> Rows {
                 last,
                 number(u64::from(segment.format)),
                 number(segment.segments),
+                ScalarValue::Utf8(segment.rollup.map(name_of)),
             ]
         });
         Ok(rows.collect())

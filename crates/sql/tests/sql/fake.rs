@@ -11,7 +11,8 @@ use serde_json::Value;
 use windlass_base::{ClusterId, ColumnId, ColumnKind, DatabaseId, Env, TableId};
 use windlass_catalog::{Catalog, TableSchema};
 use windlass_scan::{
-    Aggregate, Column, Datum, Formula, Frame, Function, Groups, Merger, Moments, Output, Scan, Top,
+    Aggregate, Column, Datum, Formula, Frame, Function, Groups, Merger, Moments, Output, Scan, Stretch, Top,
+    as_float,
 };
 use windlass_sql::{Body, Engine, Error, Format, Frames, Limits, Request, Result, SegmentInfo, Source, View};
 
@@ -262,6 +263,12 @@ fn answer<'a>(output: &Output, rows: impl Iterator<Item = &'a Row>) -> Frame {
                         Aggregate::Moments(x, y) => {
                             if let (Datum::Word(x), Datum::Word(y)) = (row.get(*x), row.get(*y)) {
                                 groups.merge_moments(slot, index, Moments::of_words(&[x], &[y]));
+                            }
+                        }
+                        Aggregate::Course { column, .. } => {
+                            if let Datum::Word(word) = row.get(*column) {
+                                let point = Stretch::of_point(row.time, as_float(column.kind, word));
+                                groups.add_stretch(slot, index, point, None);
                             }
                         }
                         _ => groups.update(slot, index, state_of(row, *aggregate), row.time),

@@ -43,7 +43,7 @@ async fn buckets_top_lists_and_thresholds() {
         ("SELECT date_bin('5 minutes', time), round(avg(kw), 1) FROM t WHERE id IN ('a', 'b') GROUP BY 1", "general", &["bucket=300s", "id In("]),
         ("SELECT date_bin_gapfill('1 minute', time) AS m, locf(avg(kw)) FROM t WHERE $RANGE GROUP BY m", "general", &["bucket=60s"]),
         ("SELECT datepart('hour', time), datepart('day', time), avg(kw) FROM t GROUP BY 1, 2", "general", &["bucket=3600s"]),
-        ("SELECT date_bin_wallclock('1 day', tz(time, 'Europe/Oslo')), sum(kw) FROM t WHERE $RANGE GROUP BY 1", "general", &["bucket=900s"]),
+        ("SELECT date_bin_wallclock('1 day', tz(time, 'Europe/Oslo')), sum(kw) FROM t WHERE $RANGE GROUP BY 1", "general", &["bucket=3600s"]),
         ("SELECT site, avg(kw) FROM t WHERE id ~ '[ab]$' GROUP BY site", "general", &["group_by=[site, id]"]),
         ("SELECT date_bin('1 minute', time), avg(kw) FROM (SELECT time, kw FROM t UNION ALL SELECT time, kw FROM u) GROUP BY 1", "direct", &["table=t, group_by=[], bucket=60s", "table=u, group_by=[], bucket=60s"]),
         ("SELECT date_bin('1 minute', time), avg(kw) FROM (SELECT time, kw FROM t UNION ALL SELECT time, kw AS v FROM u) GROUP BY 1", "general", &["table=t, group_by=[], bucket=60s", "table=u, group_by=[], bucket=60s"]),

@@ -15,6 +15,7 @@ use super::MAX_SLICES_IN_FLIGHT;
 use super::cost::Costs;
 use super::horizon::Horizon;
 use super::query::Query;
+use super::rollup::Role;
 use super::settled::Settled;
 use super::slice::{self, Slice};
 use super::source::{Origin, Source};
@@ -63,7 +64,10 @@ impl Planner {
         mut segments: Vec<Segment>,
         memtables: Vec<Snapshot>,
     ) -> Self {
-        segments.retain(|segment| segment.summary.tables.contains(&query.table));
+        let reads_figures = matches!(query.role, Role::AnswerFromFigures(_));
+        segments.retain(|it| {
+            it.summary.tables.contains(&query.table) && it.summary.rollup.is_some() == reads_figures
+        });
         let (goal, descending, horizon_rows) = match (&query.output, Settled::new(&query.output)) {
             (Output::Top(top), _) if top.key == SortKey::Time => {
                 (Goal::Rows { missing: top.limit as usize }, top.descending, top.limit as usize)
@@ -126,10 +130,10 @@ impl Planner {
         };
         sources.retain(|source| source.len() > 0);
         let heavy = sources.iter().map(Source::len).sum::<usize>() > INLINE_SERIES;
-        let (costs, limit) = (Costs::new(&self.query.columns), self.engine.sizes.slice_cost);
+        let (query, limit) = (self.query.clone(), self.engine.sizes.slice_cost);
         let threads = self.engine.env.parallelism().min(MAX_SLICES_IN_FLIGHT);
         let cut = move || {
-            let slices = slice::cut(&sources, time, costs, limit, threads);
+            let slices = slice::cut(&sources, time, Costs::new(&query), limit, threads);
             (sources.into(), slices)
         };
         let round = self.engine.run(heavy, cut).await;
@@ -143,9 +147,10 @@ impl Planner {
         let ((mut sources, time), descending) = (self.select_window().await?, self.descending);
         let mut horizon = Horizon::new(time, descending, self.horizon_rows);
         let heavy = sources.iter().map(Source::len).sum::<usize>().max(self.horizon_rows) > INLINE_SERIES;
-        let costs = Costs::new(&self.query.columns);
+        let query = self.query.clone();
         let worth_rounds = self.engine.sizes.slice_cost / SERIES_PER_SLICE_WITHOUT_ROUNDS;
         let observe = move || {
+            let costs = Costs::new(&query);
             let each = sources
                 .iter()
                 .flat_map(|source| (0..source.len()).map(|series| costs.total(source, series, time)));
@@ -216,6 +221,7 @@ impl Planner {
             if let Some(settled) = settled {
                 source.remove(settled.tester());
             }
+            query.windows.as_ref().inspect(|windows| source.remove(|key| windows.of(key).is_empty()));
             source
         };
         self.engine.run(heavy, select).await

@@ -56,7 +56,7 @@ impl Planner {
             unopened.retain(|set| set.time.overlaps(self.unplanned));
             unopened.sort_by_key(|set| Reverse(order.promise(set.time)));
             let Some(next) = unopened.last() else { return Ok((sources, self.unplanned)) };
-            let window = order.before(next.time);
+            let window = order.before(TimeRange { min: self.query.seam_before(next.time.min), ..next.time });
             if self.is_full(&sources, window) {
                 return Ok((sources, window));
             }

@@ -81,7 +81,7 @@ pub(super) async fn remove(
     };
     match change_fields(&server, &db, &table, change, now).await {
         Err(missing) if now && missing.status == StatusCode::NOT_FOUND => {
-            let named = Dropped { db, table: Some(table), field, r#match: pattern, r#as: None };
+            let named = Dropped { rollup: None, db, table: Some(table), field, r#match: pattern, r#as: None };
             Ok(purge(&server, named, missing).await?.answer(json!({"dropped": 0})))
         }
         destroyed => Ok(destroyed?.answer(json!({"dropped": dropped}))),

@@ -6,6 +6,7 @@
 mod columns;
 mod databases;
 pub(super) mod retention;
+mod rollups;
 mod rows;
 mod tables;
 mod tokens;
@@ -23,10 +24,14 @@ use crate::{Server, patiently};
 
 const DATABASE: &str = "/api/v3/configure/database";
 const TABLE: &str = "/api/v3/configure/table";
+const ROLLUP: &str = "/api/v3/configure/rollup";
 
 /// For any token. Each shows only what the caller may read.
 pub(super) fn listings() -> Router<Arc<Server>> {
-    Router::new().route(DATABASE, get(databases::list)).route(TABLE, get(tables::list))
+    Router::new()
+        .route(DATABASE, get(databases::list))
+        .route(TABLE, get(tables::list))
+        .route(ROLLUP, get(rollups::list))
 }
 
 /// For the operator.
@@ -39,6 +44,7 @@ pub(super) fn changes() -> Router<Arc<Server>> {
         .route("/api/v3/configure/table/retention_period", delete(retention::clear_on_table))
         .route("/api/v3/configure/field", put(columns::rename).delete(columns::remove))
         .route("/api/v3/configure/description", put(columns::describe))
+        .route(ROLLUP, post(rollups::create).delete(rollups::remove))
         .route("/api/v3/configure/undrop", get(undo::list).post(undo::undrop))
         .route("/api/v3/delete", post(rows::remove))
         .route("/api/v3/configure/token", get(tokens::list).post(tokens::create).delete(tokens::revoke))

@@ -123,6 +123,13 @@ pub(super) async fn set_on_new(
     })
 }
 
+/// What has expired by this time stays expired for good, so this node's clock alone will not do.
+pub(super) async fn settled_time(session: &windlass_node::Session) -> ApiResult<i64> {
+    let now = timeout(CATALOG_PATIENCE, session.shards.settled_time()).await;
+    now.map_err(|_| ApiError::unavailable("the time cannot be confirmed: the store is not answering"))?
+        .map_err(ApiError::unavailable)
+}
+
 pub(in crate::routes) async fn set(
     server: &Server,
     database: &str,
@@ -140,11 +147,7 @@ pub(in crate::routes) async fn set(
             (session, database_named(&catalog, database)?.id, None)
         }
     };
-    // What has expired by `now` stays expired for good, so this node's clock alone will not do.
-    let now = timeout(CATALOG_PATIENCE, session.shards.settled_time()).await;
-    let now =
-        now.map_err(|_| ApiError::unavailable("the time cannot be confirmed: the store is not answering"))?;
-    let (now, retention) = (now.map_err(ApiError::unavailable)?, period.map(|period| period.0));
+    let (now, retention) = (settled_time(&session).await?, period.map(|period| period.0));
     let before = session
         .log
         .current()

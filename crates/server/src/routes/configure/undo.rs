@@ -20,7 +20,7 @@ use crate::routes::input::Document;
 use crate::routes::{Shared, commit};
 use crate::{CATALOG_PATIENCE, Server, patiently};
 
-/// A database, one of its tables, or some fields of that.
+/// A database, one of its tables or rollups, or some fields of a table.
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Dropped {
@@ -28,6 +28,7 @@ pub(super) struct Dropped {
     pub table: Option<String>,
     pub field: Option<String>,
     pub r#match: Option<String>,
+    pub rollup: Option<String>,
     /// The name to bring it back under, if not its own.
     pub r#as: Option<String>,
 }
@@ -90,6 +91,15 @@ pub(super) async fn undrop(
     State(server): Shared,
     Document(named): Document<Dropped>,
 ) -> ApiResult<Json<Value>> {
+    match &named {
+        Dropped { db, rollup: Some(rollup), table: None, field: None, r#match: None, r#as } => {
+            return super::rollups::undrop(&server, db, rollup, r#as.as_deref()).await;
+        }
+        Dropped { rollup: Some(_), .. } => {
+            return Err(ApiError::invalid("name a rollup or a table, not both"));
+        }
+        _ => {}
+    }
     let (session, mut found) = find(&server, &named).await?;
     found.sort_by_key(|&(_, scope, until)| (until, scope));
     let latest: BTreeMap<_, _> = found.into_iter().map(|(name, scope, _)| (name, scope)).collect();
@@ -158,7 +168,11 @@ pub(super) async fn list(State(server): Shared) -> ApiResult<Json<Value>> {
             let earlier = Period(stored.unwrap_or(std::time::Duration::MAX)).to_string();
             (table, shortening.until, json!({"earlier_retention_period": earlier}))
         });
-        for (table, until, mut row) in drops.chain(shortenings).collect::<Vec<_>>() {
+        let rollups = database
+            .rollups()
+            .iter()
+            .filter_map(|rollup| Some((None, rollup.dropped_until?, json!({"rollup": rollup.terms.name}))));
+        for (table, until, mut row) in drops.chain(shortenings).chain(rollups).collect::<Vec<_>>() {
             if let Some(table) = table {
                 let Some(schema) = patiently(session.log.table_by_id(database.id, table)).await? else {
                     continue;

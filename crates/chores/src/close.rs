@@ -1,0 +1,48 @@
+//! Closing the times that have expired in the databases with rollups. [`crate::retire`] then seals them.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use windlass_base::{DatabaseId, HashMap, Sequence};
+use windlass_catalog::{Database, Intent, RollupChange, expiry_step};
+
+use crate::{Chores, Outcome};
+
+/// A database with no expired row is left open, which spares its shards a purge.
+#[derive(Default)]
+pub(crate) struct Closer {
+    /// For each database that had none: the last entry that had changed it, and when to ask its shards again.
+    had_none: HashMap<DatabaseId, (Sequence, Instant)>,
+}
+
+impl Closer {
+    pub async fn close_what_has_expired(&mut self, chores: &Chores) -> Outcome {
+        let may_lag = |it: &Arc<Database>| !it.rollups().is_empty() && it.shortest_retention().is_some();
+        if !chores.log.current().databases().any(may_lag) {
+            return Ok(());
+        }
+        chores.clock.catch_up().await?;
+        let (now, query) = (chores.clock.for_destroying(), chores.reader.begin().await?);
+        let changed_at = |id| query.catalog().database(id).map(|it| it.invalidated);
+        self.had_none
+            .retain(|&id, &mut (seen, again_at)| changed_at(id) == Some(seen) && Instant::now() < again_at);
+        let mut closings = Vec::new();
+        for database in query.catalog().databases().filter(|it| it.rollups_lag(now)) {
+            let period = database.shortest_retention().filter(|_| !self.had_none.contains_key(&database.id));
+            let Some(period) = period else { continue };
+            // A shard that does not answer could not be purged either.
+            let Ok(segments) = query.segments(database.id).await else { continue };
+            let expired = i128::from(now) - period.as_nanos() as i128;
+            if segments.iter().any(|it| i128::from(it.time.min) < expired && it.rollup.is_none()) {
+                closings.push(Intent::from(RollupChange::Close { now }.of(database)));
+            } else {
+                let again_at = Instant::now() + expiry_step(period).min(chores.interval);
+                self.had_none.insert(database.id, (database.invalidated, again_at));
+            }
+        }
+        if !closings.is_empty() {
+            chores.log.commit_all(closings).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,218 @@
+//! Rollups: figures for each series and bucket, kept in segments of their own, and the scans that use them.
+//!
+//! A rollup's segments are derived from the raw ones by [`RollUp`], and never added to: a bucket is always computed
+//! whole. A scan takes each bucket of each series from one place. That is the raw rows if the bucket is [`stale`], and
+//! otherwise the rollup. So the answer is that of the raw rows, however far behind the rollup is.
+
+mod columns;
+mod read;
+mod roll;
+mod rules;
+mod shapes;
+mod stale;
+mod tally;
+mod write;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use windlass_base::TableId;
+use windlass_scan::{Aggregate, Column, Output, Predicate, Scan, TimeRange};
+
+use self::read::Figures;
+pub(super) use self::read::FiguresSink;
+pub use self::roll::RollUp;
+pub use self::rules::{Rolled, RollupRules};
+pub(super) use self::stale::{StaleSink, Windows, reaches, window_at};
+use self::write::Tallies;
+pub(super) use self::write::TallySink;
+use super::FRAME_SLICES;
+use super::plan::Planner;
+use super::query::Query;
+use super::settled::Settled;
+use crate::{Engine, Erasures, Segment, SegmentError, Snapshot};
+
+/// What a scan makes of its rows.
+pub enum Role {
+    /// The query's output.
+    Answer,
+    /// The same, from a rollup's rows.
+    AnswerFromFigures(Figures),
+    FindStale {
+        rules: RollupRules,
+        time: TimeRange,
+        found: Arc<Mutex<Windows>>,
+    },
+    Tally {
+        rules: RollupRules,
+        out: Arc<Tallies>,
+    },
+}
+
+/// Makes the scans of one table that one use of a rollup needs.
+pub(super) struct TableReader {
+    engine: Engine,
+    table: TableId,
+    hashes: RangeInclusive<u64>,
+    /// Of tags.
+    filters: Vec<Predicate>,
+    rules: RollupRules,
+    /// Of the raw rows.
+    erasures: Erasures,
+}
+
+impl TableReader {
+    fn scan(&self, time: TimeRange, output: Output) -> Scan {
+        Scan { time, filters: self.filters.clone(), output, ..Scan::rows(self.table, Vec::new()) }
+    }
+
+    fn planner(
+        &self,
+        scan: Scan,
+        erasures: Erasures,
+        (segments, memtables): (Vec<Segment>, Vec<Snapshot>),
+        adapt: impl FnOnce(&mut Query),
+    ) -> Planner {
+        let (time, frame_values) = (scan.time.intersect(erasures.unexpired()), self.engine.sizes.slice_cost);
+        let mut query = Query::new(scan, self.hashes.clone(), erasures, FRAME_SLICES * frame_values);
+        adapt(&mut query);
+        Planner::new(self.engine.clone(), query, time, segments, memtables)
+    }
+
+    /// Reads the raw rows in `windows`, and no others.
+    fn planner_within(
+        &self,
+        mut scan: Scan,
+        windows: Arc<Windows>,
+        (mut segments, memtables): (Vec<Segment>, Vec<Snapshot>),
+        role: Role,
+    ) -> Planner {
+        let all = windows.all();
+        segments.retain(|segment| reaches(&all, segment.summary.time));
+        scan.time = all.into_iter().fold(TimeRange::EMPTY, TimeRange::union).intersect(scan.time);
+        let adapt = |query: &mut Query| (query.windows, query.role) = (Some(windows), role);
+        self.planner(scan, self.erasures.clone(), (segments, memtables), adapt)
+    }
+}
+
+/// A scan that takes some of its answer from a rollup.
+pub(super) struct RolledScan {
+    reader: TableReader,
+    scan: Scan,
+    /// The buckets that the rollup's segments may answer for.
+    buckets: TimeRange,
+}
+
+impl RolledScan {
+    /// The rollup that `scan` names, or else the widest that has its answer and is likely to be less to read.
+    /// `erasures` has all the deletes in its range.
+    pub fn choose(
+        engine: &Engine,
+        scan: &Scan,
+        hashes: &RangeInclusive<u64>,
+        erasures: &Erasures,
+        segments: &[Segment],
+    ) -> Result<Option<Self>, SegmentError> {
+        if erasures.rollups.is_empty() && scan.rollup.is_none() {
+            return Ok(None);
+        }
+        let of = |rollup| {
+            let summaries = segments.iter().map(|segment| &segment.summary);
+            summaries.filter(move |it| it.rollup == rollup && it.may_hold(scan.table, scan.time))
+        };
+        let with = |rules: RollupRules, keep_from: i64, buckets_from: i64| {
+            let stored = of(Some(rules.id)).fold(TimeRange::EMPTY, |time, it| time.union(it.time));
+            let wanted = TimeRange { min: scan.time.min.max(buckets_from).max(rules.kept_from), ..scan.time };
+            let reader = TableReader {
+                engine: engine.clone(),
+                table: scan.table,
+                hashes: hashes.clone(),
+                filters: scan.filters.clone(),
+                rules,
+                erasures: Erasures { keep_from, ..erasures.clone() },
+            };
+            Self {
+                reader,
+                scan: scan.clone(),
+                buckets: rules.inward(wanted).intersect(rules.outward(stored)),
+            }
+        };
+        let mut fitting = erasures.rollups.iter().filter(|rules| scan.fits_buckets_of(rules.width).is_ok());
+        if let Some(id) = scan.rollup {
+            let can_cut =
+                |rules: &&RollupRules| rules.cut_by(scan.time).all(|it| it.min >= rules.follows_from);
+            let rules = fitting.find(|rules| rules.id == id).filter(|it| scan.time.is_empty() || can_cut(it));
+            let rules =
+                rules.ok_or_else(|| SegmentError::Unavailable("the rollup cannot answer that".into()))?;
+            return Ok(Some(with(*rules, rules.reads_from(), i64::MIN)));
+        }
+        if Settled::new(&scan.output).is_some() {
+            return Ok(None);
+        }
+        let points = |rollup| of(rollup).map(|it| it.points).sum::<u64>();
+        let smaller = fitting.filter(|rules| (1..=points(None)).contains(&points(Some(rules.id))));
+        let each = smaller.map(|&it| with(it, erasures.keep_from, erasures.keep_from.max(it.counts_from)));
+        Ok(each.filter(|it| !it.buckets.is_empty()).max_by_key(|it| it.reader.rules.width))
+    }
+
+    /// The scans whose partial results make up the answer.
+    pub async fn plan(
+        self,
+        segments: Vec<Segment>,
+        memtables: Vec<Snapshot>,
+    ) -> Result<Vec<Planner>, SegmentError> {
+        let Self { reader, scan, buckets } = &self;
+        let of = |rollup| -> Vec<_> {
+            let is_wanted =
+                |it: &&Segment| it.summary.rollup == rollup && it.summary.tables.contains(&scan.table);
+            segments.iter().filter(is_wanted).cloned().collect()
+        };
+        let raw = of(None);
+        let within = |time: TimeRange| Scan { time: time.intersect(scan.time), ..scan.clone() };
+        let plain = |time| {
+            reader.planner(within(time), reader.erasures.clone(), (raw.clone(), memtables.clone()), |_| {})
+        };
+        if buckets.is_empty() {
+            return Ok(vec![plain(TimeRange::ALL)]);
+        }
+        reader.engine.env.metrics().counter("rollup_scans", "Scans that read a rollup's segments").inc();
+        let stale = Arc::new(reader.stale(&raw, memtables.clone(), (*buckets, *buckets)).await?);
+        let before = buckets.min.checked_sub(1).map(|max| TimeRange { min: i64::MIN, max });
+        let after = buckets.max.checked_add(1).map(|min| TimeRange { min, max: i64::MAX });
+        let mut planners = Vec::from_iter(before.map(plain));
+        planners.push(self.figures(of(Some(reader.rules.id)), stale.clone()));
+        if !stale.is_empty() {
+            planners.push(reader.planner_within(
+                within(*buckets),
+                stale,
+                (raw.clone(), memtables.clone()),
+                Role::Answer,
+            ));
+        }
+        planners.extend(after.map(plain));
+        Ok(planners)
+    }
+
+    fn figures(&self, segments: Vec<Segment>, stale: Arc<Windows>) -> Planner {
+        let Self { reader, scan, buckets } = self;
+        let Output::Aggregate { aggregates, .. } = &scan.output else {
+            unreachable!("a rollup fits no other")
+        };
+        // A field that was dropped has no values, like one that never had any.
+        let unless_dropped = |field: Column| match reader.erasures.is_dropped(field.id) {
+            true => Column { id: columns::NO_FIELD, ..field },
+            false => field,
+        };
+        let input = |aggregate: &Aggregate| scan.stored(aggregate.inputs().next()?).map(unless_dropped);
+        let (inputs, erasures) = (aggregates.iter().map(input).collect(), reader.erasures.clone());
+        let figures = Figures { inputs, erasures, stale };
+        let columns = Output::Rows(figures.columns(aggregates));
+        // The sink sees to dropped fields.
+        let erasures =
+            Erasures { dropped_columns: Vec::new(), ..reader.erasures.for_rollup(reader.rules.id) };
+        reader.planner(reader.scan(*buckets, columns), erasures, (segments, Vec::new()), |query| {
+            (query.output, query.role) = (scan.output.clone(), Role::AnswerFromFigures(figures));
+        })
+    }
+}

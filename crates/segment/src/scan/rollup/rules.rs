@@ -1,0 +1,100 @@
+//! What the catalog says of one rollup of one table, and what follows for its segments.
+
+use windlass_base::{RollupId, Sequence};
+use windlass_scan::{TimeBucket, TimeRange};
+
+use super::columns::State;
+use crate::{Delete, Erasures};
+
+/// One rollup of one table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RollupRules {
+    pub id: RollupId,
+    /// The catalog entry that created it.
+    pub since: Sequence,
+    /// Of a bucket. Buckets are counted from 1970.
+    pub width: i64,
+    /// It counts no earlier row.
+    pub counts_from: i64,
+    /// The start of a bucket. Earlier ones are final, and their raw rows may be gone in part.
+    pub follows_from: i64,
+    /// The start of a bucket. Earlier ones have expired.
+    pub kept_from: i64,
+}
+
+/// How far the rows of a raw segment are in its shard's rollups. A new segment has no such mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rolled {
+    /// It speaks for the rollups and the deletes of this catalog.
+    pub sequence: Sequence,
+    /// The times of the rows that may not be in them yet.
+    pub pending: TimeRange,
+}
+
+impl Rolled {
+    /// The times of a segment's rows, which span `time`, that a rollup created by the entry `since` may lack.
+    pub fn pending(mark: Option<Self>, time: TimeRange, since: Sequence) -> TimeRange {
+        let pending =
+            mark.filter(|mark| mark.sequence >= since).map_or(time, |it| it.pending.intersect(time));
+        if pending.is_empty() { TimeRange::EMPTY } else { pending }
+    }
+
+    /// The mark for the rows of several segments together, each given with its mark and its times.
+    pub fn of_all(segments: impl Iterator<Item = (Option<Self>, TimeRange)> + Clone) -> Option<Self> {
+        let sequence = segments.clone().filter_map(|(mark, _)| Some(mark?.sequence)).min()?;
+        let pending = segments.map(|(mark, time)| Self::pending(mark, time, Sequence(0)));
+        Some(Self { sequence, pending: pending.fold(TimeRange::EMPTY, TimeRange::union) })
+    }
+}
+
+impl RollupRules {
+    #[inline]
+    pub(crate) fn bucket_of(self, time: i64) -> TimeRange {
+        TimeBucket { width: self.width, origin: 0 }.containing(time)
+    }
+
+    /// The buckets that `time` reaches into.
+    pub(super) fn outward(self, time: TimeRange) -> TimeRange {
+        if time.is_empty() { time } else { self.bucket_of(time.min).union(self.bucket_of(time.max)) }
+    }
+
+    /// The buckets that `time` covers.
+    pub(super) fn inward(self, time: TimeRange) -> TimeRange {
+        let (first, last) = (self.bucket_of(time.min), self.bucket_of(time.max));
+        let min = if first.min == time.min { Some(first.min) } else { first.max.checked_add(1) };
+        let max = if last.max == time.max { Some(last.max) } else { last.min.checked_sub(1) };
+        min.zip(max).map_or(TimeRange::EMPTY, |(min, max)| TimeRange { min, max })
+    }
+
+    /// The buckets of which `time` covers only a part.
+    pub(super) fn cut_by(self, time: TimeRange) -> impl Iterator<Item = TimeRange> {
+        let (first, last) = (self.bucket_of(time.min), self.bucket_of(time.max));
+        [Some(first), (last != first).then_some(last)]
+            .into_iter()
+            .flatten()
+            .filter(move |it| !time.covers(*it))
+    }
+
+    /// The earliest time whose raw rows are all stored and count.
+    pub(super) fn reads_from(self) -> i64 {
+        self.counts_from.max(self.follows_from).max(self.kept_from)
+    }
+}
+
+impl Erasures {
+    /// What these erasures of a table remove from the segments of one of its rollups. A delete removes each bucket
+    /// that it reaches into, and what is left of a bucket that it cuts is rolled up again.
+    pub(crate) fn for_rollup(&self, id: RollupId) -> Self {
+        let Some(&rules) = self.rollups.iter().find(|rules| rules.id == id) else {
+            return Self { keep_from: i64::MAX, ..Self::default() };
+        };
+        let widened = |delete: &Delete| Delete { time: rules.outward(delete.time), ..delete.clone() };
+        let states = |&(field, sequence)| State::columns_of(field).map(move |column| (column, sequence));
+        Self {
+            keep_from: rules.kept_from,
+            dropped_columns: self.dropped_columns.iter().flat_map(states).collect(),
+            deletes: self.deletes.iter().map(widened).collect(),
+            rollups: Vec::new(),
+        }
+    }
+}

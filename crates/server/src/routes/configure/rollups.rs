@@ -1,0 +1,123 @@
+//! Creating, listing and dropping rollups.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use windlass_catalog::{Database, Rollup, RollupChange, RollupTerms};
+
+use super::retention::{Period, settled_time};
+use super::undo::destroy;
+use super::{DatabaseName, database_named, find_table};
+use crate::access::Caller;
+use crate::error::{ApiError, ApiResult};
+use crate::routes::input::{Document, Parameters};
+use crate::routes::{Shared, commit};
+use crate::{Server, patiently};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Creation {
+    db: String,
+    name: String,
+    every: String,
+    /// All, if there is none.
+    #[serde(default)]
+    tables: Vec<String>,
+    retention_period: Option<Period>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Removal {
+    db: String,
+    name: String,
+    #[serde(default)]
+    now: bool,
+}
+
+pub(super) async fn create(State(server): Shared, Document(order): Document<Creation>) -> ApiResult<()> {
+    let every = humantime::parse_duration(&order.every).map_err(|_| {
+        ApiError::invalid(format!("{:?} is not a width: write one such as 30s, 10min, 1h or 1d", order.every))
+    })?;
+    let mut tables = Vec::new();
+    for name in &order.tables {
+        tables.push(find_table(&server, &order.db, name).await?.1.id);
+    }
+    let (session, catalog) = server.fresh().await?;
+    let (name, retention) = (order.name.into(), order.retention_period.map(|period| period.0));
+    let (terms, now) = (RollupTerms { name, every, tables, retention }, settled_time(&session).await?);
+    commit(&session, RollupChange::Create { terms, now }.of(database_named(&catalog, &order.db)?))
+        .await
+        .map(drop)
+}
+
+pub(super) async fn list(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    Parameters(named): Parameters<DatabaseName>,
+) -> ApiResult<Json<Value>> {
+    caller.check_read(&named.db)?;
+    let (session, catalog) = server.fresh().await?;
+    let (database, mut rows) = (database_named(&catalog, &named.db)?, Vec::new());
+    for rollup in database.listed_rollups() {
+        let mut tables = Vec::new();
+        for &table in &rollup.terms.tables {
+            tables.extend(
+                patiently(session.log.table_by_id(database.id, table)).await?.map(|it| it.name.clone()),
+            );
+        }
+        rows.push(json!({
+            "name": rollup.terms.name,
+            "every": humantime::format_duration(rollup.terms.every).to_string(),
+            "tables": (!rollup.terms.tables.is_empty()).then_some(tables),
+            "retention_period": Period(rollup.terms.retention.unwrap_or(Duration::MAX)).to_string(),
+        }));
+    }
+    Ok(Json(rows.into()))
+}
+
+/// With `now`, and no rollup of that name, it destroys those that were dropped under it earlier.
+pub(super) async fn remove(
+    State(server): Shared,
+    Parameters(named): Parameters<Removal>,
+) -> ApiResult<Json<Value>> {
+    let (session, catalog) = server.fresh().await?;
+    let database = database_named(&catalog, &named.db)?;
+    let doomed: Vec<_> = match database.rollup_named(&named.name) {
+        Some(rollup) => vec![rollup],
+        None => dropped(database, &named.name).filter(|_| named.now).collect(),
+    };
+    if doomed.is_empty() {
+        return Err(ApiError::not_found(format!("rollup not found: {}", named.name)));
+    }
+    let changes = doomed.iter().map(|it| RollupChange::Destroy { id: it.id, until: None }.of(database));
+    Ok(destroy(&server, &session, changes.collect(), named.now).await?.answer(json!({})))
+}
+
+/// Brings back the rollup that was last dropped under `name`.
+pub(super) async fn undrop(
+    server: &Server,
+    db: &str,
+    name: &str,
+    new_name: Option<&str>,
+) -> ApiResult<Json<Value>> {
+    let (session, catalog) = server.fresh().await?;
+    let database = database_named(&catalog, db)?;
+    let rollup = dropped(database, name).max_by_key(|rollup| rollup.dropped_until).ok_or_else(|| {
+        ApiError::not_found(format!("no rollup named {name} was dropped that can still be brought back"))
+    })?;
+    commit(
+        &session,
+        RollupChange::Unhide { id: rollup.id, name: new_name.unwrap_or(name).into() }.of(database),
+    )
+    .await?;
+    Ok(Json(json!({"restored": 1})))
+}
+
+fn dropped<'a>(database: &'a Database, name: &str) -> impl Iterator<Item = &'a Arc<Rollup>> {
+    database.rollups().iter().filter(move |it| it.dropped_until.is_some() && *it.terms.name == *name)
+}

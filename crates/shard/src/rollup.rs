@@ -1,0 +1,197 @@
+//! Keeping a shard's rollups close behind its raw segments.
+//!
+//! No answer depends on how far behind they are, since a scan reads raw rows where the marks in the manifest say so.
+//! Only sealing does, and a purge has every shard [`finish`] first.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use windlass_base::Sequence;
+use windlass_catalog::{Catalog, Database, Rollup};
+use windlass_manifest::{Edit, Part};
+use windlass_scan::TimeRange;
+use windlass_segment::Rolled;
+
+use crate::cache::StoredSegment;
+use crate::owner::Owner;
+use crate::tenure::Tenure;
+use crate::{Error, compact, sweep};
+
+/// One step reads about this much, and then lets merges have their turn.
+const STEP_BYTES: u64 = 256 << 20;
+/// A node rests so many times as long as it has rolled up. That bounds what scattered late rows can cost it, each of
+/// which has its whole bucket computed again.
+const REST: u32 = 8;
+/// It may work for this long without resting.
+const BURST: Duration = Duration::from_secs(10);
+/// A bucket is left open for this long after its end, or for its width, for the agents that send in batches.
+const GRACE: Duration = Duration::from_secs(60);
+/// A shard that has not flushed for this many flush intervals rolls up its open buckets too.
+const IDLE_INTERVALS: u32 = 2;
+
+/// The time at which a node will have rested for all that it has rolled up.
+#[derive(Default)]
+pub(crate) struct Rest(Mutex<Option<Instant>>);
+
+impl Rest {
+    fn owed(&self) -> Duration {
+        self.0.lock().map_or(Duration::ZERO, |until| (until - Instant::now()).saturating_sub(BURST * REST))
+    }
+
+    fn charge(&self, work: Duration) {
+        let (mut until, now) = (self.0.lock(), Instant::now());
+        *until = Some(until.map_or(now, |until| until.max(now)) + work * REST);
+    }
+}
+
+/// Rolls up after each flush, delete and new rollup.
+pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
+    let (mut catalogs, mut flushes) = (owner.log.subscribe_topology(), tenure.flushed.subscribe());
+    let changed_at = |catalog: &Catalog| {
+        catalog.database(tenure.shard.database).filter(|it| !it.rollups().is_empty()).map(|it| it.invalidated)
+    };
+    let mut is_idle = false;
+    while catalogs.wait_for(|catalog| changed_at(catalog).is_some()).await.is_ok() {
+        flushes.mark_unchanged();
+        let seen = changed_at(&owner.log.current());
+        let before = if is_idle { i64::MAX } else { closed_buckets(&owner, &tenure) };
+        loop {
+            sleep(owner.turns.rolling.owed()).await;
+            let alone = tenure.compacting.lock().await;
+            match step(&owner, &tenure, before).await {
+                Ok(true) | Err(Error::Damage(_)) => break,
+                Ok(false) => {}
+                Err(error) => {
+                    drop(alone);
+                    tracing::warn!(shard = %tenure.shard.id, %error, "cannot roll up yet");
+                    sleep(owner.env.jitter(compact::RETRY_AFTER)).await;
+                }
+            }
+        }
+        let amended = async { catalogs.wait_for(|catalog| changed_at(catalog) != seen).await.is_ok() };
+        tokio::select! {
+            biased;
+            _ = flushes.changed() => is_idle = false,
+            true = amended => {}
+            () = sleep(owner.config.flush_interval * IDLE_INTERVALS), if !is_idle => is_idle = true,
+        }
+    }
+}
+
+/// Rolls up what is due, unless the node must rest. A merge would give what is pending of one input to all of its
+/// output, which would then be rolled up again. The caller holds [`Tenure::compacting`].
+pub(crate) async fn before_merging(owner: &Owner, tenure: &Tenure) {
+    if owner.turns.rolling.owed().is_zero() {
+        // The shard's own loop meets the error too, and reports it.
+        let _ = step(owner, tenure, closed_buckets(owner, tenure)).await;
+    }
+}
+
+/// Rolls up every stored row whose time this node's catalog has closed, and every bucket that its deletes cut.
+pub(crate) async fn finish(owner: &Owner, tenure: &Tenure) -> Result<(), Error> {
+    let catalog = owner.log.current();
+    let closed = rollups(&catalog, tenure).iter().map(|rollup| rollup.latest_closed()).max();
+    while let Some(before) = closed {
+        let _alone = tenure.compacting.lock().await;
+        if step(owner, tenure, before).await? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn rollups<'a>(catalog: &'a Catalog, tenure: &Tenure) -> &'a [Arc<Rollup>] {
+    catalog.database(tenure.shard.database).map_or(&[], |database| database.rollups())
+}
+
+/// The end of the last bucket that no timely row will come for.
+fn closed_buckets(owner: &Owner, tenure: &Tenure) -> i64 {
+    let (catalog, now) = (owner.log.current(), owner.env.wall_nanos());
+    let end =
+        |rollup: &Arc<Rollup>| rollup.bucket_start(now - GRACE.min(rollup.terms.every).as_nanos() as i64);
+    rollups(&catalog, tenure).iter().map(end).min().unwrap_or(i64::MIN)
+}
+
+/// Rolls up the earliest of the pending rows before `wanted`, and returns whether that was all of them. Only the
+/// tenure's end may cut this short. The caller holds [`Tenure::compacting`].
+async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<bool, Error> {
+    let (segments, catalog) = (tenure.segments(), owner.log.current());
+    let database = catalog.database(tenure.shard.database);
+    let Some((database, newest)) = database.and_then(|it| Some((it, it.rollups().last()?))) else {
+        return Ok(true);
+    };
+    let raw: Vec<_> = segments.iter().filter(|it| it.part.summary.rollup.is_none()).cloned().collect();
+    let (last_change, pending) = (last_change(database), |part: &Part| part.pending(newest.since));
+    let reached = reach(raw.iter().map(|it| (&it.part, pending(&it.part))), wanted);
+    // A bucket is computed whole, so no two steps should share one.
+    let bucket_ends = database.rollups().iter().map(|it| it.bucket_start(reached).saturating_add(it.width()));
+    let before = bucket_ends.fold(reached, Ord::max).min(wanted);
+    let mark = |part: &Part| {
+        let is_due =
+            pending(part).min < before || part.rolled.is_some_and(|mark| mark.sequence < last_change);
+        let left = pending(part).intersect(TimeRange { min: before, max: i64::MAX });
+        let pending = if left.is_empty() { TimeRange::EMPTY } else { left };
+        is_due
+            .then(|| Part { rolled: Some(Rolled { sequence: catalog.sequence(), pending }), ..part.clone() })
+    };
+    let rolled: Vec<_> = raw.iter().filter_map(|segment| mark(&segment.part)).collect();
+    if rolled.is_empty() {
+        return Ok(true);
+    }
+
+    let _turn = owner.turns.compactions.wait().await;
+    let (began, rank, (engine, keep)) = (Instant::now(), tenure.next_rank(owner), tenure.rewriter(owner));
+    let mut parts = Vec::new();
+    let roll = async {
+        for rollup in database.rollups() {
+            let inputs = raw.iter().map(StoredSegment::for_engine).collect();
+            let mut roll = engine.roll_up(rollup.id, inputs, keep.clone(), before, last_change);
+            while let Some(built) = roll.next().await? {
+                owner.metrics.rolled_up_bytes.inc_by(built.summary.bytes);
+                parts.push(tenure.store(owner, built, rank).await);
+            }
+        }
+        Ok(())
+    };
+    let outcome = roll.await;
+    owner.turns.rolling.charge(began.elapsed());
+    if let Err(error) = outcome {
+        // No manifest was ever asked to list these.
+        sweep::delete_segments(owner, tenure.shard.database, parts.iter().map(Part::file)).await;
+        return Err(compact::explain(&raw, error).await);
+    }
+    let is_fenced = tenure.commit(owner, Edit::RollUp { rolled, parts }, |_| {}).await.is_err();
+    Ok(is_fenced || before == wanted)
+}
+
+/// The last entry that created a rollup or deleted rows.
+fn last_change(database: &Database) -> Sequence {
+    let deletes = database.tables_with_rules().filter_map(|(_, rules)| Some(rules.deletes.last()?.sequence));
+    deletes.chain(database.rollups().iter().map(|rollup| rollup.since)).max().unwrap_or_default()
+}
+
+/// The time, up to `wanted`, before which one step's worth of the pending rows lie. Each part comes with its own.
+fn reach<'a>(parts: impl Iterator<Item = (&'a Part, TimeRange)>, wanted: i64) -> i64 {
+    let due = parts.filter(|(_, pending)| pending.min < wanted);
+    // Rows are taken to lie evenly over the bulk of their segment.
+    let share = |of: TimeRange, within: TimeRange| match of.intersect(within) {
+        both if both.is_empty() => 0.0,
+        both => (both.max.abs_diff(both.min) as f64 + 1.0) / (of.max.abs_diff(of.min) as f64 + 1.0),
+    };
+    let due: Vec<_> =
+        due.map(|(part, pending)| (part.summary.bulk, pending, part.stored_bytes() as f64)).collect();
+    let fits = |before: i64| {
+        let earlier = TimeRange { min: i64::MIN, max: before - 1 };
+        due.iter().map(|(bulk, pending, bytes)| bytes * share(*bulk, pending.intersect(earlier))).sum::<f64>()
+            <= STEP_BYTES as f64
+    };
+    let Some(mut low) = due.iter().map(|due| due.1.min + 1).min() else { return wanted };
+    let mut high = wanted;
+    while low < high {
+        let middle = low.midpoint(high).max(low + 1);
+        if fits(middle) { low = middle } else { high = middle - 1 }
+    }
+    low
+}
