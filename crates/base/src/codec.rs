@@ -216,7 +216,14 @@ impl<'a> Reader<'a> {
         &mut self,
         mut read: impl FnMut(&mut Self) -> Result<T, DecodeError>,
     ) -> Result<Vec<T>, DecodeError> {
-        (0..self.count()?).map(|_| read(self)).collect()
+        // A damaged count must not reserve much.
+        const MAX_RESERVED_BYTES: usize = 16 << 10;
+        let count = self.count()?;
+        let mut items = Vec::with_capacity(count.min(MAX_RESERVED_BYTES / size_of::<T>().max(1)));
+        for _ in 0..count {
+            items.push(read(self)?);
+        }
+        Ok(items)
     }
 
     pub fn option<T>(

@@ -10,7 +10,6 @@ use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -51,14 +50,16 @@ impl SystemHost {
     }
 
     fn run_on(&self, pool: usize, job: Job) {
-        self.pools[pool].spawn_blocking(|| catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|_| halt()));
+        self.pools[pool].spawn_blocking(|| halting_on_panic(job));
     }
 }
 
 /// A halted node is recoverable; one that carries on without one of its tasks may not be.
-fn halt() -> ! {
-    tracing::error!("stopping, because an internal invariant is broken");
-    std::process::abort()
+pub(crate) fn halting_on_panic<T>(work: impl FnOnce() -> T) -> T {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| {
+        tracing::error!("stopping, because an internal invariant is broken");
+        std::process::abort()
+    })
 }
 
 impl Host for SystemHost {
@@ -71,9 +72,7 @@ impl Host for SystemHost {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.tasks.spawn(
-            AssertUnwindSafe(task).catch_unwind().map(|result| result.unwrap_or_else(|_| halt())).boxed(),
-        );
+        self.tasks.spawn(task);
     }
 
     fn compute(&self, job: Job) {

@@ -24,6 +24,7 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::load::Load;
+use crate::host::halting_on_panic;
 
 /// How much less the kernel favours long work than the threads that acknowledge writes.
 pub(crate) const LOW_PRIORITY: i32 = 5;
@@ -167,7 +168,8 @@ impl Future for Task {
         if threads.place(aside) == *place {
             let _on_the_loop = (*place != Place::Loop).then(|| threads.event_loop.enter());
             ASIDE.set(Some(std::mem::take(aside)));
-            let polled = work.as_mut().expect("a task is not polled after its end").as_mut().poll(context);
+            let task = work.as_mut().expect("a task is not polled after its end");
+            let polled = halting_on_panic(|| task.as_mut().poll(context));
             if *place != Place::Aside {
                 threads.load.report();
             }

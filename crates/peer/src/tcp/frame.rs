@@ -10,7 +10,7 @@
 use std::io::{self, IoSlice};
 
 use bytes::{BufMut, Bytes};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use windlass_base::{DecodeError, Reader};
 use windlass_tls::write_pieces;
 
@@ -19,6 +19,7 @@ use crate::{CallError, MAX_MESSAGE_BYTES};
 const HEADER_BYTES: usize = 13;
 /// Most batches and replies fit, and so take one read. Only the pages that a connection has used take memory.
 pub(super) const READ_BYTES: usize = 64 << 10;
+const GATHERED_BYTES: usize = 4 << 10;
 /// Frames waiting to be written, for each connection. Senders wait when it is full.
 pub(super) const QUEUE_FRAMES: usize = 256;
 
@@ -84,10 +85,25 @@ impl Frame {
         header
     }
 
-    /// Writes and empties `frames`, with no copy and, if the socket has the room, one system call.
-    pub async fn write_all(stream: &mut (impl AsyncWrite + Unpin), frames: &mut Vec<Self>) -> io::Result<()> {
-        let headers: Vec<_> = frames.iter().map(Self::header).collect();
-        let pieces = headers.iter().zip(&*frames).flat_map(|(header, frame)| [&header[..], &frame.body]);
+    /// Writes and empties `frames` with one system call, if the socket has the room. Few bytes are gathered in
+    /// `buffer`, since a plain write takes a shorter way through the kernel. Many are not copied.
+    pub async fn write_all(
+        stream: &mut (impl AsyncWrite + Unpin),
+        frames: &mut Vec<Self>,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        buffer.clear();
+        if frames.iter().map(|frame| HEADER_BYTES + frame.body.len()).sum::<usize>() <= GATHERED_BYTES {
+            for frame in frames.drain(..) {
+                buffer.extend_from_slice(&frame.header());
+                buffer.extend_from_slice(&frame.body);
+            }
+            stream.write_all(buffer).await?;
+            return stream.flush().await;
+        }
+        buffer.extend(frames.iter().flat_map(Self::header));
+        let pieces =
+            buffer.chunks(HEADER_BYTES).zip(&*frames).flat_map(|(header, frame)| [header, &frame.body]);
         write_pieces(stream, &mut pieces.map(IoSlice::new).collect::<Vec<_>>()).await?;
         frames.clear();
         Ok(())
@@ -109,7 +125,7 @@ mod tests {
 
     async fn encode(frame: Frame) -> Vec<u8> {
         let mut bytes = Vec::new();
-        Frame::write_all(&mut bytes, &mut vec![frame]).await.unwrap();
+        Frame::write_all(&mut bytes, &mut vec![frame], &mut Vec::new()).await.unwrap();
         bytes
     }
 

@@ -52,9 +52,9 @@ async fn serve(endpoint: &Arc<Endpoint>, socket: TcpStream) -> io::Result<()> {
         }
     };
     let write = async {
-        let mut frames = Vec::new();
+        let (mut frames, mut buffer) = (Vec::new(), Vec::new());
         while queue.recv_many(&mut frames, QUEUE_FRAMES).await > 0 {
-            Frame::write_all(&mut writer, &mut frames).await?;
+            Frame::write_all(&mut writer, &mut frames, &mut buffer).await?;
         }
         Ok(())
     };

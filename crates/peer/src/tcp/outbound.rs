@@ -118,10 +118,10 @@ async fn carry(
         }
     };
     let write = async {
-        let mut frames = Vec::new();
+        let (mut frames, mut buffer) = (Vec::new(), Vec::new());
         while queue.recv_many(&mut frames, QUEUE_FRAMES).await > 0 {
             calls.lock().keep_awaited(&mut frames);
-            Frame::write_all(&mut writer, &mut frames).await?;
+            Frame::write_all(&mut writer, &mut frames, &mut buffer).await?;
         }
         Err(io::Error::other("the connection is no longer wanted"))
     };

@@ -38,7 +38,13 @@ impl Query {
     pub fn new(scan: Scan, hashes: RangeInclusive<u64>, erasures: Erasures, frame_values: usize) -> Self {
         let Scan { table, mut filters, output, formulas, .. } = scan;
         let tags = TagFilter::extract(&mut filters);
-        let (mut columns, mut positions) = (Vec::new(), HashMap::default());
+        let most = if let Output::Rows(shown) | Output::Top(Top { columns: shown, .. }) = &output {
+            shown.len()
+        } else {
+            0
+        };
+        let mut columns = Vec::with_capacity(most);
+        let mut positions = HashMap::with_capacity_and_hasher(most, Default::default());
         let mut position = |column: Column| {
             *positions.entry((column.id, column.kind.code())).or_insert_with(|| {
                 columns.push(column);
