@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
@@ -18,16 +19,16 @@ use quick_cache::unsync::Cache;
 use tokio::sync::OnceCell;
 use windlass_base::metrics::{Counter, Histogram};
 use windlass_base::{DecodeError, Env, Hasher, Reader, Writer};
-use windlass_catalog::MemberState;
 use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
 use windlass_catalog::records::BLOCK_KEEPERS;
+use windlass_catalog::{Catalog, MemberState, Part};
 use windlass_peer::{Address, Service};
 
 use crate::LogError;
 use crate::replica::Replica;
 use crate::schemas::{BySize, sized_cache};
 use crate::share::peers_first;
-use crate::stored::{pack_key, read_blocks};
+use crate::stored::{are_adjacent, pack_key, read_blocks};
 
 /// How many keepers are asked for a block, and how long each has before the next is. It may have to ask S3.
 const KEEPERS_ASKED: usize = 2;
@@ -126,6 +127,27 @@ impl Replica {
         self.blocks.decoded.get_or_read(Key(run, place.pack, place.offset, place.raw_bytes), read).await
     }
 
+    /// Caches the blocks of some parts that are in order, with one get for each run of neighbours. Where blocks have
+    /// keepers, it leaves them to be asked for one by one.
+    pub async fn read_ahead(&self, parts: &[Part], gets_at_once: usize) {
+        let (root, catalog) = (self.chain.schemas.lock().root.clone(), self.chain.current());
+        let (cluster, decoded, mut reads) = (catalog.cluster(), &self.blocks.decoded.0, Vec::new());
+        for run in root.runs.iter().filter(|_| !self.has_keepers(&catalog)) {
+            let key = |place: &BlockRef| Key(run.id, place.pack, place.offset, place.raw_bytes);
+            let mut places: Vec<_> =
+                parts.iter().flat_map(|&part| run.blocks_between(part, part)).copied().collect();
+            places.dedup();
+            places.retain(|place| !decoded.lock().contains_key(&key(place)));
+            reads.extend(places.chunk_by(are_adjacent).map(Vec::from).map(|places| async move {
+                let blocks = read_blocks(&self.bucket, cluster, run.id, &places).await;
+                for (place, block) in places.iter().zip(blocks.into_iter().flatten().flatten()) {
+                    decoded.lock().insert(key(place), Arc::new(Some(Arc::new(block)).into()));
+                }
+            }));
+        }
+        futures::stream::iter(reads).for_each_concurrent(gets_at_once, |read| read).await;
+    }
+
     /// Answers a node that takes this one for a block's keeper. No bytes send it elsewhere.
     pub async fn keep_block(&self, request: Bytes) -> Bytes {
         let Ok(key @ Key(run, pack, offset, bytes)) = Key::decode(&request) else { return Bytes::new() };
@@ -134,10 +156,14 @@ impl Replica {
         self.blocks.kept.get_or_read(key, read).await.ok().flatten().unwrap_or_default()
     }
 
+    fn has_keepers(&self, catalog: &Catalog) -> bool {
+        catalog.level() >= BLOCK_KEEPERS.level() && catalog.members().len() > self.config.direct_readers
+    }
+
     /// The members whose names hash highest with the block, so that a restart moves only its own blocks.
     fn keepers(&self, key: Key) -> Vec<Address> {
         let catalog = self.chain.current();
-        if catalog.level() < BLOCK_KEEPERS.level() || catalog.members().len() <= self.config.direct_readers {
+        if !self.has_keepers(&catalog) {
             return Vec::new();
         }
         let active = catalog.members().filter(|member| member.state == MemberState::Active);

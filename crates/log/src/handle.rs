@@ -32,6 +32,8 @@ const MAX_JOIN_ATTEMPTS: usize = 16;
 const PRELOAD_STRETCH: usize = 16;
 /// Few, since the store process that has the checkpoint also answers everybody's reads of the tail.
 const PRELOADS_AT_ONCE: usize = 8;
+/// Their blocks, which take 16 MB at most unless a part is large, are read first and together.
+const READ_AHEAD_PARTS: usize = 256;
 
 /// One incarnation's view of the catalog. Clones share it.
 ///
@@ -235,8 +237,11 @@ impl Log {
             // Loads from cached blocks never wait, and the caller's time limit must get its turn.
             tokio::task::yield_now().await;
         };
-        let loads: Vec<_> = parts.chunks(PRELOAD_STRETCH).map(Vec::from).map(load).collect();
-        futures::stream::iter(loads).for_each_concurrent(PRELOADS_AT_ONCE, |load| load).await;
+        for parts in parts.chunks(READ_AHEAD_PARTS) {
+            self.0.read_ahead(parts, PRELOADS_AT_ONCE).await;
+            let loads: Vec<_> = parts.chunks(PRELOAD_STRETCH).map(Vec::from).map(load).collect();
+            futures::stream::iter(loads).for_each_concurrent(PRELOADS_AT_ONCE, |load| load).await;
+        }
     }
 
     /// Has an intent granted, and returns a catalog that is at least that new.

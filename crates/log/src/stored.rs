@@ -132,6 +132,11 @@ pub async fn read_root(bucket: &Bucket, supported: Level) -> Result<Option<(Arc<
     Ok(Some((Arc::new(root), version)))
 }
 
+/// Whether one get can read both.
+pub(crate) fn are_adjacent(first: &BlockRef, second: &BlockRef) -> bool {
+    first.pack == second.pack && first.range().end == second.range().start
+}
+
 /// Reads neighbouring blocks of a run, with one request for each pack. `None` if a pack is gone, which it
 /// may be once a newer root has been stored.
 pub async fn read_blocks(
@@ -141,7 +146,7 @@ pub async fn read_blocks(
     places: &[BlockRef],
 ) -> Result<Option<Vec<Block>>, LogError> {
     let mut blocks = Vec::with_capacity(places.len());
-    for places in places.chunk_by(|a, b| a.pack == b.pack && a.range().end == b.range().start) {
+    for places in places.chunk_by(are_adjacent) {
         let key = pack_key(run, places[0].pack);
         let range = places[0].range().start..places[places.len() - 1].range().end;
         let Some(mut bytes) = bucket.get_range(&key, range).await? else { return Ok(None) };

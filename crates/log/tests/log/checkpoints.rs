@@ -347,6 +347,23 @@ async fn a_batch_that_waits_for_a_cold_table_is_not_overtaken_by_its_senders_nex
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_preload_reads_neighbouring_blocks_together() {
+    let cluster = Cluster::new(eager());
+    let writer = cluster.join("writer").await;
+    for batch in 0..6 {
+        writer.commit_all(wide_tables(&cluster.env, &format!("t{batch}_"), 100, 200)).await.unwrap();
+    }
+    sleep(Duration::from_secs(10)).await;
+    let (expected, cold) = (contents(&writer).await, cluster.open("cold", eager()).await.unwrap());
+    let before = cluster.store.gets.load(Relaxed);
+    cold.preload(writer.loaded_parts()).await;
+    // The tables fill over 30 blocks.
+    assert!(cluster.store.gets.load(Relaxed) - before < 8);
+    assert_eq!(cold.loaded_parts(), writer.loaded_parts());
+    assert!(contents(&cold).await == expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn keepers_spare_the_store_and_a_node_cut_off_from_them_asks_it() {
     let cluster = Cluster::new(eager());
     let writer = cluster.join("writer").await;
