@@ -8,10 +8,14 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Metrics;
 use crate::{SeededHost, SystemHost};
+
+/// Routine checks all wake at multiples of this. A wake-up with cold caches costs more than most of them do.
+const BEAT: Duration = Duration::from_millis(256);
 
 /// A piece of blocking work.
 pub type Job = Box<dyn FnOnce() + Send>;
@@ -46,6 +50,7 @@ struct Shared {
     host: Arc<dyn Host>,
     scope: CancellationToken,
     metrics: Arc<Metrics>,
+    first_beat: Instant,
 }
 
 /// The result of a spawned task, or an error if its scope was cancelled. Dropping this detaches the task.
@@ -53,7 +58,12 @@ pub type Task<T> = oneshot::Receiver<T>;
 
 impl Env {
     pub fn new(host: Arc<dyn Host>) -> Self {
-        Self(Arc::new(Shared { host, scope: CancellationToken::new(), metrics: Arc::default() }))
+        Self(Arc::new(Shared {
+            host,
+            scope: CancellationToken::new(),
+            metrics: Arc::default(),
+            first_beat: Instant::now(),
+        }))
     }
 
     /// The real machine. Call this inside the runtime that is to run the tasks.
@@ -74,8 +84,13 @@ impl Env {
     /// A scope that ends with this one, and can also be cancelled alone.
     #[must_use]
     pub fn child(&self) -> Self {
-        let Shared { host, scope, metrics } = &*self.0;
-        Self(Arc::new(Shared { host: host.clone(), scope: scope.child_token(), metrics: metrics.clone() }))
+        let Shared { ref host, ref scope, ref metrics, first_beat } = *self.0;
+        Self(Arc::new(Shared {
+            host: host.clone(),
+            scope: scope.child_token(),
+            metrics: metrics.clone(),
+            first_beat,
+        }))
     }
 
     pub fn cancel(&self) {
@@ -167,6 +182,13 @@ impl Env {
     /// A random duration between a half and one and a half times `mean`.
     pub fn jitter(&self, mean: Duration) -> Duration {
         mean.mul_f64(0.5 + (self.random() >> 11) as f64 / (1u64 << 53) as f64)
+    }
+
+    /// Sleeps for about `period`, and wakes together with the process's other routine checks.
+    pub async fn doze(&self, period: Duration) {
+        let due = Instant::now() + period;
+        let beats = (due - self.0.first_beat).div_duration_f64(BEAT).round();
+        sleep_until(if period * 4 < BEAT * 3 { due } else { self.0.first_beat + BEAT.mul_f64(beats) }).await;
     }
 
     pub fn metrics(&self) -> &Metrics {

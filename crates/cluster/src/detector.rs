@@ -385,7 +385,7 @@ impl Detector {
 /// after an outage, or after its last request was cancelled.
 async fn look_for_store(env: Env, node: Arc<Membership>) {
     loop {
-        sleep(node.timing.blind_after()).await;
+        env.doze(node.timing.blind_after()).await;
         if node.bucket.silence() > node.timing.probe_interval() {
             let node = node.clone();
             env.spawn(async move { node.heartbeat.store_answers().await });

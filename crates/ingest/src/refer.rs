@@ -16,8 +16,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 use windlass_base::{DatabaseId, HashMap, Sequence, StreamId, step_aside};
 use windlass_batch::Verdict;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, wire_struct};
-use windlass_line::{Clock, Precision};
+use windlass_catalog::{Catalog, Database, Shard, wire_struct};
+use windlass_line::{Clock, Line, Precision, first_line, next_line, skip_line};
 use windlass_stream::{Batch, Content, Parsed, Parser};
 
 use crate::deliver::{by_shard, send};
@@ -39,6 +39,7 @@ const BURST: Duration = Duration::from_secs(2);
 const TRIFLE_BYTES: usize = 2 << 10;
 /// How long a writer waits for schemas and new columns. The receiver then has time left to try, and to fail cleanly.
 const PARSE_PATIENCE: Duration = Duration::from_millis(1200);
+const DIRECTORY_PATIENCE: Duration = Duration::from_millis(200);
 /// More text than this is parsed away from the event loop.
 pub(crate) const LARGE_BYTES: usize = 512 << 10;
 
@@ -91,16 +92,22 @@ pub(crate) async fn refer(
     Sent { bytes, is_gzipped, max_text_bytes }: Sent<'_>,
     options: WriteOptions,
 ) -> Option<Outcome> {
-    let catalog = shared.log.current();
+    let (catalog, progress) = (shared.log.current(), Progress::new(shared.patience, waited));
     let database = catalog.database_named(target.name())?;
-    shared.log.referee(&catalog, database)?;
-    let mut streams = database.shards().iter().map(|shard| catalog.route(shard).map(|route| route.stream));
-    let stream = streams.next()??;
+    if !shared.log.refers(&catalog) {
+        return None;
+    }
+    let stream = match only_stream(&catalog, database.shards()) {
+        None if !is_gzipped && bytes.len() <= MAX_SENT_BYTES => {
+            stream_of_tables(shared, &catalog, database, bytes).await
+        }
+        stream => stream,
+    }?;
     let text_bytes = if is_gzipped { gzip::size_hint(bytes) } else { bytes.len() };
     let suits = options.accept_partial
+        && shared.log.referee(&catalog, stream).is_some()
         && bytes.len() <= MAX_SENT_BYTES
         && text_bytes <= MAX_TEXT_BYTES.min(max_text_bytes)
-        && streams.all(|other| other == Some(stream))
         && (text_bytes <= TRIFLE_BYTES
             || shared.shares.take(&catalog, shared.streams.cores(), stream, bytes.len()));
     if !suits {
@@ -113,7 +120,7 @@ pub(crate) async fn refer(
         is_gzipped,
         body: bytes,
     };
-    let (text, progress) = (text.encode(), Progress::new(shared.patience, waited));
+    let text = text.encode();
     let batch = Batch { database: database.id, content: Content::Text(&text) };
     let sending = timeout_at(progress.deadline(), send(shared, &catalog, stream, batch, &progress));
     match shared.env.run(sending).await {
@@ -126,6 +133,29 @@ pub(crate) async fn refer(
         Some(Err(_)) => Some(progress.give_up()),
         None => Some(progress.fail(Obstacle::Departed)),
     }
+}
+
+fn only_stream(catalog: &Catalog, shards: &[Arc<Shard>]) -> Option<StreamId> {
+    the_same(shards.iter().map(|shard| catalog.route(shard).map(|route| route.stream)))
+}
+
+fn the_same(mut streams: impl Iterator<Item = Option<StreamId>>) -> Option<StreamId> {
+    let first = streams.next()?;
+    first.filter(|_| streams.all(|other| other == first))
+}
+
+/// For a database on several streams: the one that has all the tables of a body, if one does.
+async fn stream_of_tables(
+    shared: &Shared,
+    catalog: &Catalog,
+    database: &Database,
+    body: &[u8],
+) -> Option<StreamId> {
+    let directory = timeout(DIRECTORY_PATIENCE, shared.log.tables(database.id)).await.ok()?.ok()?;
+    let starts = std::iter::successors(first_line(body), |&start| next_line(body, skip_line(body, start)));
+    the_same(starts.map(|start| {
+        only_stream(catalog, database.shards_of_table(directory.get(&Line::table(body, start)?)?))
+    }))
 }
 
 /// What this node does with the text that others refer to it.

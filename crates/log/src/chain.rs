@@ -194,9 +194,14 @@ impl Chain {
 
     /// What to tell a node whose last entry is `have`.
     pub fn news(&self, have: Sequence) -> News {
-        let (applied, catalog) = (self.applied.lock(), self.current.load());
-        let bytes = if catalog.level() < PEER_V2.level() { PUSHED_NEWS_BYTES } else { NEWS_BYTES };
-        News { sequence: catalog.sequence(), entries: applied.recent.after(have, bytes) }
+        let is_pushed = self.current.load().level() < PEER_V2.level();
+        self.news_within(have, if is_pushed { PUSHED_NEWS_BYTES } else { NEWS_BYTES })
+    }
+
+    /// The same, with only as many entries as fit in `bytes`.
+    pub fn news_within(&self, have: Sequence, bytes: usize) -> News {
+        let applied = self.applied.lock();
+        News { sequence: self.sequence(), entries: applied.recent.after(have, bytes) }
     }
 
     /// An entry as this node read it, if it is recent or not in the checkpoint yet.

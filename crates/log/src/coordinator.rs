@@ -74,14 +74,14 @@ impl Replica {
         tokio::select! {
             biased;
             outcomes = answered => match outcomes {
-                Ok(outcomes) if wishes => Reply::Outcomes { outcomes, news: self.chain.news(header.have) },
+                Ok(outcomes) if wishes => Reply::Outcomes { outcomes, news: self.news_for(&header) },
                 Ok(outcomes) => {
                     let refusals = outcomes.into_iter().filter_map(Outcome::into_verdict).collect();
-                    Reply::Judged { refusals, news: self.chain.news(header.have) }
+                    Reply::Judged { refusals, news: self.news_for(&header) }
                 }
-                Err(_) => Reply::Again(self.chain.news(header.have)),
+                Err(_) => Reply::Again(self.news_for(&header)),
             },
-            _ = self.chain.halted() => Reply::Again(self.chain.news(header.have)),
+            _ = self.chain.halted() => Reply::Again(self.news_for(&header)),
         }
     }
 }

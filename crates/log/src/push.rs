@@ -19,11 +19,15 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, Member, MemberState};
 use windlass_peer::Service;
 
-use crate::message::Request;
+use crate::message::{Header, News, Request};
 use crate::replica::Replica;
 
 /// The most stretches that one node serves.
 const FAN_OUT: usize = 16;
+/// The most that a coordinator sends to the relays of one entry. They read a larger one from the store.
+const PUSHED_BYTES: usize = 128 << 10;
+/// What it adds to a verdict for any other member, which has a relay to fetch the rest from.
+const VERDICT_NEWS_BYTES: usize = 4 << 10;
 const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
@@ -35,9 +39,23 @@ impl Replica {
             self.push(entry, Incarnation(0), Incarnation(u64::MAX));
             return catalog.members().len();
         }
+        if entry.object.len() * relays.len() > PUSHED_BYTES {
+            return relays.len();
+        }
         let others = relays.iter().filter(|relay| Some(relay.incarnation) != self.chain.me());
         others.for_each(|relay| self.push_to(relay, entry, relay.incarnation));
         relays.len()
+    }
+
+    /// What to tell the sender of a batch. Each has many in flight, so if every verdict brought it up to date, the
+    /// coordinator would send each entry hundreds of times.
+    pub fn news_for(&self, batch: &Header) -> News {
+        let relays = self.stream_relays(&self.chain.current());
+        match relays.iter().any(|relay| Some(relay.incarnation) == batch.sender) {
+            _ if relays.is_empty() || batch.sender.is_none() => self.chain.news(batch.have),
+            true => self.chain.news_within(batch.have, 0),
+            false => self.chain.news_within(batch.have, VERDICT_NEWS_BYTES),
+        }
     }
 
     /// Sends an entry towards the members after `after`, up to and including `through`.

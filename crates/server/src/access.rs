@@ -177,7 +177,7 @@ fn may_still_read(session: &Session, token: &Token, database: &str) -> bool {
 pub(crate) async fn end_revoked_queries(server: &Server) -> std::convert::Infallible {
     const INTERVAL: Duration = Duration::from_millis(250);
     loop {
-        tokio::time::sleep(INTERVAL).await;
+        server.env.doze(INTERVAL).await;
         if let Some(session) = server.node.session() {
             // Asked for each query in turn, so that the catalog is no older than that query's token.
             server.engine.end_unless(|token, database| {

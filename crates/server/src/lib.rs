@@ -86,7 +86,7 @@ impl Server {
         // The largest body must fit an idle node, or its sender would be told to retry for ever.
         let max_bytes = MAX_BODY_BYTES.min(request_memory_bytes / LARGEST_BODIES_AT_ONCE);
         let bodies = body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) };
-        env.spawn(pressure::enforce(memory_limit, bodies.budget.clone(), 2 * max_bytes));
+        env.spawn(pressure::enforce(env.clone(), memory_limit, bodies.budget.clone(), 2 * max_bytes));
         let (slots, traffic) = (Slots::new(request_memory_bytes / 2), Traffic::new(env));
         Self {
             env: env.clone(),

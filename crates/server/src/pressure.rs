@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_base::Budget;
+use windlass_base::{Budget, Env};
 use windlass_quota::{Thrift, allow_huge_pages, release_freed};
 
 use crate::process::resident_bytes;
@@ -26,7 +26,7 @@ const HUGE_PAGES_FOR: Duration = Duration::from_secs(3);
 
 /// Near the limit, has freed pages returned at once. If seven eighths are still resident, also withholds all
 /// of `requests` but `spared` bytes: load is shed, yet some request can always get in.
-pub(crate) async fn enforce(limit: usize, requests: Budget, spared: usize) {
+pub(crate) async fn enforce(env: Env, limit: usize, requests: Budget, spared: usize) {
     let near = limit.saturating_sub(BURST_BYTES.max(limit / 4));
     let mut thrift: Option<(Thrift, Instant)> = None;
     let (mut last, mut huge_until) = ((Instant::now(), usize::MAX), Instant::now());
@@ -47,6 +47,6 @@ pub(crate) async fn enforce(limit: usize, requests: Budget, spared: usize) {
         }
         let _withheld =
             (used >= limit / 8 * 7).then(|| requests.reserve_anyway(requests.limit().saturating_sub(spared)));
-        tokio::time::sleep(if used >= limit / 2 { URGENT_INTERVAL } else { CHECK_INTERVAL }).await;
+        env.doze(if used >= limit / 2 { URGENT_INTERVAL } else { CHECK_INTERVAL }).await;
     }
 }

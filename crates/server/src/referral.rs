@@ -88,7 +88,7 @@ pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> O
     let (referrals, log) = (&server.referrals, &server.node.session()?.log);
     let catalog = log.current();
     let database = catalog.database_named(&request.database)?;
-    let writer = log.referee(&catalog, database)?;
+    let writer = log.referee(&catalog, catalog.route(database.shards().first()?)?.stream)?;
     if referrals.keeps(database.id) || request.params != Params::default() || !request.is_simple() {
         return None;
     }

@@ -27,7 +27,7 @@ const REVIEW_EVERY: Duration = Duration::from_secs(2);
 /// The members connect to a new writer or reserve over this long for each of them.
 const CONNECTING: Duration = Duration::from_millis(4);
 /// How often a connection is used, so that it is not closed as idle.
-const KEEP_ALIVE: Duration = Duration::from_secs(12);
+const KEEP_ALIVE: Duration = Duration::from_secs(70);
 
 /// Keeps the plan up to date while this node is the coordinator.
 pub(crate) async fn review(node: Arc<Node>) {

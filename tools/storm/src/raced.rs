@@ -142,6 +142,7 @@ async fn stretch(traffic: &Arc<Traffic>, rate: f64, duration: Duration) -> Resul
     }
     println!("  plain writes     {}", spread(&tally.plain));
     println!("  failed attempts  {}, and {} writes given up", tally.resends, tally.abandoned);
+    tally.failures.iter().for_each(|failure| println!("    {failure}"));
     let total = |counter| after.growth(&before, counter).iter().sum::<f64>().abs();
     let [evictions, resends, shed] =
         ["evictions_total", "catalog_resends_total", "catalog_shed_total"].map(total);

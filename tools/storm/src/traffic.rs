@@ -22,6 +22,7 @@ use windlass_load::mix::Latency;
 use crate::estate::Estate;
 
 const RACED: f64 = 0.2;
+const FAILURES_SHOWN: usize = 12;
 const PLAIN_FIELDS: usize = 20;
 /// Each takes a socket. Further writes wait here, which counts in their latency.
 const MAX_OPEN_WRITES: usize = 4000;
@@ -67,6 +68,8 @@ pub struct Tally {
     pub columns: u64,
     /// Attempts that got no answer, or one that asks for a resend.
     pub resends: u64,
+    /// What the first few of them got, and from which node.
+    pub failures: Vec<String>,
     /// Racers that failed every attempt.
     pub abandoned: u64,
     /// The table and the first column of each raced group that was acknowledged.
@@ -241,7 +244,14 @@ impl Traffic {
             match self.nodes.write(node, &database, &body, WRITE_TIMEOUT).await {
                 Ok(()) => return Ok(()),
                 Err(failure) if failure.is_final() => return Err(failure.status),
-                Err(failure) => status = failure.status,
+                Err(failure) => {
+                    let failures = &mut self.tally.lock().failures;
+                    failures.extend(
+                        (failures.len() < FAILURES_SHOWN)
+                            .then(|| format!("{}: {failure}", self.nodes.urls[node])),
+                    );
+                    status = failure.status;
+                }
             }
             self.tally.lock().resends += 1;
             sleep(pause).await;

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
 use windlass_base::{HashSet, Sequence};
 
 use crate::owner::Owner;
@@ -18,7 +17,7 @@ pub(crate) async fn run(owner: Arc<Owner>) {
     let Some(disk) = &owner.cache.disk else { return };
     let (mut round_began, mut topology) = (disk.clock(), Sequence(0));
     for look in (1..=LOOKS_PER_ROUND).cycle() {
-        sleep(LOOK_EVERY).await;
+        owner.env.doze(LOOK_EVERY).await;
         let catalog = owner.log.current();
         let has_changed = std::mem::replace(&mut topology, catalog.topology_sequence()) != topology;
         let (mut unused_until, mut listed) = (0, HashSet::default());

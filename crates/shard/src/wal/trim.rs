@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use windlass_base::{Epoch, HashSet, Incarnation, ShardId};
 use windlass_catalog::Catalog;
 
@@ -33,7 +33,7 @@ const READS_AT_ONCE: usize = 8;
 pub(crate) async fn trim_own_wal(owner: Arc<Owner>) {
     let (mut deleted, mut listed_at) = (Slot::FIRST, Instant::now());
     for round in (0..TRIMS_PER_INQUIRY).cycle() {
-        sleep(TRIM_EVERY.min(owner.config.flush_interval)).await;
+        owner.env.doze(TRIM_EVERY.min(owner.config.flush_interval)).await;
         owner.refresh_gauges();
         if round == 0
             && let Err(error) = release_ended_tenures(&owner).await
