@@ -163,8 +163,10 @@ async fn random_change(env: &Env, log: &Log) -> Change {
 
 #[tokio::test(start_paused = true)]
 async fn checkpoint_plus_tail_equals_full_replay_whichever_level_wrote_it() {
+    // The seeds from this one on keep their level.
+    const UPGRADING: u64 = 40;
     let mut raised = 0;
-    for seed in 0..40 {
+    for seed in 0..UPGRADING + 5 {
         // A cache of nothing makes every lookup go to the checkpoint.
         let config = LogConfig { cache_bytes: [0, 4 << 10, 1 << 20][seed as usize % 3], ..eager() };
         let cluster = Cluster::seeded(seed, config.clone());
@@ -180,7 +182,7 @@ async fn checkpoint_plus_tail_equals_full_replay_whichever_level_wrote_it() {
                     nodes[(index + 1) % 3].commit(Change::Evict { member }).await.unwrap();
                 }
                 nodes[index].env.cancel();
-                let level = if step < 30 || seed % 8 == 0 {
+                let level = if step < 30 || seed >= UPGRADING {
                     nodes[(index + 1) % 3].fresh().await.unwrap().level()
                 } else {
                     SUPPORTED_LEVEL
@@ -206,7 +208,7 @@ async fn checkpoint_plus_tail_equals_full_replay_whichever_level_wrote_it() {
         assert!(views.iter().all(|view| *view == expected), "seed {seed}");
         raised += usize::from(expected.1.level() == SUPPORTED_LEVEL);
     }
-    assert!((5..40).contains(&raised), "{raised} runs raised the level");
+    assert!((5..=UPGRADING as usize).contains(&raised), "{raised} runs raised the level");
 }
 
 #[tokio::test(start_paused = true)]
@@ -294,7 +296,12 @@ async fn a_schema_keeps_its_version_until_it_changes() {
 
 #[tokio::test(start_paused = true)]
 async fn an_audit_names_what_is_wrong() {
-    let cluster = Cluster::new(LogConfig { level: BASE_LEVEL, ..eager() });
+    audit_damage(BASE_LEVEL).await;
+    audit_damage(SUPPORTED_LEVEL).await;
+}
+
+async fn audit_damage(level: windlass_base::Level) {
+    let cluster = Cluster::new(LogConfig { level, ..eager() });
     let node = cluster.join("n").await;
     for index in 0..9 {
         node.commit(column("t", &format!("c{index}"))).await.unwrap();
@@ -302,8 +309,9 @@ async fn an_audit_names_what_is_wrong() {
     node.env.cancel();
     let bucket = cluster.bucket();
     let sound = audit(&bucket).await.unwrap();
-    // A join, a database, a table, and nine columns.
-    assert_eq!((sound.records, &sound.whole.catalog), (12, &*node.current()));
+    assert_eq!(sound.whole.catalog, *node.current());
+    // A join, a database, a table, and nine columns. Later levels add a stream.
+    assert!(sound.records == 12 || level > BASE_LEVEL && sound.records > 12, "{}", sound.records);
 
     let (root, _) = read_root(&bucket, SUPPORTED_LEVEL).await.unwrap().unwrap();
     let forgetful = Root { runs: Vec::new(), ..Root::clone(&root) }.encode();
