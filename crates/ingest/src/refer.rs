@@ -7,6 +7,8 @@
 //! whole answer, and the next writer can give it if this one fails. A body with a line to refuse comes back, and the
 //! receiver then treats it like any other.
 
+mod text;
+
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,10 +18,11 @@ use tokio::time::{Instant, timeout, timeout_at};
 use windlass_base::{DatabaseId, HashMap, Sequence, StreamId, step_aside};
 use windlass_batch::Verdict;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Database, Shard, wire_struct};
+use windlass_catalog::{Catalog, Database, Shard};
 use windlass_line::{Clock, Line, Precision, first_line, next_line, skip_line};
 use windlass_stream::{Batch, Content, Parsed, Parser};
 
+use self::text::Text;
 use crate::deliver::{by_shard, send};
 use crate::piece::Piece;
 use crate::progress::{Obstacle, Progress};
@@ -50,19 +53,6 @@ pub struct Sent<'a> {
     /// The most text that a body may hold.
     pub max_text_bytes: usize,
 }
-
-/// Sent from the level of `PEER_V3`.
-#[derive(Debug, PartialEq)]
-struct Text<'a> {
-    precision: &'a str,
-    /// The receiver's clock, for lines that have no time.
-    now: i64,
-    means_default: bool,
-    is_gzipped: bool,
-    body: &'a [u8],
-}
-
-wire_struct!(Text<'a> { precision, now, means_default, is_gzipped, body });
 
 /// When this node's share of each writer will be whole again.
 #[derive(Default)]

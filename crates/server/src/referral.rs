@@ -7,6 +7,8 @@
 //! A query changes nothing, so the node that was asked runs it after all if anything goes amiss. That is also where
 //! every error is worded, and where every long query and large result is dealt with.
 
+mod message;
+
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -17,10 +19,10 @@ use tokio::time::{Instant, timeout};
 use windlass_base::metrics::Counter;
 use windlass_base::{DatabaseId, Env, HashMap};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{TokenHash, wire_enum, wire_struct};
 use windlass_peer::{Network, Service};
 use windlass_sql::{Body, Params, Request};
 
+use self::message::{Referral, Reply};
 use crate::Server;
 use crate::access::{Caller, Reading};
 
@@ -37,29 +39,6 @@ pub(crate) struct Referrals {
     kept: Mutex<HashMap<DatabaseId, Instant>>,
     returned: Counter,
 }
-
-/// Sent from the level of `PEER_V3`.
-#[derive(Debug, PartialEq)]
-struct Referral<'a> {
-    /// `None` for the operator's token from the command line, which the sender has checked.
-    token: Option<TokenHash>,
-    address: Option<String>,
-    database: &'a str,
-    sql: &'a str,
-    format: &'a str,
-}
-
-#[derive(Debug, PartialEq)]
-enum Reply<'a> {
-    Answer(&'a [u8]),
-    /// It failed, and would soon do so anywhere.
-    Failed,
-    /// It takes too long, or its result is too large.
-    TooMuch,
-}
-
-wire_struct!(Referral<'a> { token, address, database, sql, format });
-wire_enum!(Reply<'a> { 1 => Answer(body), 2 => Failed, 3 => TooMuch });
 
 impl Referrals {
     pub fn new(env: &Env, network: Arc<dyn Network>) -> Self {

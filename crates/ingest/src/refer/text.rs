@@ -1,0 +1,16 @@
+//! A referred write, as it is sent.
+
+use windlass_catalog::wire_struct;
+
+/// Sent from the level of `PEER_V3`.
+#[derive(Debug, PartialEq)]
+pub(super) struct Text<'a> {
+    pub precision: &'a str,
+    /// The receiver's clock, for lines that have no time.
+    pub now: i64,
+    pub means_default: bool,
+    pub is_gzipped: bool,
+    pub body: &'a [u8],
+}
+
+wire_struct!(Text<'a> { precision, now, means_default, is_gzipped, body });
