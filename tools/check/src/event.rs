@@ -188,7 +188,7 @@ pub enum Event {
         what: String,
         silenced: Vec<usize>,
     },
-    /// The bucket has lost or garbled these objects. A query may fail with 500 if it names one.
+    /// The bucket has lost or garbled these slots, manifests or segments. A query may fail with 500 if it names one.
     Spoiled(Vec<String>),
     /// All faults are healed and every node serves again.
     Calm,
@@ -197,6 +197,11 @@ pub enum Event {
         who: String,
         millis: u64,
         seen: String,
+    },
+    /// A node says that it has done something so many more times.
+    Counted {
+        what: String,
+        count: u64,
     },
     /// Something planned, for whoever reads the history.
     Note(String),

@@ -112,12 +112,17 @@ impl Rig {
 
     /// Runs a command that goes straight to the bucket of `node`, which may belong to another cluster.
     pub async fn bucket_command(&self, node: &Process, arguments: &[&str]) -> Result<()> {
+        let ran = run(&mut self.on_bucket(node, arguments)?).await;
+        ran.with_context(|| format!("`windlass {}` failed", arguments.join(" ")))
+    }
+
+    pub fn on_bucket(&self, node: &Process, arguments: &[&str]) -> Result<tokio::process::Command> {
         let mut command = tokio::process::Command::new(self.binary(&self.nodes[0])?);
-        command.args(arguments).envs(&node.env);
+        command.args(arguments).envs(&node.env).kill_on_drop(true);
         for flag in STORE_FLAGS {
             command.args([flag, node.flag(flag).unwrap_or_default()]);
         }
-        run(&mut command).await.with_context(|| format!("`windlass {}` failed", arguments.join(" ")))
+        Ok(command)
     }
 
     fn binary_position(&self) -> usize {

@@ -275,6 +275,9 @@ async fn drive(
     if let Err(error) = driver.rig.bucket_command(&node, &["catalog", "verify"]).await {
         workload.history.broken(Promise::P2, format!("{error:#}"));
     }
+    if let Err(error) = driver.rig.bucket_command(&node, &["verify"]).await {
+        workload.history.broken(Promise::Durable, format!("{error:#}"));
+    }
     if report.wrong() > 0 {
         workload
             .history

@@ -9,6 +9,8 @@ use crate::rig::{Harm, Rig};
 pub enum Fault {
     /// A planned restart of a node
     Restart,
+    /// A planned restart of the writer of a stream
+    RestartWriter,
     /// A planned restart of a store process
     RestartStore,
     /// SIGKILL to a node, which half the time loses its disk
@@ -26,6 +28,8 @@ pub enum Fault {
     KillAll,
     /// Nodes are killed or paused one after another, faster than takeovers finish
     Chain,
+    /// The same, but each is the writer of a stream by then
+    ChainWriters,
     /// A node reaches neither its peers nor the store
     Isolate,
     IsolateCoordinator,
@@ -93,6 +97,10 @@ pub enum Fault {
     Overload,
     /// Thousands of new columns, each sent through every node at once
     RacedStorm,
+    /// A kill, a pause or a partition, and its healing, in the midst of the overload
+    FaultInOverload,
+    /// The same in the midst of the raced storm
+    FaultInStorm,
     /// The file system of one store process fills up, and is freed
     FullDisk,
     /// The same for every store process at once
@@ -170,17 +178,22 @@ impl Fault {
     pub fn suits_upgrades(self) -> bool {
         use Fault::*;
         let later = matches!(self, FullDisk | AllDisksFull | BlockedLog | BlockedStoreLog)
-            || matches!(
-                self,
-                RotEverywhere | TwoEmptyReplicas | LostObjects | GarbledObjects | Overload | RacedStorm
-            )
+            || matches!(self, RotEverywhere | TwoEmptyReplicas | LostObjects | GarbledObjects)
+            || self.floods()
             || self.fakes_clocks();
         !(self.is_long() || later || matches!(self, WrongBucket | EmptiedBucket | Backup))
     }
 
     /// Whether clients may notice nothing of it.
     pub(super) fn is_planned(self) -> bool {
-        matches!(self, Self::Restart | Self::RestartStore | Self::DamagedCache | Self::Backup)
+        matches!(
+            self,
+            Self::Restart | Self::RestartWriter | Self::RestartStore | Self::DamagedCache | Self::Backup
+        )
+    }
+
+    pub(super) fn floods(self) -> bool {
+        matches!(self, Self::Overload | Self::RacedStorm | Self::FaultInOverload | Self::FaultInStorm)
     }
 
     fn fakes_clocks(self) -> bool {
@@ -203,7 +216,8 @@ impl Fault {
         use Fault::*;
         matches!(
             self,
-            KillWriter
+            RestartWriter
+                | KillWriter
                 | PauseWriter
                 | IsolateWriter
                 | CutWriterPeers

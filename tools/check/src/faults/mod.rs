@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use clap::ValueEnum;
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_load::client::send;
 use windlass_load::data::Rng;
@@ -41,6 +42,8 @@ const AFTERMATH: Duration = Duration::from_secs(1);
 const FLUSHED_TAKEOVER_SHARE: f64 = 0.3;
 /// Covers the eviction of a silent node and the replay that follows.
 const TAKEOVER: Duration = Duration::from_secs(3);
+/// One more than a large cluster has reserves, after the writer itself.
+const CHAINED_WRITERS: usize = 5;
 /// The default budget of a node.
 const MEMORY_LIMIT: u64 = 2 << 30;
 
@@ -59,14 +62,7 @@ impl Driver {
     pub async fn strike(&mut self, fault: Fault) -> Result<()> {
         self.await_backlog(fault).await?;
         let before = self.view().await?;
-        let mut nodes = self.rig.nodes.clone();
-        self.rng.shuffle(&mut nodes);
-        if fault.strikes_coordinator() {
-            nodes.sort_by_key(|node| Some(node) != before.coordinator.as_ref());
-        }
-        if fault.strikes_writer() {
-            nodes.sort_by_key(|node| !before.writers.contains(node));
-        }
+        let nodes = self.line_up(fault, &before);
         let victims = match catalog::aim(fault, &self.rig, &nodes, &mut self.rng) {
             Some(blow) => self.deal(fault, blow).await?,
             None => self.play(fault, &nodes).await?,
@@ -82,6 +78,34 @@ impl Driver {
         Ok(())
     }
 
+    /// The nodes in random order, but with those first that `fault` is aimed at.
+    fn line_up(&mut self, fault: Fault, view: &View) -> Vec<String> {
+        let mut nodes = self.rig.nodes.clone();
+        self.rng.shuffle(&mut nodes);
+        if fault.strikes_coordinator() {
+            nodes.sort_by_key(|node| Some(node) != view.coordinator.as_ref());
+        }
+        if fault.strikes_writer() {
+            nodes.sort_by_key(|node| !view.writers.contains(node));
+        }
+        nodes
+    }
+
+    /// Deals one of the short blows, and does not heal it. Returns the victims.
+    async fn deal_any(&mut self) -> Result<Vec<String>> {
+        let view = self.view().await?;
+        loop {
+            let fault = *self.rng.pick(Fault::value_variants());
+            let nodes = self.line_up(fault, &view);
+            if !fault.is_long()
+                && fault.is_possible(&self.rig)
+                && let Some(blow) = catalog::aim(fault, &self.rig, &nodes, &mut self.rng)
+            {
+                return self.deal(fault, blow).await;
+            }
+        }
+    }
+
     /// Runs the script of a fault that has no blow. Returns the nodes that may lose their place by it.
     async fn play(&mut self, fault: Fault, nodes: &[String]) -> Result<Vec<String>> {
         let mut stores = self.rig.stores.clone();
@@ -92,14 +116,14 @@ impl Driver {
                 return self.stale(&nodes[0], async |_| Ok(())).await;
             }
             Fault::Chain => return self.chain(&nodes[1..]).await,
+            Fault::ChainWriters => return self.chain_writers().await,
             Fault::WrongBucket => return self.wrong_bucket(&nodes[0]).await,
             Fault::EmptiedBucket => return self.emptied_bucket().await,
             Fault::LostObjects | Fault::GarbledObjects => return self.spoil_objects(fault).await,
             Fault::RotEverywhere => victims = self.rot_everywhere().await.map(|()| nodes.len())?,
             Fault::TwoEmptyReplicas => self.start_without_disks(&stores[..2]).await?,
-            Fault::Overload => self.overload().await?,
-            Fault::RacedStorm => self.raced_storm().await?,
-            Fault::Restart => victims = self.restart(&nodes[0]).await.map(|()| 1)?,
+            _ if fault.floods() => return self.flood(fault).await,
+            Fault::Restart | Fault::RestartWriter => victims = self.restart(&nodes[0]).await.map(|()| 1)?,
             Fault::BlockedLog => {
                 victims = self.block_log(&nodes[0], &nodes[1..]).await.map(|()| nodes.len())?
             }
@@ -264,9 +288,30 @@ impl Driver {
         Ok(victims.into())
     }
 
-    /// Heals everything and demands that every node serves again.
-    pub async fn recover(&self) -> Result<()> {
-        let (history, start) = (&self.workload.history, Instant::now());
+    /// Strikes each next writer as soon as it is one, until half the nodes are down.
+    async fn chain_writers(&mut self) -> Result<Vec<String>> {
+        let (mut victims, most) = (Vec::new(), CHAINED_WRITERS.min(self.rig.nodes.len() / 2));
+        let deadline = Instant::now() + LONGEST_SHORT_OUTAGE;
+        while victims.len() < most && Instant::now() < deadline {
+            let asked = self.rig.nodes.iter().position(|node| !victims.contains(node)).context("no node")?;
+            let writers = self.workload.view(asked).await.map(|view| view.writers).unwrap_or_default();
+            match writers.into_iter().find(|writer| !victims.contains(writer)) {
+                Some(writer) => {
+                    let harm = self.rng.pick(&[Harm::Destroy as fn(_) -> _, Harm::Pause])(writer.clone());
+                    self.inflict("ChainWriters", &[harm]).await?;
+                    victims.push(writer);
+                    sleep(Duration::from_millis(500).mul_f64(self.rng.unit())).await;
+                }
+                None => sleep(Duration::from_millis(10)).await,
+            }
+        }
+        self.expect_survivors(&victims).await;
+        Ok(victims)
+    }
+
+    /// Undoes all harm, after a look at what it has done to the processes.
+    async fn heal(&self) -> Result<()> {
+        let history = &self.workload.history;
         for process in self.rig.fallen() {
             history.broken(
                 Promise::Recovery,
@@ -278,7 +323,13 @@ impl Driver {
                 .broken(Promise::P5, format!("{node} holds {} bytes", self.rig.cluster.usage(node).memory));
         }
         history.note("  heal");
-        self.rig.heal().await?;
+        self.rig.heal().await
+    }
+
+    /// Heals everything and demands that every node serves again.
+    pub async fn recover(&self) -> Result<()> {
+        let (history, start) = (&self.workload.history, Instant::now());
+        self.heal().await?;
         let whole = async || {
             let members = self.workload.view(0).await.map_or(0, |view| view.nodes.len());
             members == self.rig.nodes.len() && !self.serving(0..self.rig.nodes.len()).await.contains(&false)

@@ -1,17 +1,20 @@
-//! Objects that the bucket loses or garbles. Requests that need them may fail, and none may be answered wrongly.
+//! Objects that the bucket loses or garbles. Requests that need them may fail, no others may, and none may be
+//! answered wrongly.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use clap::{Args, FromArgMatches};
+use futures::future::join_all;
 use tokio::time::sleep;
 use windlass_blob::s3::{S3, S3Args};
 use windlass_blob::{Backend, BackendError, Condition, Listed};
 use windlass_harness::Process;
 
 use super::{Driver, Fault, SERVES_WITHIN};
-use crate::event::Event;
+use crate::event::{Event, Promise};
+use crate::keys::database_name;
 use crate::rig::{Harm, Rig, STORE_FLAGS, STORE_KEYS};
 
 /// Long enough for takeovers, a flush and a sweep.
@@ -23,7 +26,7 @@ const NEWEST_SLOTS: usize = 16;
 /// Nor is a seal, which holds no rows, among the victims.
 const LONGEST_SEAL: u64 = 64;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Kind {
     Slot,
     Manifest,
@@ -69,7 +72,10 @@ impl Driver {
         self.rng.shuffle(&mut keys);
         keys.truncate(*self.rng.pick(&VICTIMS));
         self.workload.history.note(format!("  the victims are {keys:?}"));
-        self.workload.history.record(Event::Spoiled(keys.iter().map(|&key| key.into()).collect()));
+        // The log is a good copy of a checkpoint.
+        if kind != Kind::Checkpoint {
+            self.workload.history.record(Event::Spoiled(keys.iter().map(|&key| key.into()).collect()));
+        }
         let mut victims = Vec::new();
         for key in keys {
             // A dead node's last request may have deleted it.
@@ -84,7 +90,7 @@ impl Driver {
         }
 
         nodes.iter().try_for_each(|node| self.rig.cluster.spawn(node))?;
-        sleep(WATCH).await;
+        tokio::join!(self.expect_the_rest_to_serve(kind), sleep(WATCH)).0?;
         self.rig.inflict(&kills).await?;
         for (key, intact, spoiled) in victims {
             // The cluster may have rebuilt it.
@@ -93,6 +99,35 @@ impl Driver {
             }
         }
         Ok(nodes)
+    }
+
+    /// Every database that `windlass verify` does not name must serve. One that lacks only segments must take writes.
+    async fn expect_the_rest_to_serve(&self, kind: Kind) -> Result<()> {
+        let node = self.rig.cluster.process(&self.rig.nodes[0])?;
+        let report = self.rig.on_bucket(&node, &["verify"])?.output().await?.stdout;
+        let (report, workload) = (String::from_utf8_lossy(&report), &self.workload);
+        let expect = async |database: u8| {
+            let name = database_name(database);
+            let is_hit = kind != Kind::Checkpoint && report.contains(&format!("database {name:?}"));
+            let serves = async || {
+                let node = workload.nodes.pick();
+                match (is_hit, kind) {
+                    (false, _) => {
+                        workload.takes_write(node, database).await && workload.answers(node, database).await
+                    }
+                    (true, Kind::Segment) => workload.takes_write(node, database).await,
+                    (true, _) => true,
+                }
+            };
+            if Rig::until(SERVES_WITHIN, serves).await.is_none() {
+                let what = format!("damage stops {name}, and `windlass verify` says: {report:.2000}");
+                workload.history.broken(Promise::Recovery, what);
+            }
+            let what = format!("databases that were {} by damage", if is_hit { "hit" } else { "spared" });
+            workload.history.record(Event::Counted { what, count: 1 });
+        };
+        join_all(workload.in_use().map(expect)).await;
+        Ok(())
     }
 }
 

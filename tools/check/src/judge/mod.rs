@@ -191,6 +191,7 @@ impl Judge {
                     *millis,
                 );
             }
+            Event::Counted { what, count } => self.count(what.clone(), *count),
             Event::Note(_) => {}
             Event::Broken { promise, what } => breaches.push((*promise, what.clone())),
         }

@@ -8,7 +8,7 @@ use reqwest::Method;
 use serde_json::{Value as Json, json};
 use windlass_load::client::{Body, Failure, QUERY_TIMEOUT, send};
 
-use super::numbers;
+use super::{numbers, order};
 use crate::event::Promise;
 use crate::faults::Driver;
 use crate::rig::Rig;
@@ -16,9 +16,12 @@ use crate::workload::Erasure;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const DESCRIPTION: &str = "written while versions were mixed";
+const HOLD: &str = "made-while-mixed";
 
 /// That of release 0.4.0.
 const LEVEL_OF_0_4: u64 = 55;
+/// Any above that of release 0.4.0.
+const LEVEL_OF_0_5: u64 = LEVEL_OF_0_4 + 1;
 
 /// Asks for each feature of a release whose level is above `level`, and gives its name and the answer.
 async fn ask_for_gated(
@@ -30,7 +33,9 @@ async fn ask_for_gated(
     nodes.write(node, &database, &Body::plain("t kept=1,junk_1=1,junk_2=1"), QUERY_TIMEOUT).await?;
     let pattern = format!("/api/v3/configure/field?db={database}&table=t&match=junk_*");
     let limit = json!({ "db": database, "columns": 100 });
+    let rollup = json!({ "db": database, "name": "ten", "every": "10min" });
     let requests = [
+        (LEVEL_OF_0_5, "creating a rollup", nodes.post(node, "/api/v3/configure/rollup").json(&rollup)),
         (LEVEL_OF_0_4, "dropping fields by a pattern", nodes.request(node, Method::DELETE, &pattern)),
         (
             LEVEL_OF_0_4,
@@ -86,6 +91,24 @@ pub(super) async fn describe(driver: &Driver, node: usize) -> Result<()> {
     let request = driver.workload.nodes.request(node, Method::PUT, "/api/v3/configure/description");
     send(request.json(&body), 200).await.context("cannot describe a column while versions are mixed")?;
     Ok(())
+}
+
+/// Old nodes cannot read a named hold, and must keep it.
+pub(super) async fn begin_named_hold(driver: &Driver, canary: &str) -> Result<()> {
+    driver
+        .rig
+        .command(canary, &["upgrade", "hold", HOLD])
+        .await
+        .context("cannot hold while versions are mixed")
+}
+
+pub(super) async fn end_named_hold(driver: &Driver) -> Result<()> {
+    let raise = order(driver, "finalize").await;
+    ensure!(
+        raise.as_ref().is_err_and(|refusal| refusal.to_string().contains(HOLD)),
+        "`{HOLD}` is lost: {raise:?}"
+    );
+    driver.rig.command(&driver.rig.nodes[0], &["upgrade", "resume", HOLD]).await
 }
 
 pub(super) async fn expect_description(driver: &Driver) -> Result<()> {

@@ -3,12 +3,13 @@
 //! The level rises only once in a cluster's life, so each way of raising it is a story of its own.
 
 mod features;
+mod judged;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{sleep, timeout};
 use windlass_harness::{Cluster, Options};
 use windlass_load::client::{Nodes, send};
@@ -37,6 +38,8 @@ pub enum Story {
     Stale,
     /// An old node starts at the moment of the raise
     Race,
+    /// `windlass upgrade roll` restarts the nodes, and must find no fault
+    Judged,
     /// Forward and back amid faults, for two binaries of the same level
     SameLevel,
     /// The later binary alone, while every secret between its processes is replaced
@@ -67,7 +70,11 @@ impl UpgradeArgs {
             return Ok(self.stories.clone());
         }
         let same = level_of(&self.from).await? == level_of(&self.check.cluster.binary()?).await?;
-        let upgrades = if same { &[Story::SameLevel][..] } else { &[Story::Roll, Story::Stale, Story::Race] };
+        let upgrades = if same {
+            &[Story::SameLevel][..]
+        } else {
+            &[Story::Roll, Story::Stale, Story::Race, Story::Judged]
+        };
         Ok([upgrades, &[Story::Rotate]].concat())
     }
 }
@@ -96,6 +103,7 @@ pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> 
             Story::Roll => upgrade.roll_story().await?,
             Story::Stale => upgrade.stale_story().await?,
             Story::Race => upgrade.race_story().await?,
+            Story::Judged => upgrade.judged_story().await?,
             Story::SameLevel => return upgrade.same_level_story().await,
             Story::Rotate => return upgrade.rotate_story().await,
         }
@@ -131,13 +139,15 @@ impl Upgrade<'_> {
         features::expect_description(self.driver).await?;
 
         order(self.driver, "resume").await?;
-        let risen = async || self.driver.view().await.is_ok_and(|view| view.committed_level > self.old_level);
-        Rig::until(EXIT_WITHIN, risen).await.context("the level did not rise after the soak time")?;
+        self.level_must_stay().await?;
+        features::end_named_hold(self.driver).await?;
+        self.level_must_rise().await?;
         features::use_all(self.driver, &self.driver.rig.nodes).await?;
         self.driver.workload.below_streams.store(false, Relaxed);
         if !self.driver.rig.on_minio() {
             self.raise_store().await?;
         }
+        self.driver.begin_moves(&self.args.check.moves).await?;
         self.faults().await
     }
 
@@ -197,6 +207,7 @@ impl Upgrade<'_> {
                 "finalizing a mixed cluster should fail and name the old nodes: {outcome:?}"
             )),
         }
+        features::begin_named_hold(self.driver, canary).await?;
         let canary = self.driver.rig.node_number(canary).context("no such node")?;
         features::expect_refusals(self.driver, canary, &laggard.name).await?;
         features::describe(self.driver, canary).await
@@ -337,6 +348,15 @@ impl Upgrade<'_> {
             "the level rose by itself to {}",
             view.committed_level
         );
+        Ok(())
+    }
+
+    async fn level_must_rise(&self) -> Result<()> {
+        let risen = async || self.driver.view().await.is_ok_and(|view| view.committed_level > self.old_level);
+        if Rig::until(EXIT_WITHIN, risen).await.is_none() {
+            let status = send(self.driver.workload.nodes.get(0, "/api/cluster"), 200).await?;
+            bail!("the level did not rise after the soak time: {}", String::from_utf8_lossy(&status));
+        }
         Ok(())
     }
 

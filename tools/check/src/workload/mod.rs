@@ -2,6 +2,7 @@
 
 mod churn;
 mod contest;
+mod coverage;
 mod derived;
 mod erase;
 mod wire;
@@ -108,6 +109,7 @@ impl Workload {
             self.erase_beside_writes(),
             self.rename_under_writes(),
             self.check_derived_queries(),
+            self.watch_coverage(),
             every(period, &write),
             every(period * 2, &read),
             every(VIEW_INTERVAL, &view)
@@ -152,15 +154,21 @@ impl Workload {
 
     /// Whether a node can write to every database and read all its current tables.
     pub async fn serves(&self, node: usize) -> bool {
-        let probe = async |database: u8| {
-            let saved =
-                is_saved(&self.write(self.call(node, false), &self.fresh_batch(database, true)).await);
-            let newest = self.newest_slot(database);
-            let reads = Table::around(database, newest)
-                .map(|table| self.read(self.call(node, false), table, recent(newest)));
-            saved && futures::future::join_all(reads).await.iter().all(Outcome::is_answer)
-        };
+        let probe =
+            async |database| self.takes_write(node, database).await & self.answers(node, database).await;
         futures::future::join_all(self.in_use().map(probe)).await.into_iter().all(|served| served)
+    }
+
+    pub async fn takes_write(&self, node: usize, database: u8) -> bool {
+        is_saved(&self.write(self.call(node, false), &self.fresh_batch(database, true)).await)
+    }
+
+    /// Whether a node can read all of a database's current tables.
+    pub async fn answers(&self, node: usize, database: u8) -> bool {
+        let newest = self.newest_slot(database);
+        let reads = Table::around(database, newest)
+            .map(|table| self.read(self.call(node, false), table, recent(newest)));
+        futures::future::join_all(reads).await.iter().all(Outcome::is_answer)
     }
 
     /// Reads everything on one node, and looks for schema left by bad lines. Returns whether all was answered.
@@ -208,7 +216,7 @@ impl Workload {
         Some(view)
     }
 
-    fn in_use(&self) -> Range<u8> {
+    pub fn in_use(&self) -> Range<u8> {
         let opened = self.databases.load(Relaxed);
         opened - DATABASES_IN_USE..opened
     }

@@ -37,6 +37,7 @@ use windlass_harness::Cluster;
 
 use self::backlog::Backlog;
 pub use self::gates::Gates;
+pub use self::monitor::samples;
 pub(crate) use self::monitor::{metric_sum, segment_bytes};
 use self::recorder::Recorder;
 pub use self::recorder::{Class, Latency, Phase, PhaseKind, Tally};

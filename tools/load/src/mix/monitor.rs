@@ -144,7 +144,8 @@ fn store_operation(metric: &str) -> Option<&str> {
     STORE_OPERATIONS.contains(&operation).then_some(operation)
 }
 
-fn samples(page: &str) -> impl Iterator<Item = (&str, f64)> {
+/// The series and values on a page of metrics.
+pub fn samples(page: &str) -> impl Iterator<Item = (&str, f64)> {
     let pairs = page.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.rsplit_once(' '));
     pairs.filter_map(|(series, value)| Some((series, value.parse().ok()?)))
 }
