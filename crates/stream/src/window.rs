@@ -92,7 +92,11 @@ impl Turn {
     pub(crate) fn end(self, database: DatabaseId, sign: Sign) {
         let mut state = self.window.as_ref().expect("it is held until it is dropped").0.lock();
         match sign {
-            Sign::Clear => state.limit = MAX_BYTES.min(state.limit + self.bytes),
+            // A window that is not used would let a burst through that no writer has agreed to.
+            Sign::Clear => {
+                let justified = MAX_BYTES.min(FIRST_BYTES.max(2 * state.sent));
+                state.limit = state.limit.max(justified.min(state.limit + self.bytes));
+            }
             Sign::Congested => state.limit = (state.limit.min(state.sent) / 2).max(1),
             Sign::HeldBack => {
                 state.held_back.insert(database, Instant::now() + TRIAL_EVERY);

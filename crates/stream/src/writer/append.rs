@@ -49,6 +49,8 @@ pub(super) struct Intake {
     closed: bool,
     /// As much is in flight as may be.
     is_blocked: bool,
+    /// When a batch last found no memory.
+    overflowed: Option<Instant>,
     retirement: Option<Retirement>,
     /// The slot that is cut next. It is locked while one is, so a slot that is not counted here yet has a later stamp
     /// than any catalog that this node has had.
@@ -68,6 +70,7 @@ impl Intake {
             queue: Queue::default(),
             closed: false,
             is_blocked: false,
+            overflowed: None,
             retirement: None,
             next_slot,
         }
@@ -111,20 +114,15 @@ impl Writer {
         let budget = &self.node.queued;
         // Capped, so that a batch larger than the whole bound can still be saved.
         let bytes = parts.iter().map(|(_, rows)| rows.as_bytes().len()).sum::<usize>() + BATCH_OVERHEAD_BYTES;
+        let objection = intake.closed.then_some(Cause::Moved);
         let reserve = || {
             let is_fair = intake.queue.bytes_of(database) < budget.limit() / 2;
-            is_fair
-                .then(|| budget.try_reserve(bytes.min(budget.limit() / 2)))
-                .flatten()
-                .ok_or(Cause::Overloaded)
+            let memory = is_fair.then(|| budget.try_reserve(bytes.min(budget.limit() / 2))).flatten();
+            intake.overflowed = memory.is_none().then_some(arrived).or(intake.overflowed);
+            memory.ok_or(Cause::Overloaded)
         };
         let ranges = parts.iter().map(|&(range, _)| range);
-        match intake
-            .closed
-            .then_some(Cause::Moved)
-            .or_else(|| self.holds_back(database, ranges))
-            .map_or_else(reserve, Err)
-        {
+        match objection.or_else(|| self.holds_back(database, ranges)).map_or_else(reserve, Err) {
             Err(cause) => self.refuse(judge, cause),
             Ok(memory) => {
                 let began = arrived.checked_sub(append.waited).unwrap_or(arrived);
@@ -161,10 +159,13 @@ impl Writer {
         self.stirred.notify_one();
     }
 
-    /// Whether more has waited for a slot, and for longer, than gathering one explains.
+    /// Whether more has waited for a slot, and for longer, than gathering one explains, or more has come than
+    /// fits. A batch takes memory before it can be refused, so only the receivers' windows bound that.
     pub fn is_congested(&self) -> bool {
         let intake = self.intake.lock();
-        intake.is_blocked && intake.queue.backlog().is_some_and(|it| it.arrived.elapsed() > CONGESTED_AFTER)
+        intake.overflowed.is_some_and(|at| at.elapsed() < CONGESTED_AFTER)
+            || intake.is_blocked
+                && intake.queue.backlog().is_some_and(|it| it.arrived.elapsed() > CONGESTED_AFTER)
     }
 
     pub(super) fn forget_departed_receivers(&self) {
