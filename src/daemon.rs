@@ -4,9 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigHandler, Signal, signal};
-use windlass_local::PidFile;
+use windlass_local::{PidFile, make_room_for_files};
 
 use crate::{flags, logging};
 
@@ -38,7 +37,9 @@ impl<Own: clap::Args> Args<Own> {
         for flag in self.optional.iter().map(|word| flags::flag_name(word)) {
             tracing::warn!(flag, "this release does not have an optional flag, and passes over it");
         }
-        raise_open_file_limit();
+        if let Err(error) = make_room_for_files() {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
         ignore_hangups();
         // Never released, so that the lock lasts until the process is gone.
         let claimed = self.pid_file.as_deref().map(PidFile::claim).transpose().map(std::mem::forget);
@@ -56,12 +57,4 @@ impl<Own: clap::Args> Args<Own> {
 fn ignore_hangups() {
     // SAFETY: no handler runs for a signal that is ignored.
     unsafe { signal(Signal::SIGHUP, SigHandler::SigIgn) }.expect("SIGHUP can be ignored");
-}
-
-/// The usual soft limit of 1,024 is fewer than the agents of a small site.
-fn raise_open_file_limit() {
-    let limit = getrlimit(Resource::RLIMIT_NOFILE);
-    if let Err(error) = limit.and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard)) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
 }

@@ -5,12 +5,14 @@
 //! [`PidFile`], so all of them can find it again without trusting a stale process ID.
 
 mod cluster;
+mod files;
 mod layout;
 mod pid_file;
 mod port;
 mod process;
 
 pub use cluster::Cluster;
+pub use files::make_room_for_files;
 pub use layout::{Layout, MAX_NODES, MAX_STORES, PORTS, Storage, secret};
 pub use pid_file::PidFile;
 pub use port::is_taken;

@@ -30,4 +30,4 @@ pub use cluster::Cluster;
 pub use minio::Minio;
 pub use options::{ExternalS3, Options};
 pub use usage::Usage;
-pub use windlass_local::{Process, Role, Signal, http_client};
+pub use windlass_local::{Process, Role, Signal, http_client, make_room_for_files};

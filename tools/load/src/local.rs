@@ -121,11 +121,16 @@ pub async fn start_confined(options: Options, cores: Option<usize>) -> Result<Cl
 fn confine_threads(cores: &[usize]) -> Result<()> {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
-    for thread in std::fs::read_dir("/proc/self/task")? {
+    for thread in own_threads()? {
         // It may have ended meanwhile.
-        let _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), &set);
+        let _ = sched_setaffinity(Pid::from_raw(thread), &set);
     }
     Ok(())
+}
+
+pub(crate) fn own_threads() -> Result<Vec<i32>> {
+    let threads = std::fs::read_dir("/proc/self/task")?;
+    threads.map(|thread| Ok(thread?.file_name().to_string_lossy().parse()?)).collect()
 }
 
 /// A size, once it has not fallen by a hundredth for `pause`.
@@ -160,7 +165,5 @@ pub fn disk_usage(path: &Path) -> u64 {
 
 /// A stall of one second leaves thousands of requests open, each on a connection of its own.
 pub fn raise_file_limit() -> Result<()> {
-    use nix::sys::resource::{Resource, getrlimit, setrlimit};
-    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
+    Ok(windlass_harness::make_room_for_files()?)
 }

@@ -96,6 +96,7 @@ async fn main() -> Result<ExitCode> {
             let figures = if url.is_empty() {
                 let (options, _minio) = cluster.options().await?;
                 let cluster = Arc::new(start_confined(options, cores).await?);
+                cores.map_or(Ok(()), |_| stress::favour_small_tenant())?;
                 stress::run(stress, Nodes::new(cluster.urls(), cluster.token()), Some(cluster)).await?
             } else {
                 stress::run(stress, Nodes::new(url, &token.unwrap_or_default()), None).await?

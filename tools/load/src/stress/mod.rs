@@ -21,6 +21,7 @@ use windlass_harness::Cluster;
 
 use self::agents::{Agents, Layout};
 pub use self::figures::Figures;
+pub use self::probe::favour_small_tenant;
 use self::timeline::Timeline;
 use crate::client::Nodes;
 use crate::local::flush;

@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::Result;
+use nix::libc;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -22,6 +23,20 @@ const AGENTS: usize = 300;
 static THREAD: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread().worker_threads(1).enable_all().build().expect("a thread can be started")
 });
+
+/// Has this tool's other threads give way to the small tenant's, whose requests would otherwise be late by the time
+/// that a flood takes to make. Call it only if the cluster has other cores, or it would starve the flood.
+pub fn favour_small_tenant() -> Result<()> {
+    let others = crate::local::own_threads()?;
+    LazyLock::force(&THREAD);
+    for thread in others {
+        // SAFETY: the kernel only reads the parameter.
+        unsafe {
+            libc::sched_setscheduler(thread, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 })
+        };
+    }
+    Ok(())
+}
 
 #[derive(Clone)]
 pub(super) struct Probe {
