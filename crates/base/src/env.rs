@@ -32,6 +32,11 @@ pub trait Host: Send + Sync + 'static {
     fn compute_behind(&self, job: Job) {
         self.compute(job);
     }
+    /// See [`Env::give_way`].
+    fn give_way(&self) {}
+    fn is_giving_way(&self) -> bool {
+        false
+    }
     /// How many jobs [`Self::compute`] runs at once.
     fn parallelism(&self) -> usize {
         1
@@ -158,6 +163,15 @@ impl Env {
             .await
             .expect("a host runs every job that is still awaited")
             .unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    /// Says that there is a flood. For a moment, [`Self::compute_behind`] then takes only cores that nothing else wants.
+    pub fn give_way(&self) {
+        self.0.host.give_way();
+    }
+
+    pub fn is_giving_way(&self) -> bool {
+        self.0.host.is_giving_way()
     }
 
     /// How many [`Self::compute`] jobs run at once.

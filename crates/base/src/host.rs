@@ -3,6 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "this is where the real machine comes in")]
 
 mod demand;
+mod idle;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::Instant;
 
+use self::idle::{Idle, become_idle};
 use crate::threads::{LOW_PRIORITY, Threads, lower_priority_by};
 
 use crate::{Host, Job};
@@ -27,8 +29,9 @@ const LOWEST_PRIORITY: i32 = 19;
 /// The real clock, randomness and threads.
 pub struct SystemHost {
     tasks: Arc<Threads>,
-    /// For [`Host::compute`], and for [`Host::compute_behind`].
+    /// For [`Host::compute`], for [`Host::compute_behind`], and for that while it gives way.
     pools: Vec<Runtime>,
+    idle: Arc<Idle>,
     parallelism: usize,
     demand: Mutex<demand::Demand>,
 }
@@ -37,16 +40,26 @@ impl SystemHost {
     pub(crate) fn new(threads: usize) -> Self {
         // Two at least, so that one long compaction on a one-core machine does not hold up every scan.
         let parallelism = std::thread::available_parallelism().map_or(1, usize::from).max(2);
-        let pool = |(name, niceness): (&str, i32)| {
+        let pool = |(name, on_start): (&str, fn())| {
             Builder::new_current_thread()
                 .max_blocking_threads(parallelism)
                 .thread_name(name)
-                .on_thread_start(move || lower_priority_by(niceness))
+                .on_thread_start(on_start)
                 .build()
                 .expect("a runtime without drivers needs no resources")
         };
-        let pools = [("compute", LOW_PRIORITY), ("behind", LOWEST_PRIORITY)].map(pool).into();
-        Self { tasks: Threads::new(threads), pools, parallelism, demand: Mutex::default() }
+        let pools = vec![
+            pool(("compute", || lower_priority_by(LOW_PRIORITY))),
+            pool(("behind", || lower_priority_by(LOWEST_PRIORITY))),
+            pool(("behind-idle", become_idle)),
+        ];
+        Self {
+            tasks: Threads::new(threads),
+            pools,
+            idle: Arc::new(Idle::new()),
+            parallelism,
+            demand: Mutex::default(),
+        }
     }
 
     fn run_on(&self, pool: usize, job: Job) {
@@ -80,7 +93,19 @@ impl Host for SystemHost {
     }
 
     fn compute_behind(&self, job: Job) {
-        self.run_on(1, job);
+        if !self.idle.is_used() {
+            return self.run_on(1, job);
+        }
+        let idle = self.idle.clone();
+        self.run_on(2, Box::new(move || idle.watch(job)));
+    }
+
+    fn give_way(&self) {
+        self.idle.want();
+    }
+
+    fn is_giving_way(&self) -> bool {
+        self.idle.is_wanted()
     }
 
     fn parallelism(&self) -> usize {

@@ -24,6 +24,7 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::load::Load;
+pub(crate) use self::load::thread_cpu_time;
 use crate::host::halting_on_panic;
 
 /// How much less the kernel favours long work than the threads that acknowledge writes.

@@ -17,6 +17,8 @@ pub struct Turns(Arc<Mutex<State>>);
 pub struct Turn {
     turns: Turns,
     tenant: u64,
+    /// Its tenant has had to wait since it last held none.
+    pub is_of_backlog: bool,
 }
 
 struct State {
@@ -31,6 +33,7 @@ struct Tenant {
     held: usize,
     /// [`State::granted`] at its last turn.
     last: u64,
+    has_waited: bool,
     waiting: VecDeque<oneshot::Sender<Turn>>,
 }
 
@@ -73,7 +76,7 @@ impl Turns {
         (state.free, state.granted) = (state.free - 1, state.granted + 1);
         let own = state.tenants.entry(tenant).or_default();
         (own.held, own.last) = (own.held + 1, state.granted);
-        Turn { turns: self.clone(), tenant }
+        Turn { turns: self.clone(), tenant, is_of_backlog: own.has_waited }
     }
 
     /// Hands out the turns that are due after `change`.
@@ -87,6 +90,7 @@ impl Turns {
                 state.tenants.iter_mut().filter(|(_, it)| !it.waiting.is_empty() && it.may_take(free));
             let Some((&next, own)) = ready.min_by_key(|(_, it)| (it.held, it.last)) else { break };
             let waiter = own.waiting.pop_front().expect("it is waiting");
+            own.has_waited = true;
             due.push((waiter, self.grant(&mut state, next)));
         }
         state.tenants.retain(|_, it| it.held > 0 || !it.waiting.is_empty());

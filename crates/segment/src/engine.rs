@@ -297,11 +297,11 @@ impl Engine {
             return work();
         }
         let Some((turns, tenant)) = &self.turns else { return self.env.compute(work).await };
-        if let Some(turn) = turns.try_take(*tenant) {
+        let turn = turns.take(*tenant).await;
+        if !turn.is_of_backlog {
             return self.env.compute(move || (work(), turn).0).await;
         }
         // Its database has more work than there are threads, which must not slow the others' requests.
-        let turn = turns.take(*tenant).await;
         self.env.compute_behind(move || (work(), turn).0).await
     }
 }

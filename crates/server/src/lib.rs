@@ -96,7 +96,7 @@ impl Server {
             tokens,
             version,
             bodies,
-            admission: Admission::new(env.metrics(), request_memory_bytes),
+            admission: Admission::new(env, request_memory_bytes),
             referrals: Referrals::new(env, network),
             query_time,
             slots,

@@ -20,7 +20,8 @@ const BURST_BYTES: usize = 256 << 20;
 /// How long the allocator stays thrifty after the limit was last near.
 const THRIFTY_FOR: Duration = Duration::from_secs(10);
 /// Huge pages make memory cheaper to take, but in a virtual machine the first touch of one can stop the event loop for
-/// 10 ms. So they are used only for a while after memory has grown by this many bytes a second, which a bulk load does.
+/// 10 ms. So they are used only for a while after memory has grown by this many bytes a second, which a bulk load does,
+/// and not while a small database is served beside that load.
 const FAST_GROWTH: f64 = 100e6;
 const HUGE_PAGES_FOR: Duration = Duration::from_secs(3);
 
@@ -40,7 +41,7 @@ pub(crate) async fn enforce(env: Env, limit: usize, requests: Budget, spared: us
         if used.saturating_sub(before) as f64 > FAST_GROWTH * then.elapsed().as_secs_f64() {
             huge_until = Instant::now() + HUGE_PAGES_FOR;
         }
-        allow_huge_pages(thrift.is_none() && Instant::now() < huge_until);
+        allow_huge_pages(thrift.is_none() && Instant::now() < huge_until && !env.is_giving_way());
         if used >= limit / 4 * 3 {
             release_freed();
             used = resident_bytes() as usize;

@@ -105,6 +105,9 @@ impl Running {
                 "this node is already running its limit of {concurrent} queries"
             )));
         }
+        if entries.len() >= concurrent / 8 {
+            self.env.give_way();
+        }
         let id = self.next_id.fetch_add(1, Relaxed);
         let memory = tenant.memory.quota(self.limits.query_memory_bytes);
         memory.want_until(std::time::Instant::now() + time);

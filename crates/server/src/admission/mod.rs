@@ -1,35 +1,42 @@
 //! Letting writes in no faster than the cluster saves them, and fairly among databases.
 //!
-//! A write passes three steps. At the door it is refused, unread, if its database has a standing queue. Its body
-//! is then read, as it was sent, within its database's share of memory. Then it waits its turn (`queue`) for room
+//! A write passes three steps. At the door it is refused, unread, if its database has a standing queue. It waits
+//! in the `lobby` until its turn is near, and its body is then read, as it was sent. Then it waits (`queue`) for room
 //! in the `window`, and only then is it inflated and parsed. So a write that is refused has cost one copy, and one
-//! that is let in is saved long before its client gives up. `journal/admission.md` has the measurements.
+//! that is let in is saved long before its client gives up.
+//! `journal/admission.md` has the measurements.
 
+mod lobby;
 mod queue;
 #[cfg(test)]
 mod tests;
 mod window;
 
 use std::hash::{BuildHasher, RandomState};
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
-use windlass_base::Budget;
+use tokio::time::{Instant, timeout, timeout_at};
 use windlass_base::metrics::{Counter, Histogram, Metrics};
+use windlass_base::{Budget, Env};
 
-use self::queue::{Key, Queue, Waiter};
+use self::queue::{Entry, Key, Queue, Waiter};
 use self::window::Window;
 use crate::body::Share;
 use crate::error::{ApiError, ApiResult};
 
 /// It outlasts a failover, and leaves a second of the four that a write may take.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// A body that takes longer than this to arrive no longer keeps others in the lobby.
+const PROMPT_READ: Duration = Duration::from_millis(10);
 /// A request costs about as much CPU as this much text.
 const REQUEST_COST_BYTES: usize = 4 << 10;
 
 pub(crate) struct Admission {
+    env: Env,
     keys: RandomState,
     queue: Mutex<Queue>,
     /// For bodies as they were sent. The rest of the memory for requests is kept for inflating those that run.
@@ -39,11 +46,16 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub fn new(metrics: &Metrics, request_memory_bytes: usize) -> Self {
-        let now = Instant::now();
+    pub fn new(env: &Env, request_memory_bytes: usize) -> Self {
+        let (metrics, now) = (env.metrics(), Instant::now());
         Self {
+            env: env.clone(),
             keys: RandomState::new(),
-            queue: Mutex::new(Queue::new(Window::new(request_memory_bytes / 4, now), now)),
+            queue: Mutex::new(Queue::new(
+                Window::new(request_memory_bytes / 4, now),
+                2 * request_memory_bytes,
+                now,
+            )),
             sent_bodies: Budget::new(request_memory_bytes / 8 * 5),
             shed: metrics.counter("writes_shed", "Writes refused because the cluster could not keep up"),
             waits: metrics
@@ -51,17 +63,37 @@ impl Admission {
         }
     }
 
-    /// The first step, for a write whose body has not been read.
-    pub fn enter(&self, database: &str) -> ApiResult<Ticket<'_>> {
+    /// The first step. Returns once a body of `bytes` may be read. With `None`, it is read without waiting.
+    pub async fn enter(&self, database: &str, bytes: Option<usize>) -> ApiResult<Ticket<'_>> {
         let (key, now) = (self.keys.hash_one(database), Instant::now());
-        let mut queue = self.queue.lock();
-        let tenant = queue.arrive(key, now);
-        tenant.requests += 1;
-        let (is_overloaded, own) = (tenant.is_overloaded(now), tenant.memory.clone());
-        drop(queue);
+        let bytes = bytes.map(|bytes| bytes + REQUEST_COST_BYTES);
+        let (own, (number, entry)) = {
+            let mut queue = self.queue.lock();
+            if queue.window.is_shared(now) && queue.is_backed_up() {
+                self.env.give_way();
+            }
+            let tenant = queue.arrive(key, now);
+            tenant.requests += 1;
+            let (is_overloaded, own) = (tenant.is_overloaded(now), tenant.memory.clone());
+            match bytes {
+                _ if is_overloaded => (own, (0, Entry::Refuse)),
+                Some(bytes) => (own, queue.enter_lobby(key, bytes, now)),
+                None => (own, (0, Entry::Read)),
+            }
+        };
         let share = Share { all: self.sent_bodies.clone(), own };
-        let ticket = Ticket { admission: self, key, share, turn: None };
-        if is_overloaded { Err(ticket.shed()) } else { Ok(ticket) }
+        let in_lobby = bytes.filter(|_| !matches!(entry, Entry::Refuse)).map(|bytes| (number, bytes));
+        let mut ticket = Ticket { admission: self, key, share, in_lobby, waited: Duration::ZERO, turn: None };
+        let is_let_in = match entry {
+            Entry::Read => true,
+            Entry::Wait(woken) => {
+                let is_let_in = timeout(LONGEST_WAIT, woken).await.is_ok();
+                ticket.waited = now.elapsed();
+                is_let_in
+            }
+            Entry::Refuse => false,
+        };
+        if is_let_in { Ok(ticket) } else { Err(ticket.shed()) }
     }
 
     pub fn publish(&self, metrics: &Metrics) {
@@ -69,6 +101,7 @@ impl Admission {
         let set = |name, help, value: usize| metrics.gauge(name, help).set(value as i64);
         set("write_window_bytes", "How much of writes the node works on at once", queue.window.bytes());
         set("write_running_bytes", "How much it is working on", queue.running_bytes);
+        set("write_unread_bytes", "Bodies that wait in their sockets", queue.unread_bytes());
         set("writes_queued", "Writes that wait for their turn", queue.waiting());
     }
 }
@@ -77,7 +110,11 @@ impl Admission {
 pub(crate) struct Ticket<'a> {
     admission: &'a Admission,
     key: Key,
-    pub share: Share,
+    share: Share,
+    /// Its number and bytes, while the lobby counts it.
+    in_lobby: Option<(u64, usize)>,
+    /// In the lobby and in the queue.
+    pub waited: Duration,
     turn: Option<Turn>,
 }
 
@@ -87,28 +124,53 @@ struct Turn {
     /// Its number in the queue, if it had to wait.
     number: Option<u64>,
     began: Instant,
+    /// The bytes that were in progress then.
+    ahead: usize,
 }
 
 impl Ticket<'_> {
-    /// Waits until a body that inflates to `bytes` may be worked on.
+    /// The second step: runs `read`, which reads the body.
+    pub async fn read<T>(&mut self, read: impl AsyncFnOnce(&Share) -> T) -> T {
+        let mut read = pin!(read(&self.share));
+        if let Some(body) = read.as_mut().now_or_never() {
+            return body;
+        }
+        if let Ok(body) = timeout(PROMPT_READ, read.as_mut()).await {
+            return body;
+        }
+        if let Some((number, bytes)) = self.in_lobby.take() {
+            self.admission.queue.lock().leave_lobby(self.key, number, bytes);
+        }
+        read.await
+    }
+
+    /// The third step: waits until a body that inflates to `bytes` may be worked on.
     pub async fn wait(&mut self, bytes: usize) -> ApiResult<()> {
         let (cost, began) = (bytes + REQUEST_COST_BYTES, Instant::now());
         let woken = {
             let mut queue = self.admission.queue.lock();
             // However large it is, it leaves room for another.
             let charge = cost.min(queue.window.bytes() / 2);
-            let turn = self.turn.insert(Turn { cost, charge, number: None, began });
-            if queue.try_start(self.key, charge) {
-                return Ok(());
+            let turn =
+                self.turn.insert(Turn { cost, charge, number: None, began, ahead: queue.running_bytes });
+            let woken = (!queue.try_start(self.key, charge)).then(|| {
+                let (wake, woken) = oneshot::channel();
+                turn.number = Some(queue.push(self.key, Waiter { cost, charge, wake }, began));
+                woken
+            });
+            if let Some((number, bytes)) = self.in_lobby.take() {
+                queue.leave_lobby(self.key, number, bytes);
             }
-            let (wake, woken) = oneshot::channel();
-            turn.number = Some(queue.push(self.key, Waiter { cost, charge, wake }, began));
             woken
         };
-        let is_late = timeout(LONGEST_WAIT, woken).await.is_err();
-        self.admission.waits.observe(began.elapsed().as_secs_f64());
-        self.turn.iter_mut().for_each(|turn| turn.began = Instant::now());
-        if is_late { Err(self.shed()) } else { Ok(()) }
+        let Some(woken) = woken else { return Ok(()) };
+        let Ok(Ok(ahead)) = timeout_at(began + LONGEST_WAIT.saturating_sub(self.waited), woken).await else {
+            return Err(self.shed());
+        };
+        self.waited += began.elapsed();
+        self.admission.waits.observe(self.waited.as_secs_f64());
+        self.turn.iter_mut().for_each(|turn| (turn.began, turn.ahead) = (Instant::now(), ahead));
+        Ok(())
     }
 
     /// Only writes that were dealt with widen the window.
@@ -122,8 +184,8 @@ impl Ticket<'_> {
     }
 
     fn note_done(&self, took: impl FnOnce(Instant) -> Duration) {
-        if let Some(Turn { cost, began, .. }) = self.turn {
-            self.admission.queue.lock().note_saved(self.key, cost, took(began), Instant::now());
+        if let Some(Turn { cost, began, ahead, .. }) = self.turn {
+            self.admission.queue.lock().note_saved(self.key, cost, ahead, took(began), Instant::now());
         }
     }
 
@@ -140,6 +202,9 @@ impl Ticket<'_> {
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         let mut queue = self.admission.queue.lock();
+        if let Some((number, bytes)) = self.in_lobby {
+            queue.leave_lobby(self.key, number, bytes);
+        }
         if let Some(Turn { charge, number, .. }) = self.turn
             && number.and_then(|number| queue.withdraw(self.key, number)).is_none()
         {

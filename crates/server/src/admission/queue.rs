@@ -7,12 +7,16 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use windlass_base::{Budget, HashMap};
 
+use super::lobby::Lobby;
 use super::window::{Fading, Window};
 
-/// A queue that empties within this was a burst or a failover, and nothing is shed for it.
-const STANDING_AFTER: Duration = Duration::from_secs(3);
-/// A standing queue takes no more than this many seconds of its database's writes.
-const STANDING_SECONDS: f64 = 1.5;
+/// Once a queue has stood for so long, it takes no more than so many seconds of its database's writes. One that
+/// empties sooner was a burst or a failover. The first row refuses only what would have waited in vain, and counts
+/// only the time since the queue last stalled, because the rate says nothing then.
+const MOVING: (Duration, f64) = (Duration::from_secs(1), 2.8);
+const STANDING: (Duration, f64) = (Duration::from_secs(3), 2.0);
+/// A queue has stalled if none of its writes was saved for this long.
+const STALLED_AFTER: Duration = Duration::from_millis(300);
 /// A tenant is small if it has less than this share of the bytes that are being saved, in small writes.
 const SMALL_SHARE: f64 = 0.05;
 const SMALL_WRITE_BYTES: usize = 128 << 10;
@@ -29,7 +33,8 @@ pub(super) struct Waiter {
     /// The bytes that it stands for, and those that it takes of the window.
     pub cost: usize,
     pub charge: usize,
-    pub wake: oneshot::Sender<()>,
+    /// Gets the bytes that are in progress before it.
+    pub wake: oneshot::Sender<usize>,
 }
 
 /// One database's writes at this node.
@@ -37,10 +42,14 @@ pub(super) struct Tenant {
     /// How many there are, in any state.
     pub requests: usize,
     pub memory: Budget,
+    lobby: Lobby,
     /// By their order of arrival.
     waiters: BTreeMap<u64, Waiter>,
     waiting_bytes: usize,
+    /// Since when some write has been waiting, read or not.
     waiting_since: Instant,
+    moving_since: Instant,
+    last_saved: Instant,
     running_bytes: usize,
     /// Its place in line: the clock when it came, and every byte that it has been served since.
     place: u64,
@@ -52,9 +61,19 @@ pub(super) struct Tenant {
 impl Tenant {
     /// Whether another write would only wait until it was refused.
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        !self.waiters.is_empty()
-            && now - self.waiting_since >= STANDING_AFTER
-            && self.waiting_bytes as f64 > self.served_bytes.rate(now) * STANDING_SECONDS
+        let exceeds = |since: Instant, (after, seconds): (Duration, f64)| {
+            // The rate has had only so long to rise.
+            let risen = 1.0 - (-(now - since).div_duration_f64(RATE_SPAN)).exp();
+            now - since >= after && self.waiting() as f64 * risen > self.served.rate(now) * seconds
+        };
+        self.waiting() > 0
+            && (exceeds(self.waiting_since, STANDING)
+                || now - self.last_saved < STALLED_AFTER
+                    && exceeds(self.waiting_since.max(self.moving_since), MOVING))
+    }
+
+    fn waiting(&self) -> usize {
+        self.waiters.len() + self.lobby.len()
     }
 
     /// Notes a refusal, and gives the seconds over which to spread the retries: more, the more are refused.
@@ -76,10 +95,20 @@ pub(super) struct Queue {
     arrivals: u64,
     pub running_bytes: usize,
     running_tenants: usize,
+    /// In all lobbies, and the most that may be: the kernel holds them.
+    unread_bytes: usize,
+    most_unread_bytes: usize,
+}
+
+/// What becomes of a body that has not been read.
+pub(super) enum Entry {
+    Read,
+    Wait(oneshot::Receiver<()>),
+    Refuse,
 }
 
 impl Queue {
-    pub fn new(window: Window, now: Instant) -> Self {
+    pub fn new(window: Window, most_unread_bytes: usize, now: Instant) -> Self {
         let (tenants, line) = Default::default();
         Self {
             window,
@@ -90,6 +119,8 @@ impl Queue {
             arrivals: 0,
             running_bytes: 0,
             running_tenants: 0,
+            unread_bytes: 0,
+            most_unread_bytes,
         }
     }
 
@@ -104,6 +135,9 @@ impl Queue {
             waiters: BTreeMap::new(),
             waiting_bytes: 0,
             waiting_since: now,
+            moving_since: now,
+            last_saved: now,
+            lobby: Lobby::default(),
             running_bytes: 0,
             place: 0,
             served_bytes: Fading::new(RATE_SPAN, now),
@@ -117,7 +151,56 @@ impl Queue {
     }
 
     pub fn waiting(&self) -> usize {
-        self.line.iter().map(|(_, key)| self.tenants[key].waiters.len()).sum()
+        self.tenants.values().map(Tenant::waiting).sum()
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.unread_bytes
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        !self.line.is_empty() || self.unread_bytes > 0
+    }
+
+    /// Gives a body of `bytes` its number. Unless it is refused, [`Self::leave_lobby`] must follow.
+    pub fn enter_lobby(&mut self, key: Key, bytes: usize, now: Instant) -> (u64, Entry) {
+        self.arrivals += 1;
+        let (number, room) = (self.arrivals, self.room_to_read(key));
+        let free = self.most_unread_bytes.saturating_sub(self.unread_bytes);
+        let tenant = self.tenant(key);
+        if tenant.lobby.len() == 0 && tenant.lobby.reading_bytes < room {
+            tenant.lobby.reading_bytes += bytes;
+            return (number, Entry::Read);
+        }
+        // However many databases flood the node, there is room for one that does not.
+        if tenant.lobby.unread_bytes > 4 * free {
+            return (number, Entry::Refuse);
+        }
+        if tenant.waiting() == 0 {
+            tenant.waiting_since = now;
+        }
+        let woken = tenant.lobby.push(number, bytes);
+        self.unread_bytes += bytes;
+        (number, Entry::Wait(woken))
+    }
+
+    pub fn leave_lobby(&mut self, key: Key, number: u64, bytes: usize) {
+        self.change_lobby(key, |lobby| lobby.leave(number, bytes));
+    }
+
+    fn change_lobby(&mut self, key: Key, change: impl FnOnce(&mut Lobby)) {
+        let room = self.room_to_read(key);
+        let lobby = &mut self.tenant(key).lobby;
+        let before = lobby.unread_bytes;
+        change(lobby);
+        lobby.let_in(room);
+        let after = lobby.unread_bytes;
+        self.unread_bytes -= before - after;
+    }
+
+    /// The tenants in line have one window of bodies ready between them.
+    fn room_to_read(&self, key: Key) -> usize {
+        (self.window.bytes() / self.line.len().max(1)).saturating_sub(self.tenants[&key].waiting_bytes)
     }
 
     /// Starts a write if nobody waits and there is room, as there nearly always is.
@@ -133,13 +216,12 @@ impl Queue {
     pub fn push(&mut self, key: Key, waiter: Waiter, now: Instant) -> u64 {
         self.arrivals += 1;
         let (number, clock) = (self.arrivals, self.clock);
-        let share = SMALL_SHARE * self.window.rate(now);
-        if waiter.cost <= SMALL_WRITE_BYTES && self.tenant(key).served_bytes.rate(now) < share {
-            self.window.note_small_tenant(now);
-        }
         let tenant = self.tenant(key);
+        if tenant.waiting() == 0 {
+            tenant.waiting_since = now;
+        }
         if tenant.waiters.is_empty() {
-            (tenant.place, tenant.waiting_since) = (tenant.place.max(clock), now);
+            tenant.place = tenant.place.max(clock);
         }
         tenant.waiting_bytes += waiter.cost;
         tenant.waiters.insert(number, waiter);
@@ -158,14 +240,25 @@ impl Queue {
             let place = tenant.place;
             self.line.remove(&(place, key));
         }
+        self.change_lobby(key, |_| ());
         Some(waiter)
     }
 
-    pub fn note_saved(&mut self, key: Key, cost: usize, took: Duration, now: Instant) {
-        self.window.note_saved(cost, took, now);
+    pub fn note_saved(&mut self, key: Key, cost: usize, ahead: usize, took: Duration, now: Instant) {
+        self.window.note_saved(cost, ahead, took, now);
+        let is_backed_up = self.is_backed_up();
+        let tenant = self.tenant(key);
+        let is_light = tenant.waiting() == 0 && cost <= SMALL_WRITE_BYTES;
+        let rate = tenant.served_bytes.rate(now);
+        if is_light && (!is_backed_up || rate < SMALL_SHARE * self.window.rate(now)) {
+            self.window.note_small_tenant(now);
+        }
         let tenant = self.tenant(key);
         tenant.served_bytes.add(cost, now);
         tenant.served.add(1, now);
+        if now - std::mem::replace(&mut tenant.last_saved, now) >= STALLED_AFTER {
+            tenant.moving_since = now;
+        }
     }
 
     pub fn end(&mut self, key: Key, charge: usize) {
@@ -195,7 +288,7 @@ impl Queue {
             if !tenant.waiters.is_empty() {
                 self.line.insert((place + cost as u64, key));
             }
-            let _ = wake.send(());
+            let _ = wake.send(self.running_bytes - charge);
         }
     }
 

@@ -21,12 +21,15 @@ type Answer = (Duration, Duration, Option<ApiError>);
 
 impl Cluster {
     fn new(rate: usize, latency: Duration) -> Self {
-        let admission = Admission::new(&Metrics::default(), 256 << 20);
+        let admission = Admission::new(&Env::seeded(0), 256 << 20);
         Self { admission, rate, latency, free_at: Mutex::new(Instant::now()) }
     }
 
     async fn write(&self, database: &str, bytes: usize) -> ApiResult<()> {
-        let mut ticket = self.admission.enter(database)?;
+        let mut ticket = self.admission.enter(database, Some(bytes)).await?;
+        if database == "distant" {
+            ticket.read(async |_| sleep(SECOND).await).await;
+        }
         ticket.wait(bytes).await?;
         if database == "stuck" {
             sleep(4 * SECOND).await;
@@ -55,7 +58,7 @@ impl Cluster {
 
     fn assert_idle(&self) {
         let queue = self.admission.queue.lock();
-        assert_eq!((queue.running_bytes, queue.waiting()), (0, 0));
+        assert_eq!((queue.running_bytes, queue.waiting(), queue.is_backed_up()), (0, 0, false));
     }
 }
 
@@ -125,4 +128,48 @@ async fn a_caller_who_leaves_gives_up_its_place() {
     let impatient = (0..20).map(|_| timeout(SECOND / 2, cluster.write("a", MEGABYTE)));
     assert!(join_all(impatient).await.iter().all(Result::is_err));
     cluster.assert_idle();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_waits_unread_and_none_of_it_is_refused() {
+    let cluster = Cluster::new(200 * MEGABYTE, SECOND / 200);
+    let look = async {
+        sleep(SECOND / 1000).await;
+        cluster.admission.queue.lock().unread_bytes()
+    };
+    let (answers, unread) = tokio::join!(join_all((0..300).map(|_| cluster.write("a", MEGABYTE))), look);
+    assert!(unread >= 290 * MEGABYTE && answers.iter().all(Result::is_ok), "{unread}");
+    cluster.assert_idle();
+}
+
+#[tokio::test(start_paused = true)]
+async fn sockets_hold_a_bounded_part_of_a_flood_and_there_is_room_for_another() {
+    let cluster = Cluster::new(MEGABYTE, SECOND);
+    let look = async {
+        sleep(SECOND / 1000).await;
+        (cluster.admission.queue.lock().unread_bytes(), cluster.admission.enter("b", Some(MEGABYTE)))
+    };
+    let other = async {
+        let (unread, entering) = look.await;
+        assert!(unread < 512 << 20 && entering.await.is_ok(), "{unread}");
+    };
+    tokio::join!(join_all((0..2000).map(|_| cluster.write("a", MEGABYTE))), other);
+    cluster.assert_idle();
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_arrive_slowly_keep_no_others_waiting() {
+    let cluster = Cluster::new(500 * MEGABYTE, SECOND / 200);
+    let answers = cluster.offer("distant", MEGABYTE, 150).await;
+    assert!(saved(&answers) == answers.len() && slowest(&answers) < SECOND * 11 / 10);
+    cluster.assert_idle();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_tenant_takes_no_capacity_from_a_flood_whose_writes_overlap_well() {
+    let cluster = Cluster::new(1000 * MEGABYTE, SECOND / 100);
+    let (large, small) =
+        tokio::join!(cluster.offer("a", MEGABYTE / 5, 2500), cluster.offer("small", 1000, 50));
+    assert_eq!(saved(&large), large.len());
+    assert!(slowest(&small[500..]) < SECOND / 50, "{:?}", slowest(&small[500..]));
 }

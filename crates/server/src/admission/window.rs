@@ -14,10 +14,14 @@ const LEAST_RATE: f64 = 200e6;
 /// The target is this many times the quickest write, which stands for the store's own latency.
 const TARGET_OVER_QUICKEST: f64 = 4.0;
 const LONGEST_TARGET_SECONDS: f64 = 0.6;
-/// Queues further on keep every resource busy, but a small tenant's writes wait in them too. So the target is
-/// shorter for a while after one has been seen beside a flood.
 const SHORTEST_TARGET_SECONDS: f64 = 0.1;
-const SHORTEST_SHARED_TARGET_SECONDS: f64 = 0.02;
+/// Queues further on keep every resource busy, but a small tenant's writes wait in them too. So for a while after one
+/// has written, the target is only this many times what a write of that size takes behind few others. The window then
+/// grows for as long as that gains speed, and no further.
+const SHARED_TARGET_OVER_USUAL: f64 = 1.2;
+const NARROWEST_SHARED: usize = 1 << 20;
+/// The weight of the latest write in that usual time.
+const USUAL_WEIGHT: f64 = 0.05;
 const SHARED_FOR: Duration = Duration::from_secs(2);
 /// The quickest write is forgotten so slowly that a lasting queue is not taken for a slow store.
 const QUICKEST_FADES_IN: Duration = Duration::from_secs(600);
@@ -64,6 +68,10 @@ pub(super) struct Window {
     peak_rate: Fading,
     /// One over the seconds that the quickest write took.
     speed: Fading,
+    /// The seconds that writes take behind few others, by the logarithm of their size.
+    usual: [Option<f64>; usize::BITS as usize],
+    /// The bytes lately saved, each times that. Its rate is what would be in progress if no write waited for another.
+    work: Fading,
     shared_until: Instant,
 }
 
@@ -71,7 +79,16 @@ impl Window {
     pub fn new(widest: usize, now: Instant) -> Self {
         let [saved, peak_rate, speed] =
             [RATE_SPAN, NARROWS_IN, QUICKEST_FADES_IN].map(|span| Fading::new(span, now));
-        Self { widest, bytes: widest.min(NARROWEST as usize), saved, peak_rate, speed, shared_until: now }
+        Self {
+            widest,
+            bytes: widest.min(NARROWEST as usize),
+            saved,
+            peak_rate,
+            speed,
+            usual: [None; _],
+            work: saved,
+            shared_until: now,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -87,15 +104,28 @@ impl Window {
         self.shared_until = now + SHARED_FOR;
     }
 
-    pub fn note_saved(&mut self, bytes: usize, took: Duration, now: Instant) {
+    pub fn is_shared(&self, now: Instant) -> bool {
+        now < self.shared_until
+    }
+
+    /// `ahead` is the bytes that were in progress when the write began.
+    pub fn note_saved(&mut self, bytes: usize, ahead: usize, took: Duration, now: Instant) {
         self.saved.add(bytes, now);
         self.peak_rate.raise(self.saved.rate(now), now);
         self.speed.raise(1.0 / took.as_secs_f64().max(1e-3), now);
         let quickest = (1.0 / self.speed.value).min(LONGEST_TARGET_SECONDS / TARGET_OVER_QUICKEST);
-        let shortest =
-            if now < self.shared_until { SHORTEST_SHARED_TARGET_SECONDS } else { SHORTEST_TARGET_SECONDS };
-        let target = (TARGET_OVER_QUICKEST * quickest).max(shortest);
-        let bytes = (self.peak_rate.value * target).max(LEAST_RATE * quickest).max(NARROWEST);
-        self.bytes = self.widest.min(bytes as usize);
+        let usual = &mut self.usual[bytes.ilog2() as usize];
+        if ahead < NARROWEST_SHARED && took.as_secs_f64() < LONGEST_TARGET_SECONDS {
+            let usual = usual.get_or_insert(took.as_secs_f64());
+            *usual += USUAL_WEIGHT * (took.as_secs_f64() - *usual);
+        }
+        self.work.add((bytes as f64 * usual.unwrap_or(quickest)) as usize, now);
+        let bytes = if self.is_shared(now) {
+            (SHARED_TARGET_OVER_USUAL * self.work.rate(now)).max(NARROWEST_SHARED as f64)
+        } else {
+            let target = (TARGET_OVER_QUICKEST * quickest).max(SHORTEST_TARGET_SECONDS);
+            (self.peak_rate.value * target).max(NARROWEST)
+        };
+        self.bytes = self.widest.min(bytes.max(LEAST_RATE * quickest) as usize);
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
-use hyper::{HeaderMap, header};
+use hyper::{HeaderMap, Version, header};
 use tokio::time::timeout;
 use windlass_base::{Env, step_aside};
 
@@ -37,6 +37,15 @@ impl Sent {
             is_coming: !headers.contains_key(header::EXPECT),
             is_grpc: content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc")),
         }
+    }
+
+    /// About how many bytes the kernel holds if this is left unread. `None` if it must not be: the requests of
+    /// HTTP/2 share their connection's window.
+    pub fn can_wait(&self, version: Version) -> Option<usize> {
+        const UNDECLARED_BYTES: usize = 64 << 10;
+        const SOCKET_BYTES: u64 = 6 << 20;
+        let declared = self.size_hint().exact().map(|bytes| bytes.min(SOCKET_BYTES) as usize);
+        (version < Version::HTTP_2).then_some(declared.unwrap_or(UNDECLARED_BYTES))
     }
 
     fn end(&mut self) -> Option<Incoming> {

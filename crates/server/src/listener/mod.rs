@@ -13,7 +13,7 @@ use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::FutureExt;
@@ -23,6 +23,7 @@ use hyper_util::server::conn::auto::Builder;
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::yield_now;
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use windlass_base::Env;
@@ -37,6 +38,9 @@ use crate::routes::Routes;
 const BACKLOG: u32 = 4096;
 /// Also the limit on a request's headers.
 const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
+/// About what a new connection and its first request cost. A thousand clients that connect at once take equal turns
+/// with the node's other work. Turns of a fixed number would leave them in the kernel for seconds when that is busy.
+const ACCEPT_TAKES: Duration = Duration::from_micros(300);
 const ACCEPT_FAILURE_PAUSE: Duration = Duration::from_millis(100);
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -75,6 +79,7 @@ impl Listener {
         // `Connection::hung_up` tells a client that has gone from one that has only finished sending.
         http.http1().half_close(true).max_buf_size(CONNECTION_BUFFER_BYTES);
         let port = Arc::new(Port { http, tls: self.tls, routes });
+        let mut turn_left = Duration::ZERO;
         loop {
             slots.make_room().await;
             match self.socket.accept().await {
@@ -85,6 +90,12 @@ impl Listener {
                             tracing::debug!(%client, %error, "a connection failed");
                         }
                     });
+                    turn_left = turn_left.saturating_sub(ACCEPT_TAKES);
+                    if turn_left.is_zero() {
+                        let yielded = Instant::now();
+                        yield_now().await;
+                        turn_left = yielded.elapsed();
+                    }
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");

@@ -104,16 +104,17 @@ struct Write<'a> {
 impl Write<'_> {
     async fn save(self, server: &Server, body: Sent, usage: &mut WriteUsage) -> ApiResult<()> {
         let Self { api, head, exchange, database, means_default, options } = self;
-        let mut ticket = server.admission.enter(database)?;
+        let mut ticket = server.admission.enter(database, body.can_wait(head.version)).await?;
         // A write has one time limit. All but the time that its body takes to arrive counts against it.
         let waited = exchange.arrived.elapsed();
-        let received = match server.bodies.receive(&head.headers, body, Some(&ticket.share)).await {
+        let receive = async |share: &_| server.bodies.receive(&head.headers, body, Some(share)).await;
+        let received = match ticket.read(receive).await {
             Err(Unread::NoMemory) => return Err(ticket.shed()),
             received => received?,
         };
         let (read, bytes) = (Instant::now(), server.bodies.text_bytes(&received));
         let turn = ticket.wait(bytes).await;
-        usage.waited = read.elapsed();
+        usage.waited = ticket.waited;
         turn?;
         let _aside = if bytes >= LARGE_BYTES { Some(step_aside().await) } else { None };
         let session = server.session().await?;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
-use windlass_base::{DatabaseId, HashMap, Turn, Turns};
+use windlass_base::{DatabaseId, Env, HashMap, Turn, Turns};
 use windlass_gather::message::{QueryId, Reply};
 use windlass_segment::SCAN_BYTES;
 
@@ -38,9 +38,12 @@ impl Seats {
         (bytes / MIN_SEATS).clamp(1, SCAN_BYTES)
     }
 
-    pub async fn take(&self, database: DatabaseId, query: QueryId) -> Result<Arc<Seat>, Reply> {
+    pub async fn take(&self, env: &Env, database: DatabaseId, query: QueryId) -> Result<Arc<Seat>, Reply> {
         let seat = self.seat_of(query);
         let taken = timeout(PATIENCE, seat.get_or_init(|| self.turns.take(database.into()))).await;
+        if taken.as_ref().is_ok_and(|turn| turn.is_of_backlog) {
+            env.give_way();
+        }
         if taken.is_ok() { Ok(seat) } else { Err(Reply::Busy) }
     }
 

@@ -342,7 +342,7 @@ impl Running {
             Size::Paged => return Ok(Start::InLine),
             Size::Merged => {}
         }
-        let _merging = owner.scans.merging.take(self.database, query).await?;
+        let _merging = owner.scans.merging.take(&owner.env, self.database, query).await?;
         let first = self.next().await?;
         if first.is_none() || self.execution.is_finished() {
             return Ok(Start::Going(first));
@@ -377,7 +377,7 @@ impl Pager<'_> {
     async fn in_line(&self, owner: &Owner, query: QueryId, mut running: Running) -> Result<(), Reply> {
         self.page(None, false).await;
         self.outlet.pulled.notified().await;
-        running.seat = Some(owner.scans.paging.take(running.database, query).await?);
+        running.seat = Some(owner.scans.paging.take(&owner.env, running.database, query).await?);
         self.finish(running.next().await?, running).await
     }
 
