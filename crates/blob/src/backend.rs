@@ -97,6 +97,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads an object or a non-empty range of it. A range is cut at the object's end.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError>;
 
+    /// One request for many non-empty ranges, if [`Self::is_bundled`]. It may leave any out, and they may be out of date.
+    async fn glean(&self, _wanted: &[(String, Range<u64>)]) -> Result<Vec<Option<Bytes>>, BackendError> {
+        Ok(Vec::new())
+    }
+
     async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError>;
 
     /// Deletes a key; an absent key is no error.

@@ -11,6 +11,7 @@ use windlass_base::Env;
 use windlass_base::metrics::Counter;
 
 use crate::kind::Distance;
+use crate::s3::ranges::MAX_RANGES;
 use crate::throttle::Throttle;
 use crate::tiers::{SegmentStore, Segments};
 use crate::{
@@ -161,6 +162,25 @@ impl Bucket {
         let bytes = range.end.saturating_sub(range.start);
         let get = || self.shared.backend.get(key, Some(range.clone()));
         Ok(self.retry(&self.shared.counters.gets, bytes, get).await?.map(|object| object.body))
+    }
+
+    /// Reads as many of these non-empty ranges as the store gives cheaply, which may be none. They may be from an earlier
+    /// version of their object, so the caller needs a checksum of its own, and [`Self::get_range`] for the rest.
+    pub async fn glean(&self, wanted: &[(String, Range<u64>)]) -> Vec<Option<Bytes>> {
+        let (Shared { backend, counters, .. }, mut found) = (&*self.shared, vec![None; wanted.len()]);
+        let mut left: Vec<_> = (0..wanted.len()).filter(|_| backend.is_bundled()).collect();
+        // A process of a large store holds only some of the objects, and the first key chooses the process.
+        while left.len() > 1 {
+            let asked: Vec<_> = left.iter().take(MAX_RANGES).map(|&at| wanted[at].clone()).collect();
+            counters.gets.inc();
+            let (answers, before) = (backend.glean(&asked).await.unwrap_or_default(), left.len());
+            left.iter().zip(answers).for_each(|(&at, answer)| found[at] = answer);
+            left.retain(|&at| found[at].is_none());
+            if before - left.len() < 2 {
+                break;
+            }
+        }
+        found
     }
 
     /// Puts unconditionally: for hints, and for keys that only ever get these bytes.

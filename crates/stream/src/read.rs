@@ -140,16 +140,29 @@ impl Streams {
                 Source::Stored { .. } if at >= stored => {
                     return Err(passing("a writer's reply is out of order"));
                 }
-                Source::Stored { generation, offset, part } => gets.push(async move {
-                    let rows = self.get(SlotId { stream, generation, slot }, offset, part).await?;
-                    let rows = if want.range.covers(&part.range) { rows } else { within(&rows, want.range) };
-                    Ok::<_, Setback>(Piece { slot, stamp, fresh, rows })
-                }),
+                Source::Stored { generation, offset, part } => {
+                    gets.push((SlotId { stream, generation, slot }, offset, part, stamp, fresh));
+                }
             }
         }
         if !gets.is_empty() {
-            let earlier: Vec<_> = Box::pin(stream::iter(gets).buffered(GETS_AT_ONCE).try_collect()).await?;
-            pieces.splice(..0, earlier);
+            let node = &*self.0;
+            node.metrics.stored_bytes.inc_by(gets.iter().map(|it| u64::from(it.2.length)).sum());
+            let place = |&(id, offset, part, ..): &(SlotId, u64, Part, _, _)| {
+                (id.key(), offset..offset + u64::from(part.length))
+            };
+            let gleaned = Box::pin(node.bucket.glean(&gets.iter().map(place).collect::<Vec<_>>())).await;
+            let gets =
+                gets.into_iter().zip(gleaned).map(|((id, offset, part, stamp, fresh), gleaned)| async move {
+                    let rows = match gleaned.and_then(|bytes| part.rows(bytes).ok()) {
+                        Some(rows) => rows,
+                        None => self.get(id, offset, part).await?,
+                    };
+                    let rows = if want.range.covers(&part.range) { rows } else { within(&rows, want.range) };
+                    Ok::<_, Setback>(Piece { slot: id.slot, stamp, fresh, rows })
+                });
+            let gets = stream::iter(gets.collect::<Vec<_>>()).buffered(GETS_AT_ONCE);
+            pieces.splice(..0, Box::pin(gets.try_collect::<Vec<_>>()).await?);
         }
         Ok(Run { through, pieces })
     }
@@ -157,7 +170,6 @@ impl Streams {
     /// Reads one part of a slot from the store.
     async fn get(&self, id: SlotId, offset: u64, part: Part) -> Result<Packed, Setback> {
         let node = &*self.0;
-        node.metrics.stored_bytes.inc_by(part.length.into());
         let bytes = id.read(&node.bucket, offset..offset + u64::from(part.length)).await.map_err(passing)?;
         let damage = match bytes.ok_or(Damage::Missing).and_then(|bytes| part.rows(bytes)) {
             Ok(rows) => return Ok(rows),

@@ -13,6 +13,7 @@ mod keys;
 mod liveness;
 pub mod lookup;
 mod nameless;
+pub mod ranges;
 mod request;
 mod response;
 mod routes;
@@ -155,6 +156,20 @@ impl Backend for S3 {
             return settled;
         }
         self.ask(Request::get(key, range.as_ref()), |response| response.into_object(range.as_ref())).await
+    }
+
+    async fn glean(&self, wanted: &[ranges::Wanted]) -> Result<Vec<Option<Bytes>>, BackendError> {
+        let Some(((key, range), header)) = wanted.first().zip(ranges::encode(wanted)) else {
+            return Ok(Vec::new());
+        };
+        keys::check(key)?;
+        let read = |response: Response| match response.status.is_success()
+            && response.headers.contains_key(ranges::HEADER)
+        {
+            true => Ok(ranges::split(response.body)),
+            false => response.into_object(Some(range)).map(|first| vec![Some(first.body)]),
+        };
+        self.ask(Request::get(key, Some(range)).with_header(ranges::HEADER, header), read).await
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {

@@ -56,6 +56,11 @@ impl<'a> Request<'a> {
         Self::of_object(Method::GET, key, range.into_iter().collect(), Bytes::new())
     }
 
+    pub fn with_header(mut self, name: &'static str, value: String) -> Self {
+        self.headers.push((name, value));
+        self
+    }
+
     pub fn put(key: &'a str, body: Bytes, checksum: u128, condition: &Condition) -> Self {
         let mut headers = vec![(CHECKSUM_HEADER, format!("{checksum:032x}"))];
         match condition {

@@ -4,6 +4,7 @@ mod download;
 mod listing;
 mod lookup;
 mod opening;
+mod ranges;
 mod s3;
 mod signatures;
 mod status;

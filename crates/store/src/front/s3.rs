@@ -28,7 +28,7 @@ pub struct Api {
     router: Arc<Router>,
     bucket: String,
     pub uploads: Arc<Uploads>,
-    /// False while the store stands in for S3, which has none.
+    /// False while the store stands in for S3, which has neither those nor gets of many ranges.
     takes_snapshots: bool,
 }
 
@@ -151,6 +151,11 @@ impl S3 for Api {
         }
         if request.input.key.starts_with(orders::FOLDER) {
             return Ok(made_up(orders::read(&self.router, &request.input.key).await?));
+        }
+        if let Some(ranges) =
+            request.headers.get(windlass_blob::s3::ranges::HEADER).filter(|_| self.takes_snapshots)
+        {
+            return super::ranges::get(&self.router, ranges).await;
         }
         download::get(&self.router, request.input).await.map(S3Response::new)
     }

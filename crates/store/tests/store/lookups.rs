@@ -126,3 +126,18 @@ async fn a_store_that_stands_in_for_s3_takes_no_lookups() {
     }
     assert_eq!(cluster.metric(0, "lookups").await, 0.0);
 }
+
+#[tokio::test]
+async fn one_get_brings_ranges_of_many_objects() {
+    let cluster = Cluster::running(1).await;
+    let (bucket, key) = (cluster.bucket(), |n: u64| format!("wal/s1/{n}"));
+    for n in 0..300 {
+        bucket.put(&key(n), noise(n, if n == 7 { 5 << 20 } else { 1000 })).await.unwrap();
+    }
+    let range = |n| if n == 7 { 10..4_500_000 } else { n..n + 100 };
+    let wanted: Vec<_> = (0..301).map(|n| (key(n), range(n))).collect();
+    let gleaned = bucket.glean(&wanted).await;
+    for ((key, range), gleaned) in wanted.into_iter().zip(gleaned) {
+        assert!(gleaned == bucket.get_range(&key, range).await.unwrap(), "{key}");
+    }
+}
