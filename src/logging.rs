@@ -31,8 +31,7 @@ const NEVER_VERBOSE: [&str; 6] = ["s3s", "hyper", "hyper_util", "h2", "reqwest",
 
 impl Args {
     pub fn install(&self) -> Result<()> {
-        // Listed first, so that the operator's own setting for it wins.
-        let mut filter = EnvFilter::try_new(format!("openraft=error,{}", self.log)).context("bad --log")?;
+        let mut filter = EnvFilter::try_new(&self.log).context("bad --log")?;
         for library in NEVER_VERBOSE {
             filter = filter.add_directive(format!("{library}=off").parse()?);
         }

@@ -83,7 +83,7 @@ fn main() -> ExitCode {
     let outcome = match flags::parse::<Command>() {
         Command::Up(args) => on_this_thread(up::run(args)),
         Command::Serve(args) => return args.run(serve::run),
-        Command::Store(args) => return args.run(windlass_store::run),
+        Command::Store(args) => return args.run(stores::serve),
         Command::Stores(args) => on_this_thread(stores::run(args)),
         Command::Write(args) => on_this_thread(client::write::run(args)),
         Command::Query(args) => on_this_thread(client::query::run(args)),

@@ -1,4 +1,4 @@
-//! `windlass stores`: looking at the bundled store as a whole, and giving it orders. It needs no node.
+//! The bundled store's commands: running a process, looking at the store as a whole, and giving it orders.
 
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ use crate::bucket::{WhichBucket, cluster_in};
 use crate::columns::align;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A log is trimmed several times a second, and fresh pages for the next bodies would each be cleared by the kernel.
+const KEEP_FREED_PAGES: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,6 +40,12 @@ enum Command {
         #[command(flatten)]
         store: WhichBucket,
     },
+}
+
+/// `windlass store`: one store process.
+pub fn serve(args: windlass_store::Args) -> Result<()> {
+    windlass_quota::keep_freed_for(KEEP_FREED_PAGES);
+    windlass_store::run(args)
 }
 
 pub async fn run(args: Args) -> Result<()> {

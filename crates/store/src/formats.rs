@@ -5,7 +5,6 @@
 use std::fmt::Debug;
 
 use bytes::Bytes;
-use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
@@ -26,7 +25,7 @@ use crate::group::recovery::Account;
 use crate::layout::{GroupId, Layout, Slot};
 use crate::peer::link;
 use crate::peer::message::{Ask, Health, Profile, Reply, Request, ToGroup};
-use crate::raft::{self, Ballot, LogId, Vote};
+use crate::raft::{Append, Ballot, Entry, LogId, Vote, VoteRequest, VoteResponse};
 use crate::roster::{Generation, Roster, Stored};
 use crate::seating::{Change, Seating};
 use crate::state::State;
@@ -95,19 +94,17 @@ fn operations() -> Vec<Operation> {
 
 fn requests() -> Vec<Request> {
     let entries = vec![
-        raft::entry(id(2), None),
-        raft::entry(id(3), Some(Proposal { command: Command::Stage, body: body() })),
+        Entry { log_id: id(2), proposal: None },
+        Entry { log_id: id(3), proposal: Some(Proposal { command: Command::Stage, body: body() }) },
     ];
     let messages = [
         ToGroup::Survey,
         ToGroup::Confirm,
-        ToGroup::Append(AppendEntriesRequest {
-            vote: VOTE,
-            prev_log_id: Some(id(1)),
-            entries,
-            leader_commit: None,
-        }),
-        ToGroup::Vote { request: VoteRequest::new(VOTE, Some(id(1))), trial: true },
+        ToGroup::Append(Append { vote: VOTE, previous: Some(id(1)), entries, committed: None }),
+        ToGroup::Vote {
+            request: VoteRequest { vote: VOTE, last: Some(id(1)), handed_over_by: None },
+            trial: true,
+        },
         ToGroup::Snapshot { vote: VOTE, state: state().into() },
         ToGroup::HandOver { from: VOTE, to: Slot(1), last: Some(id(1)) },
         ToGroup::Fetch { chunk: ChunkId(8), start: 1, end: 2 },
@@ -141,7 +138,7 @@ fn replies() -> Vec<Reply> {
         Reply::Standing { vote: VOTE, last: id(1) },
         Reply::Matched(Some(id(1))),
         Reply::Conflict { id: id(2), hint: Some(vec![id(1)]) },
-        Reply::Voted(VoteResponse::new(VOTE, Some(id(1)), true)),
+        Reply::Voted(VoteResponse { vote: VOTE, is_granted: true, last: Some(id(1)) }),
         Reply::Chunk(Some(body())),
     ];
     others.into_iter().chain(outcomes.map(Reply::Outcome)).chain(refusals.map(Reply::Refused)).collect()

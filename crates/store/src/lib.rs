@@ -1,7 +1,7 @@
 //! The replicated blob store: a small S3 server whose keys live on Raft groups of three.
 //!
 //! A request enters at `front`, which speaks S3. The `router` maps its key to a group and finds that
-//! group's leader, here or through `peer`. A `group` orders writes with openraft and applies them to its
+//! group's leader, here or through `peer`. A `group` orders writes by Raft and applies them to its
 //! `state`; `balance` moves keys and replicas between disks; `disk` keeps the log, which is also where bodies are served from.
 //!
 //! Three things differ from textbook Raft, and each is explained where it is done: a replica does not trust
@@ -46,7 +46,7 @@ pub const LEVEL: u16 = 2;
 
 /// Runs a store process until SIGTERM or SIGINT has drained it. Blocks, on a runtime of its own.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    // One put passes through half a dozen of openraft's tasks. On one thread none of those steps is a wake-up.
+    // One put passes between tasks several times. On one thread none of those steps is a wake-up.
     let mut runtime = match args.threads.get() {
         1 => tokio::runtime::Builder::new_current_thread(),
         threads => {

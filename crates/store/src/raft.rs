@@ -1,56 +1,75 @@
-//! The types that openraft is instantiated with, and our own encodings of the library's messages.
+//! Raft's terms and messages. `group::log` has the rules.
 
-use openraft::impls::leader_id_adv;
-use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
-use openraft::type_config::alias::EntryOf;
-use openraft::{EmptyNode, EntryPayload};
-
-use crate::codec::{Codec, Encoder, Malformed, codec};
-use crate::command::{Outcome, Proposal};
+use crate::codec::codec;
+use crate::command::Proposal;
 use crate::layout::Slot;
 
-openraft::declare_raft_types!(pub Types: D = Proposal, R = Outcome, NodeId = Slot, Node = EmptyNode);
+/// A term and a candidate. These are totally ordered, so "the highest vote" is always defined, and one term can have
+/// a second leader after its first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ballot {
+    pub term: u64,
+    pub node_id: Slot,
+}
+codec!(struct Ballot { term, node_id });
 
-/// A term and a candidate. These are totally ordered, so "the highest vote" is always defined.
-pub type Ballot = leader_id_adv::LeaderId<u64, Slot>;
-pub type Vote = openraft::Vote<Ballot>;
-pub type LogId = openraft::LogId<Ballot>;
-pub type Entry = EntryOf<Types>;
+/// The highest ballot that a replica has promised to follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Vote {
+    pub leader_id: Ballot,
+    /// That ballot is known to have won.
+    pub committed: bool,
+}
+codec!(struct Vote { leader_id, committed });
 
-/// The entry that every log is taken to begin with. It stands for the group's membership, which never
-/// changes: a dead replica is replaced in its slot. So a new group and an emptied disk start alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LogId {
+    pub leader_id: Ballot,
+    pub index: u64,
+}
+codec!(struct LogId { leader_id, index });
+
+/// The entry that every log is taken to begin with. No entry changes a group's members: a dead replica is replaced
+/// in its slot. So a new group and an emptied disk start alike.
 pub const ORIGIN: LogId = LogId { leader_id: Ballot { term: 0, node_id: Slot(0) }, index: 0 };
 
-codec!(struct Ballot { term, node_id });
-codec!(struct Vote { leader_id, committed });
-codec!(struct LogId { leader_id, index });
-codec!(struct AppendEntriesRequest<Types> { vote, prev_log_id, leader_commit, entries });
-codec!(struct VoteRequest<Types> { vote, last_log_id, leadership_transfer_from });
-codec!(struct VoteResponse<Types> { vote, vote_granted, last_log_id });
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub log_id: LogId,
+    /// Nothing for the blank entry with which a leader begins.
+    pub proposal: Option<Proposal>,
+}
+codec!(struct Entry { log_id, proposal });
 
-/// What an entry proposes; nothing for the blank entry that opens a term.
-pub fn proposal(entry: &Entry) -> Option<&Proposal> {
-    match &entry.payload {
-        EntryPayload::Normal(proposal) => Some(proposal),
-        EntryPayload::Blank => None,
-        EntryPayload::Membership(_) => unreachable!("membership never changes"),
+impl Entry {
+    pub fn body_len(&self) -> usize {
+        self.proposal.as_ref().map_or(0, |proposal| proposal.body.data().len())
     }
 }
 
-pub fn entry(log_id: LogId, proposal: Option<Proposal>) -> Entry {
-    Entry { log_id, payload: proposal.map_or(EntryPayload::Blank, EntryPayload::Normal) }
+/// Entries that follow `previous`, or with none a heartbeat. `None` stands for [`ORIGIN`] in all these messages.
+#[derive(Clone, Debug)]
+pub struct Append {
+    pub vote: Vote,
+    pub previous: Option<LogId>,
+    pub committed: Option<LogId>,
+    pub entries: Vec<Entry>,
 }
+codec!(struct Append { vote, previous, committed, entries });
 
-pub fn body_len(entry: &Entry) -> usize {
-    proposal(entry).map_or(0, |proposal| proposal.body.data().len())
+#[derive(Clone, Copy, Debug)]
+pub struct VoteRequest {
+    pub vote: Vote,
+    pub last: Option<LogId>,
+    /// The leader that has asked the candidate to take over.
+    pub handed_over_by: Option<Vote>,
 }
+codec!(struct VoteRequest { vote, last, handed_over_by });
 
-impl Codec for Entry {
-    fn put(&self, out: &mut Encoder) {
-        self.log_id.put(out);
-        proposal(self).cloned().put(out);
-    }
-    fn get(input: &mut bytes::Bytes) -> Result<Self, Malformed> {
-        Ok(entry(Codec::get(input)?, Codec::get(input)?))
-    }
+#[derive(Clone, Copy, Debug)]
+pub struct VoteResponse {
+    pub vote: Vote,
+    pub is_granted: bool,
+    pub last: Option<LogId>,
 }
+codec!(struct VoteResponse { vote, is_granted, last });

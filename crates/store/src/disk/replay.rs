@@ -21,7 +21,7 @@ use super::stamp::{Stamp, is_foreign};
 use super::{FOREIGN, FileId, Position, report_damage};
 use crate::codec::{Malformed, codec};
 use crate::command::{ChunkId, Command, Proposal};
-use crate::raft::{self, Entry, LogId, ORIGIN, Vote};
+use crate::raft::{Entry, LogId, ORIGIN, Vote};
 use crate::state::State;
 
 /// What a bad sector costs.
@@ -213,7 +213,7 @@ impl Replayed {
                 Some(body) if self.id_at(kept) == Some(previous) => {
                     self.entries.truncate(kept);
                     let proposal = command.map(|command| Proposal { command, body });
-                    self.entries.push_back((raft::entry(id, proposal), extent));
+                    self.entries.push_back((Entry { log_id: id, proposal }, extent));
                 }
                 _ => {
                     let head = EntryHead { previous, id, command, len: extent.len };

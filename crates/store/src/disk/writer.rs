@@ -1,12 +1,14 @@
 //! The thread that writes a group's log. Whatever queues up during one sync shares the next.
+//!
+//! It is an event loop too. A follower reads its leader's entries and answers them there, so that they wake one thread
+//! once.
 
 use std::io;
 use std::path::Path;
-use std::sync::mpsc;
 
 use bytes::Bytes;
-use openraft::storage::IOFlushed;
-use tokio::sync::watch;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
 
 use super::extent::Extent;
 use super::record::{self, Head};
@@ -14,12 +16,10 @@ use super::stamp::Stamp;
 use super::{Appender, FileId, Position};
 use crate::body::Body;
 use crate::metrics::METRICS;
-use crate::raft::Types;
 
 struct Job {
     pieces: Vec<(FileId, Vec<Bytes>)>,
     end: Position,
-    done: Option<IOFlushed<Types>>,
 }
 
 /// The queue has no bound of its own: it holds what the log holds in memory anyway.
@@ -28,7 +28,8 @@ pub struct LogWriter {
     pub stamp: Option<Stamp>,
     tail: Position,
     pending: Vec<(FileId, Vec<Bytes>)>,
-    jobs: mpsc::Sender<Job>,
+    jobs: mpsc::UnboundedSender<Job>,
+    pub thread: Handle,
 }
 
 impl LogWriter {
@@ -39,16 +40,24 @@ impl LogWriter {
         file: FileId,
     ) -> io::Result<(Self, watch::Receiver<Position>)> {
         let tail = Position::start_of(file);
-        let (jobs, queue) = mpsc::channel();
+        let (jobs, queue) = mpsc::unbounded_channel();
         let (progress, synced) = watch::channel(tail);
-        let dir = dir.to_owned();
+        let runtime = super::patiently(|| tokio::runtime::Builder::new_current_thread().enable_io().build())?;
+        let (dir, thread) = (dir.to_owned(), runtime.handle().clone());
         std::thread::Builder::new().name("store-log".into()).spawn(move || {
-            if let Err(error) = work(Appender::waiting_for_room(&dir), &queue, &progress) {
+            if let Err(error) = runtime.block_on(work(Appender::waiting_for_room(&dir), queue, progress)) {
                 // After a failed write or sync nothing is known about the file's contents.
                 crate::halt(format_args!("cannot write the log in {}: {error}", dir.display()));
             }
         })?;
-        Ok((Self { stamp, tail, pending: Vec::new(), jobs }, synced))
+        Ok((Self { stamp, tail, pending: Vec::new(), jobs, thread }, synced))
+    }
+
+    /// One that writes nothing, and where its work goes.
+    #[cfg(test)]
+    pub fn detached() -> (Self, impl Sized) {
+        let ((jobs, queue), tail) = (mpsc::unbounded_channel(), Position::start_of(FileId::Log(1)));
+        (Self { stamp: None, tail, pending: Vec::new(), jobs, thread: Handle::current() }, queue)
     }
 
     /// Gives a record its place. It is written after the next `submit`.
@@ -85,26 +94,28 @@ impl LogWriter {
         self.tail
     }
 
-    pub fn submit(&mut self, done: Option<IOFlushed<Types>>) {
-        let job = Job { pieces: std::mem::take(&mut self.pending), end: self.tail, done };
-        self.jobs.send(job).expect("the writer outlives its handle");
+    pub fn submit(&mut self) {
+        if !self.pending.is_empty() {
+            let job = Job { pieces: std::mem::take(&mut self.pending), end: self.tail };
+            self.jobs.send(job).expect("the writer outlives its handle");
+        }
     }
 }
 
-fn work(
+async fn work(
     mut files: Appender,
-    queue: &mpsc::Receiver<Job>,
-    synced: &watch::Sender<Position>,
+    mut queue: mpsc::UnboundedReceiver<Job>,
+    synced: watch::Sender<Position>,
 ) -> io::Result<()> {
-    while let Ok(first) = queue.recv() {
-        let jobs: Vec<Job> = [first].into_iter().chain(queue.try_iter()).collect();
+    let mut jobs = Vec::new();
+    while queue.recv_many(&mut jobs, usize::MAX).await > 0 {
         for (file, pieces) in jobs.iter().flat_map(|job| &job.pieces) {
             files.append(*file, pieces)?;
         }
         files.sync()?;
         METRICS.syncs.inc();
-        synced.send_replace(jobs.last().expect("holds the first job").end);
-        jobs.into_iter().filter_map(|job| job.done).for_each(|done| done.io_completed(Ok(())));
+        synced.send_replace(jobs.last().expect("it has received one").end);
+        jobs.clear();
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The listening port: S3 requests, lookup and write channels, the operator's pages, and links from other store processes.
 
 mod download;
+mod links;
 mod listing;
 mod lookup;
 mod opening;
@@ -41,7 +42,6 @@ use self::opening::Opening;
 use crate::args::{Args, Latency};
 use crate::metrics::METRICS;
 use crate::peer::link::{PREAMBLE, Stream};
-use crate::peer::message::Reply;
 use crate::router::Router;
 use crate::tls::{KEYED_LEVEL, Tls};
 
@@ -140,15 +140,8 @@ impl Front {
             let _room = self.clients.try_acquire().map_err(|_| io::Error::other("too many clients"))?;
             return self.serve_client(stream, is_exposed).await;
         }
-        let Router { peers, groups, .. } = &*self.router;
-        let link = timeout(OPENING_TIMEOUT, peers.accept(stream)).await??;
-        let answer = |group, message| async move {
-            match groups.get_even_former(group) {
-                Some(group) => group.answer(message).await,
-                None => Reply::Declined,
-            }
-        };
-        peers.serve(link, answer).await
+        let (link, from) = timeout(OPENING_TIMEOUT, self.router.peers.accept(stream)).await??;
+        links::serve(self.router.clone(), link, from).await
     }
 
     async fn serve_client(&self, stream: Stream, is_exposed: bool) -> io::Result<()> {

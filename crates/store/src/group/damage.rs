@@ -7,12 +7,10 @@ use super::recovery::Account;
 use super::storage::{Storage, blocking};
 use crate::body::Body;
 use crate::command::ChunkId;
-use crate::disk::chunks::Chunks;
 use crate::disk::extent::Extent;
 use crate::disk::mark::Mark;
-use crate::disk::record::Head;
 use crate::disk::replay::{Checkpoint, EntryHead, Stray};
-use crate::raft::{self, Entry, LogId, ORIGIN};
+use crate::raft::{Entry, LogId, ORIGIN};
 use crate::state::State;
 
 /// What was found at start beside the log. It is dropped once the replica has caught up.
@@ -28,7 +26,7 @@ impl Storage {
         let committed = self.applied.lock().state.applied.max(mark.applied);
         let log = self.log.lock();
         let last = log.last();
-        Account { vote: log.vote, last, had: had.max(last), committed, forgetful: mark.forgetful }
+        Account { vote: log.vote(), last, had: had.max(last), committed, forgetful: mark.forgetful }
     }
 
     /// The account of a replica that holds nothing.
@@ -77,7 +75,7 @@ impl Storage {
         let (applied, leftovers) = (self.applied.lock(), self.leftovers.lock());
         let log = self.log.lock();
         let logged = log.entries.iter().scan(log.purged, |previous, (entry, extent)| {
-            let command = raft::proposal(entry).map(|proposal| proposal.command.clone());
+            let command = entry.proposal.as_ref().map(|proposal| proposal.command.clone());
             let previous = std::mem::replace(previous, entry.log_id);
             Some(EntryHead { previous, id: entry.log_id, command, len: extent.len })
         });
@@ -91,7 +89,7 @@ impl Storage {
             let log = self.log.lock();
             let logged = log.entries.get(log.count_before(id.index)).filter(|(entry, _)| entry.log_id == id);
             if let Some((entry, _)) = logged {
-                return raft::proposal(entry).map(|proposal| proposal.body.clone());
+                return entry.proposal.as_ref().map(|proposal| proposal.body.clone());
             }
         }
         let extent = self.leftovers.lock().strays.iter().find(|it| it.head.id == id && it.is_whole)?.extent;
@@ -130,16 +128,14 @@ impl Storage {
             let mut leftovers = self.leftovers.lock();
             let log = &mut *self.log.lock();
             applied.replay_from = log.writer.roll();
-            log.writer.push(&Head::Vote(log.vote), &Body::default());
-            (log.purged, log.entries) = (state.applied, Default::default());
+            log.repeat_vote();
+            log.restart_from(state.applied);
             entries.into_iter().for_each(|entry| log.append(entry));
-            log.writer.submit(None);
+            log.writer.submit();
             leftovers.had = ORIGIN;
-            applied.chunks = Chunks::new(&state, &applied.chunks);
-            applied.state = state.clone();
+            applied.replace_state(state);
             log.writer.tail()
         };
-        *self.snapshot.lock() = state;
         self.synced(end).await;
         self.checkpoint(Vec::new()).await
     }

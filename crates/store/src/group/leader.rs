@@ -5,17 +5,16 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use openraft::async_runtime::WatchReceiver;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use windlass_blob::s3::lookup::wire::{Role, Standing};
 
-use super::{Group, Raft};
+use super::Group;
 use crate::command::{Operation, Outcome, Proposal, Query, Refusal};
 use crate::layout::Slot;
 use crate::metrics::METRICS;
 use crate::peer::message::{Reply, Request, ToGroup};
-use crate::raft::{Ballot, Vote};
+use crate::raft::Ballot;
 use crate::state::State;
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -74,22 +73,19 @@ impl Group {
 
     /// The ballot that this replica leads under, once it has applied an entry of that ballot. From then on
     /// its state holds every write that was ever acknowledged, since only leaders acknowledge, after applying.
-    pub(super) fn leading(&self) -> Result<(Raft, Ballot), Refusal> {
-        let current =
-            |(_, ballot): &(_, Ballot)| self.storage.applied.lock().state.applied.leader_id == *ballot;
+    pub(super) fn leading(&self) -> Result<Ballot, Refusal> {
+        let current = |ballot: &Ballot| self.storage.applied.lock().state.applied.leader_id == *ballot;
         self.as_leader().filter(current).ok_or_else(|| Refusal::NotLeader(self.leader()))
     }
 
     /// The ballot that this replica has won, even if its state is not yet fit to answer from.
-    pub(super) fn as_leader(&self) -> Option<(Raft, Ballot)> {
-        // In this order, since the vote means nothing until recovery is over.
-        let (raft, Vote { leader_id: ballot, committed }) = (self.raft()?, self.storage.vote());
-        (committed && ballot.node_id == self.peers.me).then_some((raft, ballot))
+    pub(super) fn as_leader(&self) -> Option<Ballot> {
+        self.storage.log.lock().ballot()
     }
 
     async fn write(&self, proposal: Proposal) -> Result<Outcome, Refusal> {
         let _writing = self.writing.read().await;
-        let (raft, _) = self.leading()?;
+        self.leading()?;
         let replicas = self.replicas();
         if !self.peers.reach_majority(&replicas) {
             return Err(Refusal::NoMajority);
@@ -98,19 +94,20 @@ impl Group {
             METRICS.full_refusals.inc();
             return Err(Refusal::Full);
         }
-        let began = Instant::now();
+        let (began, proposed) = (Instant::now(), self.storage.log.lock().propose(Some(proposal)));
+        let outcome = proposed.ok_or(Refusal::NotLeader(None))?;
+        self.feeds.note_proposal(replicas.len() == 1);
         let overdue = async {
-            sleep(self.write_time.overdue_after()).await;
-            self.hurry.notify_one();
+            sleep(self.feeds.overdue_after()).await;
+            self.feeds.hurry.notify_one();
             sleep(WRITE_TIMEOUT).await;
         };
-        // openraft gives the same error for an entry it never took and one it took and later dropped,
-        // which another replica may still commit. So every failure from here on is an unknown outcome.
+        // Another replica may still commit the entry, so every failure from here on is an unknown outcome.
         tokio::select! {
             biased;
-            written = raft.client_write(proposal) => {
-                self.write_time.note(began.elapsed());
-                written.map(|it| it.data).map_err(|_| Refusal::Unknown)
+            outcome = outcome => {
+                self.feeds.note_write_time(began.elapsed());
+                outcome.map_err(|_| Refusal::Unknown)
             }
             () = self.peers.lose_majority(&replicas) => Err(Refusal::Unknown),
             () = self.abandon_writes.notified() => Err(Refusal::Unknown),
@@ -121,7 +118,7 @@ impl Group {
     /// A later leader needs two of the three votes. If, after the query arrived, neither this replica nor
     /// one other had voted past our ballot, there was no later leader. No clock is involved.
     async fn query(&self, query: &Query) -> Result<Outcome, Refusal> {
-        let (_, ballot) = self.leading()?;
+        let ballot = self.leading()?;
         let begun_before = self.rounds_begun.load(Ordering::SeqCst);
         let mut round = self.last_round.lock().await;
         // All the queries that queued up behind one round share the next.
@@ -142,9 +139,9 @@ impl Group {
     pub fn public_standing(&self) -> Standing {
         let replicas = &self.replicas();
         // Looked at before the vote, which recovery may still be about to raise.
-        let recovered = self.raft().is_some();
+        let recovered = self.takes_part();
         let (role, ballot) = match self.leading() {
-            Ok((_, ballot)) => (if replicas.len() == 1 { Role::Sole } else { Role::Leader }, ballot),
+            Ok(ballot) => (if replicas.len() == 1 { Role::Sole } else { Role::Leader }, ballot),
             Err(_) => (if recovered { Role::Voter } else { Role::Recovering }, self.storage.vote().leader_id),
         };
         let (members, slot) = (self.peers.members_digest(replicas), self.peers.me.0);
@@ -173,8 +170,6 @@ impl Group {
 
     /// How far a follower's log is known to match, if this replica leads.
     pub(super) fn matched(&self, follower: Slot) -> Option<u64> {
-        let metrics = self.raft()?.metrics();
-        let matched = metrics.borrow_watched().replication.as_ref()?.get(&follower).copied()?;
-        matched.map(|id| id.index)
+        self.storage.log.lock().matched(follower)
     }
 }

@@ -20,7 +20,7 @@ use crate::command::Proposal;
 use crate::disk::replay::EntryHead;
 use crate::metrics::METRICS;
 use crate::peer::message::{Ask, Reply};
-use crate::raft::{self, Entry, LogId};
+use crate::raft::{Entry, LogId};
 use crate::state::State;
 
 /// The latest state that any replica has, and the entries after it that any replica knows of.
@@ -134,8 +134,8 @@ impl Group {
                 continue;
             }
             let body = if head.len == 0 { Body::default() } else { self.find_body(head.id).await? };
-            entries
-                .push(raft::entry(head.id, head.command.clone().map(|command| Proposal { command, body })));
+            let proposal = head.command.clone().map(|command| Proposal { command, body });
+            entries.push(Entry { log_id: head.id, proposal });
         }
         Some((state, entries))
     }

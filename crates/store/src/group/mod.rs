@@ -1,11 +1,14 @@
 //! This process's replica of one Raft group.
 
-mod adapter;
+mod answers;
 mod damage;
+mod election;
+mod feed;
 mod leader;
+mod log;
 mod mending;
-mod network;
-mod pacing;
+#[cfg(test)]
+mod races;
 pub mod recovery;
 mod room;
 mod scrub;
@@ -22,18 +25,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
 
-use self::adapter::Adapter;
 use self::space::Space;
 use self::storage::Storage;
 use crate::command::ChunkId;
 use crate::layout::{GroupId, Slot};
 use crate::peer::{Disk, Peers, Unfetched, piece_together};
-use crate::raft::{LogId, ORIGIN, Types, Vote};
-
-type Raft = openraft::Raft<Types, Adapter>;
+use crate::raft::{LogId, ORIGIN, Vote};
 
 const LONGEST_WAIT_FOR_WRITES: Duration = Duration::from_millis(100);
 
@@ -41,8 +40,6 @@ pub struct Group {
     pub id: GroupId,
     pub storage: Arc<Storage>,
     peers: Arc<Peers>,
-    /// Absent during recovery, when the replica answers surveys and nothing else, and while a seat passes.
-    raft: Mutex<Option<Raft>>,
     /// The holders of the seats as this replica has acted on them, which can lag the roster.
     replicas: Mutex<Arc<[Slot]>>,
     has_recovered: AtomicBool,
@@ -53,33 +50,18 @@ pub struct Group {
     writing: Arc<tokio::sync::RwLock<()>>,
     /// Ends the writes that wait for a bad disk under a replica that no longer leads.
     abandon_writes: tokio::sync::Notify,
-    /// Ends the rest of the follower that is sent batches. It is remembered if that one is busy just now.
-    hurry: tokio::sync::Notify,
-    write_time: pacing::WriteTime,
+    feeds: feed::Feeds,
+    /// This replica may have begun or ceased to lead.
+    role_changed: tokio::sync::Notify,
+    /// The highest term for which another replica has refused this one its vote.
+    highest_term: Mutex<u64>,
+    /// Held while a snapshot is taken in.
+    installing: tokio::sync::Mutex<()>,
     silence: silence::Silence,
     paused: Mutex<Option<leader::Paused>>,
     rounds_begun: AtomicU64,
     last_round: tokio::sync::Mutex<leader::Round>,
     caught_up: AtomicBool,
-}
-
-/// A follower supports no candidate until it has not heard from its leader for `election_timeout_max`.
-fn config() -> Config {
-    Config {
-        heartbeat_interval: 100,
-        heartbeat_min_interval: Some(100),
-        election_timeout_min: 250,
-        election_timeout_max: 450,
-        enable_pre_vote: Some(true),
-        enable_leader_restore: Some(false),
-        allow_log_reversion: Some(true),
-        backoff: Some("20ms 40ms ...100ms".into()),
-        install_snapshot_timeout: 60_000,
-        // The log is trimmed by bytes, which openraft cannot count.
-        snapshot_policy: SnapshotPolicy::Never,
-        max_in_snapshot_log_to_keep: u64::MAX / 2,
-        ..Config::default()
-    }
 }
 
 impl Group {
@@ -88,15 +70,16 @@ impl Group {
             id,
             storage: Storage::open(dir, peers.stamp(id), peers.has_joined(peers.me))?,
             peers: peers.clone(),
-            raft: Mutex::default(),
             replicas: Mutex::new(peers.replicas(id).into()),
             has_recovered: AtomicBool::new(false),
             floor: Mutex::new(ORIGIN),
             trouble: Mutex::default(),
             writing: Arc::default(),
             abandon_writes: tokio::sync::Notify::new(),
-            hurry: tokio::sync::Notify::new(),
-            write_time: pacing::WriteTime::default(),
+            feeds: feed::Feeds::default(),
+            role_changed: tokio::sync::Notify::new(),
+            highest_term: Mutex::default(),
+            installing: tokio::sync::Mutex::default(),
             silence: silence::Silence::default(),
             paused: Mutex::default(),
             rounds_begun: AtomicU64::new(0),
@@ -124,26 +107,27 @@ impl Group {
         Ok(())
     }
 
-    /// openraft is told of no change of members. It is stopped, and started again with the new ones.
+    /// No entry changes the members. A replica stops, and starts again with the new ones.
     async fn run_raft(self: &Arc<Self>) -> anyhow::Result<()> {
         loop {
-            let (log, machine) = (Adapter::new(self), Adapter::new(self));
-            let (users, network) = (machine.users.clone(), network::Network(self.clone()));
-            let raft = Raft::new(self.peers.me, Arc::new(config()), network, log, machine).await?;
-            *self.raft.lock() = Some(raft.clone());
-            tokio::select! {
-                result = self.keep_up(&raft) => return result,
-                () = self.seats_change() => {}
-            }
-            // Writes that are under way get a moment to end, and later ones wait for the next leader.
-            let _no_writes = tokio::time::timeout(LONGEST_WAIT_FOR_WRITES, self.writing.write()).await;
-            *self.raft.lock() = None;
-            raft.shutdown().await?;
-            while Arc::strong_count(&users) > 1 {
-                tokio::time::sleep(Duration::from_millis(1)).await;
-            }
-            // As after recovery. This also waits until all that was logged is durable, which openraft will assume.
-            self.storage.save_vote(Vote { committed: false, ..self.storage.vote() }).await;
+            self.storage.log.lock().takes_part = true;
+            let stop = async {
+                self.seats_change().await;
+                let no_snapshot = self.installing.lock().await;
+                // Writes that are under way get a moment to end, and later ones wait for the next leader.
+                (no_snapshot, tokio::time::timeout(LONGEST_WAIT_FOR_WRITES, self.writing.write()).await)
+            };
+            let _held = tokio::select! {
+                result = self.keep_up() => return result,
+                held = stop => held,
+            };
+            let voted = {
+                let mut log = self.storage.log.lock();
+                let vote = Vote { committed: false, ..log.vote() };
+                log.takes_part = false;
+                log.set_vote(vote)
+            };
+            self.storage.synced(voted).await;
             if !self.take_seats() {
                 return Ok(());
             }
@@ -173,8 +157,8 @@ impl Group {
         self.replicas.lock().clone()
     }
 
-    fn raft(&self) -> Option<Raft> {
-        self.raft.lock().clone()
+    fn takes_part(&self) -> bool {
+        self.storage.log.lock().takes_part
     }
 
     fn others(&self) -> impl Iterator<Item = Slot> {
@@ -189,8 +173,8 @@ impl Group {
 
     /// The leader that this replica last heard from.
     pub fn leader(&self) -> Option<Slot> {
-        let vote = self.raft.lock().is_some().then(|| self.storage.vote())?;
-        vote.committed.then_some(vote.leader_id.node_id)
+        let log = self.storage.log.lock();
+        (log.takes_part && log.vote().committed).then_some(log.vote().leader_id.node_id)
     }
 
     /// Whether the replica has held all of the group's data at some time since it started.

@@ -132,7 +132,8 @@ impl Group {
         let ballot = accounts.iter().map(|account| account.vote.leader_id).fold(floor.leader_id, Ord::max);
         // Not committed: if that ballot made this replica the leader, it must not resume as one, since it
         // may have forgotten entries that it sent out.
-        self.storage.save_vote(Vote { leader_id: ballot, committed: false }).await;
+        let voted = self.storage.log.lock().set_vote(Vote { leader_id: ballot, committed: false });
+        self.storage.synced(voted).await;
         Ok(())
     }
 

@@ -1,12 +1,10 @@
 //! Which bodies a replica takes when disks fill up. Deletes are always taken, but the log has one order, so a
 //! body that no majority will take would hold them up for good.
 
-use openraft::raft::AppendEntriesRequest;
-
 use super::Group;
 use crate::command::{Command, Proposal};
 use crate::peer::Disk;
-use crate::raft::{self, Entry, Types};
+use crate::raft::{Append, Entry};
 use crate::seating::Seating;
 
 /// What counts as a small put, and as a small message to a follower.
@@ -35,19 +33,23 @@ impl Group {
 
     /// As a follower, whether to append these entries. One that declines falls behind, and is then sent
     /// snapshots. Those take no room, and tell it what it may delete.
-    pub(super) fn should_take(&self, request: &AppendEntriesRequest<Types>) -> bool {
-        request.entries.iter().filter_map(raft::proposal).for_each(|it| self.reach_level_of(&it.command));
+    pub(super) fn should_take(&self, request: &Append) -> bool {
+        request
+            .entries
+            .iter()
+            .filter_map(|entry| entry.proposal.as_ref())
+            .for_each(|it| self.reach_level_of(&it.command));
         if self.peers.disk() == Disk::Hung {
             return request.entries.is_empty();
         }
-        let bytes = |entries: &[Entry]| entries.iter().map(raft::body_len).sum::<usize>();
+        let bytes = |entries: &[Entry]| entries.iter().map(Entry::body_len).sum::<usize>();
         let len = bytes(&request.entries);
         self.look_before_taking(len);
         if !self.peers.is_out_of_space() || len == 0 {
             return true;
         }
         let other_has_room = |slot| slot != request.vote.leader_id.node_id && self.peers.can_lead(slot);
-        let committed = request.entries.partition_point(|entry| Some(entry.log_id) <= request.leader_commit);
+        let committed = request.entries.partition_point(|entry| Some(entry.log_id) <= request.committed);
         !self.others().any(other_has_room) && bytes(&request.entries[..committed]) <= SMALL_BYTES
     }
 

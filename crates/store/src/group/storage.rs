@@ -1,4 +1,4 @@
-//! One replica's log and state, shared by openraft and the group's own tasks.
+//! One replica's log and state, shared by the group's tasks and its log's thread.
 //!
 //! The log's recent entries are kept in memory with their bodies, and only those are ever replicated.
 //! A follower that needs older ones gets a snapshot, which holds keys alone, and then fetches the chunks
@@ -17,65 +17,41 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::damage::Leftovers;
-use crate::body::Body;
+use super::log::Log;
 use crate::command::ChunkId;
 use crate::disk::chunks::Chunks;
 use crate::disk::extent::Extent;
 use crate::disk::mark::Mark;
-use crate::disk::record::Head;
 use crate::disk::replay::{Checkpoint, replay};
 use crate::disk::stamp::Stamp;
 use crate::disk::writer::LogWriter;
 use crate::disk::{self, FileId, Position, holes, sealed};
 use crate::metrics::METRICS;
-use crate::raft::{self, Entry, LogId, ORIGIN, Vote};
+use crate::raft::{LogId, ORIGIN, Vote};
 use crate::state::State;
 
 /// Reads up to this long are served from memory if they can be, and this many of them are remembered.
 const SHORT_READ_BYTES: usize = 64 << 10;
 const RECENT_READS: usize = 8;
 
-pub struct Log {
-    pub writer: LogWriter,
-    pub vote: Vote,
-    /// The entry just before `entries`.
-    pub purged: LogId,
-    pub entries: VecDeque<(Entry, Extent)>,
-}
+/// The log is looked at for trimming each time this much has been applied.
+const TRIM_EVERY_BYTES: usize = 8 << 20;
 
-impl Log {
-    pub fn last(&self) -> LogId {
-        self.entries.back().map_or(self.purged, |(entry, _)| entry.log_id)
-    }
-
-    /// How many of the entries in memory come before `index`.
-    pub fn count_before(&self, index: u64) -> usize {
-        self.entries.len().min(index.saturating_sub(self.purged.index + 1) as usize)
-    }
-
-    pub fn append(&mut self, entry: Entry) {
-        let previous = self.last();
-        assert_eq!(entry.log_id.index, previous.index + 1, "the log has no gaps");
-        let proposal = raft::proposal(&entry);
-        let head = Head::Entry { previous, id: entry.log_id, command: proposal.map(|it| it.command.clone()) };
-        let extent = self.writer.push(&head, &proposal.map(|it| it.body.clone()).unwrap_or_default());
-        self.entries.push_back((entry, extent));
-    }
-}
+/// What an entry is taken to cost in memory beside its body.
+pub const ENTRY_OVERHEAD: usize = 2 << 10;
 
 pub struct Applied {
     pub state: State,
     pub chunks: Chunks,
     /// The end of the last entry that was applied from this replica's log.
     pub replay_from: Position,
+    since_trim: usize,
 }
 
 pub struct Storage {
     pub dir: PathBuf,
     pub log: Mutex<Log>,
     pub applied: Mutex<Applied>,
-    /// The state that openraft takes for the latest snapshot.
-    pub snapshot: Mutex<State>,
     /// Signalled whenever enough has been applied to make trimming the log worthwhile.
     pub grown: Notify,
     /// Since when an entry that is committed has been waiting for this disk.
@@ -115,12 +91,12 @@ impl Storage {
         let (writer, synced) = LogWriter::start(&dir, stamp, replayed.next_log)?;
         Ok(Arc::new(Self {
             dir,
-            log: Mutex::new(Log { writer, vote, purged: state.applied, entries: replayed.entries }),
-            snapshot: Mutex::new(state.clone()),
+            log: Mutex::new(Log::new(writer, vote, state.applied, replayed.entries)),
             applied: Mutex::new(Applied {
                 chunks: Chunks::from_extents(&state, &extents),
                 state,
                 replay_from,
+                since_trim: 0,
             }),
             grown: Notify::new(),
             apply_waits_since: Mutex::default(),
@@ -145,19 +121,42 @@ impl Storage {
     }
 
     pub fn vote(&self) -> Vote {
-        self.log.lock().vote
+        self.log.lock().vote()
     }
 
-    /// The new vote is visible to `vote` at once, and so before any other process can learn of it.
-    pub async fn save_vote(&self, vote: Vote) {
-        let end = {
-            let mut log = self.log.lock();
-            log.vote = vote;
-            let extent = log.writer.push(&Head::Vote(vote), &Body::default());
-            log.writer.submit(None);
-            extent.end()
-        };
-        self.synced(end).await;
+    /// The vote, and the end of the log.
+    pub fn standing(&self) -> (Vote, LogId) {
+        let log = self.log.lock();
+        (log.vote(), log.last())
+    }
+
+    /// Applies what is committed and on this disk, since reads and checkpoints will rely on it being there. Returns how
+    /// far the disk must get for there to be more.
+    pub fn apply_committed(&self) -> Option<Position> {
+        let (applied, mut freed) = (&mut *self.applied.lock(), Vec::new());
+        let (mut log, synced) = (self.log.lock(), *self.synced.borrow());
+        loop {
+            let (entry, extent) = log.next_committed(applied.state.applied.index)?;
+            if extent.end() > synced {
+                return Some(extent.end());
+            }
+            let id = entry.log_id;
+            if extent.len > 0 {
+                applied.chunks.insert(ChunkId(id.index), *extent);
+            }
+            let outcome = applied.state.apply(id, entry.proposal.as_ref(), &mut freed);
+            applied.chunks.free(freed.drain(..));
+            applied.replay_from = extent.end();
+            applied.since_trim += ENTRY_OVERHEAD + extent.len as usize;
+            if applied.since_trim >= TRIM_EVERY_BYTES {
+                applied.since_trim = 0;
+                self.grown.notify_one();
+            }
+            if let Some(proposer) = log.take_proposer(id.index) {
+                _ = proposer.send(outcome);
+                *self.apply_waits_since.lock() = None;
+            }
+        }
     }
 
     /// Ends the current log file early, so that its space can come back even if nothing more is written.
@@ -166,8 +165,7 @@ impl Storage {
         let log = &mut *self.log.lock();
         let start = log.writer.roll();
         // Any record will do to make the writer let go of the old file.
-        log.writer.push(&Head::Vote(log.vote), &Body::default());
-        log.writer.submit(None);
+        log.repeat_vote();
         if log.last() == applied.state.applied {
             applied.replay_from = start;
         }
@@ -209,7 +207,7 @@ impl Storage {
             let (entry, _) = log.entries.get(log.count_before(id.0))?;
             // An entry that has not gone into the state may be a rival of the one that the chunk is named for.
             let is_it = entry.log_id.index == id.0 && applied.state.includes(entry.log_id);
-            let body = raft::proposal(entry).filter(|_| is_it)?.body.data();
+            let body = entry.proposal.as_ref().filter(|_| is_it)?.body.data();
             body.get(range.clone()).map(|part| body.slice_ref(part))
         };
         logged().or_else(|| {
@@ -290,6 +288,11 @@ fn free(dir: &Path, checkpoint: &Checkpoint, files: &[FileId]) -> io::Result<()>
 }
 
 impl Applied {
+    /// Keeps the chunks that `state` refers to, and wants the rest of them.
+    pub fn replace_state(&mut self, state: State) {
+        (self.chunks, self.state) = (Chunks::new(&state, &self.chunks), state);
+    }
+
     /// Whether only the chunks in a file, and not its log entries, are still of use.
     pub fn is_behind(&self, file: FileId) -> bool {
         matches!(file, FileId::Pack(_)) || file < self.replay_from.file

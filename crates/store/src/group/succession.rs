@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use tokio::time::{sleep, timeout};
 
-use super::{Group, Raft};
+use super::Group;
+use super::election::TRIAL_TIMEOUT;
 use crate::beat::next_beat;
 use crate::layout::Slot;
 use crate::peer::Disk;
@@ -38,15 +39,17 @@ impl Group {
         // Waiting for the lock keeps new writes out as well as holding it does.
         let mut lock = pin!(self.writing.write());
         let no_writes = timeout(if bad_disk { BAD_DISK_TIMEOUT } else { HAND_OVER_TIMEOUT }, &mut lock).await;
-        let Some((raft, ballot)) = self.as_leader().filter(|_| no_writes.is_ok() || bad_disk) else {
+        let Some(ballot) = self.as_leader().filter(|_| no_writes.is_ok() || bad_disk) else {
             return false;
         };
         let handed = timeout(HAND_OVER_TIMEOUT, async {
             self.until_matched(successor, || self.storage.log.lock().last().index).await;
-            if raft.trigger().transfer_leader(successor).await.is_ok() {
-                while self.storage.vote().leader_id == ballot {
-                    sleep(POLL).await;
-                }
+            let (from, last) = self.storage.standing();
+            let request =
+                Request::Group(self.id, ToGroup::HandOver { from, to: successor, last: Some(last) });
+            _ = self.peers.call(successor, request).await;
+            while self.storage.vote().leader_id == ballot {
+                sleep(POLL).await;
             }
         });
         let done = handed.await.is_ok();
@@ -106,19 +109,17 @@ impl Group {
 
     async fn until_matched(&self, follower: Slot, index: impl Fn() -> u64) {
         while self.matched(follower) < Some(index()) {
-            self.hurry.notify_one();
+            self.feeds.hurry.notify_one();
             sleep(POLL).await;
         }
     }
 
-    /// Campaigns as soon as the leader's process is known to be down, where openraft would wait out its timers:
-    /// for up to 1.8 s, if this replica has ever lost a vote for its shorter log.
-    pub(super) async fn succeed_the_dead(&self, raft: &Raft) -> anyhow::Result<()> {
+    /// Campaigns as soon as the leader's process is known to be down.
+    pub(super) async fn succeed_the_dead(&self) -> ! {
         loop {
             self.peers.until(|| self.leader().is_some_and(|leader| !self.peers.is_up(leader))).await;
             if self.is_next_in_line().await {
-                // A trial vote, which fails harmlessly while the other follower still hears the leader.
-                raft.trigger().elect(true).await?;
+                self.campaign(TRIAL_TIMEOUT, None).await;
             }
             sleep(CAMPAIGN_EVERY).await;
         }

@@ -1,26 +1,26 @@
 //! A replica's background work on Raft's side: catching up, trimming the log, dropping stale uploads.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::bail;
-use openraft::async_runtime::WatchReceiver;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
-use super::adapter::ENTRY_OVERHEAD;
-use super::{Group, Raft};
-use crate::beat::next_beat;
+use super::Group;
+use super::election::TRIAL_TIMEOUT;
+use super::storage::ENTRY_OVERHEAD;
 use crate::command::{ChunkId, Command, Operation, Outcome, Query};
 use crate::layout::Slot;
 use crate::peer::message::{Reply, Request, ToGroup};
-use crate::raft::LogId;
 
 /// The log in memory is trimmed to this size,
 const KEEP_BYTES: usize = 8 << 20;
 /// or to this while a follower that is up still needs it.
 const KEEP_FOR_FOLLOWER_BYTES: usize = 128 << 20;
 
-const TICK: Duration = Duration::from_millis(250);
 const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 
 /// The parts of an upload are dropped if its put has not come within one to two of these.
@@ -30,27 +30,32 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const PASS_OVER_EVERY: Duration = Duration::from_secs(2);
 
 impl Group {
-    pub(super) async fn keep_up(&self, raft: &Raft) -> anyhow::Result<()> {
+    pub(super) async fn keep_up(self: &Arc<Self>) -> anyhow::Result<()> {
         let catch_up = async {
-            self.catch_up(raft).await?;
+            self.catch_up().await?;
             std::future::pending().await
         };
-        tokio::select! {
-            result = catch_up => result,
-            result = self.trim(raft) => result,
-            result = self.tend(raft) => result,
-            result = self.succeed_the_dead(raft) => result,
-            result = self.succeed_the_silent(raft) => result,
-            never = self.place_lead() => never,
-        }
+        // Unlike `select!`, this polls only the one that has been woken.
+        let chores: [BoxFuture<'_, anyhow::Result<()>>; 7] = [
+            Box::pin(catch_up),
+            Box::pin(async { self.lead_or_follow().await }),
+            Box::pin(async { self.trim().await }),
+            Box::pin(async { self.drop_stale_uploads().await }),
+            Box::pin(async { self.succeed_the_dead().await }),
+            Box::pin(async { self.succeed_the_silent().await }),
+            Box::pin(async { self.place_lead().await }),
+        ];
+        FuturesUnordered::from_iter(chores).next().await.expect("there are chores")
     }
 
-    async fn catch_up(&self, raft: &Raft) -> anyhow::Result<()> {
+    async fn catch_up(&self) -> anyhow::Result<()> {
         // Spares a store that starts as a whole the election timeout. A trial vote comes first, which
         // fails harmlessly if the group has a leader.
         for _ in 0..5 {
-            if self.replicas()[0] == self.peers.me && self.leader().is_none() {
-                raft.trigger().elect(self.replicas().len() > 1).await?;
+            if self.replicas()[0] == self.peers.me
+                && self.leader().is_none()
+                && !self.campaign(TRIAL_TIMEOUT, None).await
+            {
                 sleep(2 * CATCH_UP_POLL).await;
             }
         }
@@ -87,7 +92,7 @@ impl Group {
         chunks.wanted_count() > chunks.lost_count()
     }
 
-    async fn trim(&self, raft: &Raft) -> anyhow::Result<()> {
+    async fn trim(&self) -> ! {
         let mut applied = 0;
         loop {
             let grown = timeout(PASS_OVER_EVERY, self.storage.grown.notified()).await.is_ok();
@@ -108,14 +113,7 @@ impl Group {
                 following.into_iter().filter_map(|slot| self.matched(slot)).min().unwrap_or(u64::MAX);
             let unwanted = if stuck.is_empty() { self.last_beyond(KEEP_BYTES) } else { applied };
             let upto = unwanted.min(slowest).max(self.last_beyond(KEEP_FOR_FOLLOWER_BYTES)).min(applied);
-            // openraft purges only what a snapshot covers. Ours is a clone of a few pointers.
-            raft.trigger().snapshot().await?;
-            let covered = |metrics: &openraft::RaftMetrics<_>| {
-                metrics.snapshot.is_some_and(|id: LogId| id.index >= upto)
-            };
-            if raft.wait(Some(TICK)).metrics(covered, "snapshot").await.is_ok() {
-                raft.trigger().purge_log(upto).await?;
-            }
+            self.storage.log.lock().purge(upto);
         }
     }
 
@@ -130,23 +128,13 @@ impl Group {
         beyond.map_or(log.purged.index, |(entry, _)| entry.log_id.index)
     }
 
-    async fn tend(&self, raft: &Raft) -> anyhow::Result<()> {
-        let mut uploads_from = (Instant::now(), ChunkId::default());
+    async fn drop_stale_uploads(&self) -> ! {
         loop {
-            next_beat(TICK).await;
-            if let Err(fatal) = raft.metrics().borrow_watched().running_state.clone() {
-                bail!("group {} stopped: {fatal}", self.id);
-            }
-            if uploads_from.0.elapsed() > UPLOAD_TIMEOUT {
-                let (before, oldest, now) = {
-                    let state = &self.storage.applied.lock().state;
-                    (uploads_from.1, state.oldest_staged(), ChunkId(state.applied.index))
-                };
-                if oldest.is_some_and(|oldest| oldest < before) {
-                    // Refused on followers; a failure is made up for next time.
-                    _ = self.execute(Operation::Write(Command::Abandon { before }.into())).await;
-                }
-                uploads_from = (Instant::now(), now);
+            let before = ChunkId(self.storage.applied.lock().state.applied.index);
+            sleep(UPLOAD_TIMEOUT).await;
+            if self.storage.applied.lock().state.oldest_staged().is_some_and(|oldest| oldest < before) {
+                // Refused on followers; a failure is made up for next time.
+                _ = self.execute(Operation::Write(Command::Abandon { before }.into())).await;
             }
         }
     }

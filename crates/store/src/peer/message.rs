@@ -1,7 +1,5 @@
 //! What store processes say to each other. Each frame is the sender's generation and one of these.
 
-use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
-
 use crate::balance::sizes::Sizes;
 use crate::body::Body;
 use crate::codec::codec;
@@ -9,7 +7,7 @@ use crate::command::{ChunkId, Operation, Outcome, Refusal};
 use crate::disk::replay::EntryHead;
 use crate::group::recovery::Account;
 use crate::layout::{GroupId, Slot};
-use crate::raft::{LogId, Types, Vote};
+use crate::raft::{Append, LogId, Vote, VoteRequest, VoteResponse};
 use crate::roster::Roster;
 use crate::seating::Seating;
 use crate::state::State;
@@ -55,15 +53,25 @@ pub enum Request {
 }
 codec!(enum Request { 1 => Greet(roster, health), 2 => Group(group, message), 3 => GreetSeated(roster, seating, health) });
 
+impl Request {
+    /// The group whose log it adds to. Such requests have a link of their own, which that log's thread can serve.
+    pub fn feeds(&self) -> Option<GroupId> {
+        match self {
+            Self::Group(group, ToGroup::Append(append)) if !append.entries.is_empty() => Some(*group),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub enum ToGroup {
     /// Asks for a replica's `Standing` even while it recovers.
     Survey,
     /// Asks for a replica's `Standing` as a voter.
     Confirm,
-    Append(AppendEntriesRequest<Types>),
+    Append(Append),
     Vote {
-        request: VoteRequest<Types>,
+        request: VoteRequest,
         trial: bool,
     },
     Snapshot {
@@ -128,9 +136,10 @@ pub enum Reply {
     Matched(Option<LogId>),
     Conflict {
         id: LogId,
+        /// Only 0.4.0 and earlier give one.
         hint: Option<Vec<LogId>>,
     },
-    Voted(VoteResponse<Types>),
+    Voted(VoteResponse),
     Outcome(Outcome),
     Refused(Refusal),
     Chunk(Option<Body>),

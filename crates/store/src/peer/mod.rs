@@ -43,7 +43,8 @@ const MAX_IDLE_LINKS: usize = 128;
 /// The links to one process.
 struct Pool {
     address: String,
-    idle: Vec<Link>,
+    /// Each with the group that it [feeds](Request::feeds), if any.
+    idle: Vec<(Option<GroupId>, Link)>,
     /// When it last replied to anything.
     heard: Option<Instant>,
     forwards: Arc<Semaphore>,
@@ -233,14 +234,15 @@ impl Peers {
 
     async fn exchange(&self, slot: Slot, request: Request) -> Result<(Generation, Reply), CallError> {
         let _turn = self.wait_turn(slot, &request).await;
-        let (address, mut link) = self.link_to(slot).await.map_err(CallError::NotSent)?;
+        let feeds = request.feeds();
+        let (address, mut link) = self.link_to(slot, feeds).await.map_err(CallError::NotSent)?;
         // A frame that was not sent whole fails its checksum, so it has no effect.
         link.send(&(self.generation(), request)).await.map_err(CallError::NotSent)?;
         let reply = link.receive().await.map_err(CallError::NoReply)?;
         if let Some(pool) = self.pools.lock().get_mut(&slot).filter(|pool| pool.address == address) {
             pool.heard = Some(Instant::now());
             if pool.idle.len() < MAX_IDLE_LINKS {
-                pool.idle.push(link);
+                pool.idle.push((feeds, link));
             }
         }
         Ok(reply)
@@ -257,7 +259,7 @@ impl Peers {
         lane.acquire_owned().await.ok()
     }
 
-    async fn link_to(&self, slot: Slot) -> io::Result<(String, Link)> {
+    async fn link_to(&self, slot: Slot, feeds: Option<GroupId>) -> io::Result<(String, Link)> {
         let (address, level) = (self.address(slot).ok_or(io::ErrorKind::NotFound)?, self.level());
         {
             let mut pools = self.pools.lock();
@@ -265,7 +267,8 @@ impl Peers {
             if *to != address {
                 (*to, *links) = (address.clone(), Vec::new());
             }
-            while let Some(mut link) = links.pop() {
+            while let Some(at) = links.iter().rposition(|(group, _)| *group == feeds) {
+                let (_, mut link) = links.remove(at);
                 if link.is_fit(level) {
                     return Ok((address, link));
                 }
@@ -285,31 +288,31 @@ impl Peers {
         Link::accept(stream, self.secrets()?, self.me).await
     }
 
-    /// Answers the requests on a link until it closes.
-    pub async fn serve<F: Future<Output = Reply>>(
+    /// Answers a request of the process in `from`, if that is fit to make it. `answer` stands for the groups.
+    pub async fn answer<F: Future<Output = Reply>>(
         &self,
-        (mut link, from): (Link, Slot),
-        answer: impl Fn(GroupId, ToGroup) -> F,
-    ) -> io::Result<()> {
-        loop {
-            let reply = match link.receive::<(Generation, Request)>().await? {
-                (generation, Request::Greet(roster, health)) => {
-                    self.greeted(from, generation, &roster, health)
-                }
-                (generation, Request::GreetSeated(roster, seating, health)) => {
-                    self.greeted(from, generation, &Roster { seating, ..roster }, health)
-                }
-                (_, Request::Group(group, message))
-                    if message.needs_a_seat() && !self.replicas(group).contains(&from) =>
-                {
-                    Reply::Declined
-                }
-                (_, Request::Group(group, ask @ ToGroup::Ask(_))) => answer(group, ask).await,
-                (generation, _) if !self.is_current(from, generation) => Reply::Declined,
-                (_, Request::Group(group, message)) => answer(group, message).await,
-            };
-            link.send(&(self.generation(), reply)).await?;
-        }
+        (from, generation): (Slot, Generation),
+        request: Request,
+        answer: impl FnOnce(GroupId, ToGroup) -> F,
+    ) -> (Generation, Reply) {
+        let reply = match request {
+            Request::Greet(roster, health) => self.greeted(from, generation, &roster, health),
+            Request::GreetSeated(roster, seating, health) => {
+                self.greeted(from, generation, &Roster { seating, ..roster }, health)
+            }
+            Request::Group(group, ask @ ToGroup::Ask(_)) => answer(group, ask).await,
+            Request::Group(group, message) => {
+                let needs_a_seat = message.needs_a_seat();
+                let is_fit = || {
+                    self.is_current(from, generation)
+                        && (!needs_a_seat || self.replicas(group).contains(&from))
+                };
+                let reply = if is_fit() { answer(group, message).await } else { Reply::Declined };
+                // Meanwhile, another thread may have promised the sender's successor not to listen to it.
+                if needs_a_seat && !is_fit() { Reply::Declined } else { reply }
+            }
+        };
+        (self.generation(), reply)
     }
 
     /// Reads part of a chunk from another replica of `group`.

@@ -1,0 +1,109 @@
+//! What a replica answers to the messages of other store processes.
+
+use super::Group;
+use super::log::Rejected;
+use crate::body::Body;
+use crate::peer::Disk;
+use crate::peer::message::{Reply, ToGroup};
+use crate::raft::{Append, Vote};
+use crate::state::State;
+
+impl Group {
+    pub async fn answer(&self, message: ToGroup) -> Reply {
+        let reply = match message {
+            // The answer promises that the former holder of the asker's seat is no longer listened to.
+            ToGroup::Survey => (self.has_current_seats() && self.is_seated()).then(|| self.standing()),
+            ToGroup::Ask(ask) => Some(Box::pin(self.tell(ask)).await),
+            ToGroup::Execute(operation) => {
+                Some(self.execute(operation).await.map_or_else(Reply::Refused, Reply::Outcome))
+            }
+            ToGroup::Fetch { chunk, start, end } => Some(Reply::Chunk(
+                self.storage.read(chunk, start as usize..end as usize).await.map(Body::new),
+            )),
+            _ if !self.takes_part() => None,
+            // A leader that cannot reach its followers, or its disk, must not talk them out of an election.
+            ToGroup::Confirm
+                if self.leader() == Some(self.peers.me)
+                    && (!self.peers.reach_majority(&self.replicas()) || self.peers.disk() == Disk::Hung) =>
+            {
+                None
+            }
+            ToGroup::Confirm => Some(self.standing()),
+            ToGroup::Append(request) => self.take_entries(request).await,
+            ToGroup::Vote { request, trial } => self.vote(request, trial).await,
+            ToGroup::Snapshot { vote, state } => Box::pin(self.take_snapshot(vote, *state)).await,
+            ToGroup::HandOver { from, to, last } => {
+                Box::pin(self.take_over(from, to, last)).await;
+                Some(Reply::Done)
+            }
+        };
+        reply.unwrap_or(Reply::Declined)
+    }
+
+    fn standing(&self) -> Reply {
+        let (vote, last) = self.storage.standing();
+        Reply::Standing { vote, last }
+    }
+
+    async fn take_entries(&self, request: Append) -> Option<Reply> {
+        let before = self.storage.vote();
+        if request.vote.leader_id >= before.leader_id {
+            self.silence.hear(request.vote.leader_id.node_id);
+        }
+        if !self.should_take(&request) {
+            return None;
+        }
+        let (taken, durable_at, is_new_leader) = {
+            let mut log = self.storage.log.lock();
+            let is_new_leader = request.vote > log.vote();
+            let taken = log.takes_part.then(|| log.accept(request))?;
+            let matched = taken.as_ref().ok().copied().flatten();
+            (taken, log.end_of(matched.map_or(0, |id| id.index)), is_new_leader)
+        };
+        if is_new_leader {
+            self.role_changed.notify_one();
+        }
+        Some(match taken {
+            Ok(matched) => {
+                self.storage.synced(durable_at).await;
+                self.storage.apply_committed();
+                Reply::Matched(matched)
+            }
+            Err(Rejected::Conflict(id)) => Reply::Conflict { id, hint: None },
+            Err(Rejected::HigherVote(_)) => self.standing(),
+        })
+    }
+
+    async fn take_snapshot(&self, vote: Vote, state: State) -> Option<Reply> {
+        let _one_at_a_time = self.installing.lock().await;
+        self.storage.salvage(&state).await;
+        let (durable_at, is_needed) = {
+            let applied = &mut *self.storage.applied.lock();
+            let log = &mut *self.storage.log.lock();
+            if log.takes_part.then(|| log.follow(vote))?.is_err() {
+                return Some(Reply::Standing { vote: log.vote(), last: log.last() });
+            }
+            let (id, is_needed) = (state.applied, log.skip_to(state.applied));
+            if is_needed {
+                log.takes_part = false;
+                applied.replace_state(state);
+            }
+            (log.end_of(id.index), is_needed)
+        };
+        self.role_changed.notify_one();
+        if is_needed {
+            crate::metrics::METRICS.snapshots_received.inc();
+            if let Err(error) = self.storage.checkpoint(Vec::new()).await {
+                crate::halt(format_args!(
+                    "cannot write a checkpoint in {}: {error}",
+                    self.storage.dir.display()
+                ));
+            }
+            self.storage.log.lock().takes_part = true;
+        }
+        self.storage.synced(durable_at).await;
+        self.storage.apply_committed();
+        self.silence.hear(vote.leader_id.node_id);
+        Some(self.standing())
+    }
+}
