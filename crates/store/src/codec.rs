@@ -9,6 +9,9 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 /// Byte strings at least this long are passed on by reference, not copied.
 const SHARE_FROM: usize = 4096;
 
+/// A longer encoding, such as a checkpoint's, goes on in a further piece, so that it is never copied in order to grow.
+const LARGEST_PIECE: usize = 250 << 10;
+
 /// Bytes that are not what the reader expected.
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 #[error("malformed {0}")]
@@ -29,6 +32,9 @@ pub struct Encoder {
 
 impl Encoder {
     pub fn raw(&mut self, bytes: &[u8]) {
+        if self.open.len() >= LARGEST_PIECE {
+            self.pieces.push(std::mem::take(&mut self.open).freeze());
+        }
         self.open.put_slice(bytes);
     }
 
@@ -164,6 +170,16 @@ impl<A: Codec, B: Codec> Codec for (A, B) {
 }
 
 impl<T: Codec> Codec for Vec<T> {
+    fn put(&self, out: &mut Encoder) {
+        out.count(self.len());
+        self.iter().for_each(|item| item.put(out));
+    }
+    fn get(input: &mut Bytes) -> Result<Self, Malformed> {
+        sequence(input)
+    }
+}
+
+impl<T: Codec> Codec for Box<[T]> {
     fn put(&self, out: &mut Encoder) {
         out.count(self.len());
         self.iter().for_each(|item| item.put(out));

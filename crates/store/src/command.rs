@@ -37,7 +37,7 @@ codec!(struct Meta { etag, size, modified });
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {
     pub meta: Meta,
-    pub chunks: Vec<Chunk>,
+    pub chunks: Box<[Chunk]>,
 }
 codec!(struct Object { meta, chunks });
 

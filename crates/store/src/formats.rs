@@ -123,7 +123,7 @@ fn replies() -> Vec<Reply> {
         Outcome::ConditionFailed,
         Outcome::Expired,
         Outcome::Staged(ChunkId(8)),
-        Outcome::Object(Object { meta: META, chunks: vec![Chunk { id: ChunkId(8), len: 2 }] }),
+        Outcome::Object(Object { meta: META, chunks: [Chunk { id: ChunkId(8), len: 2 }].into() }),
         Outcome::Keys(vec![("k".into(), META)]),
         Outcome::Placed(GroupId(2)),
         Outcome::Groups(vec![GroupId(2)]),
@@ -161,8 +161,11 @@ fn samples() -> Vec<(&'static str, Vec<u8>)> {
     let extents =
         [(ChunkId(1), Extent { at: Position::start_of(FileId::Pack(6)), len: 2 })].into_iter().collect();
     let mut samples = vec![
-        ("roster", sealed::seal(1, &Stored(Slot(1), roster()))),
-        ("checkpoint", sealed::seal(1, &Checkpoint { vote: VOTE, replay_from: AT, state: state(), extents })),
+        ("roster", sealed::seal(1, &Stored(Slot(1), roster())).concat()),
+        (
+            "checkpoint",
+            sealed::seal(1, &Checkpoint { vote: VOTE, replay_from: AT, state: state(), extents }).concat(),
+        ),
         ("vote", record::write(AT, &Head::Vote(VOTE), &Body::default()).0.concat()),
         ("entry", entry_record()),
         ("preamble", link::PREAMBLE.into()),
@@ -181,7 +184,7 @@ fn stamped_samples() -> [(&'static str, Vec<u8>); 3] {
     let (head, body) = stamp.record();
     [
         ("stamp", record::write(Position::start_of(AT.file), &head, &body).0.concat()),
-        ("checkpoint", sealed::seal(1, &Checkpoint::default().stamped(Some(stamp)))),
+        ("checkpoint", sealed::seal(1, &Checkpoint::default().stamped(Some(stamp))).concat()),
         ("mark", Mark::default().sealed(Some(stamp))),
     ]
 }
@@ -256,7 +259,7 @@ fn moving_samples() -> Vec<(&'static str, Vec<u8>)> {
         Outcome::Route(Route { version: 4, groups: groups.clone() }),
         moving(Verdict::Open),
         moving(Verdict::Dropped),
-        Outcome::Page(vec![("k".into(), Object { meta: META, chunks: Vec::new() })], Some("k".into())),
+        Outcome::Page(vec![("k".into(), Object { meta: META, chunks: [].into() })], Some("k".into())),
         Outcome::Seating(seating.clone()),
     ];
     let (held, caught_up) = (groups.clone(), vec![GroupId(2)]);

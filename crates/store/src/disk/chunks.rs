@@ -1,7 +1,7 @@
 //! Where this replica keeps each chunk, and which chunks it lacks. Unlike the state, this differs
 //! between replicas.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use imbl::OrdMap;
@@ -32,8 +32,7 @@ impl Chunks {
     /// Keeps those of `extents` that `state` refers to, and wants the rest of its chunks.
     pub fn from_extents(state: &State, extents: &OrdMap<ChunkId, Extent>) -> Self {
         let mut chunks = Self::default();
-        let lengths: HashMap<ChunkId, u32> = state.chunks().map(|chunk| (chunk.id, chunk.len)).collect();
-        for (id, len) in lengths {
+        for Chunk { id, len } in state.chunks() {
             match extents.get(&id) {
                 Some(extent) => chunks.insert(id, *extent),
                 None => drop(chunks.wanted.insert(id, len)),

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 
 use crate::LEVEL;
-use crate::codec::{Codec, decode, encode};
+use crate::codec::{Codec, decode, encode_pieces};
 
 const MAGIC: [u8; 4] = *b"WLST";
 
@@ -25,20 +25,21 @@ fn copies(path: &Path) -> [PathBuf; 2] {
 }
 
 /// `level` is the lowest at which the value can be read.
-pub fn seal(level: u16, value: &impl Codec) -> Vec<u8> {
-    let mut bytes = encode(&(MAGIC, level));
-    bytes.extend(encode(value));
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    bytes
+pub fn seal(level: u16, value: &impl Codec) -> Vec<Bytes> {
+    let (mut pieces, mut sum) = (encode_pieces(&(MAGIC, level)), crc32fast::Hasher::new());
+    pieces.extend(encode_pieces(value));
+    pieces.iter().for_each(|piece| sum.update(piece));
+    pieces.extend(encode_pieces(&sum.finalize()));
+    pieces
 }
 
 /// Replaces the file at `path` atomically and durably, waiting for room if need be.
 pub fn store(path: &Path, level: u16, value: &impl Codec) -> io::Result<()> {
-    let (draft, bytes) = (path.with_extension("new"), seal(level, value));
+    let (draft, pieces) = (path.with_extension("new"), seal(level, value));
     for path in copies(path) {
         let write = || {
             let mut file = super::patiently(|| File::create(&draft))?;
-            file.write_all(&bytes)?;
+            pieces.iter().try_for_each(|piece| file.write_all(piece))?;
             file.sync_all()?;
             fs::rename(&draft, &path)
         };
@@ -93,7 +94,7 @@ pub fn is_sound(path: &Path) -> io::Result<bool> {
     let mut intact = Vec::new();
     for path in copies(path) {
         match unseal(&path)? {
-            Loaded::Intact(contents) => intact.push(contents),
+            Loaded::Intact((level, bytes)) => intact.push((level, xxhash_rust::xxh3::xxh3_128(&bytes))),
             Loaded::Damaged => super::report_damage(&path, "it fails its checksum"),
             Loaded::Absent => {}
         }
