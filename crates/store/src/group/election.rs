@@ -22,6 +22,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_millis(600);
 const SPREAD: Duration = Duration::from_millis(150);
 /// The usual wait for a trial vote.
 pub const TRIAL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A real vote waits for a sync. A disk that takes longer than this counts as hung.
+const VOTE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// How long a successor waits for the last entries of the leader that hands over.
 const LAST_ENTRIES_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -101,8 +103,7 @@ impl Group {
         };
         self.silence.reset();
         self.storage.synced(voted).await;
-        // A real vote waits for a sync, which on a busy disk can take any time.
-        let has_won = self.canvass(request, false).await && {
+        let has_won = timeout(VOTE_TIMEOUT, self.canvass(request, false)).await == Ok(true) && {
             let mut log = self.storage.log.lock();
             Arc::ptr_eq(&replicas, &self.replicas())
                 && log.begin_to_lead(request.vote.leader_id, replicas.len() == 1)

@@ -156,9 +156,9 @@ impl Feed {
         let (count, bytes) =
             (message.entries.len(), message.entries.iter().map(Entry::body_len).sum::<usize>());
         match self.call(ToGroup::Append(Append { committed, ..message })).await {
-            Some(Reply::Matched(_)) => {
+            Some(Reply::Matched(Some(id))) => {
                 let was_in_doubt = self.step_back.take().is_some();
-                self.matched(self.previous + count as u64);
+                self.matched(id.index);
                 match was_in_doubt || count >= HEAVY_ENTRIES || bytes >= HEAVY_BYTES {
                     true => Sent::MoreToDo,
                     false => Sent::Light { had_entries: count > 0 },
