@@ -148,7 +148,9 @@ impl Engine {
     ) -> Result<bool, SegmentError> {
         let (root, stamp) = (self.root(volume).await?, volume.summary.stamp);
         for &(table, time) in &root.listed_tables {
-            let of = |engine: &Self| Erasures::of(engine.erase.as_ref(), table, time, stamp);
+            let of = |engine: &Self| {
+                Erasures::of(engine.for_layer(volume.summary.rollup).erase.as_ref(), table, time, stamp)
+            };
             let (now, before) = (of(self), known.map_or_else(Erasures::default, |known| of(&known.0)));
             let Some(hashes) = keep(table) else {
                 if known.is_none_or(|known| known.1(table).is_some()) {

@@ -326,7 +326,7 @@ fn release_0_5_0() -> History {
 fn roll_up(model: &mut Model, commit: &mut impl FnMut(&mut Model, Change)) {
     use windlass_catalog::RollupChange::{Close, Destroy, Hide, Seal, Unhide};
 
-    use crate::rollups::{change, create};
+    use crate::model::{change_rollups as change, create_rollup as create};
     let (database, table) = (DatabaseId(1), TableId(1));
     for (table, seconds) in [(None, 60), (Some(table), 30)] {
         let retention = Some(Duration::from_secs(seconds));

@@ -1,9 +1,9 @@
 //! A catalog that commits for itself.
 
-use windlass_base::{ClusterId, ColumnKind, Incarnation, Level};
+use windlass_base::{ClusterId, ColumnKind, DatabaseId, Incarnation, Level, TableId};
 use windlass_catalog::{
-    Author, Change, Draft, Entry, Intent, Limits, NodeInfo, Part, Refusal, ReplayError, SUPPORTED_LEVEL,
-    Verdict, WholeCatalog,
+    Author, Change, Draft, Entry, Intent, Limits, NodeInfo, Part, Refusal, ReplayError, RollupChange,
+    RollupTerms, SUPPORTED_LEVEL, Verdict, WholeCatalog,
 };
 
 pub const CLUSTER: ClusterId = ClusterId(0x0123_4567_89ab_cdef);
@@ -98,4 +98,15 @@ impl Model {
 pub fn ensure(database: &str, table: &str, columns: &[(&str, ColumnKind)]) -> Change {
     let columns = columns.iter().map(|&(name, kind)| (name.into(), kind)).collect();
     Change::EnsureTable { database: database.into(), table: table.into(), columns }
+}
+
+/// In the first database.
+pub fn create_rollup(name: &str, seconds: u64, tables: &[TableId], now: i64) -> Change {
+    let (every, tables) = (std::time::Duration::from_secs(seconds), tables.into());
+    let terms = RollupTerms { name: name.into(), every, tables, retention: None };
+    change_rollups(RollupChange::Create { terms, now })
+}
+
+pub fn change_rollups(change: RollupChange) -> Change {
+    Change::Rollup { database: DatabaseId(1), change }
 }

@@ -5,25 +5,13 @@ use std::time::Duration;
 use windlass_base::ColumnKind::Float;
 use windlass_base::{DatabaseId, TableId};
 use windlass_catalog::records::PUT_ROLLUP;
-use windlass_catalog::{Change, Database, Refusal, RollupChange, RollupTerms, RowFilter, SUPPORTED_LEVEL};
+use windlass_catalog::{Change, Database, Refusal, RollupChange, RowFilter, SUPPORTED_LEVEL};
 
-use crate::model::{Model, ensure};
+use crate::model::{Model, change_rollups as change, create_rollup as create, ensure};
 
 const DB: DatabaseId = DatabaseId(1);
 const T: TableId = TableId(1);
 const SECOND: i64 = 1_000_000_000;
-
-pub fn create(name: &str, every: u64, tables: &[TableId], now: i64) -> Change {
-    let (every, tables) = (Duration::from_secs(every), tables.into());
-    change(RollupChange::Create {
-        terms: RollupTerms { name: name.into(), every, tables, retention: None },
-        now,
-    })
-}
-
-pub fn change(change: RollupChange) -> Change {
-    Change::Rollup { database: DB, change }
-}
 
 fn retain(table: Option<TableId>, seconds: u64, now: i64) -> Change {
     Change::SetRetention {

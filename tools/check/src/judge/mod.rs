@@ -170,7 +170,8 @@ impl Judge {
                 }
             }
             Event::Derived { database, sql, expected, actual } => {
-                self.count("aggregates and filters compared with their rows".into(), 1);
+                let what = if sql.contains(" FROM summary.") { "rollups" } else { "aggregates and filters" };
+                self.count(format!("{what} compared with their rows"), 1);
                 if expected != actual {
                     breaches.push((
                         Promise::Derived,

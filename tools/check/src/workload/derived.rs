@@ -1,18 +1,19 @@
-//! Aggregates, field filters and latest rows take paths of their own, which must merge overwrites as well.
+//! Aggregates, field filters, latest rows and rollups take paths of their own, which must merge overwrites as well.
 //!
 //! Such a query runs between two recorded reads of the same rows. Every write has a value of its own, so if
 //! those two agree the rows did not change, and the answer follows from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
 use tokio::time::sleep;
 use windlass_load::answer::time_text;
 
 use super::wire::time_range;
-use super::{RECENT_SLOTS, Workload};
+use super::{RECENT_SLOTS, Workload, rollups};
 use crate::event::{Event, LineId, Outcome};
 use crate::keys::{HOT_SLOTS, Table, database_name, series_of, time_of};
 
@@ -20,27 +21,44 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const TOTALS: &str = "count(a) AS n, sum(a) AS total, min(a) AS low, max(b) AS high";
 const BUCKET_NANOS: i64 = 60_000_000_000;
 
+/// The slots in a bucket of a rollup. The first slot begins one.
+const ROLLUP_SLOTS: u32 = 200;
+
 /// The slot and value of each row, in the order of time.
 type Points = Vec<(u32, LineId)>;
 
 impl Workload {
     pub(super) async fn check_derived_queries(self: &Arc<Self>) {
-        loop {
+        let rolled_up = Arc::new(Mutex::new(BTreeSet::new()));
+        for turn in 0u64.. {
             sleep(INTERVAL).await;
-            let this = self.clone();
-            self.tasks.spawn(async move { this.check_derived_query().await });
+            let (this, database) = (self.clone(), self.choose_database(&mut self.rng.lock()));
+            self.tasks.spawn(async move { this.check_derived_query(database, false).await });
+            if database % 2 != 0 || turn % 2 != 0 {
+                continue;
+            }
+            let (this, rolled_up) = (self.clone(), rolled_up.clone());
+            self.tasks.spawn(async move {
+                if rolled_up.lock().contains(&database) {
+                    this.check_derived_query(database, true).await;
+                } else if this.ensure_rollup(&database_name(database), ROLLUP_SLOTS.into()).await {
+                    rolled_up.lock().insert(database);
+                }
+            });
         }
     }
 
-    async fn check_derived_query(&self) -> Option<()> {
-        let (table, slots, draw) = {
+    async fn check_derived_query(&self, database: u8, of_rollup: bool) -> Option<()> {
+        let (table, mut slots, draw) = {
             let mut rng = self.rng.lock();
-            let database = self.choose_database(&mut rng);
             let end = self.newest_slot(database).max(HOT_SLOTS) + 1;
             // The hot slots hardly ever stand still.
             let start = end.saturating_sub(RECENT_SLOTS << rng.below(4)).max(HOT_SLOTS);
             (Table::of(database, end - 1), start..end, rng.below(usize::MAX))
         };
+        if of_rollup {
+            slots = slots.start.next_multiple_of(ROLLUP_SLOTS)..slots.end.next_multiple_of(ROLLUP_SLOTS);
+        }
         let points = async || {
             let Outcome::Rows(rows) =
                 self.read(self.call(self.nodes.pick(), true), table, slots.clone()).await
@@ -52,8 +70,11 @@ impl Workload {
             Some(points).filter(|points| !points.is_empty())
         };
         let before = points().await?;
-        let (sql, expected) =
-            derive(&format!("{} WHERE {}", table.name(), time_range(&slots)), &before, draw);
+        let source = format!("{} WHERE {}", table.name(), time_range(&slots));
+        let (sql, expected) = match of_rollup {
+            true => derive_from_rollup(&format!("{}.{source}", rollups::NAME), &before, draw),
+            false => derive(&source, &before, draw),
+        };
         let actual = match self.nodes.query(self.nodes.pick(), &database_name(table.database), &sql).await {
             Ok(body) => serde_json::from_slice(&body).unwrap_or_default(),
             Err(failure) => failure.is_final().then(|| failure.to_string().into())?,
@@ -96,6 +117,19 @@ fn derive(source: &str, points: &Points, draw: usize) -> (String, Json) {
         _ => (
             format!("SELECT a FROM {source} AND series = '{series}' ORDER BY time DESC LIMIT 1"),
             values(matching(&|slot, _| series_of(slot) == series).pop().into_iter().collect()),
+        ),
+    }
+}
+
+/// As [`derive`], of the queries that a rollup answers.
+fn derive_from_rollup(source: &str, points: &Points, draw: usize) -> (String, Json) {
+    let bucket = format!("date_bin(INTERVAL '{ROLLUP_SLOTS} seconds', time)");
+    match draw % 3 {
+        0 => derive(source, points, 0),
+        1 => derive(source, points, 2),
+        _ => (
+            format!("SELECT {bucket} AS k, {TOTALS} FROM {source} GROUP BY 1 ORDER BY 1"),
+            grouped(points, |slot| time_text(time_of(slot - slot % ROLLUP_SLOTS))),
         ),
     }
 }

@@ -14,12 +14,14 @@ use windlass_load::answer::time_text;
 use windlass_load::client::{Body, Failure, QUERY_TIMEOUT, Row, send};
 use windlass_load::data::SECOND;
 
-use super::{TOKEN_PATH, Workload};
+use super::{TOKEN_PATH, Workload, rollups};
 use crate::event::Event;
 
 const SERIES: usize = 4;
 /// Unix seconds. A retention of an hour expires the first two and keeps the last two.
 const TIMES: [i64; 4] = [1_600_000_000, 1_600_000_001, 4_000_000_000, 4_000_000_001];
+/// The database whose rounds have a rollup, once the level allows.
+const ROLLED_UP: &str = "erase_rolled_up";
 const ROUNDS_KEPT: usize = 60;
 /// Around the flush interval of a check, so that an erasure meets both flushed and unflushed rows.
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
@@ -56,6 +58,8 @@ pub(super) struct Round {
     table: String,
     /// The fields at each series and time.
     model: BTreeMap<(usize, i64), Row>,
+    /// If the table is known to have a rollup: the rows that only that has, since they have expired.
+    only_rolled_up: Option<BTreeMap<(usize, i64), Row>>,
 }
 
 pub(super) type Rounds = VecDeque<Round>;
@@ -73,10 +77,19 @@ impl Workload {
     /// Plays one round. The error is the status and text of the request that ended it early.
     pub async fn erase_through(&self, operator: usize, erasure: Erasure) -> Result<(), String> {
         let number = self.new_id();
-        let database =
-            if erasure == Erasure::DropDatabase { format!("erase_{number}") } else { "erase".into() };
-        let mut round =
-            Round { erasure, operator, database, table: format!("round_{number}"), model: BTreeMap::new() };
+        let database = match erasure {
+            Erasure::DropDatabase => format!("erase_{number}"),
+            _ if self.rng.lock().below(2) == 0 => ROLLED_UP.into(),
+            _ => "erase".into(),
+        };
+        let mut round = Round {
+            erasure,
+            operator,
+            database,
+            table: format!("round_{number}"),
+            model: BTreeMap::new(),
+            only_rolled_up: None,
+        };
         let outcome = self.play(&mut round).await;
         let retired = if outcome.is_ok() {
             let mut rounds = self.rounds.lock();
@@ -113,6 +126,9 @@ impl Workload {
 
     async fn play(&self, round: &mut Round) -> Result<(), Failure> {
         self.fill(round, SERIES, json!({ "x": 1, "y": 1 })).await?;
+        if round.database == ROLLED_UP && self.ensure_rollup(ROLLED_UP, rollups::ROUND_SECONDS).await {
+            round.only_rolled_up = Some(BTreeMap::new());
+        }
         self.pause().await;
         let erased = self.erase(round).await;
         // A clear refusal must have changed nothing.
@@ -166,9 +182,13 @@ impl Workload {
                 round.model.retain(|&(series, time), _| series != 1 || !(TIMES[1]..TIMES[3]).contains(&time));
             }
             Erasure::Retention => {
-                let body = json!({ "db": db, "table": table, "retention_period": "1h" });
+                let mut body = json!({ "db": db, "table": table, "retention_period": "1h" });
+                if round.only_rolled_up.is_some() {
+                    body["now"] = true.into();
+                }
                 order(Method::PUT, "/api/v3/configure/table", body).await?;
-                round.model.retain(|&(_, time), _| time >= TIMES[2]);
+                let expired = round.model.extract_if(.., |&(_, time), _| time < TIMES[2]).collect();
+                round.only_rolled_up = round.only_rolled_up.is_some().then_some(expired);
             }
             Erasure::RevokeToken => self.issue_and_revoke(round).await?,
         }
@@ -233,13 +253,6 @@ impl Workload {
 
     /// Returns whether the query was answered. A `finished` round may be retired while the query runs.
     async fn compare(&self, node: usize, round: &Round, finished: bool) -> bool {
-        let sql = format!("SELECT * FROM {} ORDER BY series, time", round.table);
-        let actual = match self.nodes.query(node, &round.database, &sql).await {
-            Ok(body) => serde_json::from_slice(&body).unwrap_or_default(),
-            Err(failure) if failure.is_final() && round.model.is_empty() => json!([]),
-            Err(failure) if failure.is_final() => failure.detail.into(),
-            Err(_) => return false,
-        };
         let row = |(&(series, time), fields): (&(usize, i64), &Row)| {
             let keys = [("series", format!("s{series}")), ("time", time_text(time * SECOND))];
             Json::Object(
@@ -249,8 +262,24 @@ impl Workload {
                     .collect(),
             )
         };
-        if !finished || self.rounds.lock().iter().any(|kept| kept.table == round.table) {
-            self.record_comparison(round, round.model.iter().map(row).collect(), actual);
+        let raw = (
+            format!("SELECT * FROM {} ORDER BY series, time", round.table),
+            round.model.iter().map(row).collect(),
+        );
+        let rolled_up = round.only_rolled_up.clone().map(|mut rows| {
+            rows.extend(round.model.clone());
+            rollups::query_of_round(&round.table, &rows)
+        });
+        for (sql, expected) in [raw].into_iter().chain(rolled_up) {
+            let actual = match self.nodes.query(node, &round.database, &sql).await {
+                Ok(body) => serde_json::from_slice(&body).unwrap_or_default(),
+                Err(failure) if failure.is_final() && round.model.is_empty() => json!([]),
+                Err(failure) if failure.is_final() => failure.detail.into(),
+                Err(_) => return false,
+            };
+            if !finished || self.rounds.lock().iter().any(|kept| kept.table == round.table) {
+                self.record_comparison(round, expected, actual);
+            }
         }
         true
     }

@@ -5,6 +5,7 @@ mod contest;
 mod coverage;
 mod derived;
 mod erase;
+mod rollups;
 mod wire;
 
 use std::collections::BTreeSet;
