@@ -87,8 +87,19 @@ pub(crate) struct Room {
 }
 
 impl Lane {
+    /// The number of entries before a slot. Most searches end among the newest, and any other step is a cache miss.
+    fn count_before(&self, slot: u64) -> usize {
+        const NEWEST: usize = 32;
+        let later = self.entries.iter().rev().take(NEWEST).take_while(|entry| entry.slot >= slot).count();
+        if later < NEWEST {
+            self.entries.len() - later
+        } else {
+            self.entries.partition_point(|it| it.slot < slot)
+        }
+    }
+
     fn from(&self, slot: u64) -> impl Iterator<Item = &Entry> {
-        self.entries.range(self.entries.partition_point(|entry| entry.slot < slot)..)
+        self.entries.range(self.count_before(slot)..)
     }
 
     fn waiting_since(&self) -> Option<Instant> {
@@ -165,7 +176,7 @@ impl Index {
             };
             match lane.entries.back() {
                 Some(last) if last.slot > entry.slot => {
-                    lane.entries.insert(lane.entries.partition_point(|it| it.slot < entry.slot), entry);
+                    lane.entries.insert(lane.count_before(entry.slot), entry);
                 }
                 _ => lane.entries.push_back(entry),
             }
@@ -213,7 +224,7 @@ impl Index {
         let unsent = |lane: &Lane| Some(lane.from(lane.fetched.max(lane.pushed)).next()?.slot);
         let first = lanes().filter_map(unsent).min().unwrap_or(u64::MAX);
         let after_sent = |lane: &Lane| {
-            let sent = lane.entries.partition_point(|entry| entry.slot < first);
+            let sent = lane.count_before(first);
             Some(lane.entries.get(sent.checked_sub(1)?)?.slot + 1)
         };
         let is_few = lanes().map(|lane| lane.waiting_bytes).sum::<u64>() <= MAX_PUSHED_BYTES;
