@@ -163,7 +163,7 @@ impl Committer<'_> {
         };
         self.drafting.observe(began.elapsed().as_secs_f64());
         let stands = match entry {
-            Some(entry) => self.put(&base, entry).await?,
+            Some(entry) => self.put(&base, entry, verdicts.len()).await?,
             // Each asker had at most this state, and is content with columns that were there in it.
             None if self.batches.iter().zip(&verdicts).all(|(waiting, outcomes)| {
                 waiting.seen.is_some() && outcomes.iter().all(|outcome| *outcome == Outcome::Granted)
@@ -251,8 +251,9 @@ impl Committer<'_> {
         Ok(Proposal { verdicts, entry })
     }
 
-    /// Puts an entry, and applies whichever entry won. Returns whether it was this one.
-    async fn put(&mut self, base: &Catalog, entry: Entry) -> Result<bool, LogError> {
+    /// Puts an entry, and applies whichever entry won. Returns whether it was this one, which
+    /// answers the first `judged` batches.
+    async fn put(&mut self, base: &Catalog, entry: Entry, judged: usize) -> Result<bool, LogError> {
         let (replica, began) = (self.replica, Instant::now());
         let (were_kept, anchor) = (replica.keys_are_kept(), replica.chain.anchor());
         if anchor.sequence != base.sequence() {
@@ -278,7 +279,9 @@ impl Committer<'_> {
         self.commits.inc();
         // The entry stands even if it is our own eviction, or our tail read brought that just now.
         let _ = replica.chain.accept(entry.clone());
-        let pushes = replica.announce(&entry);
+        let answered: Vec<_> =
+            self.batches[..judged].iter().filter_map(|it| it.batch.header.sender).collect();
+        let pushes = replica.announce(&entry, &answered);
         self.putting.observe(began.elapsed().as_secs_f64());
         let least = if base.level() >= PEER_V2.level() { SUSTAINED_PERIOD } else { SUSTAINED_DEAR_PERIOD };
         self.pace(

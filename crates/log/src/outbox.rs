@@ -35,8 +35,8 @@ const MAX_BATCHES_IN_FLIGHT: usize = 12;
 /// A busy node sends this many batches in the time that one takes, or more if they would be too far apart.
 const BATCHES_PER_LATENCY: u32 = 4;
 const MAX_SPACING: Duration = Duration::from_millis(25);
-/// Keeps the batches of wishes that reach the coordinator to about 1,500 a second, however large the cluster is.
-const SPACING_PER_GATHERER: Duration = Duration::from_micros(700);
+/// Keeps the batches of wishes that reach the coordinator to about 700 a second, however large the cluster is.
+const SPACING_PER_GATHERER: Duration = Duration::from_micros(1400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lane {

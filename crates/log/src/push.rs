@@ -31,8 +31,9 @@ const VERDICT_NEWS_BYTES: usize = 4 << 10;
 const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
-    /// Spreads an entry that this node has put, and returns how many members it goes to.
-    pub fn announce(&self, entry: &Entry) -> usize {
+    /// Spreads an entry that this node has put, and returns how many members it goes to. The relays among `answered`
+    /// get it with their verdicts.
+    pub fn announce(&self, entry: &Entry, answered: &[Incarnation]) -> usize {
         let catalog = self.chain.current();
         let relays = self.stream_relays(&catalog);
         if relays.is_empty() || catalog.topology_sequence() >= entry.sequence {
@@ -42,7 +43,9 @@ impl Replica {
         if entry.object.len() * relays.len() > PUSHED_BYTES {
             return relays.len();
         }
-        let others = relays.iter().filter(|relay| Some(relay.incarnation) != self.chain.me());
+        let others = relays.iter().filter(|relay| {
+            Some(relay.incarnation) != self.chain.me() && !answered.contains(&relay.incarnation)
+        });
         others.for_each(|relay| self.push_to(relay, entry, relay.incarnation));
         relays.len()
     }
@@ -53,7 +56,10 @@ impl Replica {
         let relays = self.stream_relays(&self.chain.current());
         match relays.iter().any(|relay| Some(relay.incarnation) == batch.sender) {
             _ if relays.is_empty() || batch.sender.is_none() => self.chain.news(batch.have),
-            true => self.chain.news_within(batch.have, 0),
+            true => {
+                let before_newest = Sequence(self.chain.sequence().0 - 1);
+                self.chain.news_within(batch.have.max(before_newest), PUSHED_BYTES / relays.len())
+            }
             false => self.chain.news_within(batch.have, VERDICT_NEWS_BYTES),
         }
     }
