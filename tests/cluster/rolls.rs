@@ -172,11 +172,13 @@ async fn without_a_roll_the_level_waits_until_the_release_has_stopped_failing() 
     }
     let dir = tempfile::tempdir().unwrap();
     crate::releases::tar("-xzf", "0.3.0", dir.path(), &[]);
-    let options = Options { nodes: 1, dir: Some(dir.path().into()), ..Options::new(BINARY) };
+    let options = Options { nodes: 2, dir: Some(dir.path().into()), ..Options::new(BINARY) };
     let cluster = behind_proxies(Fixture::with(options).await).await;
     cluster.typed("upgrade hold").await.ok();
-    cluster.edit("node1", |node| node.set_flag("--soak", "2s")).unwrap();
-    cluster.restart_with("node1", &release(&cluster, "failing")).await.unwrap();
+    for (node, name) in [("node2", "sound"), ("node1", "failing")] {
+        cluster.edit(node, |node| node.set_flag("--soak", "2s")).unwrap();
+        cluster.restart_with(node, &release(&cluster, name)).await.unwrap();
+    }
     let until = async |is_so: fn(Value) -> bool| {
         while !is_so(view(&cluster).await) {
             sleep(Duration::from_millis(100)).await;
