@@ -31,13 +31,13 @@ use crate::resolve::resolve;
 use crate::{Outcome, WriteOptions, gzip};
 
 /// A larger body repays the loading of its tables, and would hold up a writer's other batches.
-const MAX_SENT_BYTES: usize = 256 << 10;
+const MAX_SENT_BYTES: usize = 128 << 10;
 const MAX_TEXT_BYTES: usize = 2 << 20;
 /// Text is many times as large as its rows. So all the receivers together refer this many bytes a second to a writer
 /// for each of its first few cores, after a burst, and parse the rest themselves.
-const BYTES_PER_SECOND: usize = 4 << 20;
+const BYTES_PER_SECOND: usize = 2 << 20;
 const MAX_CORES: usize = 4;
-const BURST: Duration = Duration::from_secs(2);
+const BURST: Duration = Duration::from_secs(4);
 /// A body this small costs its writer hardly more than its rows would, and is not counted.
 const TRIFLE_BYTES: usize = 2 << 10;
 /// How long a writer waits for schemas and new columns. The receiver then has time left to try, and to fail cleanly.
