@@ -133,3 +133,21 @@ async fn a_local_roll_into_a_broken_binary_is_turned_back_and_the_next_roll_star
     assert!(progress.contains("was down") && progress.contains("[3/3]"), "{progress}");
     assert_rounds(&cluster, 1).await;
 }
+
+#[tokio::test]
+async fn rows_that_outlived_two_owners_are_tried_in_a_child_process_and_served() {
+    let cluster = Fixture::start(1, &[]).await;
+    write_round(&cluster, 1).await;
+    for crashes in 1..=2 {
+        assert_rounds(&cluster, 1).await;
+        cluster.kill("node1").await.unwrap();
+        cluster.launch("node1").await.unwrap();
+        assert_rounds(&cluster, 1).await;
+        let metrics =
+            cluster.client().get(format!("{}/metrics", cluster.urls()[0])).bearer_auth(cluster.token());
+        let metrics = metrics.send().await.unwrap().text().await.unwrap();
+        assert_eq!(metrics.contains("windlass_row_trials_total"), crashes == 2);
+    }
+    let log = std::fs::read_to_string(cluster.process("node1").unwrap().log).unwrap();
+    assert!(!log.contains("cannot start a process"), "{log}");
+}

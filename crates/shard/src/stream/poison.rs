@@ -103,6 +103,11 @@ pub(crate) async fn guard_flush<T>(
 pub(super) async fn screen(owner: &Owner, tenure: &Tenure, stream: StreamId, pieces: &[Piece]) {
     let is_due = tenure.contents.lock().is_on_probation && pieces.iter().any(|piece| !piece.rows.is_empty());
     if let Some(sandbox) = owner.config.sandbox.as_deref().filter(|_| is_due) {
+        owner
+            .env
+            .metrics()
+            .counter("row_trials", "Times that rows were tried in a sandbox before they were applied")
+            .inc();
         match first_fatal(sandbox, pieces).await {
             Some((slot, how)) => {
                 set_aside(owner, tenure, &mut tenure.contents.lock(), StreamPosition { stream, slot }, how);

@@ -7,7 +7,7 @@ use windlass_catalog::{Change, SUPPORTED_LEVEL, Stream};
 use windlass_ingest::Outcome;
 use windlass_peer::Service;
 use windlass_sim::Sim;
-use windlass_sim::history::{Place, Target};
+use windlass_sim::history::{Place, Table, Target};
 use windlass_sim::world::Moment::{After, Before};
 use windlass_sim::world::{NodeId, Step, Trap};
 use windlass_stream::slot::SlotId;
@@ -193,6 +193,33 @@ fn only_a_tenure_that_lasts_passes_over_a_floor() {
         settle().await;
         drop(deaf);
         assert_eq!(query.await.unwrap(), Some(2));
+    });
+}
+
+/// The same while a shard that cannot be flushed holds the floor. The writer then says nothing of the rows that are gone.
+#[test]
+fn only_a_tenure_that_lasts_passes_over_freed_slots() {
+    play(async |sim| {
+        sim.config.lock().shards.streams.kept_bytes = 1;
+        let it = Stage::streaming(sim).await;
+        let _stuck = it.world.trap(None, Before, Step::Put, "shard/2/");
+        let line = it.line(Table { database: "stuck", name: "t" }, Place { series: 0, time: 0 }, &["kw"]);
+        assert_eq!(it.write(RECEIVER, vec![line], true).await, SAVED);
+        let fetch = it.world.trap(A, Before, STREAM, "");
+        for time in 1..6 {
+            it.save(RECEIVER, time).await;
+        }
+        let query = it.ask(A);
+        sleep(Duration::from_millis(20)).await;
+        let deaf = it.deafen(A);
+        it.move_to(B).await;
+        it.flush(B).await;
+        it.until(|| it.stream().trimmed_to() == 7).await;
+        assert_eq!(it.stream().floor, 1);
+        drop(fetch);
+        settle().await;
+        drop(deaf);
+        assert_eq!(query.await.unwrap(), Some(6));
     });
 }
 
