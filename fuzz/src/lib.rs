@@ -8,6 +8,8 @@ pub mod history;
 pub mod model;
 #[path = "../../crates/catalog/tests/catalog/pinned.rs"]
 pub mod pinned;
+#[path = "../../crates/catalog/tests/catalog/rollups.rs"]
+pub mod rollups;
 #[path = "../../crates/segment/tests/segment/shard.rs"]
 pub mod shard;
 

@@ -17,6 +17,6 @@ fn seeds() -> Vec<bytes::Bytes> {
 libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed(seeds()), |input: &[u8]| {
     windlass_fuzz::round_trip(input, Index::decode, Index::encode);
     Index::decode_old(input);
-    windlass_blob::pairing::Pairing::decode(input);
-    windlass_blob::pairing::Mark::decode(input);
+    _ = windlass_blob::pairing::Pairing::decode(input);
+    _ = windlass_blob::pairing::Mark::decode(input);
 });

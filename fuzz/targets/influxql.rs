@@ -33,6 +33,10 @@ const SEEDS: [&str; 6] = [
 pub struct Error;
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+fn zone_grain<Zone>(_: &Zone, range: windlass_scan::TimeRange) -> Option<i64> {
+    (range.min > 0).then_some(3_600_000_000_000)
+}
+
 fn invalid(_: impl Into<String>) -> Error {
     Error
 }

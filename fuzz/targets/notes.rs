@@ -42,7 +42,8 @@ fn resume(mut roll: Roll) -> Vec<Vec<u8>> {
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let rejected = Roll { phase: Phase::Rejected, on_trial: vec!["a".into(), "b".into()], ..Roll::default() };
+    let mut rejected = Roll::default();
+    (rejected.phase, rejected.on_trial) = (Phase::Rejected, vec!["a".into(), "b".into()]);
     [vec![Hold::new("audit", "me", "why", 1).encode()], resume(Roll::default()), resume(rejected)].concat()
 }
 
