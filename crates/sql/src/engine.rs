@@ -8,8 +8,8 @@ use datafusion::execution::SessionState;
 use futures::StreamExt;
 
 use parking_lot::Mutex;
-use windlass_base::Env;
 use windlass_base::metrics::Counter;
+use windlass_base::{Env, step_aside};
 use windlass_quota::Quota;
 
 use crate::direct::Quick;
@@ -152,7 +152,8 @@ impl Engine {
                 None => Box::pin(in_full()).await,
             }
         };
-        let wanted = Wanted(admitted.memory.clone());
+        let aside = if admitted.ticket.is_of_flood { Some(step_aside().await) } else { None };
+        let wanted = (Wanted(admitted.memory.clone()), aside);
         Ok(match admitted.within_limits(work).await? {
             Begun::Rows(mut answer) => {
                 answer.batches = answer.batches.inspect(move |_| _ = &wanted).boxed();

@@ -17,6 +17,8 @@ use crate::{Error, Limits, Origin, Request, Result};
 
 /// A database with fewer queries than this is let in past the node's limit, up to twice that.
 const FEW_QUERIES: u64 = 16;
+/// So many queries of one database at once are a flood.
+const FLOOD: u64 = 32;
 /// How much of a query's text is logged, or listed for the whole cluster.
 const SHOWN_BYTES: usize = 2000;
 
@@ -82,6 +84,8 @@ pub(crate) struct Running {
 pub(crate) struct Ticket {
     running: Arc<Running>,
     pub entry: Arc<Entry>,
+    /// Its database has so many that it must not run beside the others' short queries.
+    pub is_of_flood: bool,
 }
 
 impl Running {
@@ -105,7 +109,9 @@ impl Running {
                 "this node is already running its limit of {concurrent} queries"
             )));
         }
-        if entries.len() >= concurrent / 8 {
+        let is_of_flood =
+            entries.len() as u64 >= FLOOD && tenant.usage(|usage| usage.running_queries) >= FLOOD;
+        if is_of_flood {
             self.env.give_way();
         }
         let id = self.next_id.fetch_add(1, Relaxed);
@@ -117,7 +123,7 @@ impl Running {
             Entry { id, request, origin, tenant, started, since, memory, time_limit: time, ended, ending };
         let entry = entries.entry(id).or_insert(Arc::new(entry)).clone();
         self.count.inc();
-        Ok(Ticket { running: self.clone(), entry })
+        Ok(Ticket { running: self.clone(), entry, is_of_flood })
     }
 
     /// Oldest first.
@@ -128,7 +134,7 @@ impl Running {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        let (Self { running, entry }, took) = (&*self, self.entry.since.elapsed());
+        let (Self { running, entry, .. }, took) = (&*self, self.entry.since.elapsed());
         running.entries.lock().remove(&entry.id);
         running.count.dec();
         running.seconds.observe(took.as_secs_f64());

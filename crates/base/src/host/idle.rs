@@ -7,12 +7,15 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+
 use crate::threads::{lower_priority_by, thread_cpu_time};
 
 const GIVES_WAY_FOR: Duration = Duration::from_secs(2);
-/// Work has starved if it took this long, and so many times as long as it had a core.
-const STARVED_AFTER: Duration = Duration::from_millis(150);
-const STARVED_RATIO: u32 = 20;
+/// Jobs have starved if together they took this long, and so many times as long as they had a core. Beside one busy
+/// thread of ordinary priority the ratio is 340.
+const STARVED_AFTER: Duration = Duration::from_secs(2);
+const STARVED_RATIO: u32 = 100;
 const STARVED_FOR: Duration = Duration::from_secs(10);
 
 /// The times are in nanoseconds since `origin`.
@@ -20,11 +23,18 @@ pub(super) struct Idle {
     origin: Instant,
     wanted_until: AtomicU64,
     starved_until: AtomicU64,
+    /// How long the latest jobs took, and how long they had a core.
+    latest: Mutex<(Duration, Duration)>,
 }
 
 impl Idle {
     pub fn new() -> Self {
-        Self { origin: Instant::now(), wanted_until: 0.into(), starved_until: 0.into() }
+        Self {
+            origin: Instant::now(),
+            wanted_until: 0.into(),
+            starved_until: 0.into(),
+            latest: Mutex::default(),
+        }
     }
 
     pub fn want(&self) {
@@ -43,11 +53,19 @@ impl Idle {
     pub fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
         let (began, used) = (Instant::now(), thread_cpu_time());
         let output = work();
-        let took = began.elapsed();
-        if took >= STARVED_AFTER && took >= (thread_cpu_time() - used) * STARVED_RATIO {
-            self.starved_until.store(self.after(STARVED_FOR), Relaxed);
-        }
+        self.note(began.elapsed(), thread_cpu_time() - used);
         output
+    }
+
+    fn note(&self, took: Duration, ran: Duration) {
+        let mut latest = self.latest.lock();
+        *latest = (latest.0 + took, latest.1 + ran);
+        if latest.0 >= STARVED_AFTER {
+            let (took, ran) = std::mem::take(&mut *latest);
+            if took >= ran * STARVED_RATIO {
+                self.starved_until.store(self.after(STARVED_FOR), Relaxed);
+            }
+        }
     }
 
     fn after(&self, time: Duration) -> u64 {
@@ -69,9 +87,10 @@ pub(super) fn become_idle() {
 fn idle_threads_are_used_while_wanted_until_their_work_starves() {
     let idle = Idle::new();
     assert!(!idle.is_used());
+    idle.note(STARVED_AFTER, STARVED_AFTER / 10);
     idle.want();
     assert!(idle.is_used());
-    idle.watch(|| std::thread::sleep(STARVED_AFTER));
+    (0..2).for_each(|_| idle.note(STARVED_AFTER / 2, STARVED_AFTER / 1000));
     idle.want();
     assert!(idle.is_wanted() && !idle.is_used());
 }

@@ -14,7 +14,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{Budget, DatabaseId, Env, Epoch, HashMap, Incarnation, ShardId, TableId, Turns};
+use windlass_base::{
+    Budget, DatabaseId, Env, Epoch, HashMap, Incarnation, ShardId, TableId, Turns, step_aside,
+};
 use windlass_gather::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request};
 
 use self::admission::Seats;
@@ -250,11 +252,18 @@ where
     if owner.scans.cursors.lock().contains_key(&id) {
         return None;
     }
+    let database = || shard.and_then(|shard| Some(owner.log.current().shard(shard)?.database));
+    let count_own = |cursors: &HashMap<_, Arc<Cursor>>| {
+        let database = database();
+        cursors.values().filter(|cursor| cursor.database == database).count()
+    };
+    // Even the light steps of a flood's scans would fill the event loop.
+    let is_of_flood = owner.env.is_giving_way() && count_own(&owner.scans.cursors.lock()) >= FEW_CURSORS;
     let (sender, mut replies) = mpsc::channel(1);
     let pulled = Arc::new(Notify::new());
     let outlet = Outlet { replies: sender.clone(), pulled: pulled.clone() };
     let mut producing = Box::pin(produce(owner.clone(), outlet));
-    if let Some(outcome) = producing.as_mut().now_or_never() {
+    if !is_of_flood && let Some(outcome) = producing.as_mut().now_or_never() {
         // The channel holds one page, so a scan that has ended sent no more. An error voids it.
         let only = outcome.err().map(Encoded::from).or_else(|| replies.try_recv().ok());
         return only.or_else(|| Some(Reply::Gone.into()));
@@ -263,9 +272,8 @@ where
     if cursors.contains_key(&id) {
         return None;
     }
-    let database = shard.and_then(|shard| Some(owner.log.current().shard(shard)?.database));
-    let own = || cursors.values().filter(|cursor| cursor.database == database).count();
-    if cursors.len() >= 2 * MAX_CURSORS || cursors.len() >= MAX_CURSORS && own() >= FEW_CURSORS {
+    if cursors.len() >= 2 * MAX_CURSORS || cursors.len() >= MAX_CURSORS && count_own(&cursors) >= FEW_CURSORS
+    {
         return Some(Reply::Busy.into());
     }
     if owner.scans.closed_early.lock().contains(&id) {
@@ -273,12 +281,13 @@ where
     }
     let env = owner.env.child();
     env.spawn(async move {
+        let _aside = if is_of_flood { Some(step_aside().await) } else { None };
         if let Err(reply) = producing.await {
             let _ = sender.send(reply.into()).await;
         }
     });
     let pages = tokio::sync::Mutex::new(Pages { replies, last: None, given: false });
-    let opened = Instant::now();
+    let (opened, database) = (Instant::now(), database());
     cursors.insert(
         id,
         Arc::new(Cursor { asker, shard, database, opened, env, asked_at: Mutex::new(opened), pulled, pages }),
