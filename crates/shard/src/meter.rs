@@ -19,6 +19,8 @@ const TICK: Duration = Duration::from_millis(250);
 const SURGE_FACTOR: f64 = 1.5;
 /// Fewer points a second than this are no news.
 const MIN_SURGE: f64 = 1000.0;
+/// At so many points a second, applying and flushing take a good part of a core.
+const FLOOD: f64 = 3e6;
 /// One row in about this many bytes is sampled, so the samples span the last 8 MiB or so.
 const SAMPLE_STRIDE: u64 = 8 << 10;
 const MAX_SAMPLES: usize = 1024;
@@ -39,6 +41,8 @@ pub(crate) struct Meter {
     tick_began: Instant,
     /// The rate has risen steeply, and nobody has asked since.
     pub has_surged: bool,
+    /// When it last rose steeply to [`FLOOD`] or more.
+    pub flooded: Option<Instant>,
     samples: VecDeque<Position>,
     bytes_to_sample: usize,
 }
@@ -83,6 +87,7 @@ impl Meter {
             sampled: Default::default(),
             tick_began: now,
             has_surged: false,
+            flooded: None,
             samples: VecDeque::new(),
             bytes_to_sample: 0,
         }
@@ -116,6 +121,7 @@ impl Meter {
                 // The new load may go to other series than the old.
                 self.samples.drain(..self.samples.len().saturating_sub(self.sampled.iter().sum()));
                 self.has_surged = self.points.sum >= MIN_SURGE;
+                self.flooded = (self.points.sum >= FLOOD).then_some(now);
             }
         }
         self.ticks[SURGE_TICKS] += points;
@@ -230,5 +236,8 @@ mod tests {
         }
         assert!(steady.take_surge().is_some_and(|rate| rate >= 8000.0));
         assert_eq!(agent.take_surge(), None);
+        assert_eq!(steady.flooded, None);
+        (610..620).for_each(|tenth| steady.count(began + Duration::from_millis(100 * tenth), 1_000_000));
+        assert!(steady.flooded.is_some());
     }
 }

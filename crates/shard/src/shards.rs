@@ -133,7 +133,7 @@ impl Shards {
         let mut tenures = self.tenures();
         tenures.retain(|tenure| shards.contains(&tenure.shard.id));
         tenures.iter().for_each(|tenure| tenure.leaving.store(true, Relaxed));
-        self.flush_tenures(tenures, spread).await;
+        self.flush_tenures(tenures, spread, |tenure| !tenure.is_flooded()).await;
     }
 
     /// Call this just before a move of `shards` is committed. Once it returns, the move leaves no write in doubt.
@@ -150,7 +150,7 @@ impl Shards {
         for tenure in self.tenures() {
             tenure.env.clone().spawn(damage::look_for_losses(self.0.clone(), tenure));
         }
-        self.flush_tenures(self.tenures(), Duration::ZERO).await;
+        self.flush_tenures(self.tenures(), Duration::ZERO, |_| true).await;
     }
 
     /// Flushes every shard, merges its segments as far as they go, and frees erased rows.
@@ -196,9 +196,15 @@ impl Shards {
 
     /// A hot shard takes many writes while it flushes, and queries would wait for their replay. So it is
     /// flushed again, and each round is shorter than the last.
-    async fn flush_tenures(&self, mut tenures: Vec<Arc<Tenure>>, spread: Duration) {
+    async fn flush_tenures(
+        &self,
+        mut tenures: Vec<Arc<Tenure>>,
+        spread: Duration,
+        is_worth_it: fn(&Tenure) -> bool,
+    ) {
         const MAX_ROUNDS: usize = 3;
         const QUICK_REPLAY_BYTES: usize = 4 << 20;
+        tenures.retain(|tenure| is_worth_it(tenure));
         let fetch = async |tenure: &Arc<Tenure>| {
             if windlass_base::obeys("Flush nothing until replay is done") && tenure.settled().await.is_ok() {
                 let _ = stream::catch_up(&self.0, tenure, Goal::Query).await;
@@ -207,7 +213,9 @@ impl Shards {
         join_all(tenures.iter().map(|tenure| tenure.env.run(fetch(tenure))).collect::<Vec<_>>()).await;
         for round in 0..MAX_ROUNDS {
             self.flush_in_turn(&tenures, if round == 0 { spread } else { Duration::ZERO }).await;
-            tenures.retain(|tenure| !tenure.has_ended() && tenure.live_wal_bytes() > QUICK_REPLAY_BYTES);
+            tenures.retain(|tenure| {
+                !tenure.has_ended() && tenure.live_wal_bytes() > QUICK_REPLAY_BYTES && is_worth_it(tenure)
+            });
         }
         self.0.refresh_gauges();
     }

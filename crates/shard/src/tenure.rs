@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -88,6 +89,7 @@ pub(crate) struct Contents {
 pub(crate) struct Buffer {
     pub memtable: Memtable,
     pub memory: Reservation,
+    began: Instant,
 }
 
 /// A shard's data at one moment.
@@ -247,7 +249,21 @@ impl Tenure {
 
     fn new_buffer(&self, owner: &Owner) -> Buffer {
         self.written.notify_one();
-        Buffer { memtable: Memtable::default(), memory: owner.unflushed.reserve_anyway(0) }
+        Buffer {
+            memtable: Memtable::default(),
+            memory: owner.unflushed.reserve_anyway(0),
+            began: Instant::now(),
+        }
+    }
+
+    /// Whether a flood has just begun, and nothing older is unflushed. A flush would then hardly keep up with it, so a
+    /// split that waited for one would leave its pieces more to replay and not less.
+    pub fn is_flooded(&self) -> bool {
+        const JUST: Duration = Duration::from_secs(2);
+        let contents = self.contents.lock();
+        contents.meter.flooded.is_some_and(|since| since.elapsed() < JUST)
+            && contents.replayed.is_none()
+            && contents.buffers().all(|buffer| buffer.began.elapsed() < JUST)
     }
 
     /// The memory that the next flush would free.
