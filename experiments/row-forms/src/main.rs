@@ -7,6 +7,8 @@
 //! The two losers store floats in binary, so the flush has to find their decimals again. See
 //! `journal/row-format.md`. Run with `cargo run --release`.
 
+mod transit;
+
 use std::collections::{BTreeMap, HashMap};
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -144,4 +146,9 @@ fn main() {
         time(points, || batches.iter().for_each(|it| drop(black_box(Rows::decode(it.as_bytes().clone())))));
     println!("mantissa and scale: {find:.1} ns from a binary float, {read:.1} ns from a cell");
     println!("validating cells: {check:.1} ns a point");
+
+    transit::compare("mix", &batches);
+    let (hosts, mut tables) = (transit::hosts(), Tables::default());
+    transit::compare("hosts", &Vec::from_iter(hosts.iter().map(|body| parse(body.as_bytes(), &mut tables))));
+    transit::key_cache(&hosts);
 }
