@@ -143,27 +143,28 @@ impl Memtable {
 impl State {
     #[inline(always)]
     fn append(&mut self, rows: &Packed, epoch: Epoch, batch: u32, mut inspect: impl FnMut(Row<'_>)) {
-        let (mut cursor, mut guess, mut open) = (rows.cursor(), usize::MAX, None);
+        let (mut cursor, mut guess, mut open, mut block) = (rows.cursor(), usize::MAX, None, 0);
         while let Some((row, is_first)) = cursor.next_row() {
             inspect(row);
             if is_first {
-                let index = self.find(row, guess);
+                let index = self.find(row, guess, block);
                 (open, guess) = (Some(Arc::make_mut(&mut self.series[index])), index + 1);
             }
             let series = open.as_mut().expect("the first row begins a series");
-            series.push(row, epoch, batch, &mut self.scratch, &mut self.bytes);
+            block = series.push(row, epoch, batch, &mut self.scratch, &mut self.bytes);
         }
     }
 
     /// A sender lists its devices in the same order each time. That spares the lookup, and tells which memory the
-    /// next rows will need.
+    /// next rows will need. Their series have had the same requests, so they go to the same `block` as the last row.
     #[inline(always)]
-    fn find(&mut self, row: Row<'_>, guess: usize) -> usize {
+    fn find(&mut self, row: Row<'_>, guess: usize, block: usize) -> usize {
         if !self.series.get(guess).is_some_and(|series| series.is_of(row)) {
             return self.find_or_add(row);
         }
-        self.series.get(guess + 2 * PREFETCH_SERIES).inspect(|series| prefetch_value::<Series>(series));
-        self.series.get(guess + PREFETCH_SERIES).inspect(|series| series.prefetch_ends());
+        self.series.get(guess + 3 * PREFETCH_SERIES).inspect(|series| prefetch_value::<Series>(series));
+        self.series.get(guess + 2 * PREFETCH_SERIES).inspect(|series| series.prefetch_list());
+        self.series.get(guess + PREFETCH_SERIES).inspect(|series| series.prefetch_ends(block));
         guess
     }
 

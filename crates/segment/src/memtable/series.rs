@@ -33,7 +33,7 @@ impl Series {
         Self { key, table, hash, time: TimeRange::EMPTY, closed: Vec::new(), open: SmallVec::new() }
     }
 
-    /// Adds a row, and the memory that it takes to `bytes`.
+    /// Adds a row, and the memory that it takes to `bytes`. Returns which of the open blocks took it.
     #[inline(always)]
     pub(super) fn push(
         &mut self,
@@ -42,7 +42,7 @@ impl Series {
         batch: u32,
         scratch: &mut Scratch,
         bytes: &mut usize,
-    ) {
+    ) -> usize {
         let time = row.time();
         self.time = self.time.union(TimeRange::at(time));
         let mut refused = 0;
@@ -51,11 +51,12 @@ impl Series {
             let before = block.bytes();
             if block.epoch == epoch && block.try_push(row, batch, scratch) {
                 *bytes += block.bytes() - before;
-                return;
+                return at;
             }
             refused |= 1 << at;
         }
         self.start_block(Block::new(row, epoch, batch), bytes);
+        self.open.len() - 1
     }
 
     /// Of the open blocks that may take a row at `time` and have no bit in `refused`, the one that ends latest. That
@@ -92,11 +93,21 @@ impl Series {
         self.closed.iter().map(Arc::as_ref).chain(&self.open)
     }
 
-    /// Starts fetching what adding a row touches.
+    /// Starts fetching the list of open blocks, which lies elsewhere if there are several.
     #[inline]
-    pub(super) fn prefetch_ends(&self) {
-        crate::cpu::prefetch(&self.key, 0);
-        self.open.iter().for_each(Block::prefetch_ends);
+    pub(super) fn prefetch_list(&self) {
+        if self.open.spilled() {
+            self.open.iter().for_each(crate::cpu::prefetch_value);
+        }
+    }
+
+    /// Starts fetching what adding a row touches, if it goes to the open block `at` or else the last.
+    #[inline]
+    pub(super) fn prefetch_ends(&self, at: usize) {
+        (0..self.key.len().min(256)).step_by(64).for_each(|offset| crate::cpu::prefetch(&self.key, offset));
+        let mut blocks = self.open.iter().skip(at.min(self.open.len().saturating_sub(1)));
+        blocks.next().inspect(|block| block.prefetch_ends());
+        blocks.for_each(|later| later.prefetch_rows(128));
     }
 
     /// Starts fetching the key, and what [`Self::prefetch_column`] reads.
