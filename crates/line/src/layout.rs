@@ -182,7 +182,6 @@ impl Columns {
         if let Some(length) = self.spelt_in(vectors, slot, text) {
             return Some((slot, length));
         }
-        std::hint::cold_path();
         // Fields that are only left out teach nothing: the next line may have them again.
         for _ in 0..if *lessons > 0 { MAX_OMITTED } else { 0 } {
             slot = self.after(slot);
