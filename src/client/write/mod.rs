@@ -118,6 +118,8 @@ type Steps<'a> = &'a mut dyn FnMut(Step) -> Result<()>;
 
 pub async fn run(args: Args) -> Result<()> {
     let (started, args) = (Instant::now(), Arc::new(args));
+    // Clearing huge pages that it would barely use took a quarter of a small load.
+    windlass_quota::allow_huge_pages(false);
     let mut load = Load::new(args.connection.open()?);
     for path in &args.files {
         let name = if path == "-" { "stdin".into() } else { path.display().to_string() };

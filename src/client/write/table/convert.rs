@@ -52,7 +52,8 @@ pub struct Converter<'a> {
     chunks: u32,
     /// By the hash of a row's series and time, the last chunk that had it. All of the last two chunks are here.
     recent: HashMap<u64, u32, RandomState>,
-    may_overtake: bool,
+    /// Those hashes for the rows of `text`, with their lines.
+    hashes: Vec<(u64, u64)>,
     markers: Occurrences,
     valueless: Occurrences,
     comments: Occurrences,
@@ -95,7 +96,7 @@ impl<'a> Converter<'a> {
             rows: 0,
             chunks: 0,
             recent: HashMap::default(),
-            may_overtake: true,
+            hashes: Vec::new(),
             markers: Occurrences::default(),
             valueless: Occurrences::default(),
             comments: Occurrences::default(),
@@ -202,15 +203,26 @@ impl<'a> Converter<'a> {
         if text.len() == series_end {
             return Ok(false);
         }
-        let hash = self.recent.hasher().hash_one((&text[start..series_end], time));
-        if let Some(chunk) = self.recent.insert(hash, self.chunks) {
-            self.repeats.add(line);
-            self.may_overtake &= chunk + 1 != self.chunks;
-        }
+        self.hashes.push((self.recent.hasher().hash_one((&text[start..series_end], time)), line));
         text.push(b' ');
         text.extend_from_slice(itoa::Buffer::new().format(time).as_bytes());
         text.push(b'\n');
         Ok(true)
+    }
+
+    /// Returns whether the chunk repeats no row of the one before. In a loop of their own, the cache misses overlap.
+    fn note_repeats(&mut self) -> bool {
+        let mut is_apart = true;
+        for (hash, line) in self.hashes.drain(..) {
+            if let Some(chunk) = self.recent.insert(hash, self.chunks) {
+                self.repeats.add(line);
+                is_apart &= chunk + 1 != self.chunks;
+            }
+        }
+        if self.recent.len() >= REMEMBERED_ROWS {
+            self.recent.retain(|_, chunk| *chunk == self.chunks);
+        }
+        is_apart
     }
 
     fn chunk_bytes(&self) -> usize {
@@ -220,9 +232,7 @@ impl<'a> Converter<'a> {
     fn flush(&mut self) -> Result<()> {
         let (text, lines) = (std::mem::take(&mut self.text), std::mem::take(&mut self.rows));
         let (database, numbers) = (self.database.into(), Numbers::Each(std::mem::take(&mut self.numbers)));
-        if self.recent.len() >= REMEMBERED_ROWS {
-            self.recent.retain(|_, chunk| *chunk == self.chunks);
-        }
+        let may_overtake = self.note_repeats();
         self.chunks += 1;
         self.text.reserve(self.chunk_bytes() + self.chunk_bytes() / 8);
         (self.steps)(Step::Write(Chunk {
@@ -231,7 +241,7 @@ impl<'a> Converter<'a> {
             text: text.into(),
             numbers,
             lines,
-            may_overtake: std::mem::replace(&mut self.may_overtake, true),
+            may_overtake,
         }))
     }
 

@@ -69,8 +69,16 @@ impl Csv {
         ensure!(!head.trim_ascii().is_empty(), "the file is empty");
         let line_end = if head.contains(&b'\n') { b'\n' } else { b'\r' };
         let lines: Vec<_> = head.split_inclusive(|&byte| byte == line_end).take(HEAD_LINES).collect();
-        let candidates =
-            (0..lines.len()).rev().flat_map(|number| DELIMITERS.map(|delimiter| (number, delimiter)));
+        // Making a reader takes 10 µs, so lines that cannot be the header get none. A quote may go on into the next.
+        let wanted = options.time.split(',').next().unwrap_or_default().trim().to_lowercase();
+        let may_be_header = |&number: &usize| {
+            lines[number].contains(&b'"')
+                || String::from_utf8_lossy(lines[number]).to_lowercase().contains(&wanted)
+        };
+        let candidates = (0..lines.len())
+            .rev()
+            .filter(may_be_header)
+            .flat_map(|number| DELIMITERS.map(|delimiter| (number, delimiter)));
         let headers = candidates.filter_map(|(number, delimiter)| {
             let start: usize = lines[..number].iter().map(|line| line.len()).sum();
             let (mut cells, mut record) = (reader(&head[start..], delimiter, line_end), ByteRecord::new());
@@ -128,7 +136,7 @@ impl Sheet for Csv {
         while rows.read_byte_record(&mut bytes)? && bytes.as_slice() != [0] {
             let is_open = bytes.as_slice().ends_with(&end);
             count += 1;
-            let inside = memchr::memchr_iter(b'\n', bytes.as_slice()).count() as u64;
+            let inside = bytes.as_slice().iter().filter(|&&byte| byte == b'\n').count() as u64;
             let last =
                 if self.line_end == b'\n' { rows.position().line() - u64::from(!is_open) } else { count };
             let (cells, problem) = match StringRecord::from_byte_record(bytes) {

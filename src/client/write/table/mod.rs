@@ -3,6 +3,7 @@
 //! A file is read twice: until it is clear how it spells dates and numbers, and then to be sent. So one that is
 //! ambiguous is refused before anything of it is saved.
 
+mod ahead;
 mod columns;
 mod convert;
 mod csv;
@@ -92,9 +93,9 @@ struct Header {
 }
 
 /// Takes a row and its line, or the reason that it cannot be read.
-type Visitor<'a> = &'a mut dyn FnMut(u64, &StringRecord, Option<&str>) -> Result<ControlFlow<()>>;
+type Visitor<'a> = &'a mut dyn FnMut(u64, &StringRecord, Option<&'static str>) -> Result<ControlFlow<()>>;
 
-trait Sheet {
+trait Sheet: Sync {
     fn header(&self) -> &Header;
 
     /// Reads the rows, from the first.
@@ -118,9 +119,7 @@ pub fn read(args: &Args, known: &Known, path: &Path, progress: &ProgressBar, ste
         Ok(if problem.is_none() { survey.add(line, cells) } else { ControlFlow::Continue(()) })
     })?;
     let mut converter = Converter::new(args, survey.finish()?, steps)?;
-    sheet.rows(progress, &mut |line, cells, problem| {
-        converter.add(line, cells, problem).map(ControlFlow::Continue)
-    })?;
+    ahead::rows(&*sheet, progress, |line, cells, problem| converter.add(line, cells, problem))?;
     converter.finish()
 }
 

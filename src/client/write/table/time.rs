@@ -109,8 +109,8 @@ impl Reader {
 
     fn date<'a>(&mut self, text: &'a str) -> Option<(NaiveDate, &'a str)> {
         let ends_date = |rest: &str| !rest.starts_with(|next: char| next.is_ascii_digit());
-        if let Some(rest) =
-            text.strip_prefix(&self.last.0).filter(|rest| !self.last.0.is_empty() && ends_date(rest))
+        if !self.last.0.is_empty()
+            && let Some(rest) = text.strip_prefix(&self.last.0).filter(|rest| ends_date(rest))
         {
             return Some((self.last.1, rest));
         }
