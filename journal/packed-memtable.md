@@ -66,3 +66,15 @@ next row is of the next series, which spares the hash lookup and tells it what t
   decoded together.
 - **Two thirds of the integer encoder's samples were on one load,** of a struct that had just been stored in pieces. Inlining the
   function that returned it removed the stall.
+
+## Requests that overtake one another
+
+In a load over 16 connections, about a third of the requests arrive after a later one. Each began a new block in every series, because a row
+could not join a block that was older than one which ended after it. That rule was stricter than it needed to be: the order of two blocks matters only
+where both hold the same time. A late row now joins the open block that ends latest before it, unless a newer block has its very time, as in patience sorting.
+A few blocks then fill side by side. A flush also puts interleaved values straight into their rows, where it used to sort each column.
+
+On rows of ten tags and ten integers, flushes and compactions fell from 9.6% of the cluster's CPU to 3.9%. Applying rose from 5.5% to 10%, though that run also
+replayed more: six open blocks are more cache misses than one. So only the block that the previous series used is now prefetched.
+
+Reading a whole tile of a column with no branch was tried too. It changed nothing (7.1 ns a point for a flush either way), and was taken out.

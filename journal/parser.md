@@ -84,3 +84,25 @@ Three attempts gained nothing, and were taken out:
   500,000, because a Zipf storm takes the hottest table past 100,000. The 65,535th column would have stopped the node.
   Found by comparing the two limits. Wide tables also rebuilt their layout for each new column, and scanned a scratch
   row as long as the table; layouts are now extended by copying, and high column IDs go in a list.
+
+## Tags, and numbers with no branch
+
+Rows of ten tags and ten integers spent more on their tags than on their fields. Each tag was searched for its end a word at a time, checked
+for UTF-8 and appended through three calls. The mix also mispredicted a branch at each change between integer and float, and read its 17-digit
+floats twice. So tags got a loop like that of the fields, and both are compiled for AVX2 too. A number is now read from one vector, whether
+it has a point or an `i`, and a long float is one 128-bit division of the digits that were already read.
+
+| Million points a second, undisturbed, on a virtual machine | Before, on another machine | After |
+|---|---|---|
+| The mix | 58 | 60 |
+| Peers' data, 10 tables | 90 | 96 |
+| The same, 80,000 tables | 72 | 81 |
+| Ten tags, ten integers | not run | 48 |
+
+That is far less than the hoped-for doubling. In profiles of a whole cluster on those rows, the tags fell from 5.1% to 2.7%, and the fields stayed
+at 3.7%. A field now takes fewer instructions, but its chain from one place to the next is longer, since vector results are slow to reach an integer register.
+Taking the next place from a search for the comma shortens that chain, and for the third time gained nothing (55 against 55 on the mix, 63 against 73 on the peers' data).
+Marking a wrong guess as rare, to free registers, cost shuffled fields a third of their speed, and was taken out again.
+
+A cache from a line's text to its series key would take 35 ns where ten tags take 72, if every lookup hit (`experiments/row-forms`). That is 1% of what
+such a row costs the cluster, and a fleet's keys would not stay in the processor's cache, so it was not adopted.

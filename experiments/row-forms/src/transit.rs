@@ -32,7 +32,7 @@ pub fn compare(name: &str, batches: &[Rows]) {
     let forms: [(_, fn(&Rows) -> usize); 4] = [
         ("plain", |rows| rows.as_bytes().len()),
         ("keys once", |rows| keys_once(rows).len()),
-        ("lz4", |rows| lz4_flex::compress(rows.as_bytes()).len()),
+        ("lz4", |rows| lz4_flex::block::compress(rows.as_bytes()).len()),
         ("frames", |rows| Packed::new(rows).as_bytes().len()),
     ];
     for (form, size) in forms {
