@@ -66,6 +66,26 @@ async fn a_write_is_dropped_if_its_client_has_gone_and_answered_if_it_has_only_f
 }
 
 #[tokio::test]
+async fn a_large_body_is_read_to_its_end_wherever_it_pauses_and_so_is_a_small_one_after_it() {
+    let cluster = Fixture::start(1, &[]).await;
+    let lines: String = (0..4_000).map(|at| format!("t note=\"{at:0>500}\" {at}\n")).collect();
+    let length = format!("Content-Length: {}\r\n", lines.len());
+    for held_back in [1, 100_000, 255_000, 400_000, 660_000] {
+        let mut stream = begin(&cluster, "node1", "POST /write?db=db HTTP/1.1", &length).await;
+        let (first, rest) = lines.as_bytes().split_at(lines.len() - held_back);
+        stream.write_all(first).await.unwrap();
+        sleep(Duration::from_millis(50)).await;
+        stream.write_all(rest).await.unwrap();
+        assert_eq!(status(&mut stream).await, "HTTP/1.1 204");
+        stream.write_all(b"GET /health HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n").await.unwrap();
+        let mut answers = String::new();
+        stream.read_to_string(&mut answers).await.unwrap();
+        assert!(answers.contains("HTTP/1.1 200"), "{answers}");
+    }
+    assert_eq!(cluster.count(0, "db", "t").await, 4_000);
+}
+
+#[tokio::test]
 async fn an_export_over_http_1_0_ends_in_a_reset_unless_it_is_whole() {
     let cluster = Fixture::start(3, &[]).await;
     let (owner, asked) = fill(&cluster).await;

@@ -15,6 +15,11 @@ use windlass_base::{Env, step_aside};
 use super::{LARGE_BYTES, READ_TIMEOUT};
 use crate::listener::Connection;
 
+/// A large body is read in pieces of this size. Each wakes two threads, which costs as much as copying 100 KB.
+const GULP_BYTES: u64 = 256 << 10;
+/// More than HTTP and TLS can have taken from the socket and not yet handed on.
+const READ_AHEAD_BYTES: u64 = 384 << 10;
+
 /// Most clients send all of a body before they read the answer. If the node stopped reading, they would see a
 /// broken pipe and never the reason for a refusal. So when this is dropped, the rest is read and thrown away
 /// while the answer goes out.
@@ -26,6 +31,8 @@ pub(crate) struct Sent {
     is_coming: bool,
     /// A gRPC client may keep its stream open until it has an answer.
     is_grpc: bool,
+    /// The connection wakes for whole gulps only.
+    is_gulping: bool,
 }
 
 impl Sent {
@@ -36,6 +43,14 @@ impl Sent {
             env: env.clone(),
             is_coming: !headers.contains_key(header::EXPECT),
             is_grpc: content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc")),
+            is_gulping: false,
+        }
+    }
+
+    fn gulp(&mut self, wanted: bool) {
+        if let Some((_, connection)) = self.rest.as_ref().filter(|_| self.is_gulping != wanted) {
+            connection.wake_at(if wanted { GULP_BYTES } else { 1 });
+            self.is_gulping = wanted;
         }
     }
 
@@ -49,6 +64,7 @@ impl Sent {
     }
 
     fn end(&mut self) -> Option<Incoming> {
+        self.gulp(false);
         let (body, connection) = self.rest.take()?;
         connection.body_ended();
         Some(body)
@@ -64,6 +80,8 @@ impl Body for Sent {
         context: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
         self.is_coming = true;
+        let left = self.size_hint().lower();
+        self.gulp(left >= GULP_BYTES + READ_AHEAD_BYTES);
         let Some((body, _)) = &mut self.rest else { return Poll::Ready(None) };
         let frame = ready!(Pin::new(&mut *body).poll_frame(context));
         if !matches!(frame, Some(Ok(_))) || body.is_end_stream() {

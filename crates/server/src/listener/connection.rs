@@ -88,6 +88,14 @@ impl Connection {
         Exchange { connection: self.clone(), arrived, version: request.version() }
     }
 
+    /// Wakes the reader only for so many bytes, which the client must be certain to send. HTTP/2 never is: its
+    /// client waits to hear that earlier ones were read.
+    pub fn wake_at(&self, bytes: u64) {
+        if self.state.lock().version < Some(Version::HTTP_2) {
+            self.stream.lock().wake_at(bytes as i32);
+        }
+    }
+
     /// Call this once for each request that had a body.
     pub fn body_ended(&self) {
         self.state.lock().arriving -= 1;

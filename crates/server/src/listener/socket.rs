@@ -69,6 +69,13 @@ impl Stream {
         self.is_ahead
     }
 
+    /// Has the kernel say that there is something to read only once there are this many bytes, or no more will fit.
+    pub fn wake_at(&self, bytes: libc::c_int) {
+        let (value, length) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+        // SAFETY: the kernel reads `length` bytes, which are those of an integer.
+        unsafe { libc::setsockopt(self.tcp.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length) };
+    }
+
     /// Makes any end but an orderly shutdown a reset, even the death of this process.
     pub fn reset_unless_shut_down(&mut self) {
         self.resets = set_socket_linger(&self.tcp, Some(Duration::ZERO)).is_ok();
