@@ -3,11 +3,9 @@
 //! Half the lines overwrite a few hot points, which shows up reordering. The rest go to points of
 //! their own, where a loss cannot be hidden by a later write.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use windlass_catalog::Catalog;
 use windlass_gather::Error;
 use windlass_ingest::Outcome;
 
@@ -105,17 +103,8 @@ impl Workload {
             .collect();
         let lines: Vec<_> =
             (0..world.range(1..=4)).map(|_| random_line(sim, world.pick(&neighbours))).collect();
-        let floors =
-            |catalog: Arc<Catalog>| catalog.streams().map(|it| (it.id, it.floor)).collect::<Vec<_>>();
-        let known_floors = sim.instance(node).node.session().map(|it| floors(it.log.current()));
         match sim.write(node, lines.clone(), world.chance(0.85)).await {
             Some(Outcome::Saved | Outcome::Refused { .. }) => None,
-            // A failed writer's batch is looked for in its slots, and nobody can tell if some have been trimmed.
-            Some(Outcome::Unknown(_))
-                if self.avoid.is_some() && Some(floors(sim.catalog())) != known_floors =>
-            {
-                None
-            }
             _ if races_a_removal(sim, &lines) => None,
             failure => Some(format!("{failure:?}")),
         }
