@@ -120,6 +120,11 @@ impl Packed {
         self.plain_bytes
     }
 
+    /// Its size, or more if it is packed very tightly. A bound on this also bounds what unpacking takes.
+    pub fn weight(&self) -> usize {
+        self.bytes.len().max(self.plain_bytes / 4)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.plain_bytes == 0
     }

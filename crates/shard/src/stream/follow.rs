@@ -225,6 +225,10 @@ async fn apply(
         if bytes > turn_ends {
             turn_ends = bytes + BYTES_PER_TURN;
             yield_now().await;
+            // Packed rows may take twenty times their size here, so room at the fetch says little.
+            if wait_for_memory(owner, tenure, Goal::Query).await.is_err() {
+                return Ok(bytes);
+            }
         }
     }
     let end = StreamPosition { stream, slot: run.through };

@@ -174,6 +174,20 @@ async fn the_switch_keeps_the_order_of_writes_across_a_crash() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_fetch_of_packed_rows_does_not_carry_its_owner_far_past_its_memory() {
+    // A new series takes some 400 bytes there, and 12 in a slot.
+    let (cluster, _nodes, table) = trio(Config { unflushed_bytes: 400 << 10, ..Config::default() }).await;
+    let all: Vec<_> = (0..9_000).map(|device| (device, 1, 1)).collect();
+    for some in all.chunks(300) {
+        cluster.write(table, some).await;
+    }
+    assert_eq!(cluster.read(table).await, all);
+    pass(1).await;
+    let flushes = cluster.segment_keys().await.len();
+    assert!(flushes >= 4, "{flushes}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_hot_stream_is_divided_and_folded_again_in_order() {
     let mut config = Config::default();
     config.streams.divide_above = 5_000;

@@ -113,7 +113,7 @@ impl Writer {
         let mut intake = self.intake.lock();
         let budget = &self.node.queued;
         // Capped, so that a batch larger than the whole bound can still be saved.
-        let bytes = parts.iter().map(|(_, rows)| rows.as_bytes().len()).sum::<usize>() + BATCH_OVERHEAD_BYTES;
+        let bytes = parts.iter().map(|(_, rows)| rows.weight()).sum::<usize>() + BATCH_OVERHEAD_BYTES;
         let objection = intake.closed.then_some(Cause::Moved);
         let reserve = || {
             let is_fair = intake.queue.bytes_of(database) < budget.limit() / 2;
