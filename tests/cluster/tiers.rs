@@ -220,7 +220,9 @@ async fn lose_and_restore(main: Option<PathBuf>) {
     // Into two new buckets, and then into one.
     let (new_server, new_far) = segment_store().await;
     for (variables, in_each) in [(new_server.s3.as_segment_store(), (0, 2)), (BTreeMap::new(), (2, 2))] {
-        cluster.stop().await.unwrap();
+        for process in cluster.processes().iter().rev() {
+            cluster.kill(&process.name).await.unwrap();
+        }
         cluster.start_empty_store().await;
         cluster.wipe("node1").unwrap();
         give(&cluster, "node1", server.s3.as_segment_store());

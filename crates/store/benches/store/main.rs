@@ -145,12 +145,7 @@ async fn main() {
     if wanted("mix") {
         mix::run().await;
     }
-    if wanted("slots") {
-        slots::run(false);
-    }
-    if wanted("pauses") {
-        slots::run(true);
-    }
+    ["slots", "beside", "pauses"].into_iter().filter(|name| wanted(name)).for_each(slots::run);
     if wanted("failover") {
         failover::run(&[Signal::SIGKILL, Signal::SIGSTOP]).await;
     }

@@ -109,9 +109,35 @@ async fn pauses() {
     }
 }
 
-pub fn run(with_pauses: bool) {
+/// Slots while other clients put 8 MiB segments, 40 MB a second in all, into every group.
+async fn beside_segments() {
+    let cluster = Cluster::running(3).await;
+    let (mut writer, bucket) = (Writer::new(&cluster), cluster.bucket());
+    let segment = Bytes::from(writer.body.repeat(84));
+    let put_segments = async move {
+        let mut ticks = interval(Duration::from_millis(210));
+        for n in 0u32.. {
+            ticks.tick().await;
+            bucket.put(&format!("shard/{}/1/{}", n % 3, n % 12), segment.clone()).await.unwrap();
+        }
+    };
+    let other_thread =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    other_thread.spawn(put_segments);
+    for _ in 0..ROUNDS {
+        let [_, puts] = writer.round(true).await;
+        println!("beside segments: put {}", summary(puts));
+    }
+    other_thread.shutdown_background();
+}
+
+pub fn run(name: &str) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     std::thread::scope(|scope| {
-        scope.spawn(move || if with_pauses { runtime.block_on(pauses()) } else { runtime.block_on(cost()) });
+        scope.spawn(move || match name {
+            "pauses" => runtime.block_on(pauses()),
+            "beside" => runtime.block_on(beside_segments()),
+            _ => runtime.block_on(cost()),
+        });
     });
 }

@@ -38,6 +38,11 @@ const REMOVALS_PER_LOOK: usize = 64;
 /// Slices whose move failed, as when one of their objects is damaged, are left alone for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(15);
 
+/// A move costs a dozen log entries whatever it carries. Hundreds of small directories would otherwise be moved at
+/// once to even out a few megabytes, beside the clients' writes.
+const SMALL_MOVE_BYTES: u64 = 2 << 20;
+const REST_AFTER_SMALL_MOVE: Duration = Duration::from_secs(1);
+
 struct Balancer {
     router: Arc<Router>,
     count_at: Instant,
@@ -98,10 +103,12 @@ impl Balancer {
         .await;
         self.count_at = began + COUNT_EVERY.max(REST_PER_COUNT * began.elapsed());
         self.is_evening = evening.is_some();
+        let is_small = evening.as_ref().is_some_and(|(part, _)| survey.bytes_in(part) < SMALL_MOVE_BYTES);
+        let rest = if is_small && rescue.is_none() { REST_AFTER_SMALL_MOVE } else { Duration::ZERO };
         let Some((part, to)) = rescue.or(evening) else {
             return self.remove_empty(&survey).await.map(|()| false);
         };
-        self.count_at = Instant::now();
+        self.count_at = Instant::now() + rest;
         if !transfer::run(&router, part.clone(), Some(to)).await? {
             self.failed.push((Instant::now(), part));
         }

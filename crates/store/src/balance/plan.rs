@@ -116,6 +116,15 @@ impl Survey {
         })
     }
 
+    pub fn bytes_in(&self, part: &Part) -> u64 {
+        let sizes = self.groups.values().filter_map(|group| group.sizes.get(&part.directory));
+        sizes
+            .flat_map(|size| &size.slices)
+            .filter(|(slice, _)| part.has_slice(usize::from(**slice)))
+            .map(|it| it.1)
+            .sum()
+    }
+
     fn data_groups(&self) -> impl Iterator<Item = (&GroupId, &Holding)> {
         self.groups.iter().filter(|(id, _)| **id != GroupId::ROOT)
     }
