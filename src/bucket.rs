@@ -60,7 +60,7 @@ impl WhichBuckets {
 
     /// The segment store is not reached until [`windlass_blob::pairing::attach`] has been called.
     pub fn connect(&self) -> Result<Bucket> {
-        Ok(self.segment_store()?.add_to(self.main.connect()?)?)
+        Ok(self.segment_store()?.beside(&Env::system(), &self.main.store()?)?)
     }
 }
 

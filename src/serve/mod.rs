@@ -16,8 +16,6 @@ use bytesize::ByteSize;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use windlass_base::Env;
-use windlass_blob::Bucket;
-use windlass_blob::s3::S3;
 use windlass_node::{Node, NodeConfig};
 use windlass_peer::{Network, Service, TcpConfig, TcpNetwork};
 use windlass_server::{Config, Listener, Server, Tokens};
@@ -61,7 +59,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     let threads = args.tuning.threads.map_or(default_threads(memory.total), NonZeroUsize::get);
     let env = Env::with_threads(threads);
     let tokens = Tokens::new(args.token.clone())?;
-    let bucket = args.segment_store.add_to(Bucket::new(&env, Arc::new(S3::new(&args.store)?)))?;
+    let bucket = args.segment_store.beside(&env, &args.store)?;
     let (listener, url) = listen_for_clients(&env, &args)?;
     let network = listen_for_peers(&env, &args).await?;
 

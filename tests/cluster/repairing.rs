@@ -9,6 +9,8 @@ use windlass_base::Env;
 use windlass_blob::Bucket;
 use windlass_blob::s3::{S3, S3Args};
 
+use windlass_harness::{Options, Role};
+
 use crate::support::{BINARY, Fixture, Ran, run};
 
 /// Runs a command that goes straight to the cluster's bucket.
@@ -118,4 +120,47 @@ async fn on_minio_too_damage_is_found_and_mended_while_another_database_is_writt
     for database in quiet {
         assert_eq!(cluster.count(1, database, "t").await, 500);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_that_every_disk_of_the_store_has_lost_are_damage_like_any_other() {
+    let cluster = Fixture::on(None, Options { nodes: 1, ..Options::new(BINARY) }).await;
+    let (bucket, backup) = (bucket_of(&cluster), cluster.dir().join("backup").display().to_string());
+    for database in ["segment", "manifest", "sound"] {
+        cluster.write(0, database, "t v=1 1").await.expect(204);
+    }
+    cluster.post(0, "/api/node/flush", "").await.expect(200);
+    windlass(&cluster, &["backup", &backup]).await.ok();
+    cluster.kill("node1").await.unwrap();
+    let hit = [segments_in(&bucket, "shard/1/").await.remove(0), "shard/2/2/manifest".into()];
+    let mut bodies = Vec::new();
+    for key in &hit {
+        bodies.push(bucket.get(key).await.unwrap().unwrap().body);
+    }
+    cluster.stop().await.unwrap();
+    for store in cluster.names(Role::Store) {
+        let folders = std::fs::read_dir(cluster.process(&store).unwrap().dir).unwrap();
+        let files = folders.filter_map(|it| std::fs::read_dir(it.unwrap().path()).ok()).flatten();
+        for path in files.map(|it| it.unwrap().path()) {
+            let mut bytes = std::fs::read(&path).unwrap();
+            for body in &bodies {
+                let at = bytes.windows(body.len()).position(|window| window == body);
+                at.into_iter().for_each(|at| bytes[at] ^= 1);
+            }
+            std::fs::write(path, bytes).unwrap();
+        }
+        cluster.spawn(&store).unwrap();
+    }
+    cluster.wipe("node1").unwrap();
+    cluster.launch("node1").await.unwrap();
+
+    assert_eq!(cluster.count(0, "sound", "t").await, 1);
+    let (failed, found) =
+        (cluster.sql(0, "segment", "SELECT * FROM t").await, windlass(&cluster, &["verify"]).await);
+    assert!(failed.status >= 500 && failed.text.contains("windlass repair"), "{failed:?}");
+    assert!(hit.iter().all(|key| found.stdout.contains(&format!("{key} cannot be read"))), "{found:?}");
+    windlass(&cluster, &["repair", "--backup", &backup]).await.ok();
+    windlass(&cluster, &["verify"]).await.ok();
+    cluster.restart("node1").await.unwrap();
+    assert_eq!((cluster.count(0, "segment", "t").await, cluster.count(0, "manifest", "t").await), (1, 1));
 }

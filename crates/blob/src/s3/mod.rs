@@ -55,7 +55,17 @@ pub const LEADER_HEADER: &str = "x-windlass-leader";
 pub const CHECKSUM_METADATA: &str = "xxh3";
 const CHECKSUM_HEADER: &str = "x-amz-meta-xxh3";
 
+/// What a get brings when the store has an object, and cannot give the bytes that were asked for: they lie past its end,
+/// or `windlass store` has no intact copy of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unreadable {
+    Error,
+    /// No bytes. This is for a reader that checks all it reads, and deals with an object that fails as with any damage.
+    Empty,
+}
+
 pub struct S3 {
+    unreadable: Unreadable,
     endpoints: Arc<Endpoints>,
     sender: Sender,
     /// These two are only for a client that has keys of its own.
@@ -75,6 +85,7 @@ impl S3 {
         let identities =
             |protocol| (!pairs.is_empty()).then(|| Identity::all(protocol, &pairs, &args.bucket));
         Ok(Self {
+            unreadable: Unreadable::Error,
             sender: Sender::new(args, endpoints.clone()).map_err(StoreError::Refused)?,
             writes: identities(writes::wire::PROTOCOL).map(|all| Writes::new(endpoints.clone(), all)),
             lookups: identities(lookup::wire::PROTOCOL)
@@ -83,6 +94,17 @@ impl S3 {
             versioning_warning: Once::new(),
             endpoints,
         })
+    }
+
+    #[must_use]
+    pub fn where_unreadable_is(self, unreadable: Unreadable) -> Self {
+        Self { unreadable, ..self }
+    }
+
+    /// What stands for an object that cannot be read. It has the true version, so that it can be replaced.
+    async fn husk_of(&self, key: &str) -> Result<Object, BackendError> {
+        let listed = self.list_page(key, None, None).await?.listed.into_iter().find(|it| it.key == key);
+        Ok(Object { body: Bytes::new(), version: listed.ok_or(BackendError::NotFound)?.version, modified: 0 })
     }
 
     /// Which `windlass store` this is, once it has answered. No other store has a name.
@@ -155,7 +177,15 @@ impl Backend for S3 {
         {
             return settled;
         }
-        self.ask(Request::get(key, range.as_ref()), |response| response.into_object(range.as_ref())).await
+        let read = |response: Response| match self.unreadable == Unreadable::Empty && response.is_unreadable()
+        {
+            true => Ok(None),
+            false => response.into_object(range.as_ref()).map(Some),
+        };
+        match self.ask(Request::get(key, range.as_ref()), read).await? {
+            Some(object) => Ok(object),
+            None => Box::pin(self.husk_of(key)).await,
+        }
     }
 
     async fn glean(&self, wanted: &[ranges::Wanted]) -> Result<Vec<Option<Bytes>>, BackendError> {

@@ -116,12 +116,19 @@ impl Response {
             _ if PASSING.contains(&&*code) => Fault::unavailable(reason),
             401 | 403 => Fault::Unfit(reason),
             404 if code == "NoSuchBucket" => Fault::Unfit(reason),
-            // `windlass store` has no intact copy left.
-            500 if code == "ObjectDamaged" => Fault::Store(BackendError::Refused(reason)),
-            416 => Fault::Store(BackendError::Refused(reason)),
+            _ if status == 416 || self.is_unreadable() => Fault::Store(BackendError::Refused(reason)),
             301 | 400 | 405 | 411 | 413 | 501 if !code.is_empty() => Fault::Unfit(reason),
             _ if code.is_empty() => self.malformed("an answer of an S3 store"),
             _ => Fault::unavailable(reason),
+        }
+    }
+
+    /// Whether the range lies past the object's end, or `windlass store` has no intact copy left.
+    pub fn is_unreadable(&self) -> bool {
+        match self.status.as_u16() {
+            416 => self.error().code == "InvalidRange",
+            500 => self.error().code == "ObjectDamaged",
+            _ => false,
         }
     }
 

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use super::{S3, S3Args};
+use windlass_base::Env;
+
+use super::{S3, S3Args, Unreadable};
 use crate::{Bucket, StoreError};
 
 /// Where segments are kept, if not beside everything else.
@@ -98,15 +100,21 @@ impl SegmentStoreArgs {
         }
     }
 
+    /// Both buckets as the database reads them.
+    pub fn beside(&self, env: &Env, main: &S3Args) -> Result<Bucket, StoreError> {
+        let main = S3::new(main)?.where_unreadable_is(Unreadable::Empty);
+        self.add_to(Bucket::new(env, Arc::new(main)), Unreadable::Empty)
+    }
+
     /// Checks the flags, and adds the segment store to a main bucket. Nothing is sent.
-    pub fn add_to(&self, main: Bucket) -> Result<Bucket, StoreError> {
+    pub fn add_to(&self, main: Bucket, unreadable: Unreadable) -> Result<Bucket, StoreError> {
         let Some(store) = self.store() else { return Ok(main) };
         let backend = S3::new(&store).map_err(|error| match error {
             StoreError::Refused(why) => StoreError::Refused(why.replace("--store", "--segment-store")),
             error => error,
         })?;
         Ok(main.with_segment_store(
-            Arc::new(backend),
+            Arc::new(backend.where_unreadable_is(unreadable)),
             format!("{}/{}", store.endpoints[0].trim_end_matches('/'), store.bucket),
         ))
     }

@@ -11,6 +11,7 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::Env;
 use windlass_blob::pairing::{self, Pairer};
+use windlass_blob::s3::Unreadable;
 use windlass_blob::{Bucket, Created, Listed, RESTORE_MARKER, StoreError, Swapped};
 
 use super::index::{Entry, Index, stamp};
@@ -22,8 +23,10 @@ use super::{
 /// Makes an empty bucket, or one that an earlier restore left unfinished, equal to the backup. With `prepare` it
 /// is left unfinished, so that a later run has only to add what a later backup adds.
 pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
-    let (backup, bucket) =
-        (Backup::open(&args.place).await?, args.segment_store.add_to(connect(&args.store)?)?);
+    let (backup, bucket) = (
+        Backup::open(&args.place).await?,
+        args.segment_store.add_to(connect(&args.store)?, Unreadable::Error)?,
+    );
     pairing::attach(&bucket).await?;
     let mut pairer = None;
     if bucket.segments().has_store() {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::OptionFuture;
 use windlass_base::Env;
 use windlass_blob::pairing::{self, SEGMENTS};
-use windlass_blob::s3::{S3, S3Args, StoreName};
+use windlass_blob::s3::{S3, S3Args, StoreName, Unreadable};
 use windlass_blob::{Bucket, Listed, Object, StoreError};
 
 use super::{BackupArgs, is_left_out};
@@ -41,7 +41,8 @@ impl Source {
     /// The bucket itself, with its segment store.
     pub async fn open(args: &BackupArgs) -> Result<Self> {
         let client = Arc::new(S3::new(&args.store)?);
-        let whole = args.segment_store.add_to(Bucket::new(&Env::system(), client.clone()))?;
+        let whole =
+            args.segment_store.add_to(Bucket::new(&Env::system(), client.clone()), Unreadable::Error)?;
         pairing::attach(&whole).await?;
         Ok(Self { bucket: whole.clone(), whole, store: client.store_name(), root: String::new() })
     }
