@@ -2,7 +2,7 @@
 //! store.
 #![no_main]
 
-#[path = "../../crates/store/src/backup/index.rs"]
+#[path = "../../crates/backup/src/index.rs"]
 mod index;
 
 use index::{Entry, Index};

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
+use windlass_backup::{Backup, BackupArgs, Contents, Copied, Place};
 use windlass_base::{ClusterId, Env, Level, Reader};
 use windlass_blob::Bucket;
 use windlass_blob::s3::S3Args;
@@ -17,7 +18,6 @@ use windlass_catalog::records::{ADD_COLUMNS, CREATE_TABLE, SEGMENT_STORE};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, RawRecord};
 use windlass_shard::audit;
-use windlass_store::{Backup, BackupArgs, Contents, Copied, Place};
 
 use crate::bucket::{WhichBuckets, cluster_in};
 use crate::client::Connection;
@@ -76,7 +76,7 @@ impl Args {
 }
 
 pub async fn backup(args: Args) -> Result<()> {
-    windlass_store::backup(&args.resolve()?).await.map(report)
+    windlass_backup::backup(&args.resolve()?).await.map(report)
 }
 
 fn only_adds_schema(entry: Bytes) -> bool {
@@ -105,7 +105,7 @@ async fn pairing_of(backup: Backup) -> Result<(ClusterId, Level)> {
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
     let Some(database) = args.db else {
-        return windlass_store::restore(&args.ends.resolve()?, args.prepare).await.map(report);
+        return windlass_backup::restore(&args.ends.resolve()?, args.prepare).await.map(report);
     };
     // The cluster's store is needed only to find an s3:// backup beside it.
     let own = args.ends.bucket.main.store().unwrap_or_else(|_| S3Args::new(Vec::new(), "", ""));

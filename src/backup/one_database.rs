@@ -12,13 +12,13 @@ use indicatif::ProgressBar;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
+use windlass_backup::{Backup, Place};
 use windlass_base::{ColumnKind, Env};
 use windlass_blob::Bucket;
 use windlass_catalog::{Change, Database, Note, TableSchema};
 use windlass_node::{Node, NodeConfig, Session};
 use windlass_peer::MemoryHub;
 use windlass_sql::{Engine, Limits, Request};
-use windlass_store::{Backup, Place};
 
 use super::lines;
 use super::sandbox::Sandbox;

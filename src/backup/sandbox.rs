@@ -11,9 +11,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempPath};
+use windlass_backup::Backup;
 use windlass_base::Env;
 use windlass_blob::{Backend, BackendError, Condition, Listed, Object, Version};
-use windlass_store::Backup;
 
 /// An object is read and checked whole, and a scan then asks for many parts of it.
 const RECENT_BYTES: usize = 256 << 20;

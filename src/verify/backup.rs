@@ -9,9 +9,9 @@ use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use windlass_backup::Backup;
 use windlass_blob::s3::S3Args;
 use windlass_blob::{Backend, BackendError, Condition, Listed, Object, Version};
-use windlass_store::Backup;
 
 pub struct BackupBackend {
     backup: Backup,

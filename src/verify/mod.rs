@@ -88,6 +88,13 @@ pub async fn repair(RepairArgs { backup, accept_loss, common }: RepairArgs) -> R
             Pairer { env: env.clone(), bucket: bucket.clone(), cluster, level: SEGMENT_STORE.level() };
         print_outcome(pairer.mend(accept_loss).await?.ok_or(mismatch)?, None, &Outcome::Derived);
         pairing::attach(&bucket).await?;
+        // It may be the wrong bucket, and the right one's segments must not be given up unseen.
+        if let Some(store) = bucket.segments().store() {
+            ensure!(
+                store.has_any(pairing::SEGMENTS).await?,
+                "the segment store is empty; if it is the right bucket, run this again, first without --accept-loss"
+            );
+        }
     }
     let repair = Repair {
         env: &env,

@@ -59,7 +59,7 @@ async fn count(bucket: &Bucket) -> usize {
 /// Takes effect at the node's next start.
 fn give(cluster: &Fixture, node: &str, variables: BTreeMap<String, String>) {
     let edit = |process: &mut windlass_harness::Process| {
-        process.env.retain(|name, _| !name.starts_with("WINDLASS_SEGMENT_STORE"));
+        process.env.insert("WINDLASS_SEGMENT_STORE".into(), String::new());
         process.env.extend(variables);
     };
     cluster.edit(node, edit).unwrap();

@@ -9,7 +9,6 @@
 //! holds no bodies (`group::storage`).
 
 mod args;
-mod backup;
 mod balance;
 mod beat;
 mod body;
@@ -38,7 +37,6 @@ mod state;
 mod tls;
 
 pub use args::{Args, Latency};
-pub use backup::{Backup, BackupArgs, Contents, Copied, Place, backup, restore};
 
 /// The highest store level that this binary supports. It governs the store's files and the messages
 /// between its processes, and has nothing to do with the database's level.

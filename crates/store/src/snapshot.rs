@@ -14,16 +14,12 @@ use std::time::{Duration, Instant};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 
+pub use windlass_blob::s3::{NEW_SNAPSHOT as TAKE, SNAPSHOTS as FOLDER};
+
 use crate::command::{Meta, Object, Operation, Outcome, Query, Refusal};
 use crate::layout::{GroupId, Slot};
 use crate::router::Router;
 use crate::state::State;
-
-/// Keys under this folder are not stored. `.snapshot/NAME/KEY` is KEY in the snapshot of that name.
-pub const FOLDER: &str = ".snapshot/";
-
-/// Getting this key takes a snapshot, and returns its name.
-pub const TAKE: &str = ".snapshot/new";
 
 /// A snapshot is dropped when it has not been read for this long. Until then deleted space stays in use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);

@@ -4,6 +4,11 @@
 pub const CATALOG: &str = "catalog/";
 pub(super) const CHECKPOINTS: &str = "catalog/checkpoint/";
 
+/// `windlass store` serves its snapshots under this folder, and stores no key there.
+pub const SNAPSHOTS: &str = ".snapshot/";
+/// Getting this key takes one, and gives its name.
+pub const NEW_SNAPSHOT: &str = ".snapshot/new";
+
 /// S3's limit.
 pub const MAX_KEY_BYTES: usize = 1024;
 

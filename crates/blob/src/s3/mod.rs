@@ -36,7 +36,7 @@ use self::endpoints::Endpoints;
 pub use self::fault::Fault;
 pub use self::identity::{CHALLENGE_HEADER, Identity, KeyPair};
 use self::keys::CHECKPOINTS;
-pub use self::keys::{CATALOG, MAX_KEY_BYTES, directory};
+pub use self::keys::{CATALOG, MAX_KEY_BYTES, NEW_SNAPSHOT, SNAPSHOTS, directory};
 use self::lookup::{Dialer, Lookups};
 pub use self::nameless::{NAMELESS_HEADER, Nameless};
 use self::request::{Request, Sender};

@@ -6,9 +6,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use tokio::net::{TcpListener, TcpStream};
+use windlass_backup::{Backup, BackupArgs, Contents, Place, backup, restore};
 use windlass_blob::s3::S3Args;
 use windlass_blob::{Bucket, RESTORE_MARKER};
-use windlass_store::{Backup, BackupArgs, Contents, Place, backup, restore};
 
 use crate::cluster::{Cluster, bucket_at, files};
 use crate::minio::Minio;

@@ -8,10 +8,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use windlass_blob::{Listed, RESTORE_MARKER};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::index::{Entry, Index, stamp};
-use super::place::{Files, can_name_a_file};
-use super::source::{Listing, Source, is_hint};
-use super::{
+use crate::index::{Entry, Index, stamp};
+use crate::place::{Files, can_name_a_file};
+use crate::source::{Listing, Source, is_hint};
+use crate::{
     BackupArgs, CONCURRENT_COPIES, Contents, Copied, INCOMING, INDEX, NOTE_PROGRESS_EVERY, OBJECTS,
     OLD_INDEX, PARTIAL_INDEX, describe_failures, finished_index,
 };
@@ -21,9 +21,9 @@ const MAX_ROUNDS: usize = 300;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 
 /// An entry of this log never changes, so two buckets that differ in one are of different histories.
-pub(super) const CATALOG_LOG: &str = "catalog/log/";
+pub(crate) const CATALOG_LOG: &str = "catalog/log/";
 
-pub(super) struct Run {
+pub(crate) struct Run {
     pub contents: Contents,
     pub files: Files,
     /// The last finished backup, or nothing.
@@ -117,14 +117,14 @@ impl Run {
     }
 
     /// [`Self::catch_up`], where `source` lists the segments too.
-    pub(super) async fn catch_up_one(&mut self, source: &Source) -> Result<Index> {
+    pub(crate) async fn catch_up_one(&mut self, source: &Source) -> Result<Index> {
         let mut index = self.catch_up(source).await?;
         self.add_needed(&mut index).await;
         Ok(index)
     }
 
     /// Copies until one whole state of the bucket is held, and returns its index.
-    pub(super) async fn catch_up(&mut self, source: &Source) -> Result<Index> {
+    pub(crate) async fn catch_up(&mut self, source: &Source) -> Result<Index> {
         for _ in 0..MAX_ROUNDS {
             let listing = source.list("").await?;
             ensure!(!listing.contains_key(RESTORE_MARKER), "the bucket holds an unfinished restore");
@@ -149,18 +149,18 @@ impl Run {
     }
 
     /// Whether this very version of an object is held, or has been found unreadable.
-    pub(super) fn has_dealt_with(&self, key: &str, listed: &Listed) -> bool {
+    pub(crate) fn has_dealt_with(&self, key: &str, listed: &Listed) -> bool {
         self.held.get(key).is_some_and(|it| it.stamp == stamp(&listed.version))
             || self.failures.contains_key(key)
     }
 
     /// Asks this of an entry that has just been copied.
-    pub(super) async fn only_adds_schema(&self, key: &str) -> Result<bool> {
+    pub(crate) async fn only_adds_schema(&self, key: &str) -> Result<bool> {
         Ok(self.files.read(&format!("{OBJECTS}{key}")).await?.is_some_and(self.contents.only_adds_schema))
     }
 
     /// Copies what is new in `listing`, and returns its index unless an object changed or went meanwhile.
-    pub(super) async fn copy(&mut self, source: &Source, listing: &Listing) -> Result<Option<Index>> {
+    pub(crate) async fn copy(&mut self, source: &Source, listing: &Listing) -> Result<Option<Index>> {
         // The catalog comes first, since it shows whether this is the cluster that the backup is of.
         let (log, rest): (Vec<_>, Vec<_>) = (listing.keys())
             .filter(|key| !self.has_dealt_with(key, &listing[*key]))

@@ -7,10 +7,10 @@ use anyhow::{Result, bail};
 use windlass_blob::pairing::SEGMENTS;
 use windlass_blob::{Bucket, Listed};
 
-use super::BackupArgs;
-use super::index::Index;
-use super::source::{Listing, Source};
-use super::take::Run;
+use crate::BackupArgs;
+use crate::index::Index;
+use crate::source::{Listing, Source};
+use crate::take::Run;
 
 /// How many snapshots are tried.
 const MAX_SNAPSHOTS: usize = 20;
@@ -22,7 +22,7 @@ fn by_key(listed: Vec<Listed>) -> Listing {
 impl Run {
     /// A snapshot of the main bucket does not keep segments from being deleted in the other. So those are copied first,
     /// and the few that are new right after the snapshot. If one that it needs was merged away even so, another is taken.
-    pub(super) async fn catch_up_both(
+    pub(crate) async fn catch_up_both(
         &mut self,
         args: &BackupArgs,
         live: &Source,

@@ -8,11 +8,10 @@ use anyhow::{Context, Result, ensure};
 use futures::future::OptionFuture;
 use windlass_base::Env;
 use windlass_blob::pairing::{self, SEGMENTS};
-use windlass_blob::s3::{S3, S3Args, StoreName, Unreadable};
+use windlass_blob::s3::{NEW_SNAPSHOT, S3, S3Args, SNAPSHOTS, StoreName, Unreadable};
 use windlass_blob::{Bucket, Listed, Object, StoreError};
 
-use super::{BackupArgs, is_left_out};
-use crate::snapshot;
+use crate::{BackupArgs, is_left_out};
 
 /// How long one endpoint is asked for a snapshot before the next is.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3);
@@ -68,12 +67,12 @@ impl Source {
             // A snapshot is known only to the process that took it.
             let one = Arc::new(S3::new(&S3Args { endpoints: vec![endpoint.clone()], ..args.clone() })?);
             let at_one = Bucket::new(&Env::system(), one.clone());
-            match at_one.with_patience(SNAPSHOT_PATIENCE).get(snapshot::TAKE).await {
+            match at_one.with_patience(SNAPSHOT_PATIENCE).get(NEW_SNAPSHOT).await {
                 Ok(_) if one.store_name().zip(self.store).is_some_and(|(one, whole)| one != whole) => {
                     failure = Some(StoreError::Refused(format!("{endpoint} is of another store")));
                 }
                 Ok(Some(name)) => {
-                    let root = format!("{}{}/", snapshot::FOLDER, name.body.escape_ascii());
+                    let root = format!("{SNAPSHOTS}{}/", name.body.escape_ascii());
                     return Ok(Self { bucket: at_one, root, ..self.clone() });
                 }
                 Ok(None) => return Ok(self.clone()),

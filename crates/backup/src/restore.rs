@@ -14,8 +14,8 @@ use windlass_blob::pairing::{self, Pairer};
 use windlass_blob::s3::Unreadable;
 use windlass_blob::{Bucket, Created, Listed, RESTORE_MARKER, StoreError, Swapped};
 
-use super::index::{Entry, Index, stamp};
-use super::{
+use crate::index::{Entry, Index, stamp};
+use crate::{
     Backup, BackupArgs, CONCURRENT_COPIES, Copied, NOTE_PROGRESS_EVERY, connect, describe_failures,
     is_left_out,
 };

@@ -17,10 +17,10 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_blob::s3::{CATALOG, directory};
 
-use super::CONCURRENT_COPIES;
-use super::index::Index;
-use super::source::{Listing, Source};
-use super::take::{CATALOG_LOG, Run};
+use crate::CONCURRENT_COPIES;
+use crate::index::Index;
+use crate::source::{Listing, Source};
+use crate::take::{CATALOG_LOG, Run};
 
 const SHARDS: &str = "shard/";
 const WAL: &str = "wal/";
@@ -65,7 +65,7 @@ async fn list_wal(source: &Source) -> Result<Listing> {
 
 impl Run {
     /// Goes on from a listing of the whole bucket that has just been copied. `None` if too much changed meanwhile.
-    pub(super) async fn look(&mut self, source: &Source, mut state: Listing) -> Result<Option<Index>> {
+    pub(crate) async fn look(&mut self, source: &Source, mut state: Listing) -> Result<Option<Index>> {
         let had_only_streams = has_only_streams(&state);
         if !self.catch_databases(source, &mut state).await? {
             return Ok(None);

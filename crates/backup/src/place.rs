@@ -12,8 +12,6 @@ use bytes::Bytes;
 use windlass_blob::Bucket;
 use windlass_blob::s3::S3Args;
 
-use crate::group::storage::blocking;
-
 /// In a folder, a file is written under this name and then renamed.
 const DRAFT: &str = "index.new";
 
@@ -57,7 +55,7 @@ async fn on_disk<T: Send + 'static>(
     ensure!(can_name_a_file(name), "{name:?} cannot be the name of a file");
     let path = folder.join(name);
     let problem = format!("cannot {verb} {}", path.display());
-    blocking(move || work(&path)).await.context(problem)
+    tokio::task::spawn_blocking(move || work(&path)).await?.context(problem)
 }
 
 fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use windlass_base::{ClusterId, Level};
 
-use super::Backup;
-use super::index::Index;
-use super::take::{CATALOG_LOG, Run};
+use crate::Backup;
+use crate::index::Index;
+use crate::take::{CATALOG_LOG, Run};
 
 type Later<T> = LocalBoxFuture<'static, Result<T>>;
 
@@ -28,7 +28,7 @@ pub struct Contents {
 
 impl Run {
     /// Adds to `index` the segments that it needs and lacks, and returns those of which no copy is held.
-    pub(super) async fn add_needed(&mut self, index: &mut Index) -> BTreeSet<String> {
+    pub(crate) async fn add_needed(&mut self, index: &mut Index) -> BTreeSet<String> {
         let mut missed = BTreeSet::new();
         if !index.0.keys().any(|key| key.starts_with(CATALOG_LOG)) {
             return missed;
