@@ -12,6 +12,7 @@ use futures::{StreamExt, stream};
 use tokio::time::Instant;
 use windlass_base::{Epoch, HashSet, Incarnation, ShardId};
 use windlass_catalog::Catalog;
+use windlass_stream::slot::{SEAL_BYTES, SlotId};
 
 use crate::layout::{Slot, WAL_ROOT, parse_wal_key, wal_directory, wal_key};
 use crate::owner::Owner;
@@ -82,10 +83,16 @@ async fn is_released(
     Ok(!heirs.is_empty() || catalog.is_shard_dropped(shard))
 }
 
-/// Deletes what is released of the WALs of departed members. Returns whether they are all gone.
+/// Deletes what is released of the WALs of departed members, and slots that landed after their stream was closed.
+/// Returns whether they are all gone.
 pub async fn delete_departed_wals(files: Files<'_>, catalog: &Catalog) -> Result<bool, Error> {
     let mut wals = BTreeMap::<Incarnation, Vec<Slot>>::new();
-    for listed in files.bucket.list(WAL_ROOT, None).await? {
+    let listed = files.bucket.list(WAL_ROOT, None).await?;
+    let is_closed = |id| catalog.stream(id).is_none() && catalog.streams().any(|newer| newer.id > id);
+    let slots = listed.iter().filter(|it| it.size != SEAL_BYTES);
+    let late = slots.filter(|it| SlotId::parse(&it.key).is_some_and(|slot| is_closed(slot.stream)));
+    files.delete(late.map(|it| it.key.clone()).collect()).await;
+    for listed in listed {
         if let Some((incarnation, slot)) =
             parse_wal_key(&listed.key).filter(|key| catalog.has_departed(key.0))
         {

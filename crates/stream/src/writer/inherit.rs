@@ -21,6 +21,9 @@ use crate::slot::{SlotId, SlotIndex};
 const PREDECESSOR_PATIENCE: Duration = Duration::from_millis(500);
 const MAX_HANDED_ON_BYTES: usize = 16 << 20;
 
+/// A batch in doubt is nearly always in one of this many last slots, or in none. They are read first.
+const LATEST_SLOTS: u64 = 128;
+
 /// What was found between the floor and this generation's first slot.
 pub(super) struct Inheritance {
     /// A shard that may have had rows in one of these, and has not got past it, waits for it to be repaired.
@@ -31,13 +34,20 @@ pub(super) struct Inheritance {
     batches: Option<HashSet<(Incarnation, u64)>>,
 }
 
+/// All the batches in the slots of earlier generations from `since` on.
+pub(super) struct Latest {
+    since: u64,
+    batches: HashSet<(Incarnation, u64)>,
+}
+
 impl Writer {
     /// Reads the indexes of earlier generations, and goes on trying those that are damaged. Writes do not wait.
     pub(super) async fn inherit(&self) {
         let (node, mut missing) = (&*self.node, self.stream.kept(self.generation.first_slot).collect());
         let handed_on = self.ask_predecessor(&mut missing).await;
+        let latest = self.read_latest(&mut missing).await;
         let (mut batches, holes) = self.load(&mut missing).await;
-        batches.extend(self.adopt(handed_on));
+        batches.extend(self.adopt(handed_on).into_iter().chain(self.adopt(latest)));
         self.inheritance.send_replace(Some(Inheritance {
             holes,
             last_lost: missing.last().copied(),
@@ -66,6 +76,21 @@ impl Writer {
             }
         };
         futures::join!(forget, retry);
+    }
+
+    /// Tries once to read the last slots, so that writes in doubt need not wait for all the others.
+    async fn read_latest(&self, missing: &mut BTreeSet<u64>) -> BTreeMap<u64, SlotIndex> {
+        let (end, cluster) = (self.generation.first_slot, self.node.log.current().cluster());
+        let since = end.saturating_sub(LATEST_SLOTS).max(self.stream.trimmed_to());
+        let mut wanted = missing.range(since..).copied().collect();
+        let found =
+            history::load(&self.node.bucket, cluster, &self.stream, &mut wanted).await.unwrap_or_default();
+        if (since..end).all(|slot| found.contains_key(&slot)) {
+            let batches = found.values().flat_map(|slot| &slot.batches).copied().collect();
+            self.latest.send_replace(Some(Latest { since, batches }));
+        }
+        missing.retain(|slot| !found.contains_key(slot));
+        found
     }
 
     async fn load(&self, missing: &mut BTreeSet<u64>) -> (HashSet<(Incarnation, u64)>, Arc<Holes>) {
@@ -134,19 +159,26 @@ impl Writer {
 
     /// What became of a batch that was sent to an earlier generation. That one's end is committed, so this is final.
     pub async fn look_for(&self, batch: &Append<'_>) -> Option<Verdict> {
-        self.inherited(|Inheritance { last_lost, batches, .. }| {
+        let id = (batch.receiver, batch.id);
+        let verdict = |is_there: Option<bool>, is_covered: bool| match is_there {
+            Some(true) if obeys("A batch in doubt is looked for before it is sent again") => Verdict::Saved,
+            Some(_) if is_covered || !obeys("A batch is absent only if every slot was read") => {
+                Verdict::Refused(Cause::Moved)
+            }
+            _ => Verdict::Unknown(Cause::Moved),
+        };
+        let in_all = self.inherited(|Inheritance { last_lost, batches, .. }| {
             let is_covered =
                 batch.not_before >= self.stream.trimmed_to() && *last_lost < Some(batch.not_before);
-            match batches.as_ref().map(|batches| batches.contains(&(batch.receiver, batch.id))) {
-                Some(true) if obeys("A batch in doubt is looked for before it is sent again") => {
-                    Verdict::Saved
-                }
-                Some(_) if is_covered || !obeys("A batch is absent only if every slot was read") => {
-                    Verdict::Refused(Cause::Moved)
-                }
-                _ => Verdict::Unknown(Cause::Moved),
-            }
-        })
-        .await
+            verdict(batches.as_ref().map(|batches| batches.contains(&id)), is_covered)
+        });
+        let in_latest = async {
+            let mut latest = self.latest.subscribe();
+            let covers =
+                |latest: &Option<Latest>| latest.as_ref().is_some_and(|it| it.since <= batch.not_before);
+            let latest = latest.wait_for(covers).await.ok()?;
+            Some(verdict(latest.as_ref().map(|it| it.batches.contains(&id)), true))
+        };
+        tokio::select! { biased; verdict = in_latest => verdict, verdict = in_all => verdict }
     }
 }

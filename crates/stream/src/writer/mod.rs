@@ -20,7 +20,7 @@ use windlass_catalog::{Catalog, Change, Generation, Handoff, Stream};
 
 use self::append::{Intake, Stop};
 use self::feed::Feed;
-use self::inherit::Inheritance;
+use self::inherit::{Inheritance, Latest};
 pub use self::text::{Parsed, Parser};
 use crate::config::PING_PATIENCE;
 use crate::streams::Node;
@@ -41,6 +41,8 @@ pub(crate) struct Writer {
     settled: watch::Sender<u64>,
     /// There once the indexes of earlier generations have been read.
     inheritance: watch::Sender<Option<Inheritance>>,
+    /// There sooner, for the batches in doubt.
+    latest: watch::Sender<Option<Latest>>,
     load_percent: AtomicU64,
 }
 
@@ -62,6 +64,7 @@ impl Writer {
             feed: Mutex::new(Feed::new(stream.floor)),
             settled: watch::Sender::new(generation.first_slot),
             inheritance: watch::Sender::new(None),
+            latest: watch::Sender::new(None),
             load_percent: AtomicU64::new(0),
             generation,
             stream,

@@ -124,14 +124,15 @@ impl Writer {
         feed.drop_old_slots(Instant::now());
     }
 
-    /// Deletes whatever is trimmed, but for seals: a stalled writer could win a key that was freed.
+    /// Deletes whatever is trimmed or never settled, but for seals: a stalled writer could win a key that was freed.
     async fn patrol(&self, stream: &Stream) -> bool {
         let Ok(listed) = self.node.bucket.list(&directory(self.stream.id), None).await else { return false };
         let slots =
             listed.into_iter().filter(|it| it.size != SEAL_BYTES || !obeys("A seal is never deleted"));
-        let late = slots
-            .map(|it| it.key)
-            .filter(|key| SlotId::parse(key).is_some_and(|id| stream.is_trimmed(id.slot)));
+        // A slot beyond the end of its generation would otherwise wait for the floor, which an idle stream never raises.
+        let is_dead =
+            |id: SlotId| stream.is_trimmed(id.slot) || id.generation < stream.generation_of(id.slot).number;
+        let late = slots.map(|it| it.key).filter(|key| SlotId::parse(key).is_some_and(is_dead));
         self.delete(late.collect()).await
     }
 

@@ -184,9 +184,10 @@ fn only_a_tenure_that_lasts_passes_over_a_floor() {
         let it = Stage::streaming(sim).await;
         let fetch = it.world.trap(A, Before, STREAM, "");
         it.save(RECEIVER, 1).await;
-        let query = it.ask(A);
+        // An asker that hears of the move does not wait for A's answer.
+        let query = it.ask(RECEIVER);
         settle().await;
-        let deaf = it.deafen(A);
+        let deaf = [A, RECEIVER].map(|node| it.deafen(node));
         it.move_to(B).await;
         it.trim(B).await;
         drop(fetch);
@@ -209,9 +210,9 @@ fn only_a_tenure_that_lasts_passes_over_freed_slots() {
         for time in 1..6 {
             it.save(RECEIVER, time).await;
         }
-        let query = it.ask(A);
-        sleep(Duration::from_millis(20)).await;
-        let deaf = it.deafen(A);
+        let query = it.ask(RECEIVER);
+        settle().await;
+        let deaf = [A, RECEIVER].map(|node| it.deafen(node));
         it.move_to(B).await;
         it.flush(B).await;
         it.until(|| it.stream().trimmed_to() == 7).await;
