@@ -10,6 +10,7 @@
  *              BESIDE_PUT   the batch is cut at once, and the acknowledgement waits for the read.
  *                           If that shows the change, the answer is 504, or with RESEND the batch is sent again
  *              NO_READ      there is none
+ *              GUARDED_PUT  with NO_READ: the store takes the put only if the catalog still ends at the slot's stamp
  *
  * In its place: ANNOUNCE    the change is acknowledged only once the open generation's writer knows it
  *               TELL        and a query shows it only once the writer's mark says so too
@@ -76,6 +77,12 @@ byte later, saved;        /* Only the checks read these. */
 #define MAY_HAVE_CONFLICTED(g, r) false
 #endif
 
+#ifdef GUARDED_PUT
+#define IS_OUTDATED(g, r) (changed_at != NEVER && stamped_below[g] & BIT(r))
+#else
+#define IS_OUTDATED(g, r) false
+#endif
+
 inline acknowledge(g, r) {
     printf("request %d gets 204\n", r);
 #if defined(DELETE)
@@ -112,8 +119,13 @@ inline request(g, r) {
             printf("writer %d cuts request %d under entry %d\n", g, r, knows[g]);
             cut[g] = cut[g] | BIT(r); stamped_below[g] = stamped_below[g] | !KNOWS_CHANGE(g) << r
         fi }
+#ifdef GUARDED_PUT
     :: d_step {
-        cut[g] & ~landed[g] & BIT(r) && g == open ->
+        cut[g] & ~landed[g] & BIT(r) && IS_OUTDATED(g, r) ->
+        printf("the store turns request %d away\n", r); cut[g] = cut[g] & ~BIT(r); stamped_below[g] = stamped_below[g] & ~BIT(r) }
+#endif
+    :: d_step {
+        cut[g] & ~landed[g] & BIT(r) && g == open && !IS_OUTDATED(g, r) ->
         printf("request %d lands in generation %d\n", r, g);
         DEMAND(!(saved & BIT(r)), applied_twice);
 #if defined(DROP)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_base::{HashMap, HashSet, Sequence, ShardId, StreamId};
+use windlass_base::{HashMap, HashSet, Sequence, ShardId, StreamId, obeys};
 use windlass_stream::Report;
 
 use super::follow::fetch_together;
@@ -61,6 +61,12 @@ async fn attend(owner: Arc<Owner>, id: StreamId) {
             report_due = Instant::now() + REPORT_EVERY;
             flushed.extend(tenures().map(|it| (it.shard.id, it.contents.lock().places.flushed())));
             flushed.retain(|(shard, position)| reported.get(shard) != Some(position));
+            // Until the catalog says that a shard has a manifest, one that lost all its objects would be taken for new. The
+            // stream must then still have its rows.
+            let manifested = catalog.manifested();
+            flushed.retain(|&(shard, _)| {
+                manifested.contains(shard) || !obeys("A flush counts once the manifest is on record")
+            });
             halted = tenures().filter(|it| it.damage().is_some()).map(|it| it.shard.id).collect();
         }
         let report = Report { flushed: flushed.clone(), halted: halted.clone() };

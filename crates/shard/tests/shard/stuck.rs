@@ -161,3 +161,19 @@ async fn after_two_owners_have_died_the_rows_are_tried_in_a_sandbox() {
     assert!(cluster.failure_of(table).await.contains(&format!("{key} holds rows")));
     assert_eq!(cluster.read(other).await, rows(0..1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_shard_that_loses_all_its_objects_before_the_catalog_knows_of_them_loses_no_row() {
+    let mut config = Config::default();
+    config.streams.trim_interval = std::time::Duration::from_millis(50);
+    let (cluster, [a, _b, _c], table) = trio(config).await;
+    cluster.client.link.hold("get shard/");
+    cluster.write(table, &rows(0..1)).await;
+    a.shards.flush_all().await;
+    pass(5).await;
+    for key in cluster.keys("shard/").await {
+        cluster.store.delete(&key).await.unwrap();
+    }
+    cluster.replace(&[&a], "d", &[table]).await;
+    assert_eq!(cluster.read(table).await, rows(0..1));
+}
