@@ -18,6 +18,7 @@ mod cursor;
 mod members;
 pub mod message;
 mod query;
+mod upkeep;
 
 pub use members::NodeReply;
 pub use message::SegmentInfo;

@@ -11,15 +11,15 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use windlass_base::{DatabaseId, Env, HashMap, Sequence, TableId};
+use windlass_base::{Backoff, DatabaseId, Env, HashMap, Sequence, TableId};
 use windlass_catalog::{Catalog, Directory, Member, Shard, TableSchema};
 use windlass_log::Log;
-use windlass_peer::{Network, Service};
-use windlass_scan::{Frame, Scan, TimeRange};
+use windlass_peer::Network;
+use windlass_scan::{Frame, Scan};
 
 use crate::Error;
-use crate::cursor::{Cursor, REPLY_PATIENCE, Setback};
-use crate::message::{CursorId, Help, Open, Page, QueryId, Reply, Request, SegmentInfo};
+use crate::cursor::{Cursor, Setback};
+use crate::message::{CursorId, Help, Open, Page, QueryId, Request};
 
 /// How long a scan keeps looking for a shard's owner after its first setback.
 const FAILOVER_PATIENCE: Duration = Duration::from_secs(10);
@@ -115,17 +115,6 @@ impl Reader {
         Ok(attempt(self.query(tail)).await)
     }
 
-    /// Returns once every owner of a table's shards knows the catalog's tail, and no earlier owner's WAL can
-    /// grow. Call it before acknowledging the drop or renaming of a field: an owner that had not heard could
-    /// still log a line sent afterwards under the old IDs, and a replay would show that line in part.
-    pub async fn announce(&self, database: DatabaseId, table: TableId) -> Result<(), Error> {
-        let nothing = Scan { time: TimeRange::EMPTY, ..Scan::rows(table, Vec::new()) };
-        match self.begin().await?.scan(database, nothing).await {
-            Ok(_) | Err(Error::Dropped) => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
     fn query(&self, catalog: Arc<Catalog>) -> Query {
         Query(Arc::new(State {
             id: QueryId(self.env.random()),
@@ -188,44 +177,6 @@ impl Query {
         }
         let streams = opened.into_iter().map(|(cursor, first)| cursor.frames(first).boxed());
         Ok(stream::select_all(streams).boxed())
-    }
-
-    /// The segments of a database, by shard and oldest first. Fails if one of its shards is on the move.
-    pub async fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentInfo>, Error> {
-        let mut segments = Vec::new();
-        for shard in self.catalog().database(database).ok_or(Error::Dropped)?.shards() {
-            let request = Request::Segments { shard: shard.id, epoch: shard.epoch };
-            match timeout(REPLY_PATIENCE, self.ask_owner(shard, request)).await {
-                Ok(Some(Reply::Segments(listed))) => segments.extend(listed),
-                _ => return Err(Error::Unavailable(format!("shard {} has no owner that answers", shard.id))),
-            }
-        }
-        Ok(segments)
-    }
-
-    /// Has every shard of a database carry out all row deletions in [`Self::catalog`]. This has no time limit,
-    /// but gives up on an owner that departs.
-    pub async fn purge(&self, database: DatabaseId) -> Result<(), Error> {
-        let (sequence, log) = (self.catalog().sequence(), &self.0.reader.log);
-        let purge = async |shard: &Arc<Shard>| {
-            let mut catalogs = log.subscribe_topology();
-            let moved = catalogs.wait_for(|it| it.shard(shard.id).is_none_or(|now| now.epoch > shard.epoch));
-            let request = Request::Purge { shard: shard.id, epoch: shard.epoch, sequence };
-            let reply = tokio::select! {
-                biased;
-                reply = self.ask_owner(shard, request) => reply,
-                () = async { drop(moved.await) } => None,
-            };
-            let unavailable = || Error::Unavailable(format!("shard {} was not purged: {reply:?}", shard.id));
-            (reply == Some(Reply::Purged)).then_some(()).ok_or_else(unavailable)
-        };
-        let shards = self.catalog().database(database).ok_or(Error::Dropped)?.shards();
-        futures::future::try_join_all(shards.iter().map(purge).collect::<Vec<_>>()).await.map(drop)
-    }
-
-    async fn ask_owner(&self, shard: &Shard, request: Request) -> Option<Reply> {
-        let address = self.catalog().member(shard.owner?)?.peer_address.as_str().into();
-        Reply::decode(&self.0.reader.network.call(&address, Service::Scan, request.encode()).await.ok()?).ok()
     }
 
     /// Whether the tables that this query looked up were as new as in `tail`.
@@ -334,7 +285,7 @@ impl Query {
     ) -> futures::future::BoxFuture<'a, Result<Option<Opened>, Error>> {
         let reader = &self.0.reader;
         let opening = async move {
-            let (mut pause, mut deadline) = (FIRST_PAUSE, None);
+            let (mut backoff, mut deadline) = (Backoff::new(FIRST_PAUSE, MAX_PAUSE), None);
             loop {
                 let reason = match self.try_open(&catalog, &shard, scan, keep_above).await {
                     Ok(opened) => return Ok(Some(vec![opened])),
@@ -344,11 +295,10 @@ impl Query {
                 if Instant::now() >= *deadline.get_or_insert(Instant::now() + FAILOVER_PATIENCE) {
                     return Err(Error::Unavailable(format!("shard {} cannot be read: {reason}", shard.id)));
                 }
-                if timeout(reader.env.jitter(pause), reassigned(&reader.log, &shard)).await.is_err() {
+                if timeout(backoff.next_pause(&reader.env), reassigned(&reader.log, &shard)).await.is_err() {
                     // The entry that says so may not have been pushed here.
                     let _ = timeout(MAX_PAUSE, reader.log.fresh()).await;
                 }
-                pause = MAX_PAUSE.min(pause * 2);
                 catalog = reader.log.current();
                 match catalog.shard(shard.id) {
                     Some(current) => shard = current.clone(),
