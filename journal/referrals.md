@@ -58,7 +58,7 @@ On 150 machines the first run still had a p99 of 3.5 s and 857 failed attempts. 
 
 - The hottest database had been divided among streams, so its writes were not referred. A receiver now looks up the tables of such a body in the directory.
 - Each verdict carried every entry that its asker lacked, and an asker has up to 12 batches in flight. While a new cluster was given 110,000 columns a second,
-  nine coordinators in a row drowned in their own replies and were evicted. A verdict now carries one entry at most to a writer, and 4 KiB to anybody else. After that the load took 24 s where it took 42.
+  the nine newest members, which take that role in turn, were evicted one after another. A verdict now carries one entry at most to a writer, and 4 KiB to anybody else. After that the load took 24 s where it took 42.
 
 A process that shows 22% of such a machine has filled it, since the rest goes to the network. The coordinator was there at 900 batches and 850 pushes a second, so
 a writer now gets an entry with its verdict in place of a push. The writer of the hottest table is there too, at about 1,500 requests a second, and only a split across streams would relieve it.
@@ -68,5 +68,5 @@ such a load five times slower on every network to suit the worst one. It was not
 
 ## Idle nodes
 
-An idle node woke about 40 times a second, for a dozen timers that each did next to nothing. Routine checks now wake together, four times a second, and
+By their periods, an idle node woke about 40 times a second for a dozen timers that each did next to nothing. Routine checks now wake together, four times a second, and
 connections are kept alive every 70 s where it was 12. Together that took a quiet node from 7 to 5 thousandths of a core, or 0.3 cores on the fleet.
