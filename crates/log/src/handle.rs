@@ -28,6 +28,8 @@ use crate::{
 const COMPARISON_PATIENCE: Duration = Duration::from_millis(250);
 /// Each earlier run of a node may have left one join on its way, which can overtake this run's once.
 const MAX_JOIN_ATTEMPTS: usize = 16;
+/// The most entries that go along with another message. Its receiver may get many such at once, and can fetch the rest.
+pub(crate) const SIDE_NEWS_BYTES: usize = 64 << 10;
 const PRELOAD_STRETCH: usize = 16;
 /// Few, since the store process that has the checkpoint also answers everybody's reads of the tail.
 const PRELOADS_AT_ONCE: usize = 8;
@@ -161,7 +163,12 @@ impl Log {
     /// What a node whose last entry is `have` needs in order to be as far as this one. Sent along with a message
     /// that names a sequence, it spares the receiver a call of its own.
     pub fn news(&self, have: Sequence) -> News {
-        self.0.chain.news(have)
+        self.0.chain.news_within(have, SIDE_NEWS_BYTES)
+    }
+
+    /// Applies the entries in some news, as far as they follow on from this node's.
+    pub fn hear(&self, news: News) {
+        let _ = self.0.hear(news);
     }
 
     /// A catalog at least as new as that of the node which gave this news. If that node took the news after a

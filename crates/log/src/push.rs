@@ -24,8 +24,8 @@ use crate::replica::Replica;
 
 /// The most stretches that one node serves.
 const FAN_OUT: usize = 16;
-/// The most that a coordinator sends to the relays of one entry. They read a larger one from the store.
-const PUSHED_BYTES: usize = 128 << 10;
+/// A larger entry goes down the tree to everybody, since the relays could not hand it out fast enough.
+const LARGE_ENTRY_BYTES: usize = 16 << 10;
 /// What it adds to a verdict for any other member, which has a relay to fetch the rest from.
 const VERDICT_NEWS_BYTES: usize = 4 << 10;
 const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,12 +36,10 @@ impl Replica {
     pub fn announce(&self, entry: &Entry, answered: &[Incarnation]) -> usize {
         let catalog = self.chain.current();
         let relays = self.stream_relays(&catalog);
-        if relays.is_empty() || catalog.topology_sequence() >= entry.sequence {
+        let is_large = entry.object.len() > LARGE_ENTRY_BYTES;
+        if relays.is_empty() || is_large || catalog.topology_sequence() >= entry.sequence {
             self.push(entry, Incarnation(0), Incarnation(u64::MAX));
             return catalog.members().len();
-        }
-        if entry.object.len() * relays.len() > PUSHED_BYTES {
-            return relays.len();
         }
         let others = relays.iter().filter(|relay| {
             Some(relay.incarnation) != self.chain.me() && !answered.contains(&relay.incarnation)
@@ -58,7 +56,7 @@ impl Replica {
             _ if relays.is_empty() || batch.sender.is_none() => self.chain.news(batch.have),
             true => {
                 let before_newest = Sequence(self.chain.sequence().0 - 1);
-                self.chain.news_within(batch.have.max(before_newest), PUSHED_BYTES / relays.len())
+                self.chain.news_within(batch.have.max(before_newest), LARGE_ENTRY_BYTES)
             }
             false => self.chain.news_within(batch.have, VERDICT_NEWS_BYTES),
         }

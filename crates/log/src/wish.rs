@@ -14,6 +14,7 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Change, Draft, Intent, Refusal, Verdict};
 
 use crate::LogError;
+use crate::handle::SIDE_NEWS_BYTES;
 use crate::message::{Ask, Reply};
 use crate::outbox::Lane;
 use crate::replica::Replica;
@@ -86,7 +87,7 @@ impl Replica {
             return Reply::Gone;
         }
         match self.enqueue(Lane::Wishes, wishes).await {
-            Ok(outcomes) => Reply::Outcomes { outcomes, news: self.chain.news(have) },
+            Ok(outcomes) => Reply::Outcomes { outcomes, news: self.chain.news_within(have, SIDE_NEWS_BYTES) },
             Err(LogError::Unavailable(_)) => Reply::Busy,
             Err(LogError::Halted(_)) => Reply::Gone,
         }

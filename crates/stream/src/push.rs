@@ -5,11 +5,16 @@
 //! passed over, and its rows still count as waiting.
 
 use bytes::Bytes;
-use windlass_base::{Reader, Sequence, StreamId, Writer, obeys};
+use windlass_base::{Incarnation, Reader, Sequence, StreamId, Writer, obeys};
 use windlass_catalog::records::PEER_V3;
+use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Shard, Stream};
 
+use crate::message::Reply;
 use crate::{Fetched, Setback, Streams, Want};
+
+/// About two seconds' worth. An owner that was asked longer ago has probably read them since.
+const MAX_ENTRIES_PUSHED: u64 = 80;
 
 /// The reply to a fetch that nobody made.
 ///
@@ -56,9 +61,32 @@ impl Streams {
             return None;
         }
         let writer = self.0.writer((stream.id, stream.current().number))?;
-        let (from, reply) = writer.unasked(shard.database, shard.range, sequence)?;
+        let have = self.guess_catalog_of(catalog, shard.owner?, sequence);
+        let (from, reply) = writer.unasked(shard.database, shard.range, have)?;
         self.0.metrics.pushes.inc();
         Some(Push { stream: stream.id, from, reply }.to_bytes())
+    }
+
+    /// In a large cluster an owner is not sent the catalog's entries as they come, and would have to fetch those up to
+    /// `sequence` before it could scan. So a push brings the ones since this node's last push to it, if they are few.
+    fn guess_catalog_of(&self, catalog: &Catalog, owner: Incarnation, sequence: Sequence) -> Sequence {
+        let mut told = self.0.told.lock();
+        if told.len() > 2 * catalog.members().len() {
+            told.retain(|&member, _| !catalog.has_departed(member));
+        }
+        let is_near = |last: &Sequence| *last <= sequence && sequence.0 - last.0 <= MAX_ENTRIES_PUSHED;
+        told.insert(owner, sequence)
+            .filter(|last| self.0.log.refers(catalog) && is_near(last))
+            .unwrap_or(sequence)
+    }
+
+    /// Applies the catalog entries that came with a push.
+    pub fn hear(&self, pushed: &Bytes) {
+        if let Some(push) = Push::read(pushed)
+            && let Ok(Reply::Rows { news, .. }) = Reply::decode(&push.reply)
+        {
+            self.0.log.hear(news);
+        }
     }
 
     /// As [`Self::fetch`], from a push that serves `wants`.

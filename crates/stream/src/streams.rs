@@ -34,6 +34,8 @@ pub(crate) struct Node {
     pub me: Incarnation,
     pub links: Links,
     pub parser: OnceLock<Parser>,
+    /// The catalog that each owner needed for the last scan that this node pushed it rows for.
+    pub told: Mutex<BTreeMap<Incarnation, Sequence>>,
     pub metrics: Metrics,
     /// Memory for batches that have no verdict, and for settled slots.
     pub queued: Budget,
@@ -81,6 +83,7 @@ impl Streams {
             me: log.incarnation(),
             links: Links::default(),
             parser: OnceLock::new(),
+            told: Mutex::default(),
             metrics: Metrics::new(env),
             queued: Budget::new(config.queue_bytes),
             cached: Budget::new(config.cache_bytes),

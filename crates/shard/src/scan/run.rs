@@ -81,6 +81,9 @@ struct Pager<'a> {
 /// A snapshot that holds all that the query must see. This may be dropped and begun again.
 pub(super) async fn pin(owner: &Arc<Owner>, open: &Open) -> Result<Pinned, Reply> {
     if windlass_base::obeys("A scan names its epoch") {
+        if owner.log.current().sequence() < open.sequence {
+            owner.streams.hear(&open.pushed);
+        }
         catch_up(owner, open.sequence).await?;
     }
     let kept = owner.scans.pins.lock().get(&super::pin_key(open)).map(|(pin, _)| pin.clone());
