@@ -63,8 +63,14 @@ On 150 machines the first run still had a p99 of 3.5 s and 857 failed attempts. 
 A process that shows 22% of such a machine has filled it, since the rest goes to the network. The coordinator was there at 900 batches and 850 pushes a second, so
 a writer now gets an entry with its verdict in place of a push. The writer of the hottest table is there too, at about 1,500 requests a second, and only a split across streams would relieve it.
 
-At 175,000 columns a second the relays still stall, since each serves every entry to ten members. Pacing the coordinator by bytes would end that, and would make
-such a load five times slower on every network to suit the worst one. It was not done.
+At 175,000 columns a second the relays still stalled, since each handed every entry to ten members, some of them several times over. The first thought was
+that their links were too thin and that the coordinator should slow down. But 0.3.0 took the same load in 12 s, by pushing everything down a tree. So large entries go down the tree again.
+
+## A writer that drowned, and its successors
+
+A rehearsal of the upgrade from 0.3.0 found the cost of all this. That release had split the hottest database into many shards, and every query of it now went to one writer, which
+made 270 scans a second on top of its batches. It was sealed for its silence. Its successor got the same load with cold caches, and so on every 4 s for over a minute.
+A referral is only ever an economy, so it now yields first: none goes to a stream that was just sealed, to a writer that is behind, or for a table of more than two shards.
 
 ## Idle nodes
 

@@ -95,7 +95,7 @@ pub(crate) async fn refer(
     }?;
     let text_bytes = if is_gzipped { gzip::size_hint(bytes) } else { bytes.len() };
     let suits = options.accept_partial
-        && shared.log.referee(&catalog, stream).is_some()
+        && shared.streams.referee(&catalog, stream).is_some()
         && bytes.len() <= MAX_SENT_BYTES
         && text_bytes <= MAX_TEXT_BYTES.min(max_text_bytes)
         && (text_bytes <= TRIFLE_BYTES

@@ -8,13 +8,11 @@ use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use windlass_base::{DatabaseId, Env, Incarnation, Level, Sequence, StreamId, TableId};
+use windlass_base::{DatabaseId, Env, Incarnation, Level, Sequence, TableId};
 use windlass_blob::Bucket;
 use windlass_catalog::records::PEER_V3;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{
-    Catalog, Change, Departure, Directory, Intent, Member, MemberState, NodeInfo, Part, Refusal, TableSchema,
-};
+use windlass_catalog::{Catalog, Change, Departure, Directory, Intent, NodeInfo, Part, Refusal, TableSchema};
 use windlass_peer::{Network, Service};
 
 use crate::message::{News, Outcome, Reply, Request};
@@ -181,13 +179,6 @@ impl Log {
     /// Whether the cluster is so large that a node would meet a table too seldom to keep it at hand.
     pub fn refers(&self, catalog: &Catalog) -> bool {
         catalog.members().len() > self.0.config.direct_readers && catalog.level() >= PEER_V3.level()
-    }
-
-    /// The member to which this node should refer the requests for a stream's tables, if there is one.
-    pub fn referee<'a>(&self, catalog: &'a Catalog, stream: StreamId) -> Option<&'a Arc<Member>> {
-        let writer = catalog.member(catalog.stream(stream).filter(|_| self.refers(catalog))?.writer())?;
-        (writer.state == MemberState::Active && Some(writer.incarnation) != self.0.chain.me())
-            .then_some(writer)
     }
 
     /// When this node last saw a member join or depart, by its monotonic clock and by its wall clock.

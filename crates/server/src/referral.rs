@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use windlass_base::metrics::Counter;
 use windlass_base::{DatabaseId, Env, HashMap};
@@ -32,8 +33,13 @@ const PATIENCE: Duration = Duration::from_millis(300);
 const RESPITE: Duration = Duration::from_secs(5);
 /// A larger result would hold up the batches that share its connection.
 const MAX_ANSWER_BYTES: usize = 128 << 10;
+/// The writer would have to call the owner of each, where every other node has time to spare.
+const MAX_SHARDS: usize = 2;
+/// A writer that has this many referred queries in progress is behind, and sends further ones back.
+const MAX_IN_PROGRESS: usize = 24;
 
 pub(crate) struct Referrals {
+    room: Semaphore,
     network: Arc<dyn Network>,
     /// The databases whose queries are not referred, and until when.
     kept: Mutex<HashMap<DatabaseId, Instant>>,
@@ -44,6 +50,7 @@ impl Referrals {
     pub fn new(env: &Env, network: Arc<dyn Network>) -> Self {
         let help = "Queries that this node referred to a writer, and then ran itself";
         Self {
+            room: Semaphore::new(MAX_IN_PROGRESS),
             network,
             kept: Mutex::default(),
             returned: env.metrics().counter("sql_returned_queries", help),
@@ -64,13 +71,20 @@ impl Referrals {
 /// The whole result in the format named, or `None` if this node must run the query.
 pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> Option<Bytes> {
     let Reading { server, caller, address } = reading;
-    let (referrals, log) = (&server.referrals, &server.node.session()?.log);
-    let catalog = log.current();
+    let (referrals, session) = (&server.referrals, server.node.session()?);
+    let catalog = Some(session.log.current()).filter(|catalog| session.log.refers(catalog))?;
     let database = catalog.database_named(&request.database)?;
-    let writer = log.referee(&catalog, catalog.route(database.shards().first()?)?.stream)?;
-    if referrals.keeps(database.id) || request.params != Params::default() || !request.is_simple() {
+    if referrals.keeps(database.id) || request.params != Params::default() {
         return None;
     }
+    let shards = match (database.shards(), request.only_table()?) {
+        (only @ [_], _) => only,
+        (_, table) => {
+            let directory = timeout(PATIENCE, session.log.tables(database.id)).await.ok()?.ok()?;
+            Some(database.shards_of_table(directory.get(&table)?)).filter(|it| it.len() <= MAX_SHARDS)?
+        }
+    };
+    let writer = session.shards.streams().referee(&catalog, catalog.route(shards.first()?)?.stream)?;
     let referral = Referral {
         token: if let Caller::Scoped(token) = caller { Some(token.hash) } else { None },
         address: address.map(|address| address.to_string()),
@@ -99,7 +113,9 @@ pub(crate) fn serve(server: &Arc<Server>) {
 }
 
 async fn handle(server: Weak<Server>, message: Bytes) -> Bytes {
-    let body = timeout(PATIENCE, answer(server, &message)).await;
+    let Some(server) = server.upgrade() else { return Reply::Failed.encode().into() };
+    let Ok(_room) = server.referrals.room.try_acquire() else { return Reply::TooMuch.encode().into() };
+    let body = timeout(PATIENCE, answer(server.clone(), &message)).await;
     let reply = match &body {
         Ok(Some(Body::Whole(body))) if body.len() <= MAX_ANSWER_BYTES => Reply::Answer(body),
         Ok(None) => Reply::Failed,
@@ -108,9 +124,8 @@ async fn handle(server: Weak<Server>, message: Bytes) -> Bytes {
     reply.encode().into()
 }
 
-async fn answer(server: Weak<Server>, message: &[u8]) -> Option<Body> {
-    let (server, Referral { token, address, database, sql, format }) =
-        (server.upgrade()?, Referral::decode(message).ok()?);
+async fn answer(server: Arc<Server>, message: &[u8]) -> Option<Body> {
+    let Referral { token, address, database, sql, format } = Referral::decode(message).ok()?;
     // The query's own read of the tail shows whether the token still holds.
     let caller = match token {
         Some(hash) => Caller::Scoped(server.node.session()?.log.current().token(&hash)?.into()),

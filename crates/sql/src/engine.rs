@@ -1,5 +1,6 @@
 //! The way in: admission, parsing and the deadline.
 
+use std::borrow::Cow;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -37,9 +38,9 @@ pub struct Request {
 }
 
 impl Request {
-    /// Whether it has one of the forms that devices and dashboards send, which take one scan and little planning.
-    pub fn is_simple(&self) -> bool {
-        Quick::read(&self.sql).is_some()
+    /// Its table, if it has one of the forms that devices and dashboards send, which take one scan and little planning.
+    pub fn only_table(&self) -> Option<Cow<'_, str>> {
+        Quick::read(&self.sql).map(|quick| quick.table)
     }
 }
 

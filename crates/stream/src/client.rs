@@ -1,5 +1,6 @@
 //! Saving a batch in a stream, and asking its writer what is due.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
@@ -7,7 +8,7 @@ use windlass_base::{Backoff, DatabaseId, Sequence, ShardId, StreamId};
 use windlass_batch::{BatchId, Cause, Packed, Rows, Verdict};
 use windlass_catalog::records::PACKED_ROWS;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, ShardRange, Stream};
+use windlass_catalog::{Catalog, Member, MemberState, ShardRange, Stream};
 use windlass_peer::CallError;
 
 use crate::config::due_patience;
@@ -78,6 +79,14 @@ impl Streams {
     /// This node's, which it takes to be every member's.
     pub fn cores(&self) -> usize {
         self.0.config.cores
+    }
+
+    /// The member to which this node should refer the requests for a stream's tables, if there is one. A writer that
+    /// was sealed may have had too much to do, so its successor is given no more than it must have.
+    pub fn referee<'a>(&self, catalog: &'a Catalog, stream: StreamId) -> Option<&'a Arc<Member>> {
+        let (node, writer) = (&self.0, catalog.member(catalog.stream(stream)?.writer())?);
+        let is_fit = writer.state == MemberState::Active && writer.incarnation != node.me;
+        (is_fit && node.log.refers(catalog) && !node.links.was_sealed_lately(stream)).then_some(writer)
     }
 
     /// Says what this node's writers do with a text. Only the first call counts.
