@@ -1,21 +1,26 @@
 //! A segment behind its summary. The first byte decides whether it is read whole, queried beside a memtable, or
-//! merged with a sound one.
+//! merged with a sound one, and whether it is a rollup's.
 #![no_main]
 
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use windlass_base::Reader;
+use windlass_base::{ColumnId, Reader, RollupId, Sequence};
 use windlass_batch::Rows;
 use windlass_fuzz::generate::Generator;
-use windlass_fuzz::shard::{CLUSTER, Shard};
+use windlass_fuzz::shard::{CLUSTER, Shard, open_rollup};
 use windlass_fuzz::{block_on, encoded, scan_all, seed, small_batch};
-use windlass_segment::{Plan, Segment, SegmentFormat, Sizes, Summary, inspect};
+use windlass_scan::{Scan, TimeRange};
+use windlass_segment::{Erasures, Plan, RollupRules, Segment, SegmentFormat, Sizes, Summary, inspect};
 
 static SOUND: LazyLock<Rows> = LazyLock::new(|| small_batch(&mut Generator::new(1)));
 
 fn format(choice: u8) -> SegmentFormat {
     if choice & 4 == 0 { SegmentFormat::FIRST } else { SegmentFormat::SECOND }
+}
+
+fn rules(choice: u8) -> Option<RollupRules> {
+    (choice & 12 == 12).then(|| open_rollup(RollupId(1), 50_000))
 }
 
 async fn stored(seed: u64) -> Vec<u8> {
@@ -26,6 +31,12 @@ async fn stored(seed: u64) -> Vec<u8> {
     }
     (0..=seed % 3).for_each(|_| shard.write(small_batch(&mut generator)));
     shard.flush().await;
+    if let Some(rules) = rules(seed as u8) {
+        shard.erase_in_every_table(Erasures { rollups: vec![rules], ..Erasures::default() });
+        let (raw, keep) = (shard.segments.clone(), shard.keep.clone());
+        let built = shard.engine.roll_up(rules.id, raw, keep, i64::MAX, Sequence(0)).next().await.unwrap();
+        shard.segments.extend(built.map(Segment::from));
+    }
     let Some(Segment { summary, reader, .. }) = shard.segments.pop() else { return Vec::new() };
     let bytes = reader.read(std::slice::from_ref(&(0..summary.bytes))).await.unwrap();
     [&[seed as u8], &encoded(&summary, Summary::encode)[..], &bytes[0]].concat()
@@ -35,7 +46,8 @@ async fn check(input: &[u8]) -> Option<()> {
     let mut input = Reader::new(input);
     let choice = input.u8().ok()?;
     let mut generator = Generator::new(choice.into());
-    let summary = Summary { format: format(choice), ..Summary::decode(&mut input).ok()? };
+    let rollup = rules(choice).map(|rules| rules.id);
+    let summary = Summary { format: format(choice), rollup, ..Summary::decode(&mut input).ok()? };
     _ = inspect(input.rest(), CLUSTER, summary.id);
     let mut shard = Shard::new(u64::MAX);
     shard.segments.push(Segment {
@@ -44,6 +56,13 @@ async fn check(input: &[u8]) -> Option<()> {
         reader: Arc::new(Bytes::copy_from_slice(input.rest())),
         visible: None,
     });
+    if let Some(rules) = rules(choice) {
+        let dropped_columns = vec![(ColumnId(u32::from(choice >> 4)), Sequence(1))];
+        shard.erase_in_every_table(Erasures { dropped_columns, rollups: vec![rules], ..Erasures::default() });
+        let scan = || Scan { rollup, time: TimeRange::ALL, ..generator.scan() };
+        let scan = std::iter::repeat_with(scan).find(|scan| scan.fits_buckets_of(rules.width).is_ok())?;
+        return shard.scan(&scan).await.ok().map(drop);
+    }
     if choice % 4 == 0 {
         scan_all(&shard).await;
         return Some(());

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use windlass_backup::{Backup, Place};
 use windlass_base::{ColumnKind, Env};
 use windlass_blob::Bucket;
-use windlass_catalog::{Change, Database, Note, TableSchema};
+use windlass_catalog::{Change, Database, Note, Rollup, RollupTerms, TableSchema};
 use windlass_node::{Node, NodeConfig, Session};
 use windlass_peer::MemoryHub;
 use windlass_sql::{Engine, Limits, Request};
@@ -87,6 +87,10 @@ impl Copy {
                 self.session.log.table(self.source.id, name).await?.context("a table has vanished")?;
             self.table(&table, load).await.with_context(|| format!("cannot copy the table {name}"))?;
         }
+        for rollup in self.source.listed_rollups() {
+            let name = &rollup.terms.name;
+            self.rollup(rollup).await.with_context(|| format!("cannot create the rollup {name}"))?;
+        }
         // Last, so that no row is refused for having expired while it was on its way.
         match self.source.shown_retention() {
             Some(period) => {
@@ -94,6 +98,27 @@ impl Copy {
             }
             None => Ok(()),
         }
+    }
+
+    /// The copy computes it anew from its rows.
+    async fn rollup(&self, rollup: &Rollup) -> Result<()> {
+        let (RollupTerms { name, every, retention, .. }, mut tables) = (&rollup.terms, Vec::new());
+        for &id in &rollup.terms.tables {
+            tables.extend(self.session.log.table_by_id(self.source.id, id).await?.map(|it| it.name.clone()));
+        }
+        if tables.is_empty() && !rollup.terms.tables.is_empty() {
+            return Ok(());
+        }
+        let expiring = self.source.tables_with_rules().any(|(_, rules)| rules.retention.is_some());
+        if expiring || self.source.retention.is_some() || rollup.latest_closed() > i64::MIN {
+            eprintln!(
+                "warning: the copy's rollup {name} lacks the figures of rows that have expired; only a restore of the \
+                 whole cluster has those"
+            );
+        }
+        let (every, period) = (text_of(*every), retention.map(text_of));
+        let keys = json!({"name": name, "every": every, "tables": tables, "retention_period": period});
+        self.configure(Method::POST, "rollup", keys).await
     }
 
     async fn configure(&self, method: Method, what: &str, mut keys: Value) -> Result<()> {

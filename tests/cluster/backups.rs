@@ -18,6 +18,7 @@ n" -5"#;
         .await
         .expect(204);
     cluster.typed("database retain plant 100y").await.ok();
+    cluster.typed("rollup create --db plant ten --every 10min --table t --retention 200y").await.ok();
     let contents = async |database: &str| {
         let mut all = Vec::new();
         for sql in [r#"SELECT * FROM "a ""b"",c""#, "SELECT * FROM t ORDER BY time, id", "SELECT * FROM wide"]
@@ -37,6 +38,8 @@ n" -5"#;
     assert!(restore(&["--db", "absent"]).await.failed().contains("no database absent"));
     restore(&["--db", "plant", "--as", "copy"]).await.ok();
     assert_eq!(contents("copy").await, before);
+    let rollups = async |db: &str| cluster.typed(&format!("rollup list --db {db}")).await.ok();
+    assert_eq!(rollups("copy").await, rollups("plant").await);
     let listed = cluster.get(0, "/api/v3/configure/database").await.json();
     let periods: Vec<_> = listed.as_array().unwrap().iter().map(|row| &row["retention_period"]).collect();
     assert!(periods[0] == periods[2] && periods[0] != periods[1], "{listed}");

@@ -19,6 +19,7 @@ mod releases;
 mod repairing;
 mod restarts;
 mod rolls;
+mod rollups;
 mod settings;
 mod support;
 mod tenants;

@@ -1,14 +1,14 @@
 //! The bytes of the second and third forms. Those of the first are pinned beside the WAL's, in `windlass-shard`.
 
 use windlass_base::{
-    ClusterId, Epoch, Incarnation, Level, SEAL_HEADER_BYTES, Seal, SealError, Sequence, ShardId, StreamId,
-    StreamPosition, TableId,
+    ClusterId, Epoch, Incarnation, Level, RollupId, SEAL_HEADER_BYTES, Seal, SealError, Sequence, ShardId,
+    StreamId, StreamPosition, TableId,
 };
 use windlass_catalog::records::{MANIFEST_V1, MANIFEST_V2, VOLUMES};
 use windlass_catalog::{Position, ShardRange};
 use windlass_manifest::{Manifest, Part, Rank, Slot, Tier, Unflushed, Volume};
 use windlass_scan::TimeRange;
-use windlass_segment::{SegmentFormat, SegmentId, Summary};
+use windlass_segment::{Rolled, SegmentFormat, SegmentId, Summary};
 
 const CLUSTER: ClusterId = ClusterId(0x0102);
 const BODY: &str = "\
@@ -21,6 +21,13 @@ const THIRD_BODY: &str = "\
     02020104043ccdab00000000000001a01f64010905000000000000000600000000000000010000000000000001000000\
     0000000001000000000000000100000000000000038407413d010708000201000000010708014602010000010708090a\
     00";
+const ROLLUP_BODY: &str = "\
+    050c0001043c031e011f0107080003043ccdab00000000000001a01f6401090500000000000000060000000000000001\
+    00000000000000010000000000000001000000000000000100000000000000038407413d0107080002010102010b043c\
+    cdab00000000000001a01f64010905000000000000000600000000000000010000000000000001000000000000000100\
+    0000000000000100000000000000038407413d0107080002010103024200043ccdab00000000000001a01f6401090500\
+    000000000000060000000000000001000000000000000100000000000000010000000000000001000000000000000384\
+    07413d010708000201010304420101020000010708014602010000010708090a00";
 
 fn seal(level: Level) -> Seal {
     Seal { magic: *b"WLMA", level, cluster: CLUSTER }
@@ -84,9 +91,27 @@ fn the_third_form_is_pinned_and_closed_to_older_releases() {
     assert_eq!(seal(supported).open(&object), Err(SealError::TooNew { needed, supported }));
 }
 
+/// A rollup's segment, a raw one that it has all of, and one with rows that it lacks.
+fn with_a_rollup() -> Manifest {
+    let mut manifest = manifest();
+    let part = manifest.parts[0].clone();
+    let marked = |pending| Part { rolled: Some(Rolled { sequence: Sequence(66), pending }), ..part.clone() };
+    manifest.parts = vec![part.clone(), marked(TimeRange::default()), marked(TimeRange { min: -1, max: 1 })];
+    manifest.parts[0].summary.rollup = Some(RollupId(11));
+    manifest
+}
+
+#[test]
+fn a_rollup_and_its_marks_are_pinned() {
+    let object = with_a_rollup().encode(CLUSTER);
+    assert_eq!(hex::encode(&object[SEAL_HEADER_BYTES..]), ROLLUP_BODY);
+    assert_eq!(Manifest::decode(CLUSTER, ShardId(5), &object), Ok(with_a_rollup()));
+    change_each_byte(&object[SEAL_HEADER_BYTES..], VOLUMES.level());
+}
+
 #[test]
 fn a_list_of_parts_keeps_what_the_first_form_lacks() {
-    for parts in [vec![], manifest().parts, with_a_volume().parts] {
+    for parts in [vec![], manifest().parts, with_a_volume().parts, with_a_rollup().parts] {
         assert_eq!(Part::decode_all(&Part::encode_all(parts.iter())), Ok(parts));
     }
 }

@@ -1,13 +1,13 @@
 //! The stored bytes, which every later version must read.
 
 use bytes::Bytes;
-use windlass_base::{ColumnId, ColumnKind, Reader, TableId};
+use windlass_base::{ColumnId, ColumnKind, Reader, RollupId, Sequence, TableId};
 use windlass_batch::{Rows, RowsBuilder, SeriesKey, Value};
-use windlass_scan::{Aggregate, Column, Function, Output, Scan};
-use windlass_segment::{Built, Plan, Segment, Summary};
+use windlass_scan::{Aggregate, Column, Function, Output, Scan, TimeBucket};
+use windlass_segment::{Built, Erasures, Plan, RollupRules, Segment, SegmentFormat, Summary};
 
 use crate::model::Model;
-use crate::shard::Shard;
+use crate::shard::{Shard, open_rollup};
 
 const SECOND: i64 = 1_000_000_000;
 const KINDS: [ColumnKind; 14] = {
@@ -78,6 +78,40 @@ async fn a_segment_of_the_first_release_is_read_and_merged() {
             }
         }
         shard.merge(&Plan { inputs: vec![0], anchor: 0 }).await.unwrap();
+    }
+}
+
+/// `fixtures/rollup.segment` has the ten-minute figures of the same rows, which are gone.
+#[tokio::test]
+async fn a_rollup_of_its_first_release_is_read_and_follows_drops() {
+    let rules = open_rollup(RollupId(1), 600 * SECOND);
+    let mut reader = Reader::new(include_bytes!("fixtures/rollup.segment"));
+    let listed = Summary::decode(&mut reader).unwrap();
+    let summary = Summary { format: SegmentFormat::SECOND, rollup: Some(rules.id), ..listed };
+    let (mut shard, mut model) = (Shard::new(2), Model::default());
+    shard.segments.push(Segment::from(Built { summary, bytes: Bytes::from_static(reader.rest()) }));
+    model.write(&fixture_rows());
+    let fields = (0..).map(ColumnId).zip(KINDS).map(|(id, kind)| Column { id, kind }).skip(1);
+    let mut aggregates = vec![Aggregate::CountRows, Aggregate::MinTime, Aggregate::MaxTime];
+    for field in fields {
+        let functions =
+            [Function::Count, Function::MinAt, Function::MaxAt, Function::First, Function::LastRow];
+        aggregates.extend(functions.map(|function| Aggregate::Of(function, field)));
+        aggregates.extend(field.is_number().then_some(Aggregate::Of(Function::FloatSum, field)));
+    }
+    let bucket = Some(TimeBucket { width: rules.width, origin: 0 });
+    let output = Output::Aggregate { group_by: vec![ColumnId(0)], bucket, aggregates };
+    for dropped in [&[][..], &[1, 2, 3, 4, 5, 8, 9, 10]] {
+        let dropped_columns = dropped.iter().map(|&id| (ColumnId(id), Sequence(1))).collect();
+        let erasures = Erasures { dropped_columns, ..Erasures::default() };
+        let rollups = vec![RollupRules { follows_from: 1_900_000_200 * SECOND, ..rules }];
+        shard.erase_in_every_table(Erasures { rollups, ..erasures.clone() });
+        for table in [TableId(3), TableId(9)] {
+            model.erase(table, &erasures);
+            let scan =
+                Scan { output: output.clone(), rollup: Some(rules.id), ..Scan::rows(table, Vec::new()) };
+            model.check(&scan, &shard.scan(&scan).await.unwrap());
+        }
     }
 }
 

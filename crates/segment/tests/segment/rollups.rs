@@ -9,7 +9,7 @@ use windlass_segment::{Erase, Erasures, Plan, Rolled, RollupRules, SegmentFormat
 
 use crate::generate::Generator;
 use crate::model::Model;
-use crate::shard::Shard;
+use crate::shard::{Shard, open_rollup};
 
 const TABLE: TableId = TableId(1);
 const ROLLUP: RollupId = RollupId(3);
@@ -34,16 +34,15 @@ impl History {
             piece_bytes: 1 << (seed % 8),
         };
         shard.engine = shard.engine.with_sizes(sizes).writing(SegmentFormat::SECOND);
-        let (width, open) = ([3_000, 50_000, 1_300_000][seed as usize % 3], i64::MIN);
-        let rules = RollupRules {
-            id: ROLLUP,
-            since: Sequence(0),
-            width,
-            counts_from: open,
-            follows_from: open,
-            kept_from: open,
-        };
-        Self { generator, shard, model: Model::default(), erasures: Erasures::default(), rules, closed: open }
+        let rules = open_rollup(ROLLUP, [3_000, 50_000, 1_300_000][seed as usize % 3]);
+        Self {
+            generator,
+            shard,
+            model: Model::default(),
+            erasures: Erasures::default(),
+            rules,
+            closed: i64::MIN,
+        }
     }
 
     fn publish(&mut self) {

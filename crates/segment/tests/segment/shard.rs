@@ -3,11 +3,12 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use windlass_base::{ClusterId, Env, Epoch, Host, Job, SeededHost, Sequence};
+use windlass_base::{ClusterId, Env, Epoch, Host, Job, RollupId, SeededHost, Sequence};
 use windlass_batch::Rows;
 use windlass_scan::{Frame, Merger, Scan};
 use windlass_segment::{
-    Effort, Engine, Keep, Memtable, Plan, Segment, SegmentError, Snapshot, WriteOrder, plan_compaction,
+    Effort, Engine, Erase, Erasures, Keep, Memtable, Plan, RollupRules, Segment, SegmentError, Snapshot,
+    WriteOrder, plan_compaction,
 };
 
 pub const CLUSTER: ClusterId = ClusterId(7);
@@ -47,6 +48,12 @@ pub struct Shard {
     pub slot: u64,
 }
 
+/// A rollup that has every row, and none of them sealed.
+pub fn open_rollup(id: RollupId, width: i64) -> RollupRules {
+    let open = i64::MIN;
+    RollupRules { id, since: Sequence(0), width, counts_from: open, follows_from: open, kept_from: open }
+}
+
 impl Shard {
     pub fn new(seed: u64) -> Self {
         let host = Threads(SeededHost::new(seed), [1, 3, 8][seed as usize % 3]);
@@ -62,6 +69,11 @@ impl Shard {
             keep: Arc::new(|_| Some(0..=u64::MAX)),
             slot: 0,
         }
+    }
+
+    pub fn erase_in_every_table(&mut self, erasures: Erasures) {
+        let of_table = Arc::new(move |_| erasures.clone());
+        self.engine = self.engine.erasing(Erase { sequence: Sequence(self.slot), of_table });
     }
 
     pub fn next_order(&mut self) -> WriteOrder {

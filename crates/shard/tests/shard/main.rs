@@ -11,6 +11,7 @@ mod fencing;
 mod harness;
 mod merges;
 mod queries;
+mod rollups;
 mod splits;
 mod standing;
 mod store;

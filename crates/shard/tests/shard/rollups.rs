@@ -1,0 +1,246 @@
+//! Rollups while shards move, split, merge and lose objects, and while they take over from rows that expire.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use windlass_base::{ColumnId, ColumnKind, RollupId};
+use windlass_batch::{Cause, Verdict};
+use windlass_blob::Backend;
+use windlass_catalog::records::VOLUMES;
+use windlass_catalog::{Change, Manifested, RollupChange, RollupTerms, RowFilter, SUPPORTED_LEVEL};
+use windlass_scan::{Aggregate, Column, Datum, Function, Merger, Output, Scan, TimeBucket};
+use windlass_segment::Binding;
+use windlass_shard::Config;
+
+use crate::erasing::{SECOND, retain};
+use crate::harness::{Cluster, Node, Point, Table, pass, settle};
+
+const WIDTH: i64 = 100 * SECOND;
+const RETENTION: u64 = 1000;
+
+/// The count and the sum of the readings, by device and bucket.
+type Figures = BTreeMap<(u32, i64), (u64, i64)>;
+
+/// A table with a rollup, and every reading that it has taken.
+struct Plant {
+    cluster: Cluster,
+    table: Table,
+    rollup: RollupId,
+    readings: BTreeMap<(u32, i64), i64>,
+}
+
+impl Plant {
+    /// `None` while this build does not write rollups.
+    async fn new(config: Config, retention: Option<Duration>) -> Option<(Self, [Node; 2])> {
+        (SUPPORTED_LEVEL >= VOLUMES.level()).then_some(())?;
+        let cluster = Cluster::streamed(config).await;
+        let nodes = [cluster.node("a").await, cluster.node("b").await];
+        let table = cluster.table("db", &nodes[0]).await;
+        let every = Duration::from_nanos(WIDTH as u64);
+        let terms = RollupTerms { name: "r".into(), every, tables: Vec::new(), retention };
+        let change = RollupChange::Create { terms, now: cluster.env.wall_nanos() };
+        cluster.commit(Change::Rollup { database: table.database, change }).await;
+        let rollup = cluster.client.log.current().database(table.database).unwrap().rollups()[0].id;
+        Some((Self { cluster, table, rollup, readings: BTreeMap::new() }, nodes))
+    }
+
+    fn now(&self) -> i64 {
+        self.cluster.env.wall_nanos() / SECOND * SECOND
+    }
+
+    fn pick(&self, bound: u64) -> i64 {
+        (self.cluster.env.random() % bound) as i64
+    }
+
+    async fn write(&mut self, points: &[Point]) {
+        self.cluster.write(self.table, points).await;
+        self.readings.extend(points.iter().map(|&(device, time, reading)| ((device, time), reading)));
+    }
+
+    /// Of the last `seconds`, at times that are often taken already.
+    async fn write_some(&mut self, seconds: u64) {
+        let point = |_| {
+            (
+                self.pick(8) as u32,
+                (self.now() - self.pick(seconds) * SECOND) / (5 * SECOND) * 5 * SECOND,
+                self.pick(99),
+            )
+        };
+        let points: Vec<_> = (0..60).map(point).collect();
+        self.write(&points).await;
+    }
+
+    /// It may be refused.
+    async fn delete(&mut self, device: u32, first: i64, last: i64) -> bool {
+        let rows = RowFilter { first, last, tags: vec![(ColumnId(0), device.to_string())] };
+        let (database, table, nonce) = (self.table.database, self.table.id, self.cluster.env.random());
+        let is_done =
+            self.cluster.client.log.commit(Change::DeleteRows { database, table, rows, nonce }).await.is_ok();
+        self.readings.retain(|at, _| !is_done || at.0 != device || !(first..=last).contains(&at.1));
+        is_done
+    }
+
+    async fn figures(&self) -> Figures {
+        let reading = Column { id: ColumnId(1), kind: ColumnKind::Integer };
+        let output = Output::Aggregate {
+            group_by: vec![ColumnId(0)],
+            bucket: Some(TimeBucket { width: WIDTH, origin: 0 }),
+            aggregates: vec![Aggregate::CountRows, Aggregate::Of(Function::Sum, reading)],
+        };
+        let mut merger = Merger::new(&output);
+        let scan = Scan { output, rollup: Some(self.rollup), ..Scan::rows(self.table.id, Vec::new()) };
+        let query = self.cluster.reader().begin().await.unwrap();
+        let mut frames = query.scan(self.table.database, scan).await.unwrap();
+        while let Some(frame) = frames.try_next().await.unwrap() {
+            merger.push(&frame).unwrap();
+        }
+        let frame = merger.finish();
+        let row = |row: usize| {
+            let Datum::Text(device) = frame.vectors[0].get(row) else { panic!("a group lacks its device") };
+            let [count, sum] = [1, 2].map(|vector| frame.vectors[vector].words[row]);
+            ((device.parse().unwrap(), frame.time[row]), (count, sum as i64))
+        };
+        (0..frame.len()).map(row).collect()
+    }
+
+    async fn check(&self) {
+        let mut expected = Figures::new();
+        for (&(device, time), reading) in &self.readings {
+            let figures = expected.entry((device, time - time.rem_euclid(WIDTH))).or_default();
+            *figures = (figures.0 + 1, figures.1 + reading);
+        }
+        assert_eq!(self.figures().await, expected);
+    }
+}
+
+/// The bytes of raw segments, and of rollups'.
+fn stored(nodes: &[Node]) -> [u64; 2] {
+    let infos: Vec<_> = nodes.iter().flat_map(|node| node.shards.segment_infos()).collect();
+    [false, true]
+        .map(|is_rollup| infos.iter().filter(|it| it.rollup.is_some() == is_rollup).map(|it| it.bytes).sum())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollup_holds_every_reading_while_shards_change_and_rows_expire() {
+    let tiny_volumes = Binding { settled_bytes: 1, segments: 2, volumes: 2 };
+    for binding in [Binding::default(), tiny_volumes] {
+        let Some((mut plant, nodes)) = Plant::new(Config { binding, ..Config::default() }, None).await else {
+            return;
+        };
+        let (table, mut refusals) = (plant.table, 0);
+        plant.cluster.commit(retain(table, Some(RETENTION), plant.now())).await;
+        for _ in 0..150 {
+            plant.write_some([20, RETENTION - 100][plant.pick(2) as usize]).await;
+            let [some, other] =
+                if plant.pick(2) == 0 { [&nodes[0], &nodes[1]] } else { [&nodes[1], &nodes[0]] };
+            match plant.pick(12) {
+                0 => plant.cluster.hand(table, some).await,
+                1 => {
+                    let known = Manifested::all_but(&plant.cluster.client.log.current(), Vec::new());
+                    plant.cluster.commit(known.change()).await;
+                    plant.cluster.reshard(table, &[some, other, some][..1 + plant.pick(3) as usize]).await;
+                }
+                2..5 => {
+                    let first = plant.now() - plant.pick(3 * RETENTION) * SECOND;
+                    let first = if plant.pick(2) == 0 { first - first % WIDTH } else { first };
+                    refusals +=
+                        usize::from(!plant.delete(plant.pick(8) as u32, first, first + 2 * WIDTH - 1).await);
+                }
+                5 => _ = some.shards.compact_all().await,
+                _ => {}
+            }
+            settle().await;
+            plant.check().await;
+            pass(plant.pick(70) as u64).await;
+            plant.check().await;
+        }
+        pass(2 * RETENTION).await;
+        plant.check().await;
+        assert!(refusals > 0 && matches!(stored(&nodes), [0, (1..)]), "{refusals} {:?}", stored(&nodes));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_stay_until_every_shard_has_rolled_them_up() {
+    let Some((mut plant, nodes)) = Plant::new(Config::default(), None).await else { return };
+    plant.cluster.reshard(plant.table, &[&nodes[0], &nodes[1]]).await;
+    settle().await;
+    plant.write_some(500).await;
+    pass(300).await;
+    nodes[1].link.hold("put shard/");
+    plant.write_some(500).await;
+    plant.cluster.commit(retain(plant.table, Some(10), plant.now())).await;
+    pass(200).await;
+    assert!(stored(&nodes[..1])[0] > 0);
+    assert_eq!(plant.cluster.read(plant.table).await, []);
+    plant.check().await;
+    nodes[1].link.release("put shard/");
+    pass(600).await;
+    assert_eq!(stored(&nodes)[0], 0);
+    plant.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_a_closing_overtakes_is_refused() {
+    let Some((mut plant, _nodes)) = Plant::new(Config::default(), None).await else { return };
+    let (time, before) = (plant.now() - 500 * SECOND, plant.cluster.client.log.current());
+    plant.write(&[(1, time, 1)]).await;
+    plant.cluster.commit(retain(plant.table, Some(10), plant.now())).await;
+    pass(300).await;
+    let late = plant.cluster.append_under(before, plant.table, &[(1, time + 1, 1)]);
+    assert_eq!(late.await.unwrap(), Verdict::Refused(Cause::Stale));
+    plant.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollup_expires_by_its_own_retention_while_the_raw_rows_stay() {
+    let Some((mut plant, nodes)) = Plant::new(Config::default(), Some(Duration::from_secs(RETENTION))).await
+    else {
+        return;
+    };
+    plant.write_some(300).await;
+    pass(300).await;
+    plant.check().await;
+    assert!(stored(&nodes)[1] > 0);
+    pass(2 * RETENTION).await;
+    assert_eq!((plant.figures().await, stored(&nodes)[1]), (Figures::new(), 0));
+    assert_eq!(plant.cluster.read(plant.table).await.len(), plant.readings.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_has_a_lost_segment_of_a_rollup_computed_again() {
+    let Some((mut plant, nodes)) = Plant::new(Config::default(), None).await else { return };
+    plant.write_some(500).await;
+    pass(300).await;
+    let lost = nodes[0].shards.segment_infos().into_iter().find(|it| it.rollup.is_some()).unwrap().key;
+    plant.cluster.kill(&nodes[0]).await;
+    plant.cluster.store.delete_many(&[lost]).await.unwrap();
+    assert_eq!(plant.cluster.verify().await.findings.len(), 1);
+    assert!(plant.cluster.repair(None, true).await.1.findings.is_empty());
+    plant.cluster.hand(plant.table, &nodes[1]).await;
+    plant.check().await;
+    plant.cluster.commit(retain(plant.table, Some(10), plant.now())).await;
+    pass(600).await;
+    assert!(matches!(stored(&nodes[1..]), [0, (1..)]));
+    plant.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuilt_manifest_tells_figures_from_rows_and_keeps_what_is_sealed() {
+    let Some((mut plant, nodes)) = Plant::new(Config::default(), None).await else { return };
+    plant.write_some(3 * RETENTION).await;
+    plant.cluster.commit(retain(plant.table, Some(2 * RETENTION), plant.now())).await;
+    pass(400).await;
+    plant.cluster.kill(&nodes[0]).await;
+    let manifests: Vec<_> =
+        plant.cluster.keys("shard/").await.into_iter().filter(|it| it.ends_with("manifest")).collect();
+    plant.cluster.store.delete_many(&manifests).await.unwrap();
+    assert!(plant.cluster.repair(None, true).await.1.findings.is_empty());
+    plant.cluster.hand(plant.table, &nodes[1]).await;
+    for _ in 0..2 {
+        plant.check().await;
+        assert!(plant.cluster.read(plant.table).await.iter().all(|it| plant.readings[&(it.0, it.1)] == it.2));
+        pass(300).await;
+    }
+}
