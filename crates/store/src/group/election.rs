@@ -66,8 +66,8 @@ impl Group {
     }
 
     /// Under overload heartbeats come late, and an election then only adds to the trouble. So a follower
-    /// first asks its leader, for as long as that process counts as up.
-    async fn leader_is_only_slow(&self) -> bool {
+    /// first asks its leader, for as long as that process counts as up. One that has restarted answers too, but no longer leads.
+    pub(super) async fn leader_is_only_slow(&self) -> bool {
         let Some(leader) = self.leader().filter(|leader| *leader != self.peers.me) else { return false };
         let reply = self.peers.call(leader, Request::Group(self.id, ToGroup::Confirm)).await;
         matches!(reply, Ok(Reply::Standing { vote, .. }) if vote == self.storage.vote())

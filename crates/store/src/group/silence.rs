@@ -89,7 +89,7 @@ impl Group {
             _ = needed.changed().await;
             sleep(SILENT_AFTER.saturating_sub(self.silence.length())).await;
             let Some(leader) = self.silent_leader() else { continue };
-            if self.answers(leader).await {
+            if timeout(QUESTION_TIMEOUT, self.leader_is_only_slow()).await == Ok(true) {
                 self.silence.hear(leader);
                 continue;
             }

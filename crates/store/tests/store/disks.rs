@@ -4,9 +4,10 @@ use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use nix::sys::signal::Signal;
 use windlass_blob::{Backend, BackendError, Condition};
 
-use crate::cluster::{Cluster, copy_folder, eventually, files, logs};
+use crate::cluster::{Cluster, bucket_at, copy_folder, eventually, files, logs};
 use crate::{check_samples, noise, put_samples};
 
 fn flip_middle_bit(path: &Path) {
@@ -223,4 +224,25 @@ async fn a_snapshot_does_not_discard_bodies_that_were_logged_but_not_applied() {
     cluster.start_all().await;
     assert!(cluster.metric(1, "snapshots_received").await >= 1.0);
     assert_eq!(cluster.metric(1, "repaired_chunks").await + cluster.metric(1, "wanted_chunks").await, 0.0);
+}
+
+#[tokio::test]
+async fn a_leader_that_is_back_at_once_with_an_old_disk_is_succeeded_while_requests_wait() {
+    let mut cluster = Cluster::running(3).await;
+    let (dir, bucket) = (cluster.processes[0].dir.clone(), bucket_at(&cluster.args([1, 2])));
+    cluster.signal(0, Signal::SIGSTOP);
+    copy_folder(&dir, &dir.with_extension("old"));
+    cluster.signal(0, Signal::SIGCONT);
+    bucket.put("catalog/a", "new".into()).await.unwrap();
+    eventually("process 0 leads", async || cluster.metric(0, "leader").await == 2.0).await;
+    cluster.kill(0).await;
+    fs::rename(&dir, dir.with_extension("lost")).unwrap();
+    fs::rename(dir.with_extension("old"), &dir).unwrap();
+    cluster.start(0);
+    eventually("it answers", async || cluster.page(0, "/health").await.is_some()).await;
+    let clients = [1, 2].map(|at| bucket_at(&cluster.args([at])));
+    for found in futures::future::join_all(clients.iter().map(|it| it.get("catalog/a"))).await {
+        assert_eq!(found.unwrap().unwrap().body, "new");
+    }
+    cluster.ready(0).await;
 }
