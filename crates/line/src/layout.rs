@@ -207,16 +207,14 @@ impl Columns {
 
     #[inline(always)]
     fn after(&self, previous: &Slot) -> &Slot {
-        // SAFETY: every slot that the crate passes in is of this layout, and only ever names one of its slots.
-        unsafe { self.slots.get_unchecked(previous.next.load(Relaxed) as usize) }
+        self.slot(previous.next.load(Relaxed))
     }
 
     /// The length of a slot's spelling, if it starts `text`.
     #[inline(always)]
     fn spelt_in(&self, vectors: impl Vectors, slot: &Slot, text: &Window) -> Option<usize> {
-        // SAFETY: the slot is of this layout, whose spellings end in a window of padding.
-        let spelling = unsafe { &*self.spellings.as_ptr().add(slot.offset as usize).cast::<Window>() };
-        let length = usize::from(slot.length);
+        let (spelling, length) =
+            (window::at(&self.spellings, slot.offset as usize)?, usize::from(slot.length));
         let same = vectors.equal(text, spelling).trailing_ones() as usize;
         (length.wrapping_sub(1) < same).then_some(length)
     }

@@ -6,10 +6,12 @@ use rand::{RngExt, SeedableRng};
 use crate::{CLOCK, Database, Owned, cases};
 
 fn value(database: &mut Database, text: &str) -> Option<Owned> {
-    // Short values take another path when a comma and enough text follow.
-    let [last, inner] = [format!("m v={text}"), format!("m v={text},wxyz=123456")]
+    // Short values take another path when a comma or a space follows, and enough text.
+    const BLANKS: &str = "                                                  ";
+    let [last, inner, spaced] = ["", ",w=1", " 5"]
+        .map(|rest| format!("m v={text}{rest}{}", if rest.is_empty() { "" } else { BLANKS }))
         .map(|line| database.read_line(line.as_bytes(), 0, CLOCK).ok()?.columns.remove("v"));
-    assert_eq!(last, inner, "{text}");
+    assert_eq!((&last, &last), (&inner, &spaced), "{text}");
     last
 }
 
@@ -46,6 +48,20 @@ fn random_numbers_are_exact() {
             text += &format!("{}{}", ["e", "E+", "e-"][rng.random_range(0..3)], rng.random_range(0..330));
         }
         check(&mut database, &text);
+    }
+}
+
+#[test]
+fn long_decimals_at_and_beside_the_middle_of_two_floats_are_exact() {
+    let (mut database, mut rng) = (Database::default(), SmallRng::seed_from_u64(2));
+    for _ in 0..cases(5_000) {
+        // An odd number of 54 bits, over a power of two, has this many decimal places.
+        let (odd, places) = (rng.random_range(1u64 << 53..1 << 54) | 1, rng.random_range(0..4));
+        for digits in [0, 1, 2].map(|step| odd * 5u64.pow(places) + step - 1) {
+            let mut text = digits.to_string();
+            text.insert(text.len() - places as usize, '.');
+            check(&mut database, text.trim_end_matches('.'));
+        }
     }
 }
 

@@ -132,3 +132,18 @@ fn a_table_may_have_far_more_columns_than_a_line() {
             .eq([9].into_iter().chain(63_000..70_000))
     );
 }
+
+#[test]
+fn a_tag_reads_alike_whether_or_not_much_text_follows_it() {
+    let mut database = Database::default();
+    let odd = ["", "é", "\\ ", "\\x", "=", "\"", "\t", "\r", "\0", "\u{7f}"];
+    for (length, odd) in (0..40).flat_map(|length| odd.map(|odd| (length, odd))) {
+        let value = "v".repeat(length) + odd;
+        for tags in [format!("a=1,b={value},c=3"), format!("c=3,b={value},a=1"), format!("b={value},a=1,b=2")]
+        {
+            let [short, long] = [0, 100].map(|blanks| format!("m,{tags} f=1 5{:blanks$}", ""));
+            let [short, long] = [short, long].map(|line| database.read_line(line.as_bytes(), 0, CLOCK));
+            assert_eq!(short, long, "{tags:?}");
+        }
+    }
+}
