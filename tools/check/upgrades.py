@@ -106,6 +106,10 @@ def main(arguments: list[str]) -> int:
             stories = [it for it in stories if it in OF_EARLIER_RELEASES] or stories
         assert stories, f"no story suits release {version}"
         runs += [(command, version, story) for story in stories]
+    *later, (version, oldest) = binaries.items()
+    through = ",".join(str(binary) for _, binary in reversed(later))
+    command = [check, "upgrade", "--from", str(oldest), "--through", through, *flags]
+    runs.append((command, version, "lineage"))
     cores = len(os.sched_getaffinity(0))
     with ThreadPoolExecutor(max(1, cores // CORES_PER_STORY)) as tellers:
         passed = list(tellers.map(lambda run: tell(*run), runs))

@@ -40,6 +40,8 @@ pub enum Story {
     Race,
     /// `windlass upgrade roll` restarts the nodes, and must find no fault
     Judged,
+    /// One bucket is carried through each of --through in turn, and raised to each level
+    Lineage,
     /// Forward and back amid faults, for two binaries of the same level
     SameLevel,
     /// The later binary alone, while every secret between its processes is replaced
@@ -51,6 +53,9 @@ pub struct UpgradeArgs {
     /// The binary of the earlier release; --binary is the later one
     #[arg(long)]
     pub from: PathBuf,
+    /// The binaries of the releases after that one, in order, for the story `lineage`
+    #[arg(long, value_delimiter = ',')]
+    pub through: Vec<PathBuf>,
     /// [default: all that suit the two binaries' levels]
     #[arg(long, value_delimiter = ',')]
     pub stories: Vec<Story>,
@@ -68,6 +73,9 @@ impl UpgradeArgs {
     pub async fn stories(&self) -> Result<Vec<Story>> {
         if !self.stories.is_empty() {
             return Ok(self.stories.clone());
+        }
+        if !self.through.is_empty() {
+            return Ok(vec![Story::Lineage]);
         }
         let same = level_of(&self.from).await? == level_of(&self.check.cluster.binary()?).await?;
         let upgrades = if same {
@@ -104,6 +112,7 @@ pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> 
             Story::Stale => upgrade.stale_story().await?,
             Story::Race => upgrade.race_story().await?,
             Story::Judged => upgrade.judged_story().await?,
+            Story::Lineage => upgrade.lineage_story().await?,
             Story::SameLevel => return upgrade.same_level_story().await,
             Story::Rotate => return upgrade.rotate_story().await,
         }
@@ -148,6 +157,24 @@ impl Upgrade<'_> {
             self.raise_store().await?;
         }
         self.driver.begin_moves(&self.args.check.moves).await?;
+        self.faults().await
+    }
+
+    async fn lineage_story(&mut self) -> Result<()> {
+        for binary in self.args.through.iter().chain([&self.new.clone()]) {
+            let node = &self.driver.rig.nodes[0];
+            (self.old, self.new) = (self.driver.rig.binary(node)?, binary.canonicalize()?);
+            self.old_level = self.driver.view().await?.committed_level;
+            order(self.driver, "hold").await?;
+            self.roll(&self.new.clone()).await?;
+            order(self.driver, "resume").await?;
+            self.level_must_rise().await?;
+            if !self.driver.rig.on_minio() {
+                self.raise_store().await?;
+            }
+        }
+        features::use_all(self.driver, &self.driver.rig.nodes).await?;
+        self.driver.workload.below_streams.store(false, Relaxed);
         self.faults().await
     }
 
