@@ -40,3 +40,9 @@ flushed when memory is short, and fetched objects are bounded in bytes. The peak
 Objects are deleted lawfully all the time, so a missing one proves nothing. Pinning them would need the help of every node. But an
 object that was missing at one moment, and that a manifest read *after* that moment still lists, is lost. So `verify` makes a
 second pass over its findings with a newer catalog and newer manifests, and needs nothing from the cluster.
+
+## Between the store and the database
+
+The store named an object that no replica could read, and the database mended objects that failed their checksums, but no test joined the two. The store's error reached a shard as
+one more failed request, so the shard tried for ever, and `verify` stopped at it. A range past the end of a cut segment did the same. For nodes, `verify` and `repair`, such a get
+now brings no bytes and the object's true version, which every reader already treats as damage. A backup still gets the error.

@@ -41,6 +41,25 @@ Both binaries ran at the same time on one 8-core virtual machine, but for the mi
 Two bare syncs cost 0.47 ms on that machine, and take 6 of the 13 switches. What is left in the mix: syncs 27%, lookups 23%, the kernel's sockets and `epoll` for puts 22%.
 A lookup is two wake-ups of 70 µs that do almost nothing else, and only a lease could remove one.
 
+## Two choices, tried again
+
+Both rivals are in `experiments/store-rivals`. The three gaps ran at the same time, for six rounds each.
+
+| The third replica is fed | CPU for a put, µs | Syncs | p99, ms: median of the rounds |
+|---|---|---|---|
+| At once | 2,540 | 3.00 | 7.4 |
+| Every 30 ms | 2,100 | 2.21 | 7.6 |
+| Every 85 ms (kept) | 2,080 | 2.08 | 7.2 |
+
+A slot that shares a log with a segment waits for one of its parts. With 40 MB a second of segments beside the slots (`-- beside`), 12 rounds each in turn:
+
+| Parts of | Slots' p99, ms | Bulk puts, GB a second | CPU seconds a GB |
+|---|---|---|---|
+| 2 MiB (kept) | 7.0 (4.4 to 8.3) | 0.68 | 4.0 |
+| 512 KiB | 4.9 (3.0 to 7.2) | 0.51 | 4.7 |
+
+The mix puts an eighth of that in segments, of 0.6 MB on average, so smaller parts would gain it little and would cost every bulk load a quarter.
+
 ## Can it be trusted?
 
 The existing tests passed at the first run: damage, full and hung disks, moves, and linearizability under 30 to 40 faults, alone and mixed at random with 0.3.0 and with 0.4.0.
@@ -49,3 +68,7 @@ ballot, voting only for a log that is as long, and committing no further than wh
 
 Rereading found two faults that no test showed. With followers on threads of their own, a replaced leader's entry could be checked against the roster before its successor's survey
 and appended after it, so the sender is now checked again before the reply. And a candidate could wait a minute for the vote of a hung disk.
+
+The history checker found a third, in two minutes. A leader was killed and came back within 0.1 s on an old disk, so it could not be elected. Its followers asked whether it was
+only slow, got an answer, and took that for a heartbeat, for as long as requests kept them asking. Under openraft a timer of its own had ended that. The answer must now be that
+of a leader.
