@@ -51,3 +51,9 @@ Ten neighbours that are cut off together are still replaced within 3 s, but only
 Under a bulk load on small machines the streams divide until no member is free, and the heaviest then kept its load. A shard may only move to a
 newer stream, so a heavy stream that is the newest opens another on the light member, which folds its own into that. This has a test in one process, and
 was not timed. Sending each shard's rows through its own owner would save one of three hops there, and was not built.
+
+## A stream that drowned its writers
+
+In a rehearsal on the fleet, a storm left 41 streams, and the least load that divides one had grown with that number to 14 MB a second. One stream was then
+more than a machine could take, and was sealed every 4 s for 70 s. The same rule made streams look light enough to fold into, and it counted those that were already folded.
+Now only a burst is judged by the number, and a load that lasts 2 s is not. A second seal within 20 s divides the stream in the same entry, since a writer that is drowning may never get to.

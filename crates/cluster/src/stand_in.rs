@@ -8,12 +8,13 @@
 //! node trusts a ping while it is short of CPU itself, an owner that has been slow is given longer, and moves are rare.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{Env, HashMap, Incarnation};
 use windlass_catalog::records::PEER_V3;
-use windlass_catalog::{Catalog, Member};
+use windlass_catalog::{Catalog, Change, Member};
 use windlass_log::Log;
 
 use crate::loads::Loads;
@@ -26,6 +27,34 @@ const PRESSED: f64 = 0.5;
 /// An owner gets this many times as long as its slowest recent answer took.
 const SLOWNESS_ALLOWED: u32 = 4;
 
+/// How long a member that has lost its shards for its silence stays without them.
+const REST: Duration = Duration::from_secs(8);
+
+/// The steward's memory of who has just joined, and who has just lost shards. An overloaded member answers now and then, and
+/// its shards would go back and forth.
+#[derive(Default)]
+pub(crate) struct Rest {
+    first_seen: HashMap<Incarnation, Instant>,
+    without_since: HashMap<Incarnation, Instant>,
+}
+
+impl Rest {
+    /// Takes the moves to resting members out of `homecoming`, and returns whether there were any.
+    pub fn hold_back(&mut self, catalog: &Catalog, homecoming: &mut Vec<Change>) -> bool {
+        let (now, before) = (Instant::now(), homecoming.len());
+        let seen = |it: &Arc<Member>| (it.incarnation, *self.first_seen.get(&it.incarnation).unwrap_or(&now));
+        self.first_seen = catalog.members().map(seen).collect();
+        let earlier = std::mem::take(&mut self.without_since);
+        homecoming.retain(|change| {
+            let &Change::Assign { owner, .. } = change else { return true };
+            let since = *self.without_since.entry(owner).or_insert(*earlier.get(&owner).unwrap_or(&now));
+            // One that lacked them when it was first seen is back from a restart.
+            since == self.first_seen[&owner] || now >= since + REST
+        });
+        homecoming.len() < before
+    }
+}
+
 pub(crate) struct StandIn {
     env: Env,
     node: Arc<Membership>,
@@ -33,7 +62,7 @@ pub(crate) struct StandIn {
     me: Incarnation,
     loads: Arc<Mutex<Loads>>,
     /// The slowest recent answer of each owner that was pinged: when it came, and how long it took.
-    slowest: Mutex<HashMap<Incarnation, (Instant, std::time::Duration)>>,
+    slowest: Mutex<HashMap<Incarnation, (Instant, Duration)>>,
     /// When this node last moved anybody's shards. Held while it hears an appeal.
     moved: tokio::sync::Mutex<Option<Instant>>,
 }

@@ -17,6 +17,7 @@ use windlass_log::Log;
 
 use crate::loads::{Loads, SETTLING_ROUNDS};
 use crate::placement::Planner;
+use crate::stand_in::Rest;
 use crate::upgrade::raise_after_soak;
 use crate::waves::waves;
 use crate::{Membership, survey};
@@ -119,10 +120,11 @@ impl Steward {
         let (mut members, mut members_since) = (Vec::new(), Instant::now());
         // Between rounds, a look is taken when there is cause.
         let (mut round_due, mut look_due, mut turn) = (Instant::now(), None, 0);
-        let mut looked_at = Instant::now();
+        let (mut looked_at, mut rest) = (Instant::now(), Rest::default());
         loop {
             let catalog = self.log.current();
-            let homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
+            let mut homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
+            let is_resting = rest.hold_back(&catalog, &mut homecoming);
             self.move_in_waves(&catalog, homecoming, "taking shards home").await;
 
             let now: Vec<_> = catalog.members().map(|member| member.incarnation).collect();
@@ -145,7 +147,7 @@ impl Steward {
                 if self.split().await {
                     // The pieces may be too hot as well.
                     look_due = Some(Instant::now() + interval / 3);
-                } else if loads_known <= Instant::now() {
+                } else if loads_known <= Instant::now() && !is_resting {
                     self.even_out(members_since.elapsed() > interval * ABSENCE_INTERVALS).await;
                 }
             }

@@ -19,6 +19,7 @@
 
 mod client;
 mod config;
+mod division;
 mod hedge;
 pub mod history;
 mod index;

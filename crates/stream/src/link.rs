@@ -94,6 +94,11 @@ impl Links {
         self.with(stream, |link| link.seals.push_back(Instant::now()));
     }
 
+    /// Whether a writer that was still a member has lately lost the stream by a seal.
+    pub fn follows_recent_seal(&self, stream: StreamId) -> bool {
+        self.with(stream, |link| link.seals.back().is_some_and(|at| at.elapsed() < SEALS_REMEMBERED))
+    }
+
     pub fn note_opening(&self, stream: StreamId, members: usize) {
         self.with(stream, |link| link.opened = Some((Instant::now(), members as u32)));
     }

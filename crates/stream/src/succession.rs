@@ -6,9 +6,11 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use windlass_base::{StreamId, obeys};
 use windlass_blob::{Created, StoreError};
-use windlass_catalog::{Catalog, Change, Stream};
+use windlass_catalog::{Catalog, Change, Handoff, Stream};
 
-use crate::slot::{self, SEAL_BYTES, SlotId, directory};
+use crate::division::{BATCH_BYTES, Division};
+use crate::history;
+use crate::slot::{self, SEAL_BYTES, SUMMARY_SLOTS, SlotId, directory};
 use crate::streams::Node;
 
 /// How long each possible successor of a departed writer leaves to those before it.
@@ -46,8 +48,11 @@ pub(crate) async fn take_over(node: &Node, id: (StreamId, u64), settled: u64) {
     let (generation, writer) = (id.1, node.me);
     let sealed = async {
         let end = seal(node, &catalog, stream, settled).await.map_err(|error| error.to_string())?;
-        let change =
-            Change::EndGeneration { stream: id.0, generation, end, sealed: true, writer, handoffs: vec![] };
+        let handoffs = match node.links.follows_recent_seal(id.0) {
+            true => relief(node, &catalog, stream, end).await,
+            false => Vec::new(),
+        };
+        let change = Change::EndGeneration { stream: id.0, generation, end, sealed: true, writer, handoffs };
         node.log.commit(change).await.map_err(|error| error.to_string())
     };
     match sealed.await {
@@ -60,6 +65,21 @@ pub(crate) async fn take_over(node: &Node, id: (StreamId, u64), settled: u64) {
             sleep(node.env.jitter(TURN / 4)).await;
         }
         Err(_) => {}
+    }
+}
+
+/// Divides a stream whose writers fall silent one after another, by the load in its last slots. It is most likely more than one
+/// member can take, and the next would drown before it could divide it.
+async fn relief(node: &Node, catalog: &Catalog, stream: &Stream, end: u64) -> Vec<Handoff> {
+    let mut last = (end.saturating_sub(SUMMARY_SLOTS).max(stream.trimmed_to())..end).collect();
+    let slots = history::load(&node.bucket, catalog.cluster(), stream, &mut last).await.unwrap_or_default();
+    let parts = slots.values().flat_map(|slot| &slot.parts);
+    let loads: Vec<_> = parts.map(|it| (it.database, it.range, u64::from(it.length) + BATCH_BYTES)).collect();
+    let total = loads.iter().map(|&(.., bytes)| bytes as f64).sum::<f64>();
+    // Into three, which is as many as this node and the other reserves can take.
+    match loads.is_empty() {
+        true => Vec::new(),
+        false => Division { catalog, stream: stream.id }.divide(&loads, total * 0.7, node.me),
     }
 }
 

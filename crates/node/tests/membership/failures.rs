@@ -200,7 +200,9 @@ async fn a_query_does_not_wait_for_a_silent_owners_eviction_and_the_shards_go_ho
         assert!(began.elapsed().as_millis() < 900, "{victim}: {:?}", began.elapsed());
         assert!(!fleet.owners().contains(&victim));
         fleet.hub.heal();
-        seconds(15.0).await;
+        seconds(5.0).await;
+        assert!(!fleet.owners().contains(&victim), "it rests");
+        seconds(10.0).await;
         assert_eq!(fleet.owners(), owners);
         assert!(fleet.catalog().members().eq(&members), "{victim}");
     }

@@ -118,3 +118,21 @@ async fn when_every_member_writes_a_stream_the_heaviest_gives_shards_to_the_ligh
     writers.sort();
     assert!(writers.chunk_by(|a, b| a == b).all(|of_one| of_one.len() <= 3), "{writers:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_is_sealed_twice_in_a_row_is_divided_by_its_load() {
+    let cluster = Cluster::streamed(Config::default()).await;
+    let nodes = cluster.grow(0..7).await;
+    let tables = cluster.tables(0..9, &cluster.client).await;
+    for (time, streams) in [(0, vec![9]), (1, vec![1, 1, 7])] {
+        for &table in &tables[..3] {
+            cluster.write(table, &rows(time..time + 1)).await;
+        }
+        let writer = cluster.writers().remove(0);
+        nodes.iter().map(|it| &it.name[..]).chain(["client"]).for_each(|from| cluster.hub.cut(from, &writer));
+        assert_eq!(cluster.read(tables[2]).await, rows(0..time + 1));
+        assert_eq!(cluster.shards_by_stream(), streams);
+        cluster.hub.heal();
+        pass(1).await;
+    }
+}

@@ -7,6 +7,7 @@
 //! gap, and a batch beyond a hole is never acknowledged.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -176,7 +177,7 @@ impl Writer {
 
     /// Many streams would otherwise make as many puts as a WAL on each node did.
     fn pacing(&self) -> Pacing {
-        let (config, streams) = (&self.node.config, self.node.log.current().streams().len() as f64);
+        let (config, streams) = (&self.node.config, self.carrying_streams.load(Relaxed).max(1) as f64);
         let share = BILLED_PUTS_PER_SECOND * f64::from(BILLED_STREAMS) / streams;
         Pacing {
             linger: config.linger.mul_f64((streams / UNHURRIED_STREAMS).max(1.0).sqrt()),

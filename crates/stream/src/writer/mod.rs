@@ -10,7 +10,7 @@ mod text;
 mod trim;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -44,6 +44,8 @@ pub(crate) struct Writer {
     /// There sooner, for the batches in doubt.
     latest: watch::Sender<Option<Latest>>,
     load_percent: AtomicU64,
+    /// How many streams take writes. Those that were folded stay open until they are flushed.
+    carrying_streams: AtomicUsize,
 }
 
 /// How a writer means to end its own generation.
@@ -66,6 +68,7 @@ impl Writer {
             inheritance: watch::Sender::new(None),
             latest: watch::Sender::new(None),
             load_percent: AtomicU64::new(0),
+            carrying_streams: AtomicUsize::new(1),
             generation,
             stream,
         });
