@@ -11,7 +11,7 @@ use crate::owner::Owner;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A segment that no shard here lists goes once it has not been read for this many looks, or up to twice as
 /// many. That outlasts a restart, and takes erased rows off the disks of a shard's earlier owners.
-const LOOKS_PER_ROUND: u32 = 900;
+const LOOKS_PER_ROUND: u32 = 875;
 
 pub(crate) async fn run(owner: Arc<Owner>) {
     let Some(disk) = &owner.cache.disk else { return };
