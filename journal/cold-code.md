@@ -1,0 +1,91 @@
+# Code that is always cold
+
+Under the mix a node is woken about 1,000 times a second, for one request each time. Release 0.4.0 left a flat profile, and the guess that it was
+flat because every wake-up starts with empty caches. This is what came of testing that guess, one cure at a time.
+
+## Measuring a few percent
+
+Two runs in turn differ by up to 20% on the machines at hand, which are 8-core virtual machines on busy hosts. That had hidden every small gain
+so far. So each pair below ran **side by side**: two clusters of 3 nodes and 3 store processes, at 0.4 of the mix each, with one seed and
+one starting second. The load tools of a pair then take the same CPU to within 0.01 cores.
+
+## The budget
+
+Shares of all nine processes' samples for 0.4.0, which took 2.1 to 2.4 cores:
+
+| Where | % | Floor |
+|---|---|---|
+| The store | 26 | |
+| Nodes' sends, receives, sleeps and wake-ups | 21 | With the store's, 12,000 wake-ups a second at about 50 µs. That is the skeleton's 0.73 cores |
+| Work on points: inflating, parsing, memtables, flushes | 14 | About the same in a hot loop |
+| A write's way through the node, apart from its points | 6 | 125 µs a request |
+| A query at its asker; at its owner | 7; 6 | 300 and 235 µs, against 20 to 100 in a hot loop |
+| The runtime, hyper and peer calls | 12 | |
+| The writer, tail reads, the catalog, page faults | 8 | |
+
+With no queries at all the cluster took 1.70 cores where it took 2.12. So no one path holds the half that was wanted. A device query is nine
+messages: the answer, two each to the store's leader and its witness, and two each between asker and owner and between owner and writer. None
+of those can go without a lease, except [when the writer asks](pushed-rows.md).
+
+`experiments/cold-code/cold_lines.c` jumps through 2,000 lines of code, in a loop or after a sleep of 2 ms. Nanoseconds a line:
+
+| Layout | In a loop | After a sleep | The same on huge pages |
+|---|---|---|---|
+| One line a page, pages far apart | 5 | 127 | 103 |
+| Four a page, pages far apart | 20 | 66 | 60 |
+| Four a page, pages adjacent | 2 | 36 | 39 |
+| 32 a page, pages adjacent | 1 | 19 | 20 |
+
+So the guess holds, density matters, and huge pages do not help in such a guest. The functions that the mix runs were 4 MB, spread over 2,000
+pages of a text of 156 MB.
+
+## What was tried
+
+| Change | Gain in the cluster's CPU | Verdict |
+|---|---|---|
+| **Compiling by a profile** | 10, 9 and 8%; of the nodes' 14, 13 and 11% | Kept. That profile lacked the store's counts |
+| Only ordering the hot functions, by a linker script (`order_code.py`) | 2 and 4% | The profile does that too, with no list of 3,500 names |
+| A stack of recently freed blocks before mimalloc (`recent-blocks.patch`) | 1, 2 and 0%; 2 and 3% under small requests | Not worth 60 more lines around `unsafe` |
+| JSON straight from a scan's frames, not by way of Arrow | Arrow and its JSON writer were 1.6% of the samples, and the new code is 0.3% | Kept |
+| Preloading schemas with one get for neighbouring blocks | A restart made 1,300 gets, for 0.25 s of the store's CPU. Not timed after | Kept |
+| Keeping the event loops to 2, 3 or 4 of the 8 cores, so that those stay warm | None, in runs in turn, and a p99 of 43 to 680 ms | Dropped |
+| Sleeping up to 0.7 ms before each poll, to gather requests | 1% under small requests, on a full machine, for 1.3 ms at the median | Dropped |
+| [Referring queries](pushed-rows.md#referring-queries-in-a-small-cluster) to one warm node | None | Dropped |
+
+Keeping to few cores had looked good: under `taskset` to four of them, the cluster took 1.55 cores for 2.12. But the load tool was confined too, and
+its own CPU fell by as much.
+
+## A profile in the default build
+
+A profile had gained 11% before, and was left out because each release would need two builds. Committing the profile spares everybody but the
+one who makes the release. It is 3 MB, and 0.6 compressed. What it took:
+
+- Cargo cannot give flags to some crates only, and a relative path in `rustflags` fails for dependencies. So `pgo/rustc` wraps the compiler.
+  Dependencies are compiled as before. Their generic code is instantiated in our crates, and so is covered.
+- A function is known by its mangled name, which depends on the compiler, the package's version and the features of all that it depends on, but not on
+  the folder. Two features differed between `cargo build --release` and the same with `--workspace`, so the root package now asks for them.
+- A private function is also known by the number of its unit of code generation, and those are numbered by size. So most crates are one unit. With
+  `server` as one too, a build on 8 cores took 9.5 minutes for 4.
+- The profile is sparse. A function that training never ran has no counts, and is compiled as usual and not for size. The same goes for one that has
+  changed since. So a stale profile, or another compiler, loses the gain and nothing else.
+- Only a process that exits in order saves its counts. The first training killed the store at its end, and so gained it little.
+
+It costs half as much CPU again to build our crates. Nothing else got slower, in two pairs of runs in turn. A bulk load took 4.8 and 5.5 million
+points for each CPU-second without it, and 5.5 and 5.8 with it. The fleet-wide queries took 1.08 and 1.02 of the faster peer's time without it, and 1.02 and
+1.15 with it, on a crowded machine and for less CPU.
+
+## What slow queries waited for
+
+Each stretch that an event loop ran without sleeping was recorded, with samples. A quarter of the loops' time was in stretches of over 1 ms.
+
+| Stretch | Cause | Change |
+|---|---|---|
+| 8 to 15 ms | The first touch of a huge page. The host backs it with 512 small ones, and faults for each | Huge pages only while memory grows by over 100 MB a second |
+| 2 to 4 ms | A scan of a few thousand series. Its cost was counted in values, but each series is several cache misses | Series count too, and such a scan goes to a compute thread |
+| 2 ms | Applying 256 KiB of fetched rows in one turn | 64 KiB |
+| 1 to 2 ms | The writer's search for what is due, and inflating a middling write | |
+
+With no huge pages at all, a latest reading's p99 was 6.0 ms for 8.1, and the nodes took 2% more CPU. Bulk loads, which they help, keep them.
+
+The load tool had a share too. Its timers woke a millisecond late on average, and latency counts from when a request was due. With a thread that
+times the last stretch, it is 0.17 ms late at the median. At p99 it is still 1 to 2 ms late on these machines, which no database can mend.
