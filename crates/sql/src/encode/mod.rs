@@ -1,6 +1,7 @@
 //! Result formats. Each turns Arrow batches into bytes as they arrive, so memory does not follow the size
 //! of the result.
 
+mod csv;
 mod lines;
 mod text;
 mod time;
@@ -19,8 +20,9 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 
+use self::csv::Csv;
 use self::lines::Lines;
-use self::text::{Csv, Table};
+use self::text::Table;
 pub(crate) use self::time::Clock;
 use crate::{Answer, Error, Result};
 
@@ -88,7 +90,7 @@ enum State {
     Json(json::ArrayWriter<Vec<u8>>),
     JsonLines(json::LineDelimitedWriter<Vec<u8>>),
     /// With the header, until that has been sent.
-    Csv(Csv, String),
+    Csv(Csv, Vec<u8>),
     Parquet(Box<ArrowWriter<Vec<u8>>>),
     Lines(Lines),
     Pretty {
@@ -106,7 +108,7 @@ impl Encoder {
             Format::JsonLines => State::JsonLines(json().build::<_, LineDelimited>(Vec::new())),
             Format::Csv | Format::Spreadsheet => {
                 let csv = Csv { for_spreadsheet: format == Format::Spreadsheet };
-                State::Csv(csv, csv.header(&schema))
+                State::Csv(csv, csv.header(&schema)?)
             }
             Format::LineProtocol => State::Lines(Lines::new(answer)?),
             Format::Pretty => State::Pretty { waiting: Table::new(&schema), started: false },
@@ -135,8 +137,8 @@ impl Encoder {
                 take(writer.get_mut())
             }
             State::Csv(csv, out) => {
-                csv.rows(batch, out)?;
-                take(out).into()
+                csv.rows(batch.columns(), out)?;
+                take(out)
             }
             State::Parquet(writer) => {
                 writer.write(batch)?;
@@ -169,7 +171,7 @@ impl Encoder {
                 writer.finish()?;
                 writer.into_inner()
             }
-            State::Csv(_, header) => header.into(),
+            State::Csv(_, header) => header,
             State::Parquet(writer) => writer.into_inner()?,
             State::Pretty { waiting, started } if !started || waiting.rows() > 0 => waiting.print(),
             State::JsonLines(_) | State::Lines(_) | State::Pretty { .. } => Vec::new(),

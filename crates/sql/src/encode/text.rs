@@ -1,4 +1,4 @@
-//! CSV and aligned tables. Arrow's writers for both build a string for every value; these append to one buffer.
+//! Aligned tables. Arrow's printer builds a string for every value; this appends to one buffer.
 
 use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::datatypes::Schema;
@@ -8,89 +8,26 @@ use super::time::Times;
 use crate::Result;
 
 /// The values of one column as text. NULL is empty.
-enum Cells<'a> {
+pub(super) enum Cells<'a> {
     Times(&'a ArrayRef, Times<'a>),
     Other(ArrayFormatter<'a>),
 }
 
 impl<'a> Cells<'a> {
-    fn of(batch: &'a RecordBatch) -> Result<Vec<Self>> {
-        let cells = |column| match Times::of(column as &ArrayRef) {
-            Some(times) => Ok(Self::Times(column, times)),
-            None => Ok(Self::Other(ArrayFormatter::try_new(column, &FormatOptions::new())?)),
-        };
-        batch.columns().iter().map(cells).collect()
+    pub fn of(column: &'a ArrayRef) -> Result<Self> {
+        Ok(match Times::of(column) {
+            Some(times) => Self::Times(column, times),
+            None => Self::Other(ArrayFormatter::try_new(column, &FormatOptions::new())?),
+        })
     }
 
-    fn write(&mut self, row: usize, out: &mut String) -> Result<()> {
+    pub fn write(&mut self, row: usize, out: &mut String) -> Result<()> {
         match self {
             Self::Times(column, _) if column.is_null(row) => {}
             Self::Times(_, times) => times.write(row, |part| out.push_str(part)),
             Self::Other(values) => values.value(row).write(out)?,
         }
         Ok(())
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Csv {
-    pub for_spreadsheet: bool,
-}
-
-impl Csv {
-    pub fn header(self, schema: &Schema) -> String {
-        // Without the byte-order mark, Excel takes the file for the local code page.
-        let mut out = String::from(if self.for_spreadsheet { "\u{feff}" } else { "" });
-        for (index, field) in schema.fields().iter().enumerate() {
-            let start = out.len();
-            out.push_str(field.name());
-            end_csv_cell(&mut out, start, self.for_spreadsheet, index, schema.fields().len());
-        }
-        out
-    }
-
-    pub fn rows(self, batch: &RecordBatch, out: &mut String) -> Result<()> {
-        let mut columns = Cells::of(batch)?;
-        let is_guarded = |column: &ArrayRef| self.for_spreadsheet && !column.data_type().is_numeric();
-        let guarded: Vec<_> = batch.columns().iter().map(is_guarded).collect();
-        for row in 0..batch.num_rows() {
-            for (index, cells) in columns.iter_mut().enumerate() {
-                let start = out.len();
-                cells.write(row, out)?;
-                end_csv_cell(out, start, guarded[index], index, batch.num_columns());
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Quotes the cell that begins at `start` if it needs it. A lone empty cell does, or its line would be blank.
-fn end_csv_cell(out: &mut String, start: usize, guard: bool, index: usize, columns: usize) {
-    if guard {
-        keep_as_text(out, start);
-    }
-    let cell = &out[start..];
-    let is_special =
-        |byte| matches!(byte, b',' | b'"' | b'\n' | b'\r') || guard && matches!(byte, b';' | b'\t');
-    if cell.bytes().any(is_special) || cell.is_empty() && columns == 1 {
-        let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
-        out.replace_range(start.., &quoted);
-    }
-    out.push(if index + 1 == columns { '\n' } else { ',' });
-}
-
-/// Puts an apostrophe before what a spreadsheet would run. One that splits lines at semicolons or tabs does not see
-/// our quotes, so a formula after one of those, or after a line break, gets the apostrophe too.
-fn keep_as_text(out: &mut String, start: usize) {
-    const STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
-    let is_formula =
-        |text: &str| text.trim_start_matches(|it: char| it.is_whitespace() || it == '"').starts_with(STARTS);
-    if out[start..].contains(STARTS) {
-        let cell = out.split_off(start);
-        for (index, piece) in cell.split_inclusive([';', '\t', '\n', '\r']).enumerate() {
-            out.extend(is_formula(if index == 0 { &cell } else { piece }).then_some('\''));
-            out.push_str(piece);
-        }
     }
 }
 
@@ -125,7 +62,7 @@ impl Table {
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        let mut columns = Cells::of(batch)?;
+        let mut columns = batch.columns().iter().map(Cells::of).collect::<Result<Vec<_>>>()?;
         for row in 0..batch.num_rows() {
             for (index, cells) in columns.iter_mut().enumerate() {
                 cells.write(row, &mut self.text)?;

@@ -72,6 +72,8 @@ async fn awkward_text_in_csv_and_tables() {
     let database = Database::new("");
     let sql = "SELECT 'é,\"x' AS \"a,b\", 'one' || chr(10) || 'two' AS c, NULL::timestamp AS d";
     assert_eq!(text(&database, sql, Format::Csv).await, "\"a,b\",c,d\n\"é,\"\"x\",\"one\ntwo\",\n");
+    let nested = "SELECT [1, 2] AS l, timestamp '2025-03-01 00:00:01.5' AS t";
+    assert_eq!(text(&database, nested, Format::Csv).await, "l,t\n\"[1, 2]\",2025-03-01T00:00:01.500\n");
     assert_eq!(text(&database, "SELECT NULL AS a", Format::Csv).await, "a\n\"\"\n");
     let rule = "+------+-----+---+";
     let lines = [rule, "| a,b  | c   | d |", rule, "| é,\"x | one |   |", "|      | two |   |", rule, ""];
@@ -84,7 +86,7 @@ async fn a_spreadsheet_is_given_no_formula_and_csv_stays_exact() {
     let database = Database::new("");
     assert_eq!(
         text(&database, sql, Format::Spreadsheet).await,
-        "\u{feff}'=name,v\n'=1+1,-1.5\n' @x,-1.5\n\"a;'-2\",-1.5\na-b,-1.5\n"
+        "\u{feff}'=name,v\n\"'=1+1\",-1.5\n\"' @x\",-1.5\n\"a;'-2\",-1.5\n\"a-b\",-1.5\n"
     );
     assert_eq!(
         text(&database, sql, Format::Csv).await,
