@@ -12,6 +12,7 @@ use crate::value::{Operator, Value};
 pub(crate) const SECOND: i64 = 1_000_000_000;
 /// Since 2012, every zone's offsets and clock changes have fallen on quarters of an hour.
 const YEAR_2012: i64 = 1_325_376_000 * SECOND;
+const DAY: i64 = 86_400 * SECOND;
 const QUARTER_HOUR: i64 = 900 * SECOND;
 
 /// What the times in a statement are relative to.
@@ -146,8 +147,11 @@ impl Buckets {
         let edge = shown.checked_sub(shown.rem_euclid(self.width))?;
         let at = |edge: i64| instants(zone, DateTime::from_timestamp_nanos(edge).naive_utc());
         let (first, last) = at(edge)?;
+        // No zone changes its clocks and changes them back within a day.
+        let is_steady = time.abs_diff(first) < DAY.unsigned_abs() && time - first == shown - edge;
         // The clocks have gone back to the middle of a bucket that is over, so the one that was running goes on.
         if first == last
+            && !is_steady
             && let Some((next, again)) = edge.checked_add(self.width).and_then(at)
             && next <= time
         {
