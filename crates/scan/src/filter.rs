@@ -100,8 +100,10 @@ impl Test {
     }
 
     /// Sets each of `passing` to whether the word at its position passes. Not for text.
+    #[inline(always)]
     pub fn accepts_each(&self, words: &[u64], passing: &mut [bool]) {
         #[expect(clippy::neg_cmp_op_on_partial_ord, reason = "a formula's NaN is greater than every number")]
+        #[inline(always)]
         fn compare<T: PartialOrd>(
             values: impl Iterator<Item = T>,
             comparison: Comparison,

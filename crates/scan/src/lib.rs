@@ -36,4 +36,4 @@ pub use request::{
     Aggregate, Column, Function, Output, Scan, ScanInvalid, SortKey, TimeBucket, TimeRange, Top,
 };
 pub use rollup::Inexact;
-pub use top::Leaders;
+pub use top::TopRows;

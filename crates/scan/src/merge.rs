@@ -2,7 +2,7 @@
 
 use windlass_base::ColumnKind;
 
-use crate::{Frame, Groups, Leaders, Output, ScanInvalid};
+use crate::{Frame, Groups, Output, ScanInvalid, TopRows};
 
 /// Merges the frames that answer one scan into a single frame of the same shape.
 ///
@@ -17,7 +17,7 @@ pub struct Merger {
 #[derive(Debug)]
 enum State {
     Rows(Frame),
-    Top(Leaders),
+    Top(TopRows),
     Aggregate(Groups),
 }
 
@@ -27,7 +27,7 @@ impl Merger {
         let kinds = output.kinds();
         let state = match output {
             Output::Rows(_) => State::Rows(Frame::new(kinds.iter().copied())),
-            Output::Top(top) => State::Top(Leaders::new(top)),
+            Output::Top(top) => State::Top(TopRows::new(top)),
             Output::Aggregate { group_by, aggregates, .. } => {
                 State::Aggregate(Groups::new(group_by.len(), aggregates))
             }
@@ -41,7 +41,7 @@ impl Merger {
         }
         match &mut self.state {
             State::Rows(rows) => rows.extend_from(frame, 0..frame.len()),
-            State::Top(leaders) => leaders.push(frame),
+            State::Top(top_rows) => top_rows.push(frame),
             State::Aggregate(groups) => groups.push(frame),
         }
         Ok(())
@@ -58,7 +58,7 @@ impl Merger {
     pub fn finish(self) -> Frame {
         match self.state {
             State::Rows(rows) => rows,
-            State::Top(leaders) => leaders.finish(),
+            State::Top(top_rows) => top_rows.finish(),
             State::Aggregate(groups) => groups.finish(),
         }
     }

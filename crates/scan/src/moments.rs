@@ -37,16 +37,22 @@ impl Moments {
     #[inline(always)]
     fn sums<const N: usize>(xs: &[u64], ys: &[u64], terms: impl Fn(f64, f64) -> [f64; N]) -> [f64; N] {
         let mut sums = [[0.0; Self::LANES]; N];
-        let mut add = |lane: usize, x: u64, y: u64| {
-            let terms = terms(f64::from_bits(x), f64::from_bits(y));
-            (0..N).for_each(|term| sums[term][lane] += terms[term]);
-        };
         let ((xs, x_rest), (ys, y_rest)) =
             (xs.as_chunks::<{ Self::LANES }>(), ys.as_chunks::<{ Self::LANES }>());
+        // Plain loops, since an iterator's own functions would not be compiled for the caller's wider vectors.
         for (xs, ys) in xs.iter().zip(ys) {
-            (0..Self::LANES).for_each(|lane| add(lane, xs[lane], ys[lane]));
+            for lane in 0..Self::LANES {
+                let terms = terms(f64::from_bits(xs[lane]), f64::from_bits(ys[lane]));
+                for term in 0..N {
+                    sums[term][lane] += terms[term];
+                }
+            }
         }
-        x_rest.iter().zip(y_rest).for_each(|(&x, &y)| add(0, x, y));
+        for (&x, &y) in x_rest.iter().zip(y_rest) {
+            for (lanes, term) in sums.iter_mut().zip(terms(f64::from_bits(x), f64::from_bits(y))) {
+                lanes[0] += term;
+            }
+        }
         sums.map(|lanes| lanes.iter().sum())
     }
 

@@ -8,7 +8,7 @@ use crate::{Datum, Frame, SortKey, Top};
 
 /// The result of an [`crate::Output::Top`] while it is being computed.
 #[derive(Debug)]
-pub struct Leaders {
+pub struct TopRows {
     key: SortKey,
     key_kind: ColumnKind,
     descending: bool,
@@ -18,7 +18,7 @@ pub struct Leaders {
     full: bool,
 }
 
-impl Leaders {
+impl TopRows {
     pub fn new(top: &Top) -> Self {
         let key_kind = match top.key {
             SortKey::Time => ColumnKind::Integer,

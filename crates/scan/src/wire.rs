@@ -295,11 +295,13 @@ impl Frame {
     }
 }
 
-/// Into room that is made first, which lets the compiler copy many at once.
 fn put_each<T: Copy, const N: usize>(out: &mut Vec<u8>, values: &[T], bytes: impl Fn(T) -> [u8; N]) {
-    let start = out.len();
-    out.resize(start + values.len() * N, 0);
-    out[start..].as_chunks_mut().0.iter_mut().zip(values).for_each(|(room, &value)| *room = bytes(value));
+    // A block is made in the cache, which lets the compiler copy many at once and writes `out` only once.
+    let mut block = [[0; N]; 256];
+    for values in values.chunks(block.len()) {
+        block.iter_mut().zip(values).for_each(|(room, &value)| *room = bytes(value));
+        out.extend_from_slice(block[..values.len()].as_flattened());
+    }
 }
 
 /// Kind, a bitmap if there are NULLs, the words in 1, 2, 4 or 8 bytes each, and the texts.
@@ -317,7 +319,9 @@ fn put_vector(out: &mut Vec<u8>, vector: &Vector) {
             );
         },
     );
-    match vector.words.iter().fold(0, |bits, word| bits | word) {
+    // Floats show their width at once.
+    let is_wide = vector.words.first().is_some_and(|&word| word > u32::MAX.into());
+    match if is_wide { u64::MAX } else { vector.words.iter().fold(0, |bits, word| bits | word) } {
         0..=0xff => narrow::<1>(out, &vector.words),
         0x100..=0xffff => narrow::<2>(out, &vector.words),
         0x1_0000..=0xffff_ffff => narrow::<4>(out, &vector.words),
@@ -336,7 +340,9 @@ fn vector(reader: &mut Reader<'_>, rows: usize) -> Result<Vector> {
     }
     let kind = ColumnKind::from_code(reader.u8()?)?;
     let bitmap = reader.option(|reader| reader.raw(rows.div_ceil(8)))?;
-    let words = match reader.u8()? {
+    let width = reader.u8()?;
+    let narrow = reader.rest().get(..rows).filter(|_| width == 1).unwrap_or_default();
+    let words = match width {
         1 => widen::<1>(reader, rows)?,
         2 => widen::<2>(reader, rows)?,
         4 => widen::<4>(reader, rows)?,
@@ -355,8 +361,18 @@ fn vector(reader: &mut Reader<'_>, rows: usize) -> Result<Vector> {
         }
         let count = vector.texts.len() as u64;
         let is_past = |(&word, &valid): (&u64, &bool)| word >= if valid { count } else { 1 };
-        if vector.words.iter().zip(&vector.valid).map(is_past).fold(false, |so_far, is_past| so_far | is_past)
-        {
+        let is_wrong = match bitmap {
+            None if let [first, ..] = narrow => {
+                narrow.iter().fold(*first, |most, &word| most.max(word)) as u64 >= count
+            }
+            _ => vector
+                .words
+                .iter()
+                .zip(&vector.valid)
+                .map(is_past)
+                .fold(false, |so_far, is_past| so_far | is_past),
+        };
+        if is_wrong {
             return Err(DecodeError("a vector points past its texts"));
         }
     }

@@ -177,13 +177,15 @@ impl Timeline {
 
     /// Removes the times for which `keep` is false. Returns each former row's new one, or [`DROPPED`].
     pub fn retain(&mut self, keep: &[bool]) -> Vec<u32> {
-        let (mut flags, mut kept) = (keep.iter(), 0);
-        self.times.retain(|_| flags.next() == Some(&true));
-        let number = |&keep: &bool| {
-            kept += u32::from(keep);
-            if keep { kept - 1 } else { DROPPED }
-        };
-        keep.iter().map(number).collect()
+        // Without branches, since what a filter keeps is hard to guess.
+        let (mut new_rows, mut kept, times) = (vec![0; keep.len()], 0, &mut self.times[..keep.len()]);
+        for (row, (&keep, new_row)) in keep.iter().zip(&mut new_rows).enumerate() {
+            times[kept] = times[row];
+            *new_row = std::hint::select_unpredictable(keep, kept as u32, DROPPED);
+            kept += usize::from(keep);
+        }
+        self.times.truncate(kept);
+        new_rows
     }
 
     /// The rows of a piece that are in the stretch.

@@ -154,7 +154,11 @@ pub fn decode(reader: &mut Reader<'_>, count: usize, out: &mut Vec<u64>) -> Resu
             value = value.wrapping_add(number.wrapping_add_signed(base).wrapping_mul(factor));
             *number = value;
         }),
-        None if factor == 1 => numbers.iter_mut().for_each(|number| *number = value.wrapping_add(*number)),
+        None if factor == 1 => vectorised(count, move || {
+            for number in numbers {
+                *number = value.wrapping_add(*number);
+            }
+        }),
         None => {
             numbers.iter_mut().for_each(|number| *number = value.wrapping_add(number.wrapping_mul(factor)))
         }

@@ -383,9 +383,12 @@ impl Chunk {
     pub fn times(&self, run: Option<&[u8]>, out: &mut Vec<i64>) -> Result<(), DecodeError> {
         if !self.irregular {
             let interval = self.interval();
-            out.extend(
-                (0..u64::from(self.rows)).map(|row| self.time.min.wrapping_add_unsigned(row * interval)),
-            );
+            let mut next = self.time.min;
+            let mut time = move |_| {
+                let after = next.wrapping_add_unsigned(interval);
+                std::mem::replace(&mut next, after)
+            };
+            out.extend((0..self.rows).map(&mut time));
             return Ok(());
         }
         let (start, mut offsets) = (out.len(), Vec::new());

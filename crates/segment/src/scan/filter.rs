@@ -4,15 +4,19 @@ use windlass_base::{ColumnKind, DecodeError};
 use windlass_scan::{Column, Datum, Predicate, Test};
 
 use super::view::{StoredChunk, View};
+use crate::cpu::vectorised;
 use crate::tags::tag;
 
 /// Leaves in view the rows that pass every filter.
 pub fn apply(view: &mut View<'_>) -> Result<(), DecodeError> {
-    for filter in &view.query.filters {
+    for (index, filter) in view.query.filters.iter().enumerate() {
         if view.times().is_empty() {
             break;
         }
         let passing = evaluate(view, filter)?;
+        if index + 1 == view.query.filters.len() && passing.contains(&false) {
+            view.unload_filter_columns();
+        }
         view.retain(&passing);
     }
     Ok(())
@@ -26,7 +30,11 @@ fn evaluate(view: &mut View<'_>, predicate: &Predicate) -> Result<Vec<bool>, Dec
             view.load(column)?;
             let (cells, mut passing) = (view.cells(column), vec![test.accepts(Datum::Null); rows]);
             if cells.rows.len() == rows && !cells.is_text() {
-                test.accepts_each(&cells.words, &mut passing);
+                vectorised(
+                    rows,
+                    #[inline(always)]
+                    || test.accepts_each(&cells.words, &mut passing),
+                );
                 return Ok(passing);
             }
             for (index, &row) in cells.rows.iter().enumerate() {
@@ -52,16 +60,16 @@ fn evaluate(view: &mut View<'_>, predicate: &Predicate) -> Result<Vec<bool>, Dec
 /// Sound only for a chunk that overlaps no other piece: else it may hide an older value that passes,
 /// or hold other fields of a row that does.
 #[inline]
-pub fn foresee(
+pub fn by_statistics(
     view: &mut View<'_>,
     chunk: StoredChunk,
     filters: &[Predicate],
 ) -> Result<Option<bool>, DecodeError> {
-    foresee_parts(view, chunk, filters, false)
+    parts_by_statistics(view, chunk, filters, false)
 }
 
 /// One part with the `decisive` outcome settles it: false for AND, and true for OR.
-fn foresee_parts(
+fn parts_by_statistics(
     view: &mut View<'_>,
     chunk: StoredChunk,
     parts: &[Predicate],
@@ -69,20 +77,20 @@ fn foresee_parts(
 ) -> Result<Option<bool>, DecodeError> {
     let mut outcome = Some(!decisive);
     for part in parts {
-        let foreseen = match part {
-            Predicate::Test(column, test) => foresee_test(view, chunk, *column, test)?,
-            Predicate::And(parts) => foresee_parts(view, chunk, parts, false)?,
-            Predicate::Or(parts) => foresee_parts(view, chunk, parts, true)?,
+        let settled = match part {
+            Predicate::Test(column, test) => test_by_statistics(view, chunk, *column, test)?,
+            Predicate::And(parts) => parts_by_statistics(view, chunk, parts, false)?,
+            Predicate::Or(parts) => parts_by_statistics(view, chunk, parts, true)?,
         };
-        if foreseen == Some(decisive) {
-            return Ok(foreseen);
+        if settled == Some(decisive) {
+            return Ok(settled);
         }
-        outcome = outcome.and(foreseen);
+        outcome = outcome.and(settled);
     }
     Ok(outcome)
 }
 
-fn foresee_test(
+fn test_by_statistics(
     view: &mut View<'_>,
     chunk: StoredChunk,
     column: Column,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use windlass_base::DecodeError;
 
-use super::pages::{Pages, Witnesses};
+use super::pages::{OtherFields, Pages};
 use super::query::Query;
 use super::slice::Slice;
 use super::source::Source;
@@ -30,9 +30,9 @@ impl Job {
     /// Pages are mostly in the cache, and then one visit to a compute thread finds, reads and decodes them.
     pub async fn run(self, engine: Engine, heavy: bool) -> Result<Walked, SegmentError> {
         let job = Arc::new(self);
-        for witnesses in [Witnesses::Few, Witnesses::All] {
+        for other_fields in [OtherFields::Few, OtherFields::All] {
             let shared = job.clone();
-            let frame = match engine.run(heavy, move || shared.run_if_resident(witnesses)).await? {
+            let frame = match engine.run(heavy, move || shared.run_if_resident(other_fields)).await? {
                 Progress::Ran(frame) => frame,
                 Progress::Lacks(mut pages) => {
                     let fetches = pages.iter_mut().zip(job.stored());
@@ -45,12 +45,12 @@ impl Job {
                 return Ok(frame);
             }
         }
-        unreachable!("all witnesses are always enough")
+        unreachable!("all other fields are always enough")
     }
 
-    fn run_if_resident(&self, witnesses: Witnesses) -> Result<Progress, DecodeError> {
+    fn run_if_resident(&self, other_fields: OtherFields) -> Result<Progress, DecodeError> {
         let locate = |(segment, index, series)| {
-            let mut pages = Pages::locate(index, series, self.slice.time, &self.query, witnesses);
+            let mut pages = Pages::locate(index, series, self.slice.time, &self.query, other_fields);
             pages.fetch_resident(segment);
             pages
         };

@@ -14,21 +14,21 @@ use crate::{Segment, SegmentError};
 
 const NO_RUN: u32 = u32::MAX;
 /// One field that every row has is usually among the first few.
-const FEW_WITNESSES: usize = 2;
+const FEW_OTHER_FIELDS: usize = 2;
 
 /// Which other fields to fetch where a dropped one is still stored. A row exists only if one of them
 /// has a value in it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Witnesses {
+pub enum OtherFields {
     Few,
     All,
 }
 
-/// Columns are named by position: the query's, then the times, then the witnesses.
+/// Columns are named by position: the query's, then the times, then the other fields.
 pub struct Pages {
     time_column: usize,
-    /// The witnesses' kinds, if any are needed; and whether they are all the fields there are.
-    witnesses: Option<(Vec<ColumnKind>, bool)>,
+    /// The other fields' kinds, if any are needed; and whether they are all the fields there are.
+    other_fields: Option<(Vec<ColumnKind>, bool)>,
     index: Arc<TableIndex>,
     /// The groups that hold the slice's chunks, rising.
     groups: Vec<u32>,
@@ -80,7 +80,7 @@ impl Pages {
         series: &[u32],
         time: TimeRange,
         query: &Query,
-        witnesses: Witnesses,
+        other_fields: OtherFields,
     ) -> Self {
         let mut groups = Vec::new();
         for (chunk, _) in series.iter().flat_map(|&series| query.chunks_in(index, series as usize, time)) {
@@ -98,13 +98,13 @@ impl Pages {
             .filter(|column| holds_dropped && !is_dropped(column.0) && in_slice(column.2));
         let most = if !holds_dropped {
             0
-        } else if witnesses == Witnesses::Few {
-            FEW_WITNESSES
+        } else if other_fields == OtherFields::Few {
+            FEW_OTHER_FIELDS
         } else {
             usize::MAX
         };
         let chosen: Vec<_> = live.by_ref().take(most).collect();
-        let witnesses =
+        let other_fields =
             holds_dropped.then(|| (chosen.iter().map(|column| column.1).collect(), live.next().is_none()));
 
         let field = |column: &Column| match column.kind == ColumnKind::Tag || is_dropped(column.id) {
@@ -120,7 +120,7 @@ impl Pages {
         }
         Self {
             time_column,
-            witnesses,
+            other_fields,
             index: index.clone(),
             groups,
             pages,
@@ -130,22 +130,22 @@ impl Pages {
         }
     }
 
-    /// Each witness's position and kind.
-    pub fn witnesses(&self) -> Vec<(usize, ColumnKind)> {
+    /// Each other field's position and kind.
+    pub fn other_fields(&self) -> Vec<(usize, ColumnKind)> {
         (self.time_column + 1..)
-            .zip(self.witnesses.iter().flat_map(|witnesses| &witnesses.0).copied())
+            .zip(self.other_fields.iter().flat_map(|other_fields| &other_fields.0).copied())
             .collect()
     }
 
-    /// Whether the witnesses can tell which rows of a doubtful chunk exist.
-    pub fn has_all_witnesses(&self) -> bool {
-        self.witnesses.as_ref().is_none_or(|witnesses| witnesses.1)
+    /// Whether the other fields can tell which rows of a doubtful chunk exist.
+    pub fn has_all_other_fields(&self) -> bool {
+        self.other_fields.as_ref().is_none_or(|other_fields| other_fields.1)
     }
 
     /// Whether some of a chunk's rows may have no field left.
     #[inline]
     pub fn is_doubtful(&mut self, slot: u32, chunk: usize) -> Result<bool, DecodeError> {
-        let Some((kinds, _)) = &self.witnesses else { return Ok(false) };
+        let Some((kinds, _)) = &self.other_fields else { return Ok(false) };
         let rows = self.chunk(chunk).rows.into();
         for column in (self.time_column + 1..).take(kinds.len()) {
             if let Some(bytes) = self.run(column, slot, chunk)?

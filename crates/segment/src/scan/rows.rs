@@ -1,12 +1,13 @@
 //! The sinks whose result is rows.
 
 use windlass_base::{ColumnKind, DecodeError};
-use windlass_scan::{Datum, Frame, Leaders, SortKey, Top, Vector};
+use windlass_scan::{Datum, Frame, SortKey, Top, TopRows, Vector};
 
 use super::query::Query;
 use super::view::{StoredChunk, View};
 use super::walk::Sink;
 use crate::cells::Cells;
+use crate::tags::tag;
 
 /// Keeps every row, until its frame is full.
 pub struct RowsSink {
@@ -19,6 +20,19 @@ impl RowsSink {
     pub fn new(query: &Query) -> Self {
         let max_rows = (query.frame_values / query.inputs.len().max(1)).max(1);
         Self { frame: Frame::new(query.output.kinds()), max_rows, full_at: None }
+    }
+
+    /// With room for a slice of this cost, if all its rows will pass. Growing a frame would copy it.
+    pub fn for_slice(query: &Query, cost: usize) -> Self {
+        let mut sink = Self::new(query);
+        let rows =
+            if query.filters.is_empty() { sink.max_rows.min(cost / query.columns.len().max(1)) } else { 0 };
+        sink.frame.time.reserve(rows);
+        for vector in &mut sink.frame.vectors {
+            vector.words.reserve(rows);
+            vector.valid.reserve(rows);
+        }
+        sink
     }
 }
 
@@ -34,6 +48,13 @@ impl Sink for RowsSink {
         }
         self.frame.time.extend_from_slice(view.times());
         for (vector, &column) in self.frame.vectors.iter_mut().zip(view.query.inputs.iter().flatten()) {
+            if vector.kind == ColumnKind::Tag {
+                let value = tag(view.key, view.query.columns[column].id);
+                let word = if let Datum::Text(text) = value { vector.texts.push(text) } else { 0 };
+                vector.words.resize(self.frame.time.len(), word);
+                vector.valid.resize(self.frame.time.len(), value != Datum::Null);
+                continue;
+            }
             view.load(column)?;
             append(vector, view.cells(column), view.times().len());
         }
@@ -74,7 +95,7 @@ fn append(vector: &mut Vector, cells: &Cells, rows: usize) {
 
 /// Keeps the first rows in some order. Other columns are decoded only for rows whose key qualifies.
 pub struct TopSink {
-    leaders: Leaders,
+    top_rows: TopRows,
     limit: usize,
     /// The position among the query's columns of the sort key, unless that is the time.
     key: Option<usize>,
@@ -87,13 +108,13 @@ impl TopSink {
             SortKey::Time => None,
             SortKey::Column { index, .. } => query.inputs[index as usize],
         };
-        Self { leaders: Leaders::new(top), limit: top.limit as usize, key, rows: RowsSink::new(query) }
+        Self { top_rows: TopRows::new(top), limit: top.limit as usize, key, rows: RowsSink::new(query) }
     }
 }
 
 impl Sink for TopSink {
     fn glance(&mut self, view: &mut View<'_>, at: StoredChunk, _: bool) -> Result<bool, DecodeError> {
-        let (chunk, admits) = (view.chunk(at), |word: u64| self.leaders.admits(Datum::Word(word)));
+        let (chunk, admits) = (view.chunk(at), |word: u64| self.top_rows.admits(Datum::Word(word)));
         let Some(key) = self.key else {
             return Ok(!admits(chunk.time.min as u64) && !admits(chunk.time.max as u64));
         };
@@ -103,7 +124,7 @@ impl Sink for TopSink {
         let Some(statistics) = view.statistics(at, key)? else { return Ok(false) };
         let some_value =
             statistics.count > 0 && statistics.bounds.is_none_or(|(min, max)| admits(min) || admits(max));
-        let some_null = statistics.count < chunk.rows.into() && self.leaders.admits(Datum::Null);
+        let some_null = statistics.count < chunk.rows.into() && self.top_rows.admits(Datum::Null);
         Ok(!some_value && !some_null)
     }
 
@@ -114,22 +135,22 @@ impl Sink for TopSink {
             None => Datum::Word(view.times()[row as usize] as u64),
         };
         let mut admitted: Vec<u32> =
-            (0..view.times().len() as u32).filter(|&row| self.leaders.admits(key_of(row))).collect();
+            (0..view.times().len() as u32).filter(|&row| self.top_rows.admits(key_of(row))).collect();
         if admitted.is_empty() {
             return Ok(());
         }
         if admitted.len() > self.limit {
-            admitted.select_nth_unstable_by(self.limit, |&a, &b| self.leaders.order(key_of(a), key_of(b)));
+            admitted.select_nth_unstable_by(self.limit, |&a, &b| self.top_rows.order(key_of(a), key_of(b)));
         }
         let mut keep = vec![false; view.times().len()];
         admitted.iter().take(self.limit).for_each(|&row| keep[row as usize] = true);
         view.retain(&keep);
         self.rows.take(view)?;
-        self.leaders.take_from(&mut self.rows.frame);
+        self.top_rows.take_from(&mut self.rows.frame);
         Ok(())
     }
 
     fn finish(self) -> Frame {
-        self.leaders.finish()
+        self.top_rows.finish()
     }
 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use smallvec::SmallVec;
 use windlass_base::{ColumnKind, DecodeError};
-use windlass_scan::{Datum, Formula, TimeRange};
+use windlass_scan::{Datum, Formula, Output, TimeRange};
 
 use super::pages::Pages;
 use super::query::Query;
@@ -123,7 +123,7 @@ impl<'a> View<'a> {
             };
             let pages = &mut self.pages[at.part as usize];
             let rows = pages.chunk(at.chunk as usize).rows.into();
-            for (column, kind) in pages.witnesses() {
+            for (column, kind) in pages.other_fields() {
                 if let Some(bytes) = pages.run(column, at.slot, at.chunk as usize)? {
                     cells.kind = kind;
                     Run { bytes, rows }.decode(self.timeline.inside(piece), &mut cells)?;
@@ -209,6 +209,16 @@ impl<'a> View<'a> {
             cells.renumber(0, |row| self.kept_rows[row as usize]);
         }
         Ok(())
+    }
+
+    /// Drops the columns that only filters read, so that [`Self::retain`] need not renumber them.
+    pub fn unload_filter_columns(&mut self) {
+        let query = self.query;
+        if let Output::Aggregate { .. } | Output::Rows(_) = query.output {
+            for (column, loaded) in self.loaded.iter_mut().enumerate() {
+                *loaded &= query.inputs.contains(&Some(column));
+            }
+        }
     }
 
     /// Leaves in view only the rows for which `keep` is true.

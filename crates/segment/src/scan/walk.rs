@@ -50,7 +50,7 @@ pub trait Sink {
 /// A slice's frame, and what is left of the slice if that was full.
 pub type Walked = (Frame, Vec<Slice>);
 
-/// `pages` has an entry for each of the slice's segments. Gives `None` if they need more witnesses.
+/// `pages` has an entry for each of the slice's segments. Gives `None` if they need more other fields.
 pub fn run(
     query: &Query,
     sources: &[Source],
@@ -77,7 +77,7 @@ pub fn run(
             walk.run(TopSink::new(query, top))
         }
         // Any rows that hold the first ones will do as candidates.
-        Output::Top(_) | Output::Rows(_) => walk.run(RowsSink::new(query)),
+        Output::Top(_) | Output::Rows(_) => walk.run(RowsSink::for_slice(query, slice.cost)),
         Output::Aggregate { group_by, bucket, aggregates } => {
             walk.run(AggregateSink::new(group_by, *bucket, aggregates))
         }
@@ -147,7 +147,7 @@ impl<'a> Walk<'a> {
         least
     }
 
-    /// Lists the pieces of the next series. False if the pages need more witnesses.
+    /// Lists the pieces of the next series. False if the pages need more other fields.
     fn gather(&mut self, holders: &[usize]) -> Result<bool, DecodeError> {
         let View { query, pages, blocks, key, .. } = &mut self.view;
         let mut holes = query.erasures.holes(key);
@@ -168,7 +168,7 @@ impl<'a> Walk<'a> {
             for (position, chunk) in query.chunks_in(index, series as usize, self.time) {
                 let slot = pages[part].slot_of(position);
                 let doubtful = pages[part].is_doubtful(slot, position)?;
-                if doubtful && !pages[part].has_all_witnesses() {
+                if doubtful && !pages[part].has_all_other_fields() {
                     return Ok(false);
                 }
                 let place =
@@ -194,7 +194,7 @@ impl<'a> Walk<'a> {
             if let Place::Stored(chunk) = piece.place
                 && alone
             {
-                let passes = filter::foresee(view, chunk, filters)?;
+                let passes = filter::by_statistics(view, chunk, filters)?;
                 let whole = passes == Some(true) && !chunk.doubtful && piece.time == view.chunk(chunk).time;
                 if passes == Some(false) || sink.glance(view, chunk, whole)? {
                     return Ok(());
