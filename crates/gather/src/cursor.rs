@@ -11,7 +11,7 @@ use windlass_peer::{Address, Service};
 use windlass_scan::Frame;
 
 use crate::message::{CursorId, HEARTBEAT, Page, Reply, Request};
-use crate::{Error, Reader};
+use crate::{Error, Handover, Reader};
 
 /// How long a reply may take: the owner's heartbeat, and time for a page to cross a slow network.
 pub(crate) const REPLY_PATIENCE: Duration = HEARTBEAT.saturating_add(Duration::from_secs(4));
@@ -35,6 +35,8 @@ pub(crate) struct Cursor {
     next_page: u64,
     /// Whether the owner may have it open.
     open: bool,
+    /// If the owner is this node.
+    handover: Option<Handover>,
 }
 
 impl Cursor {
@@ -46,7 +48,10 @@ impl Cursor {
         open: Request,
     ) -> Result<(Self, Page), Setback> {
         let (owner, address) = (at.incarnation, at.peer_address.as_str().into());
-        let mut cursor = Self { reader: reader.clone(), owner, address, id, next_page: 0, open: true };
+        let handover = reader.handover.as_ref().filter(|_| reader.log.incarnation() == owner).cloned();
+        handover.iter().for_each(|handover| handover.expect(id));
+        let mut cursor =
+            Self { reader: reader.clone(), owner, address, id, next_page: 0, open: true, handover };
         let reply = cursor.call(open.encode()).await?;
         // An owner closes a cursor whose first reply is its last.
         cursor.open = matches!(reply, Reply::Working | Reply::Page(Page { last: false, .. }));
@@ -70,11 +75,13 @@ impl Cursor {
                         Setback::Final(error) => error,
                     })?,
                 };
-                if page.run != run {
+                let left =
+                    open.handover.as_ref().filter(|_| page.frame.is_none()).and_then(|it| it.take(open.id));
+                if page.run != run || left.as_ref().is_some_and(|left| left.0 != run) {
                     return Err(Error::Unavailable("a scan broke off: its owner started it again".into()));
                 }
                 cursor.take_if(|_| page.last);
-                if let Some(frame) = page.frame {
+                if let Some(frame) = page.frame.or(left.map(|left| left.1)) {
                     return Ok(Some((frame, (cursor, None))));
                 }
             }
@@ -142,6 +149,7 @@ impl Cursor {
 
 impl Drop for Cursor {
     fn drop(&mut self) {
+        self.handover.iter().for_each(|handover| handover.forget(self.id));
         if self.open {
             let (network, address) = (self.reader.network.clone(), self.address.clone());
             let close = Request::Close { cursor: self.id }.encode();

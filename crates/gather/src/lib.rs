@@ -15,11 +15,13 @@
 //! This crate knows nothing of SQL, nor of how an owner stores its rows.
 
 mod cursor;
+mod handover;
 mod members;
 pub mod message;
 mod query;
 mod upkeep;
 
+pub use handover::Handover;
 pub use members::NodeReply;
 pub use message::SegmentInfo;
 pub use query::{Frames, Pusher, Query, Reader};

@@ -17,9 +17,9 @@ use windlass_log::Log;
 use windlass_peer::Network;
 use windlass_scan::{Frame, Scan};
 
-use crate::Error;
 use crate::cursor::{Cursor, Setback};
 use crate::message::{CursorId, Help, Open, Page, QueryId, Request};
+use crate::{Error, Handover};
 
 /// How long a scan keeps looking for a shard's owner after its first setback.
 const FAILOVER_PATIENCE: Duration = Duration::from_secs(10);
@@ -40,6 +40,7 @@ pub struct Reader {
     pub(crate) network: Arc<dyn Network>,
     pub(crate) log: Log,
     pusher: Option<Arc<Pusher>>,
+    pub(crate) handover: Option<Handover>,
 }
 
 /// Gives [`Open::pushed`] for a shard as a catalog has it, and an owner that will know a sequence.
@@ -63,12 +64,18 @@ struct State {
 
 impl Reader {
     pub fn new(env: &Env, network: Arc<dyn Network>, log: Log) -> Self {
-        Self { env: env.clone(), network, log, pusher: None }
+        Self { env: env.clone(), network, log, pusher: None, handover: None }
     }
 
     #[must_use]
     pub fn pushing(self, pusher: Arc<Pusher>) -> Self {
         Self { pusher: Some(pusher), ..self }
+    }
+
+    /// `handover` is that of this node's own shards.
+    #[must_use]
+    pub fn taking_from(self, handover: Handover) -> Self {
+        Self { handover: Some(handover), ..self }
     }
 
     pub fn log(&self) -> &Log {

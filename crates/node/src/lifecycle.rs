@@ -127,7 +127,9 @@ impl Lifecycle {
                 neighbours,
                 self.config.receiver.clone(),
             ),
-            reader: Reader::new(scope, network, log.clone()).pushing(shards.pusher()),
+            reader: Reader::new(scope, network, log.clone())
+                .pushing(shards.pusher())
+                .taking_from(shards.handover()),
             log: log.clone(),
             shards,
             soak: self.config.cluster.soak,

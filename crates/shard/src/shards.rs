@@ -89,6 +89,10 @@ impl Shards {
         Arc::new(move |catalog, shard, sequence| streams.push(catalog, shard, sequence))
     }
 
+    pub fn handover(&self) -> windlass_gather::Handover {
+        self.0.scans.handover.clone()
+    }
+
     pub fn streams(&self) -> &Streams {
         &self.0.streams
     }

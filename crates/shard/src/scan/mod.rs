@@ -52,6 +52,7 @@ pub(crate) struct Scans {
     /// Held while this node shares a scan, and while it helps with another's.
     sharing: tokio::sync::Mutex<()>,
     helping: tokio::sync::Mutex<()>,
+    pub handover: windlass_gather::Handover,
 }
 
 type PinKey = (QueryId, ShardId, Epoch, TableId);
@@ -123,6 +124,7 @@ impl Scans {
             lingering: Budget::new(config.unflushed_bytes / linger::SHARE_OF_UNFLUSHED),
             sharing: Default::default(),
             helping: Default::default(),
+            handover: Default::default(),
         }
     }
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{DatabaseId, Env, Epoch, Sequence, ShardId, TableId};
+use windlass_base::{DatabaseId, Epoch, Sequence, ShardId, TableId};
 use windlass_catalog::Catalog;
-use windlass_gather::message::{Help, Open, Page, QueryId, Reply};
+use windlass_gather::message::{CursorId, Help, Open, Page, QueryId, Reply};
 use windlass_scan::{Frame, Scan, TimeRange};
 use windlass_segment::{Execution, SegmentError, Size, Snapshot};
 
@@ -72,7 +72,8 @@ enum Start {
 
 /// Sends the pages of one run.
 struct Pager<'a> {
-    env: &'a Env,
+    owner: &'a Owner,
+    cursor: CursorId,
     outlet: &'a Outlet,
     run: u64,
     stamp: Sequence,
@@ -110,7 +111,7 @@ pub(super) async fn open(
     };
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
     run.learn_time(owner).await?;
-    let mut pager = Pager { env: &owner.env, outlet, run: owner.env.random(), stamp };
+    let mut pager = Pager { owner, cursor: open.cursor, outlet, run: owner.env.random(), stamp };
     let mut running = run.clone().start(owner);
     let turn_to_share = async {
         sleep(share::ALONE_FOR).await;
@@ -154,7 +155,7 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
         // The segments may need a deletion that this catalog has retired.
         return Err(Reply::Busy);
     }
-    let Help { database, hashes, scan, .. } = help;
+    let Help { cursor, database, hashes, scan, .. } = help;
     scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
     let parts = Part::decode_all(&help.segments).map_err(|error| Reply::Failed(error.to_string()))?;
     let stored = |part| Arc::new(StoredSegment::new(owner.cache.clone(), database, part));
@@ -171,7 +172,7 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
     owner.clock.outdate();
     run.learn_time(owner).await?;
     let mut running = run.start(owner);
-    Pager { env: &owner.env, outlet, run: owner.env.random(), stamp: Sequence(0) }
+    Pager { owner, cursor, outlet, run: owner.env.random(), stamp: Sequence(0) }
         .finish(running.next().await?, running)
         .await
 }
@@ -396,9 +397,12 @@ impl Pager<'_> {
 
     /// Waits while the asker is a page behind. If the cursor is closed, this task is about to be dropped.
     async fn page(&self, frame: Option<Frame>, last: bool) {
-        let is_large = frame.as_ref().is_some_and(|frame| frame.bytes() > INLINE_PAGE_BYTES);
+        let is_large = |frame: &Frame| frame.bytes() > INLINE_PAGE_BYTES;
+        let leave = |frame| self.owner.scans.handover.leave(self.cursor, self.run, frame);
+        let frame = frame.and_then(|frame| if is_large(&frame) { leave(frame) } else { Some(frame) });
+        let is_large = frame.as_ref().is_some_and(is_large);
         let page = Reply::Page(Page { run: self.run, stamp: self.stamp, frame, last });
-        let page = if is_large { self.env.compute(|| page.into()).await } else { page.into() };
+        let page = if is_large { self.owner.env.compute(|| page.into()).await } else { page.into() };
         let _ = self.outlet.replies.send(page).await;
     }
 }

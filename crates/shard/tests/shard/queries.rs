@@ -97,6 +97,24 @@ async fn a_long_scan_keeps_its_snapshot_through_a_compaction_and_a_move() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn frames_that_are_handed_over_within_a_node_come_whole() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &many_points()).await;
+    for asker in [&a, &b] {
+        let reader = Reader::new(&asker.env, asker.network.clone(), asker.log.clone());
+        let query = reader.taking_from(asker.shards.handover()).begin().await.unwrap();
+        let open = || query.scan(table.database, scan(table));
+        let (mut dropped, whole) = (open().await.unwrap(), open().await.unwrap());
+        dropped.next().await.unwrap().unwrap();
+        drop(dropped);
+        assert!(points(whole).await.unwrap() == many_points());
+    }
+    a.shards.scans_finished().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_unread_scan_keeps_a_flushed_memtable_only_while_writes_can_spare_the_memory() {
     for (unflushed_bytes, is_spared) in [(512 << 20, true), (20 << 20, false)] {
         let cluster = Cluster::with_config(Config { unflushed_bytes, ..Config::default() }).await;
