@@ -10,6 +10,7 @@ import os
 import random
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -49,6 +50,9 @@ class Cluster:
     def url(self) -> str:
         return next(self._rotation)
 
+    def ask_only(self, url: str) -> None:
+        self._rotation = itertools.cycle([url])
+
     def call(
         self,
         method: str,
@@ -87,13 +91,21 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def started(*serve_flags: str, nodes: int = 3) -> Iterator[Cluster]:
-    """Starts $WINDLASS_BINARY on $WINDLASS_TEST_PORT, or else on ports that are free."""
+def started(
+    *serve_flags: str, nodes: int = 3, binary: str | None = None
+) -> Iterator[Cluster]:
+    """Starts `binary` or $WINDLASS_BINARY on $WINDLASS_TEST_PORT, or else on ports that are free."""
     for _ in range(START_ATTEMPTS):
         port = os.environ.get("WINDLASS_TEST_PORT") or random.choice(FIRST_PORTS)
         with tempfile.TemporaryDirectory() as folder:
             flags = ["--dir", folder, "--port", str(port), "--nodes", str(nodes)]
-            command = [os.environ["WINDLASS_BINARY"], "up", *flags, "--", *serve_flags]
+            command = [
+                binary or os.environ["WINDLASS_BINARY"],
+                "up",
+                *flags,
+                "--",
+                *serve_flags,
+            ]
             with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
                 try:
                     if any(line.startswith("ready") for line in up.stdout or []):
@@ -103,3 +115,34 @@ def started(*serve_flags: str, nodes: int = 3) -> Iterator[Cluster]:
                     up.terminate()
                     up.communicate()
     raise RuntimeError("the cluster did not start")
+
+
+@contextlib.contextmanager
+def joined(cluster: Cluster) -> Iterator[None]:
+    """Adds a node of $WINDLASS_BINARY that is set up like the last, and sends it every call."""
+    last = cluster.nodes[-1]
+    argv = [os.environ["WINDLASS_BINARY"], *last["argv"][1:]]
+    for flag in ("--listen", "--peer-listen"):
+        host, port = argv[argv.index(flag) + 1].split(":")
+        argv[argv.index(flag) + 1] = f"{host}:{int(port) + 1}"
+    argv[argv.index("--name") + 1] = "joined"
+    argv[argv.index("--dir") + 1] += "-joined"
+    url = f"http://{argv[argv.index('--listen') + 1]}"
+    env = {
+        **os.environ,
+        **last["env"],
+        "WINDLASS_PID_FILE": f"{last['dir']}-joined.pid",
+    }
+    with subprocess.Popen(argv, env=env, stderr=subprocess.DEVNULL) as node:
+        try:
+            deadline = time.monotonic() + TIMEOUT_S
+            while True:
+                with contextlib.suppress(ConnectionError):
+                    if cluster.call("GET", "/ready", url=url).status == 200:
+                        break
+                assert time.monotonic() < deadline, "the node never became ready"
+                time.sleep(0.1)
+            cluster.ask_only(url)
+            yield
+        finally:
+            node.kill()

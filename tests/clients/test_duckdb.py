@@ -5,6 +5,7 @@ given a new tag, and loses rows and a field.
 WINDLASS_SEEDS and WINDLASS_QUERIES make the run longer.
 """
 
+import contextlib
 import io
 import math
 import os
@@ -16,7 +17,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from local_cluster import TIMEOUT_S, Cluster, started
+from local_cluster import TIMEOUT_S, Cluster, joined, started
 from random_sql import FIELDS, TAGS, Generator
 
 SEEDS = int(os.environ.get("WINDLASS_SEEDS", "1"))
@@ -112,19 +113,31 @@ def test_answers_match_duckdb(cluster: Cluster, db: str, seed: int) -> None:
     compare(cluster, db, generator, "compacted after deletes")
 
 
-# Each reads enough rows to run in parts. The last two sort and group more than a small node's query can hold.
+# Each reads enough rows to run in parts. The last three sort, group and rank more than a small node's query can hold.
 LARGE = [
     "SELECT id, max(v - p) FROM (SELECT id, v, lag(v) OVER (PARTITION BY id ORDER BY time) AS p FROM t) GROUP BY 1 ORDER BY 1",
     "SELECT sum(m) FROM (SELECT avg(v) OVER (PARTITION BY id ORDER BY time ROWS 9 PRECEDING) AS m FROM t)",
     "SELECT site, median(v), count(DISTINCT n), stddev(v), corr(v, n) FROM t GROUP BY 1 ORDER BY 1",
     "SELECT a.site, sum(a.v * b.n) FROM t a JOIN t b ON a.id = b.id AND a.time = b.time GROUP BY 1 ORDER BY 1",
+    (
+        "SELECT a.site, sum(a.v - top) FROM t a JOIN (SELECT site, time, max(v) AS top FROM t GROUP BY 1, 2) b "
+        "ON a.site = b.site AND a.time = b.time GROUP BY 1 ORDER BY 1"
+    ),
+    "SELECT t.id, count(*) FROM t JOIN (SELECT id, max(v) AS top FROM t GROUP BY 1) a ON t.id = a.id WHERE v > top / 2 GROUP BY 1 ORDER BY 1",
+    "SELECT site, count(DISTINCT v) FROM t GROUP BY 1 ORDER BY 1",
     "SELECT floor(v / 100), count(*) FROM t GROUP BY 1 ORDER BY 1",
     "SELECT sum(r % 7 * n) FROM (SELECT n, row_number() OVER (ORDER BY v, id, time) AS r FROM t)",
     "SELECT count(*), max(c) FROM (SELECT v, n, count(*) AS c FROM t GROUP BY 1, 2)",
+    "SELECT median(v), quantile_cont(v, 0.9), quantile_cont(v * n, 0.01) FROM t",
 ]
 
 
-def test_answers_in_parts_and_in_files_match_duckdb() -> None:
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_answers_in_parts_and_in_files_match_duckdb(is_mixed: bool) -> None:
+    """In a mixed cluster the rows go to nodes of $WINDLASS_OLD_BINARY, and the queries to a new node."""
+    old = os.environ.get("WINDLASS_OLD_BINARY") if is_mixed else None
+    if is_mixed and not old:
+        pytest.skip("WINDLASS_OLD_BINARY is not set")
     duck = duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 1})
     duck.execute(
         "CREATE TABLE t AS SELECT 'd' || i % 200 AS id, 's' || i % 5 AS site, make_timestamp(i // 200 * 1000000) AS time, "
@@ -133,8 +146,9 @@ def test_answers_in_parts_and_in_files_match_duckdb() -> None:
     lines = duck.execute(
         "SELECT format('t,id={},site={} v={},n={}i {}', id, site, v, n, epoch_ns(time)) FROM t"
     )
-    with started("--memory", "512MiB", nodes=2) as cluster:
+    with started("--memory", "512MiB", nodes=2, binary=old) as cluster:
         while some := lines.fetchmany(50_000):
             cluster.write("db", "\n".join(line for (line,) in some))
-        for sql in LARGE:
-            check(cluster, "db", sql, duck.execute(sql).fetchall(), "large")
+        with joined(cluster) if is_mixed else contextlib.nullcontext():
+            for sql in LARGE:
+                check(cluster, "db", sql, duck.execute(sql).fetchall(), "large")

@@ -67,6 +67,14 @@ QUERIES = {
         "against the site's weather": "SELECT a.site, avg(a.wind - b.w) FROM t AS a JOIN (SELECT site, time, max(wind) AS w FROM t GROUP BY 1, 2) AS b "
         "ON a.site = b.site AND a.time = b.time GROUP BY 1 ORDER BY 1",
     },
+    # Not in the mean, which is compared between releases.
+    "others": {
+        "median of everything": "SELECT «median(kw)¦median(kw)¦quantileExactInclusive(0.5)(kw)» FROM t",
+        "running total": f"SELECT max(m) FROM (SELECT sum(kw) OVER ({BY_DEVICE}) AS m FROM t) AS s",
+        "moving maximum": f"SELECT avg(m) FROM (SELECT max(kw) OVER ({BY_DEVICE} ROWS 9 PRECEDING) AS m FROM t) AS s",
+        "as of the reading before": "SELECT max(a.kw - b.kw) FROM t AS a ASOF JOIN t AS b "
+        "«MATCH_CONDITION (a.time > b.time) ON a.id = b.id¦ON a.id = b.id AND a.time > b.time¦ON a.id = b.id AND a.time > b.time»",
+    },
 }
 BUCKETS = [
     r"date_bin(interval '\1 seconds', time)",
@@ -187,7 +195,7 @@ def compare(engines: list[tuple[Callable[[str], Any], list[int]]], runs: int) ->
         means.append(statistics.geometric_mean(ratios))
         print(f"| **{group}** | | | | **{means[-1]:.2f}** |")
     print(
-        f"geometric mean of the groups: {statistics.geometric_mean(means):.2f}; refused or different: {failed}"
+        f"geometric mean of the first three groups: {statistics.geometric_mean(means[:-1]):.2f}; refused or different: {failed}"
     )
     return failed
 

@@ -135,19 +135,46 @@ fn texts(vector: &Vector, rows: Range<usize>) -> ArrayRef {
         (Vec::with_capacity(rows.len() + 1), Vec::with_capacity(rows.len() * typical));
     offsets.push(0);
     let mut row = rows.start;
-    for valid in vector.valid[rows.clone()].chunk_by(bool::eq) {
-        for run in vector.words[row..row + valid.len()].chunk_by(u64::eq) {
-            let (text, start) = (if valid[0] { vector.texts.get(run[0]) } else { "" }, data.len());
-            offsets.extend((1..run.len() + 1).map(|copies| (start + copies * text.len()) as i32));
-            data.extend_from_slice(text.as_bytes());
-            let end = start + run.len() * text.len();
-            while data.len() < end {
-                data.extend_from_within(start..data.len().min(start + end - data.len()));
-            }
+    while row < rows.end {
+        let count = run_length(&vector.words[row..rows.end]);
+        let count = run_length(&vector.valid[row..row + count]);
+        let (text, start) =
+            (if vector.valid[row] { vector.texts.get(vector.words[row]) } else { "" }, data.len());
+        let (mut offset, width) = (start as i32, text.len() as i32);
+        offsets.extend((0..count).map(|_| {
+            offset += width;
+            offset
+        }));
+        data.extend_from_slice(text.as_bytes());
+        let end = start + count * text.len();
+        while data.len() < end {
+            data.extend_from_within(start..data.len().min(start + end - data.len()));
         }
-        row += valid.len();
+        row += count;
     }
-    Arc::new(StringArray::new(OffsetBuffer::new(offsets.into()), data.into(), nulls(vector, rows)))
+    assert!(i32::try_from(data.len()).is_ok(), "batches are cut by size");
+    // SAFETY: `data` is whole strings end to end, and `offsets` rise from 0 through the end of each, one for each row.
+    Arc::new(unsafe {
+        StringArray::new_unchecked(
+            OffsetBuffer::new_unchecked(offsets.into()),
+            data.into(),
+            nulls(vector, rows),
+        )
+    })
+}
+
+/// How many of `values` in a row equal the first.
+fn run_length<T: Copy + PartialEq>(values: &[T]) -> usize {
+    const BLOCK: usize = 128;
+    let mut length = values.iter().take(BLOCK).take_while(|&&value| value == values[0]).count();
+    if length == BLOCK {
+        // Equal values make a block that equals the one before it, which one comparison of memory shows.
+        while values.get(length..length + BLOCK) == Some(&values[..BLOCK]) {
+            length += BLOCK;
+        }
+        length += values[length..].iter().take_while(|&&value| value == values[0]).count();
+    }
+    length
 }
 
 fn words<T: ArrowPrimitiveType>(vector: &Vector, rows: Range<usize>) -> ArrayRef {

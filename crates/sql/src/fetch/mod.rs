@@ -84,13 +84,17 @@ impl Fetch {
         self.ties_after = ties_after;
     }
 
+    /// Whether its frames are merged into one before any row is handed on.
+    pub fn is_merged(&self) -> bool {
+        !self.unmerged && !matches!(self.scan.output, Output::Rows(_))
+    }
+
     /// The result, from the frames that `session` opened for this scan. A top list comes sorted.
     pub fn batches(self, frames: Frames, schema: SchemaRef, session: Arc<Session>) -> Batches {
         let picks: Arc<[Pick]> = self.picks.as_slice().into();
-        let frames = match self.scan.output {
-            Output::Rows(_) => frames,
-            _ if self.unmerged => frames,
-            _ => stream::once(self.complete(frames, session)).try_flatten().boxed(),
+        let frames = match self.is_merged() {
+            true => stream::once(self.complete(frames, session)).try_flatten().boxed(),
+            false => frames,
         };
         frames
             .map_ok(move |frame| stream::iter(arrays::batches(frame, picks.clone(), schema.clone())))

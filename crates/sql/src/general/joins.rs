@@ -1,13 +1,14 @@
 //! Choosing which side of a join to hold in memory.
 //!
 //! DataFusion holds the left side, and has no row counts to put the smaller one there. So both sides are read
-//! in step until one ends, and the join is turned round if that is the right one.
+//! in step until one ends, and the join is turned round if that is the right one. A side that has ended may
+//! also turn out to suit a [`Lookup`].
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{JoinSide, Result};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
@@ -16,17 +17,21 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::physical::execute;
+use super::room::Room;
+use super::runs::Lookup;
 use crate::guard::{bytes, guard_operators};
 use crate::operator::Operator;
 use crate::session::Session;
 
 /// The right side is read ahead by no more than a query's memory over this. If it is longer, the left is held.
 const READ_AHEAD_SHARE: usize = 16;
+/// Likewise for the keys of a [`Lookup`]. DataFusion's table is slower and smaller.
+const LOOKUP_SHARE: usize = 16;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
 /// Replaces each join that could be turned round with an operator that decides once it has seen some rows.
-pub(super) fn defer(plan: Plan, session: &Arc<Session>) -> Result<Plan> {
+pub(super) fn defer(plan: Plan, room: &Arc<Room>, session: &Arc<Session>) -> Result<Plan> {
     let replace = |join: Plan| {
         let inputs: Vec<Plan> = join.children().into_iter().cloned().collect();
         let is_one_stream = |plan: &Plan| plan.output_partitioning().partition_count() == 1;
@@ -35,9 +40,9 @@ pub(super) fn defer(plan: Plan, session: &Arc<Session>) -> Result<Plan> {
             return Ok(Transformed::no(join));
         }
         let detail = Arc::new(displayable(&*join).one_line().to_string().trim_end().to_owned());
-        let (properties, session) = (join.properties().clone(), session.clone());
+        let (properties, room, session) = (join.properties().clone(), room.clone(), session.clone());
         Ok(Transformed::yes(Operator::with_properties("Join", detail, properties, inputs, move |inputs| {
-            stream::once(start(join.clone(), inputs, session.clone())).try_flatten().boxed()
+            stream::once(start(join.clone(), inputs, room.clone(), session.clone())).try_flatten().boxed()
         })))
     };
     Ok(plan.transform_up(replace)?.data)
@@ -58,22 +63,37 @@ fn turned(join: &Plan) -> Option<Plan> {
 async fn start(
     join: Plan,
     inputs: Vec<SendableRecordBatchStream>,
+    room: Arc<Room>,
     session: Arc<Session>,
 ) -> Result<SendableRecordBatchStream> {
     let mut sides: Vec<_> =
         inputs.into_iter().map(|rest| Side { head: Vec::new(), bytes: 0, rest: rest.fuse() }).collect();
-    let right_is_smaller = loop {
-        let right_is_behind = sides[1].bytes < sides[0].bytes;
-        if sides[1].bytes > session.engine.limits.query_memory_bytes / READ_AHEAD_SHARE {
-            break false;
-        } else if !sides[usize::from(right_is_behind)].read().await? {
-            break right_is_behind;
+    let memory = session.engine.limits.query_memory_bytes;
+    let ended = loop {
+        let behind = usize::from(sides[1].bytes < sides[0].bytes);
+        room.make_for(sides[behind].bytes).await;
+        if sides[1].bytes > memory / READ_AHEAD_SHARE {
+            room.make_for(usize::MAX).await;
+            break None;
+        } else if !sides[behind].read().await? {
+            break Some(behind);
         }
     };
+    if let Some(held) = ended
+        && let Some(lookup) = Lookup::new(
+            &join,
+            [JoinSide::Left, JoinSide::Right][held],
+            &sides[held].head,
+            memory / LOOKUP_SHARE,
+        )?
+    {
+        let streamed = sides.swap_remove(1 - held).replay();
+        return execute(guard_operators(lookup.plan(&join, streamed)?)?, &session);
+    }
     // A recursive query runs its join many times, and each must begin with no rows held.
     let join =
         replace_children_if_necessary(join.reset_state()?, sides.into_iter().map(Side::replay).collect())?;
-    let join = right_is_smaller.then(|| turned(&join)).flatten().unwrap_or(join);
+    let join = (ended == Some(1)).then(|| turned(&join)).flatten().unwrap_or(join);
     execute(guard_operators(join)?, &session)
 }
 

@@ -9,10 +9,12 @@ mod partial;
 mod parts;
 mod physical;
 mod plain;
+mod room;
 mod runs;
 mod scans;
 mod spill;
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -116,7 +118,10 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
         let mut read = rollups.iter().filter(|rollup| Some(rollup.id) == fetch.scan.rollup);
         read.try_for_each(|rollup| check_exact(&fetch.scan, rollup, constants.now))?;
     }
-    Ok(guard::guard_joins(guard::guard_windows(mend::finish(plan)?)?)?)
+    let memory = session.engine.limits.query_memory_bytes;
+    let overflow =
+        LazyCell::new(|| Arc::new(mend::Overflow::new(session.runtime().disk_manager.clone(), memory)));
+    Ok(guard::guard_joins(guard::guard_windows(mend::finish(plan, &|| overflow.clone())?)?)?)
 }
 
 /// Readies a plan for running.
@@ -124,7 +129,7 @@ pub(crate) async fn physical(plan: LogicalPlan, session: &Arc<Session>) -> Resul
     // Parts are cut by the raw rows, at any time.
     let stays_whole = session.route == Route::Unassisted || !scans::of_rollups(&plan).is_empty();
     let plan = if stays_whole { plan } else { parts::divide(plan, session).await? };
-    Ok(Physical::new(&plan, false, session).await?)
+    Ok(Physical::new(&plan, Arc::default(), session).await?)
 }
 
 /// Grafana sends a width of zero when zoomed far in. DataFusion objects only once there is a row to bin.

@@ -11,11 +11,13 @@ use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use windlass_catalog::TableSchema;
+use windlass_scan::Frame;
 
 use super::parts::PartsNode;
+use super::room::Room;
 use super::scans::ScanNode;
 use super::{joins, runs};
 use crate::answer::Batches;
@@ -39,10 +41,10 @@ struct PlannedScan {
 }
 
 impl Physical {
-    /// `fits` says that all the rows that `plan` reads can be held at once.
-    pub async fn new(plan: &LogicalPlan, fits: bool, session: &Arc<Session>) -> Result<Self> {
+    pub async fn new(plan: &LogicalPlan, room: Arc<Room>, session: &Arc<Session>) -> Result<Self> {
         let ours = Arc::new(OurNodes {
             session: session.clone(),
+            room: room.clone(),
             scans: Mutex::default(),
             tables: Mutex::default(),
         });
@@ -50,7 +52,7 @@ impl Physical {
         let plan = planner.create_physical_plan(plan, &session.engine.state).await?;
         let plan = match session.route {
             Route::Unassisted => plan,
-            _ => joins::defer(runs::exploit(plan, fits)?, session)?,
+            _ => joins::defer(runs::exploit(plan, room.fits)?, &room, session)?,
         };
         let plan = guard_operators(plan)?;
         let (scans, tables) =
@@ -88,6 +90,7 @@ pub(super) fn execute(plan: Arc<dyn ExecutionPlan>, session: &Session) -> Result
 }
 
 struct OurNodes {
+    room: Arc<Room>,
     session: Arc<Session>,
     scans: Mutex<Vec<Arc<PlannedScan>>>,
     tables: Mutex<Vec<Arc<TableSchema>>>,
@@ -98,20 +101,32 @@ impl OurNodes {
         let planned = Arc::new(PlannedScan { fetch: node.fetch.clone(), opened: Mutex::default() });
         self.scans.lock().push(planned.clone());
         self.tables.lock().push(node.fetch.table.clone());
-        let (session, schema) = (self.session.clone(), node.schema.inner().clone());
+        let (session, room, schema) = (self.session.clone(), self.room.clone(), node.schema.inner().clone());
         Operator::plan("Scan", node.fetch.clone(), schema.clone(), Vec::new(), move |_| {
             let (opened, fetch) = (planned.opened.lock().take(), Fetch::clone(&planned.fetch));
-            let (session, schema) = (session.clone(), schema.clone());
+            let (session, room, schema) = (session.clone(), room.clone(), schema.clone());
             let batches = async move {
                 let frames = match opened {
                     Some(frames) => frames,
                     None => session.scan_alike(&fetch.table, &fetch.scan).await?,
                 };
+                let frames = if fetch.is_merged() { held_in(room, frames) } else { frames };
                 crate::Result::<_>::Ok(fetch.batches(frames, schema, session))
             };
             stream::once(batches).try_flatten().err_into().boxed()
         })
     }
+}
+
+/// Makes room for all the frames so far before each is passed on.
+fn held_in(room: Arc<Room>, frames: Frames) -> Frames {
+    let mut bytes = 0;
+    let make_room = move |frame: Frame| {
+        bytes += frame.bytes();
+        let room = room.clone();
+        async move { Ok(room.make_for(bytes).map(|()| frame).await) }
+    };
+    frames.and_then(make_room).boxed()
 }
 
 #[async_trait]
@@ -128,6 +143,9 @@ impl ExtensionPlanner for OurNodes {
         if let Some(PartsNode(parts)) = node.as_any().downcast_ref() {
             self.tables.lock().extend(parts.tables());
             return Ok(Some(parts.physical(&self.session)));
+        }
+        if let Some(join) = node.as_any().downcast_ref::<runs::AsOf>() {
+            return Ok(Some(join.physical(inputs)));
         }
         let scan = node.as_any().downcast_ref::<ScanNode>().map(|node| self.scan(node));
         Ok(scan.or_else(|| node.as_any().downcast_ref::<GapFill>().map(|node| node.physical(inputs))))

@@ -21,7 +21,7 @@ mod windows;
 pub(crate) use functions::guarded_functions;
 pub(crate) use joins::guard_joins;
 pub(crate) use planning::{check_width, claim_for_optimising, claim_for_planning};
-pub(crate) use size::{bytes, bytes_at};
+pub(crate) use size::{bytes, bytes_at, widest};
 pub(crate) use steps::{batch_rows, guard_operators, without_guards};
 pub(crate) use windows::guard_windows;
 

@@ -54,8 +54,9 @@ struct Seen {
     widest: usize,
 }
 
+/// Our own operator that starts a join puts guards into the plan that it chooses.
 pub(super) fn is_join(operator: &dyn ExecutionPlan) -> bool {
-    operator.name().contains("Join")
+    operator.name().ends_with("JoinExec")
 }
 
 impl Needs {

@@ -49,9 +49,12 @@ pub(crate) fn bytes_at(array: &dyn Array, rows: &UInt32Array) -> usize {
 }
 
 /// Of the largest value.
-pub(super) fn widest(array: &dyn Array) -> usize {
+pub(crate) fn widest(array: &dyn Array) -> usize {
     match is_fixed(array.data_type()) {
         true => bytes(array) / array.len().max(1),
+        false if let Some(texts) = array.as_string_opt::<i32>() => {
+            texts.offsets().lengths().max().unwrap_or(0)
+        }
         false => sizes(array).into_iter().max().unwrap_or(0),
     }
 }

@@ -10,6 +10,7 @@ mod kernel;
 mod moving;
 mod operators;
 mod percentile;
+mod rounding;
 mod sets;
 mod sliding;
 mod subqueries;
@@ -30,6 +31,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Window};
 pub(crate) use kernel::kernel;
 pub(crate) use operators::Operators;
+pub(crate) use percentile::Overflow;
 pub(crate) use sliding::Wrapped;
 pub(crate) use using::{MERGED_KEYS, UsingJoins};
 
@@ -54,7 +56,8 @@ const AFTER_COERCION: &[Rule] = &[
     times::same_instant,
     times::fractional_seconds,
 ];
-const AFTER_PUSH_DOWN: &[Rule] = &[comparisons::of_floats, percentile::exact, sliding::without_subtraction];
+const AFTER_PUSH_DOWN: &[Rule] =
+    &[comparisons::of_floats, rounding::by_vectors, sliding::without_subtraction];
 
 /// Takes a plan from the SQL planner to one whose types all fit.
 pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
@@ -75,10 +78,13 @@ pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState) -> Result<Logical
 }
 
 /// The last step before a plan is made physical.
-pub(crate) fn finish(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub(crate) fn finish(plan: LogicalPlan, overflow: &dyn Fn() -> Arc<Overflow>) -> Result<LogicalPlan> {
     let mend = |node| {
         integers::exact_sums(node)?.transform_data(|node| {
             apply(node, AFTER_PUSH_DOWN)?
+                .transform_data(|node| {
+                    apply(node, &[|expr: &Expr, schema: &DFSchema| percentile::exact(expr, schema, overflow)])
+                })?
                 .transform_data(|node| comparisons::keys(node, DataType::is_floating))
         })
     };
@@ -88,7 +94,7 @@ pub(crate) fn finish(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// For a finished plan whose rows can all be held at once.
 pub(crate) fn over_whole_partitions(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mend = &mut |node| match node {
-        LogicalPlan::Window(_) => apply(node, &[moving::as_one_loop]),
+        LogicalPlan::Window(_) => apply(node, &[moving::as_one_loop as Rule]),
         _ => Ok(Transformed::no(node)),
     };
     Ok(upwards(plan, mend)?.data)
@@ -96,7 +102,7 @@ pub(crate) fn over_whole_partitions(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// As [`analyse`], for an expression without columns.
 pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Result<Expr> {
-    let mend = |expr, rules| in_expr(expr, &DFSchema::empty(), rules).map(|mended| mended.data);
+    let mend = |expr, rules: &[Rule]| in_expr(expr, &DFSchema::empty(), rules).map(|mended| mended.data);
     let retyped = mend(coerce(mend(expr, BEFORE_COERCION)?)?, RETYPING)?;
     mend(coerce(retyped)?, AFTER_COERCION)
 }
@@ -123,7 +129,10 @@ fn each_node(
 }
 
 /// Applies `rules` to the expressions of one node.
-fn apply(node: LogicalPlan, rules: &[Rule]) -> Result<Transformed<LogicalPlan>> {
+fn apply(
+    node: LogicalPlan,
+    rules: &[impl Fn(&Expr, &DFSchema) -> Result<Option<Expr>>],
+) -> Result<Transformed<LogicalPlan>> {
     let schema = match node.inputs()[..] {
         [input] => input.schema().clone(),
         ref inputs => Arc::new(merge_schema(inputs)),
@@ -142,7 +151,11 @@ fn apply(node: LogicalPlan, rules: &[Rule]) -> Result<Transformed<LogicalPlan>> 
     })
 }
 
-fn in_expr(expr: Expr, schema: &DFSchema, rules: &[Rule]) -> Result<Transformed<Expr>> {
+fn in_expr(
+    expr: Expr,
+    schema: &DFSchema,
+    rules: &[impl Fn(&Expr, &DFSchema) -> Result<Option<Expr>>],
+) -> Result<Transformed<Expr>> {
     expr.transform_up(|expr| {
         let mut mended = Transformed::no(expr);
         for rule in rules {

@@ -142,6 +142,7 @@ pub(super) trait Totals: Send + Sync + 'static {
     fn merge(&self, older: &Self::Total, newer: &Self::Total) -> Result<Self::Total>;
     fn finish(&self, total: Option<&Self::Total>) -> Result<ScalarValue>;
 
+    #[inline]
     fn merge_any(
         &self,
         older: Option<&Self::Total>,
@@ -154,13 +155,26 @@ pub(super) trait Totals: Send + Sync + 'static {
     }
 }
 
-fn float_at(column: &ArrayRef, row: usize) -> Option<f64> {
+pub(super) fn float_at(column: &ArrayRef, row: usize) -> Option<f64> {
     let values = column.as_primitive::<Float64Type>();
     values.is_valid(row).then(|| values.value(row))
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct OfSums {
     pub averages: bool,
+}
+
+impl OfSums {
+    #[inline]
+    pub fn of_value(value: Option<f64>) -> (f64, f64) {
+        value.map_or((0.0, 0.0), |value| (0.0 + value, 1.0))
+    }
+
+    #[inline]
+    pub fn result(&self, (sum, count): (f64, f64)) -> Option<f64> {
+        (count > 0.0).then(|| if self.averages { sum / count } else { sum })
+    }
 }
 
 impl Totals for OfSums {
@@ -168,16 +182,16 @@ impl Totals for OfSums {
     type Total = (f64, f64);
 
     fn of_row(&self, columns: &[ArrayRef], row: usize) -> Result<Self::Total> {
-        Ok(float_at(&columns[0], row).map_or((0.0, 0.0), |value| (0.0 + value, 1.0)))
+        Ok(Self::of_value(float_at(&columns[0], row)))
     }
 
+    #[inline]
     fn merge(&self, older: &Self::Total, newer: &Self::Total) -> Result<Self::Total> {
         Ok((older.0 + newer.0, older.1 + newer.1))
     }
 
     fn finish(&self, total: Option<&Self::Total>) -> Result<ScalarValue> {
-        let total = total.filter(|(_, count)| *count > 0.0);
-        Ok(total.map(|&(sum, count)| if self.averages { sum / count } else { sum }).into())
+        Ok(total.and_then(|&total| self.result(total)).into())
     }
 }
 
@@ -248,9 +262,17 @@ impl<T: Totals> Queue<T> {
         Self { totals, older: Vec::new(), newer: Vec::new(), all_newer: None }
     }
 
+    fn push(&mut self, columns: &[ArrayRef], row: usize) -> Result<()> {
+        self.push_total(self.totals.of_row(columns, row)?)
+    }
+
     #[inline]
-    pub fn push(&mut self, columns: &[ArrayRef], row: usize) -> Result<()> {
-        let row = self.totals.of_row(columns, row)?;
+    pub fn total(&self) -> Result<Option<T::Total>> {
+        self.totals.merge_any(self.older.last(), self.all_newer.as_ref())
+    }
+
+    #[inline]
+    pub fn push_total(&mut self, row: T::Total) -> Result<()> {
         self.all_newer = self.totals.merge_any(self.all_newer.as_ref(), Some(&row))?;
         self.newer.push(row);
         Ok(())
@@ -289,7 +311,7 @@ impl<T: Totals> Accumulator for Queue<T> {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        self.totals.finish(self.totals.merge_any(self.older.last(), self.all_newer.as_ref())?.as_ref())
+        self.totals.finish(self.total()?.as_ref())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

@@ -57,6 +57,17 @@ async fn parts_together_give_the_whole_answer() {
         "SELECT n, time, v * n FROM t0 ORDER BY 3, 1, 2 LIMIT 20",
         "SELECT a.n, a.time, b.time FROM t0 a ASOF JOIN t1 b MATCH_CONDITION (a.time > b.time) ON a.id = b.id",
         "SELECT t0.n, v - top FROM t0 JOIN (SELECT id, max(v) AS top FROM t1 GROUP BY id) USING (id)",
+        "SELECT n, time, sum(v) OVER w, min(v) OVER w, max(nullif(v, 8)) OVER (PARTITION BY n ORDER BY time ROWS 1 PRECEDING) \
+         FROM t0 WINDOW w AS (PARTITION BY site ORDER BY time)",
+        "SELECT n, time, avg(v) OVER (w RANGE INTERVAL '20 seconds' PRECEDING), \
+         max(v) OVER (w RANGE BETWEEN INTERVAL '9 seconds' FOLLOWING AND INTERVAL '1 day' FOLLOWING), \
+         sum(v) OVER (w RANGE BETWEEN INTERVAL '30 seconds' PRECEDING AND INTERVAL '11 seconds' PRECEDING), \
+         sum(v) OVER (w RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM t0 WINDOW w AS (PARTITION BY id ORDER BY time)",
+        "SELECT n, time, sum(v) OVER (PARTITION BY id ORDER BY time DESC), max(v) OVER (PARTITION BY id ORDER BY time) FROM t0",
+        "SELECT floor(v / 2), ceil(v / 4), site, v > 4, count(*), sum(n) FROM t0 GROUP BY 1, 2, 3, 4",
+        "SELECT id, time, nullif(v, 3), count(*) FILTER (WHERE n > 4), median(v) FILTER (WHERE n > 4) FROM t0 GROUP BY 1, 2, 3",
+        "SELECT median(nullif(v, 3)), median(DISTINCT v), count(*) FROM t0",
+        "SELECT id, v, max(step) FROM (SELECT id, v, v - lag(v) OVER (PARTITION BY id ORDER BY time, n) AS step FROM t0) GROUP BY 1, 2",
     ]
     .map(String::from)
     .to_vec();
@@ -67,6 +78,32 @@ async fn parts_together_give_the_whole_answer() {
                 ["a.id", "b.id", "b.time"]
                     .map(|key| format!("SELECT {key}, count(*) FROM {join} GROUP BY 1")),
             );
+        }
+    }
+    for comparison in [">", ">=", "<", "<="] {
+        for right in [
+            "t1",
+            "(SELECT id, site, CASE WHEN v > 2 THEN time END AS time FROM t1)",
+            "(SELECT * FROM t1 WHERE v > 9)",
+        ] {
+            queries.push(format!(
+                "SELECT a.n, a.time, b.id, b.time FROM t0 a ASOF JOIN {right} b \
+                 MATCH_CONDITION (a.time {comparison} b.time) ON a.id = b.id AND a.site = b.site"
+            ));
+        }
+    }
+    // Each row has one match at most, in groups that lack some keys and have NULL among them.
+    let groups = "(SELECT id, time, max(v) AS top FROM t1 WHERE v > 2 GROUP BY 1, 2) b";
+    for on in ["a.id = b.id", "a.id = b.id AND a.v < b.top", "(a.id IS NOT DISTINCT FROM b.id)"] {
+        let on = format!("{on} AND a.time = b.time");
+        for kind in ["INNER", "LEFT", "RIGHT"] {
+            queries.push(format!("SELECT a.n, a.time, b.id, b.top FROM t0 a {kind} JOIN {groups} ON {on}"));
+            queries.push(format!("SELECT a.n, a.time, b.id, b.top FROM {groups} {kind} JOIN t0 a ON {on}"));
+        }
+        for not in ["", "NOT"] {
+            queries.push(format!(
+                "SELECT n, time FROM t0 a WHERE {not} EXISTS (SELECT 1 FROM {groups} WHERE {on})"
+            ));
         }
     }
     let limits = Limits { values_for_parts: 1, ..Limits::default() };
@@ -112,4 +149,32 @@ async fn sorts_and_groups_larger_than_memory_go_on_in_files() {
     database.engine.spill_to(&folder.path().join("spill")).unwrap();
     assert_eq!(database.rows(&sort).await, ["3,1"]);
     assert_eq!(database.rows(&groups).await, ["2000000,1"]);
+}
+
+#[tokio::test]
+async fn percentiles_of_more_values_than_memory_holds_go_on_in_a_file() {
+    let database = Database::with_limits("", Limits::with_memory(16 << 20));
+    // Each whole number from -1,000,000 to 1,000,002, out of order.
+    let values = "(SELECT (value * 7919 % 2000003 - 1000000)::DOUBLE AS v FROM range(2000003))";
+    let all = format!(
+        "SELECT median(v), quantile_cont(v, 0.25), quantile_cont(v, 1), median(floor(v / 1e7)) FROM {values}"
+    );
+    let halves = format!("SELECT v < 0, median(v) FROM {values} GROUP BY 1 ORDER BY 1");
+    assert!(database.refusal(&all).await.contains("memory"));
+    let folder = tempfile::tempdir().unwrap();
+    database.engine.spill_to(&folder.path().join("spill")).unwrap();
+    assert_eq!(database.rows(&all).await, ["1.0,-499999.5,1000002.0,0.0"]);
+    assert_eq!(database.rows(&halves).await, ["false,500001.0", "true,-500000.5"]);
+}
+
+#[tokio::test]
+async fn parts_whose_groups_turn_out_large_go_on_in_turns() {
+    // No two rows share a time, so there are as many groups as rows.
+    let line = |n: u32| format!("t,site=s{},id=d{} v={} {n}\n", n % 4, n % 16, n % 5);
+    let limits = Limits { values_for_parts: 1, ..Limits::with_memory(48 << 20) };
+    let database = Database::with_limits(&(0..200_000).map(line).collect::<String>(), limits);
+    let sql = "SELECT a.site, sum(a.v + b.top) FROM t a JOIN (SELECT site, time, max(v) AS top FROM t GROUP BY 1, 2) b \
+               ON a.site = b.site AND a.time = b.time GROUP BY 1 ORDER BY 1";
+    assert!(database.rows(&format!("EXPLAIN {sql}")).await.concat().contains("4 by site, 2 at once"));
+    assert_eq!(database.rows(sql).await, (0..4).map(|site| format!("s{site},200000.0")).collect::<Vec<_>>());
 }

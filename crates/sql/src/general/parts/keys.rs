@@ -86,6 +86,27 @@ pub(super) fn holds_or_filters(plan: &LogicalPlan) -> bool {
     })
 }
 
+/// Whether it keeps the values that it is given.
+fn collects(call: &Expr) -> bool {
+    match unaliased(call) {
+        Expr::AggregateFunction(call) => call.params.distinct || crate::functions::collects(call.func.name()),
+        _ => false,
+    }
+}
+
+/// Whether all that it holds, and cannot spill, is groups that the owners have made.
+pub(super) fn holds_only_groups(plan: &LogicalPlan) -> bool {
+    !any_node(plan, &|node| match node {
+        LogicalPlan::Join(join) => {
+            let is_groups = |side: &LogicalPlan| !reads_rows(side);
+            !is_groups(&join.left) && !is_groups(&join.right) || join.on.is_empty()
+        }
+        LogicalPlan::Window(_) | LogicalPlan::AsOfJoin(_) => true,
+        LogicalPlan::Aggregate(aggregate) => aggregate.aggr_expr.iter().any(collects),
+        _ => false,
+    })
+}
+
 /// What `plan` holds for each value that `fetch` reads, if that is one of its scans.
 fn bytes_per_value(plan: &LogicalPlan, fetch: &Arc<Fetch>) -> Option<u64> {
     if let Some(scan) = scan_of(plan) {
@@ -94,10 +115,6 @@ fn bytes_per_value(plan: &LogicalPlan, fetch: &Arc<Fetch>) -> Option<u64> {
     let inputs = plan.inputs();
     let (side, below) =
         (0usize..).zip(&inputs).find_map(|(side, input)| Some((side, bytes_per_value(input, fetch)?)))?;
-    let collects = |call: &Expr| match unaliased(call) {
-        Expr::AggregateFunction(call) => call.params.distinct || crate::functions::collects(call.func.name()),
-        _ => false,
-    };
     let own = match plan {
         // It holds the smaller side, and rows stream past what owners have aggregated.
         LogicalPlan::Join(_) if reads_rows(inputs[side]) && !reads_rows(inputs[1 - side]) => AGGREGATED_BYTES,

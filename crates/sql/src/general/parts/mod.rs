@@ -25,6 +25,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Extension, LogicalPlan};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::sync::Semaphore;
 
 use self::node::Parts;
 pub(super) use self::node::PartsNode;
@@ -121,7 +122,10 @@ fn cut(
     let (shares, largest) =
         spread.shares((spread.bytes() / (threads * PARTS_PER_THREAD)).min(room / threads));
     let fitting = if way.holds_rows() { (room / largest.max(1)).max(1) } else { threads };
-    let threads_used = threads.min(fitting).min(shares.len() as u64) as usize;
+    let turns = (fitting < threads && keys::holds_only_groups(plan))
+        .then(|| Arc::new(Semaphore::new(fitting as usize)));
+    let threads_used =
+        if turns.is_some() { threads } else { threads.min(fitting) }.min(shares.len() as u64) as usize;
     let is_even = largest * threads <= 2 * spread.bytes();
     (
         Parts {
@@ -129,6 +133,7 @@ fn cut(
             way,
             shares,
             threads: threads_used,
+            turns,
             fits: largest <= room,
             as_one_stream: above.has_join,
         },

@@ -11,6 +11,7 @@ use datafusion::common::{DFSchemaRef, Result};
 use datafusion::logical_expr::{Expr, Extension, LogicalPlan, UserDefinedLogicalNodeCore};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 use windlass_catalog::TableSchema;
 
 use super::keys::{Key, Way, scan_of};
@@ -18,6 +19,8 @@ use super::sizes::Share;
 use crate::fetch::Fetch;
 use crate::general::Physical;
 use crate::general::physical::execute;
+use crate::general::room::Room;
+use crate::general::runs::hold_right_sides;
 use crate::general::scans::ScanNode;
 use crate::mend::{over_whole_partitions, upwards};
 use crate::operator::{Batches, Operator};
@@ -32,6 +35,8 @@ pub(in crate::general) struct Parts {
     pub(super) threads: usize,
     /// Whether each thread can hold a whole part.
     pub(super) fits: bool,
+    /// For those that turn out to be large, if fewer of them fit than there are threads.
+    pub(super) turns: Option<Arc<Semaphore>>,
     /// Or else each thread's rows are a partition.
     pub(super) as_one_stream: bool,
 }
@@ -62,11 +67,14 @@ impl Parts {
 
     async fn start(self: Arc<Self>, part: usize, session: Arc<Session>) -> Result<Batches> {
         let plan = self.restricted(&self.shares[part])?;
-        let plan = if self.fits { over_whole_partitions(plan)? } else { plan };
-        let physical = Physical::new(&plan, self.fits, &session).await?;
+        let plan = if self.fits { hold_right_sides(over_whole_partitions(plan)?)? } else { plan };
+        let memory = session.engine.limits.query_memory_bytes;
+        let room = Arc::new(Room::of_part(self.fits, self.turns.clone(), memory, self.threads));
+        let physical = Physical::new(&plan, room.clone(), &session).await?;
         let schema = self.plan.schema().inner().clone();
         // A physical plan may know more about NULLs than the logical one did.
         let as_planned = move |batch: Result<RecordBatch>| {
+            let _until_the_part_ends = &room;
             let (_, columns, rows) = batch?.into_parts();
             let options = RecordBatchOptions::new().with_row_count(Some(rows));
             Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)

@@ -1,26 +1,28 @@
-//! The first stage of an aggregate by tags, which looks a group up once for each run and not for each row.
+//! The first stage of an aggregate, which finds the groups of rows by [`Keys`].
 
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
-use arrow::compute::take_arrays;
+use arrow::compute::{concat_batches, take_arrays};
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_plan::aggregates::group_values::new_group_values;
-use datafusion::physical_plan::aggregates::order::GroupClustering;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, displayable};
+use datafusion::physical_plan::{ExecutionPlan, displayable};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Plan, evaluate, run_starts};
+use super::keys::Keys;
+use super::{Plan, evaluate};
+use crate::guard::bytes;
 use crate::operator::Operator;
 
 /// Past this the groups so far go to the final stage, which can spill.
 const HELD_BYTES: usize = 4 << 20;
+/// What an array takes beside its values.
+const BATCH_OVERHEAD: usize = 256;
 
 pub(super) fn by_runs(operator: &Plan) -> Result<Option<Plan>> {
     let Some(whole) = operator.downcast_ref::<AggregateExec>().filter(|it| suits(it)) else {
@@ -51,7 +53,7 @@ pub(super) fn by_runs(operator: &Plan) -> Result<Option<Plan>> {
     }))
 }
 
-/// Keys that are all text are mostly tags. The guards cannot see into this operator, so its values must be small.
+/// The guards cannot see into this operator, so its values must be small.
 fn suits(aggregate: &AggregateExec) -> bool {
     let (keys, schema) = (aggregate.group_expr(), aggregate.input().schema());
     let is_plain = |call: &Arc<AggregateFunctionExpr>| {
@@ -62,10 +64,9 @@ fn suits(aggregate: &AggregateExec) -> bool {
     matches!(aggregate.mode(), AggregateMode::Partial | AggregateMode::Single)
         && keys.is_single()
         && !keys.is_empty()
-        && keys.expr().iter().all(|(key, _)| key.data_type(&schema).is_ok_and(|kind| kind == DataType::Utf8))
+        && keys.expr().iter().all(|(key, _)| key.data_type(&schema).is_ok_and(|kind| Keys::can_hold(&kind)))
         && aggregate.aggr_expr().iter().all(is_plain)
         && aggregate.limit_options().is_none()
-        && aggregate.input().output_ordering().is_none()
 }
 
 fn accumulator(call: &Arc<AggregateFunctionExpr>) -> Result<Box<dyn GroupsAccumulator>> {
@@ -76,37 +77,44 @@ fn accumulator(call: &Arc<AggregateFunctionExpr>) -> Result<Box<dyn GroupsAccumu
     }
 }
 
-/// The states of the groups of the next rows, unless there are none.
+/// The states of the groups of the next rows, unless there are none. They are in order of arrival, so they keep
+/// any order that the rows have by their keys.
 async fn next_groups(
     stage: &AggregateExec,
     rows: &mut stream::Fuse<SendableRecordBatchStream>,
 ) -> Result<Option<RecordBatch>> {
     let (keys, calls) = (stage.group_expr(), stage.aggr_expr());
-    let mut groups = new_group_values(keys.group_schema(&stage.input().schema())?, &GroupClustering::None)?;
+    let (mut groups, key_schema) = (Keys::default(), keys.group_schema(&stage.input().schema())?);
     let mut states = calls.iter().map(accumulator).collect::<Result<Vec<_>>>()?;
-    let (mut of_runs, mut of_rows) = (Vec::new(), Vec::new());
-    while groups.size() + states.iter().map(|state| state.size()).sum::<usize>() < HELD_BYTES
-        || groups.is_empty()
+    let (mut of_rows, mut firsts, mut first_bytes) = (Vec::new(), Vec::new(), 0);
+    while groups.bytes() + first_bytes + states.iter().map(|state| state.size()).sum::<usize>() < HELD_BYTES
+        || firsts.is_empty()
     {
         let Some(batch) = rows.try_next().await? else { break };
         if batch.num_rows() == 0 {
             continue;
         }
         let keys = evaluate(keys.expr().iter().map(|(key, _)| key), &batch)?;
-        let starts = UInt32Array::from(run_starts(&keys)?);
-        groups.intern(&take_arrays(&keys, &starts, None)?, &mut of_runs)?;
-        let ends = starts.values()[1..].iter().map(|&start| start as usize).chain([batch.num_rows()]);
-        of_rows.clear();
-        ends.zip(&of_runs).for_each(|(end, &group)| of_rows.resize(end, group));
+        let mut next = groups.len();
+        groups.number::<true>(&keys, &mut of_rows)?;
+        if groups.len() > next {
+            let is_new = |&row: &u32| (of_rows[row as usize] == next).then(|| next += 1).is_some();
+            let new = UInt32Array::from_iter_values(
+                (0..batch.num_rows() as u32).filter(is_new).collect::<Vec<_>>(),
+            );
+            let new = take_arrays(&keys, &new, None)?;
+            first_bytes += new.iter().map(|column| BATCH_OVERHEAD + bytes(column)).sum::<usize>();
+            firsts.push(RecordBatch::try_new(key_schema.clone(), new)?);
+        }
         for ((state, call), filter) in states.iter_mut().zip(calls).zip(stage.filter_expr()) {
             let (values, filter) = (evaluate(&call.expressions(), &batch)?, evaluate(filter, &batch)?);
             state.update_batch(&values, &of_rows, filter.first().map(AsArray::as_boolean), groups.len())?;
         }
     }
-    if groups.is_empty() {
+    if firsts.is_empty() {
         return Ok(None);
     }
-    let mut columns = groups.emit(EmitTo::All)?;
+    let mut columns = concat_batches(&key_schema, &firsts)?.columns().to_vec();
     for state in &mut states {
         columns.extend(state.state(EmitTo::All)?);
     }

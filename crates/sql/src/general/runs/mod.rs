@@ -4,25 +4,40 @@
 //! operators find the runs in each batch, and are right, though no faster, whatever they find.
 
 mod aggregate;
+mod as_of;
+mod keys;
+mod lookup;
 mod sort;
+mod window;
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::window::StandardWindowExpr;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
+use futures::{Stream, TryStreamExt, stream};
+
+pub(super) use self::as_of::{AsOf, hold_right_sides};
+pub(super) use self::lookup::Lookup;
 
 type Plan = Arc<dyn ExecutionPlan>;
+
+/// The most that a join adds to one batch.
+const ADDED_BYTES: usize = 2 << 20;
 
 /// `fits` says that all the rows of the plan can be held at once.
 pub(super) fn exploit(plan: Plan, fits: bool) -> Result<Plan> {
     let replace = |operator: Plan| {
         let better = match aggregate::by_runs(&operator)? {
-            None if fits => sort::by_runs(&operator).or_else(|| whole_window(&operator)),
+            None if fits => sort::by_runs(&operator).or_else(|| {
+                let whole = whole_window(&operator);
+                window::by_partition(whole.as_ref().unwrap_or(&operator)).or(whole)
+            }),
             other => other,
         };
         Ok(better.map_or(Transformed::no(operator), Transformed::yes))
@@ -38,6 +53,19 @@ fn whole_window(operator: &Plan) -> Option<Plan> {
     let whole =
         applies.then(|| WindowAggExec::try_new(calls.to_vec(), window.input().clone(), false).ok())??;
     Some(Arc::new(whole))
+}
+
+/// `rows` in batches to each of which a join may add `row_bytes` a row. None is empty.
+fn with_room_for(
+    row_bytes: usize,
+    rows: SendableRecordBatchStream,
+) -> impl Stream<Item = Result<RecordBatch>> {
+    let step = ADDED_BYTES.div_ceil(row_bytes.max(1));
+    let cut = move |rows: RecordBatch| {
+        let starts = (0..rows.num_rows()).step_by(step);
+        stream::iter(starts.map(move |start| Ok(rows.slice(start, step.min(rows.num_rows() - start)))))
+    };
+    rows.map_ok(cut).try_flatten()
 }
 
 fn evaluate<'e>(

@@ -1,10 +1,11 @@
 //! A sort by some keys and then by time, which puts whole runs in order and does not compare their rows.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::{LexicographicalComparator, concat_batches, lexsort_to_indices, take_record_batch};
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{
+    LexicographicalComparator, SortColumn, concat_batches, lexsort_to_indices, take_record_batch,
+};
 use arrow::datatypes::TimestampNanosecondType;
 use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
@@ -13,7 +14,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Plan, run_starts};
+use super::{Plan, evaluate, run_starts};
 use crate::guard::{bytes, claim};
 use crate::operator::Operator;
 use crate::table::TIME_TYPE;
@@ -37,26 +38,48 @@ pub(super) fn by_runs(operator: &Plan) -> Option<Plan> {
 async fn sorted(rows: SendableRecordBatchStream, order: LexOrdering) -> Result<Vec<Result<RecordBatch>>> {
     let (schema, batches) = (rows.schema(), rows.try_collect::<Vec<_>>().await?);
     claim(2 * batches.iter().flat_map(RecordBatch::columns).map(|column| bytes(column)).sum::<usize>())?;
+    if let Some(runs) = runs_in_order(&batches, &order)? {
+        return Ok(runs.into_iter().map(Ok).collect());
+    }
     let all = concat_batches(&schema, &{ batches })?;
-    if all.num_rows() == 0 {
-        return Ok(Vec::new());
-    }
-    let keys = order.iter().map(|key| key.evaluate_to_sort_column(&all)).collect::<Result<Vec<_>>>()?;
-    let (time, others) = keys.split_last().expect("an ordering has a key");
-    let mut starts = run_starts(&others.iter().map(|key| key.values.clone()).collect::<Vec<_>>())?;
-    let times = time.values.as_primitive::<TimestampNanosecondType>().values();
-    starts.extend((1..times.len()).filter(|&row| times[row] < times[row - 1]).map(|row| row as u32));
-    starts.sort();
-    starts.dedup();
-    let is_rising = time.options.is_none_or(|options| !options.descending) && time.values.null_count() == 0;
-    if is_rising && starts.len() * MIN_RUN_ROWS <= all.num_rows() {
-        let bounds: Vec<_> = starts.into_iter().map(|start| start as usize).chain([all.num_rows()]).collect();
-        let mut runs: Vec<Range<usize>> = bounds.windows(2).map(|pair| pair[0]..pair[1]).collect();
-        let rows = LexicographicalComparator::try_new(&keys)?;
-        runs.sort_by(|one, other| rows.compare(one.start, other.start));
-        if runs.windows(2).all(|pair| rows.compare(pair[0].end - 1, pair[1].start).is_le()) {
-            return Ok(runs.into_iter().map(|run| Ok(all.slice(run.start, run.len()))).collect());
+    Ok(vec![Ok(take_record_batch(&all, &lexsort_to_indices(&sort_columns(&all, &order)?, None)?)?)])
+}
+
+fn sort_columns(rows: &RecordBatch, order: &LexOrdering) -> Result<Vec<SortColumn>> {
+    order.iter().map(|key| key.evaluate_to_sort_column(rows)).collect()
+}
+
+/// Slices of `batches` that are sorted when put end to end, if they are long and none overlaps another.
+fn runs_in_order(batches: &[RecordBatch], order: &LexOrdering) -> Result<Option<Vec<RecordBatch>>> {
+    // `ends` has the first and the last row of each run.
+    let (mut runs, mut ends) = (Vec::new(), Vec::new());
+    let batches = batches.iter().filter(|batch| batch.num_rows() > 0);
+    let most_runs = batches.clone().map(RecordBatch::num_rows).sum::<usize>() / MIN_RUN_ROWS;
+    for batch in batches {
+        let keys = evaluate(order.iter().map(|key| &key.expr), batch)?;
+        let (time, others) = keys.split_last().expect("an ordering has a key");
+        let (mut starts, times) =
+            (run_starts(others)?, time.as_primitive::<TimestampNanosecondType>().values());
+        starts.extend((1..).zip(times.windows(2)).filter(|(_, pair)| pair[1] < pair[0]).map(|(row, _)| row));
+        starts.push(batch.num_rows() as u32);
+        starts.sort();
+        starts.dedup();
+        if time.null_count() > 0
+            || order[others.len()].options.descending
+            || runs.len() + starts.len() - 1 > most_runs
+        {
+            return Ok(None);
         }
+        runs.extend(
+            starts.windows(2).map(|pair| batch.slice(pair[0] as usize, (pair[1] - pair[0]) as usize)),
+        );
+        let rows = UInt32Array::from_iter_values(starts.windows(2).flat_map(|pair| [pair[0], pair[1] - 1]));
+        ends.push(take_record_batch(batch, &rows)?);
     }
-    Ok(vec![Ok(take_record_batch(&all, &lexsort_to_indices(&keys, None)?)?)])
+    let Some(schema) = ends.first().map(RecordBatch::schema) else { return Ok(Some(runs)) };
+    let ends = LexicographicalComparator::try_new(&sort_columns(&concat_batches(&schema, &ends)?, order)?)?;
+    let mut runs: Vec<_> = runs.into_iter().enumerate().collect();
+    runs.sort_by(|one, other| ends.compare(2 * one.0, 2 * other.0));
+    let are_apart = runs.windows(2).all(|pair| ends.compare(2 * pair[0].0 + 1, 2 * pair[1].0).is_le());
+    Ok(are_apart.then(|| runs.into_iter().map(|run| run.1).collect()))
 }

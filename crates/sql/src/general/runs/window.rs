@@ -1,0 +1,94 @@
+//! A window over sorted rows that hands each partition whole to its functions, as soon as the next begins.
+//!
+//! DataFusion's first copies all the rows into one batch, which no cache holds, and compares every row's key.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::{concat, concat_batches};
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::SendableRecordBatchStream;
+use datafusion::physical_expr::window::{StandardWindowExpr, WindowExpr};
+use datafusion::physical_plan::windows::WindowAggExec;
+use datafusion::physical_plan::{ExecutionPlan, displayable};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Plan, evaluate, run_starts};
+use crate::guard::{bytes, claim};
+use crate::operator::Operator;
+
+/// The guards cannot see into this operator, so it takes only functions of numbers and times.
+pub(super) fn by_partition(operator: &Plan) -> Option<Plan> {
+    let window = operator.downcast_ref::<WindowAggExec>()?;
+    let (calls, input) = (window.window_expr().to_vec(), window.input().schema());
+    let is_plain = |call: &Arc<dyn WindowExpr>| {
+        call.as_any().is::<StandardWindowExpr>()
+            && call.partition_by() == calls[0].partition_by()
+            && call.expressions().iter().all(|it| it.data_type(&input).is_ok_and(|kind| kind.is_primitive()))
+    };
+    if !calls.iter().all(is_plain) || calls[0].partition_by().is_empty() {
+        return None;
+    }
+    let detail = Arc::new(displayable(window).one_line().to_string().trim_end().to_owned());
+    let schema = window.schema();
+    let run = move |rows: SendableRecordBatchStream| {
+        let mut window = Window { calls: calls.clone(), schema: schema.clone(), waiting: Vec::new() };
+        let to_the_end = rows.map_ok(Some).chain(stream::iter([Ok(None)]));
+        to_the_end.map(move |rows| window.push(rows?)).try_filter_map(async |done| Ok(done)).boxed()
+    };
+    Some(Operator::each_partition("Partitions", detail, window.properties().clone(), window.input(), run))
+}
+
+struct Window {
+    calls: Vec<Arc<dyn WindowExpr>>,
+    schema: SchemaRef,
+    /// The rows so far of a partition that may go on. None is empty.
+    waiting: Vec<RecordBatch>,
+}
+
+impl Window {
+    /// Gives the partitions that have ended. `rows` is `None` at the end.
+    fn push(&mut self, rows: Option<RecordBatch>) -> Result<Option<RecordBatch>> {
+        let Some(rows) = rows else { return self.finish(Vec::new(), &[]) };
+        if rows.num_rows() == 0 {
+            return Ok(None);
+        }
+        let mut starts = self.starts(&rows)?;
+        let edge = self.waiting.last().map(|last| [last.slice(last.num_rows() - 1, 1), rows.slice(0, 1)]);
+        let edge = edge.map(|edge| self.starts(&concat_batches(rows.schema_ref(), &edge)?)).transpose()?;
+        if edge.is_none_or(|starts| starts.len() == 1) {
+            starts.remove(0);
+        }
+        let Some(last) = starts.pop().map(|last| last as usize) else {
+            self.waiting.push(rows);
+            return Ok(None);
+        };
+        let before: usize = self.waiting.iter().map(RecordBatch::num_rows).sum();
+        self.waiting.push(rows.slice(0, last));
+        let starts: Vec<_> = starts.into_iter().map(|start| before + start as usize).collect();
+        self.finish(vec![rows.slice(last, rows.num_rows() - last)], &starts)
+    }
+
+    fn starts(&self, rows: &RecordBatch) -> Result<Vec<u32>> {
+        run_starts(&evaluate(self.calls[0].partition_by(), rows)?)
+    }
+
+    /// Computes the rows that wait, in which further partitions begin at `starts`, and lets `next` wait.
+    fn finish(&mut self, next: Vec<RecordBatch>, starts: &[usize]) -> Result<Option<RecordBatch>> {
+        let ended = std::mem::replace(&mut self.waiting, next);
+        let Some(input) = ended.first().map(RecordBatch::schema) else { return Ok(None) };
+        let rows: usize = ended.iter().map(RecordBatch::num_rows).sum();
+        let held: usize = ended.iter().flat_map(RecordBatch::columns).map(|column| bytes(column)).sum();
+        claim(held + 2 * rows * self.calls.len() * size_of::<u64>())?;
+        let all = concat_batches(&input, &{ ended })?;
+        let bounds: Vec<_> = [0].into_iter().chain(starts.iter().copied()).chain([rows]).collect();
+        let mut columns = all.columns().to_vec();
+        for call in &self.calls {
+            let results = bounds.windows(2).map(|pair| call.evaluate(&all.slice(pair[0], pair[1] - pair[0])));
+            let results = results.collect::<Result<Vec<ArrayRef>>>()?;
+            columns.push(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
+        }
+        Ok(Some(RecordBatch::try_new(self.schema.clone(), columns)?))
+    }
+}
