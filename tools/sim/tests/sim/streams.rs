@@ -203,6 +203,7 @@ fn only_a_tenure_that_lasts_passes_over_freed_slots() {
     play(async |sim| {
         sim.config.lock().shards.streams.kept_bytes = 1;
         let it = Stage::streaming(sim).await;
+        it.look().await;
         let _stuck = it.world.trap(None, Before, Step::Put, "shard/2/");
         let line = it.line(Table { database: "stuck", name: "t" }, Place { series: 0, time: 0 }, &["kw"]);
         assert_eq!(it.write(RECEIVER, vec![line], true).await, SAVED);
