@@ -53,6 +53,25 @@ show three obvious forms of it to be unsafe. The safe one makes every drop, rena
 wait until the writers know what it shows. That puts a new dependency into the query path to save a fifth of a write's time, so it was not
 built. On the bundled store the read is a lookup on a standing channel.
 
+## Both ways in the product
+
+For 0.5.0 both choices were tried in the product, by [a patch](../experiments/stream-choices/README.md). Each ran twice, in turn, under the mix on 6 nodes
+and one 8-core machine. The two plain runs differ by more than most of the variants do.
+
+| Variant | Cores | Write p50, ms | Write p99 | Latest reading p99 |
+|---|---|---|---|---|
+| As built | 2.26, 2.57 | 6.9, 8.3 | 16.0, 20.9 | 7.1, 9.7 |
+| The tail is read beside the put, which is unsafe | 2.34, 2.51 | 6.5, 7.4 | 15.3, 18.4 | 7.3, 9.7 |
+| Owners get every slot at once | 2.79, 2.55 | 9.7, 7.6 | 24.2, 19.6 | 11.8, 8.8 |
+| `--wal-linger 2ms` | 2.78, 2.79 | 6.7, 7.8 | 29.8, 26.0 | 15.8, 13.4 |
+
+Hiding the read gains 0.4 to 0.9 ms at the median here, and that is the most that a safe form could. One more safe form was found: the bundled store takes a put only
+if the catalog still ends at the slot's stamp. It holds in the model, and was not built. The mix commits about 50 entries a second and a writer hears of each some
+3 ms late, so about one put in seven would be turned away and sent again. That lowers the median and raises the p99, which is what the gate is on.
+
+Rows at once gained nothing that shows, since a query must still ask how far the stream goes. That variant tells the owner, which then fetches, so a true push would
+have half its messages. A shorter linger made the p99 worse.
+
 ## 150 one-core machines
 
 These machines' traffic goes through a tunnel on their one core, so a message costs about as much outside the process as inside.
