@@ -147,6 +147,32 @@ impl<'a> AggregateSink<'a> {
         }
     }
 
+    /// Takes a chunk unread, if it lies in one bucket and `state_of` has a state for each aggregate.
+    #[inline]
+    pub fn take_chunk(
+        &mut self,
+        view: &mut View<'_>,
+        at: StoredChunk,
+        state_of: impl Fn(&mut View<'_>, usize) -> Result<Option<Option<u64>>, DecodeError>,
+    ) -> Result<bool, DecodeError> {
+        let time = view.chunk(at).time;
+        let bucket = self.bucket_of(time.min);
+        if time.max > bucket.max {
+            return Ok(false);
+        }
+        self.glanced.clear();
+        for index in 0..self.aggregates.len() {
+            let Some(state) = state_of(view, index)? else { return Ok(false) };
+            self.glanced.push(state);
+        }
+        let group = self.tag_group(view.key);
+        let slot = self.slot(group, bucket);
+        for (index, state) in self.glanced.iter().enumerate() {
+            self.groups.update(slot, index, state.map_or(Datum::Null, Datum::Word), 0);
+        }
+        Ok(true)
+    }
+
     /// Aggregates `cells` in each span. `times` has an entry for each row.
     pub fn take_column(&mut self, index: usize, function: Function, cells: &Cells, times: &[i64]) {
         let plain = |word: Option<u64>| (word.map_or(Datum::Null, Datum::Word), 0);
@@ -191,14 +217,10 @@ impl Sink for AggregateSink<'_> {
     }
 
     fn glance(&mut self, view: &mut View<'_>, at: StoredChunk, whole: bool) -> Result<bool, DecodeError> {
-        let chunk = view.chunk(at);
-        let bucket = self.bucket_of(chunk.time.min);
-        if !whole || chunk.time.max > bucket.max {
-            return Ok(false);
-        }
-        self.glanced.clear();
-        for (aggregate, input) in self.aggregates.iter().zip(&view.query.inputs) {
-            let state = match (*aggregate, *input) {
+        let aggregates = self.aggregates;
+        let state_of = |view: &mut View<'_>, index: usize| {
+            let chunk = view.chunk(at);
+            Ok(match (aggregates[index], view.query.inputs[index]) {
                 (Aggregate::Of(function, column), Some(input)) => view
                     .statistics(at, input)?
                     .and_then(|statistics| from_statistics(function, column, statistics)),
@@ -206,16 +228,9 @@ impl Sink for AggregateSink<'_> {
                 (Aggregate::MinTime, _) => Some(Some(chunk.time.min as u64)),
                 (Aggregate::MaxTime, _) => Some(Some(chunk.time.max as u64)),
                 _ => Some(Some(chunk.rows.into())),
-            };
-            let Some(state) = state else { return Ok(false) };
-            self.glanced.push(state);
-        }
-        let group = self.tag_group(view.key);
-        let slot = self.slot(group, bucket);
-        for (index, state) in self.glanced.iter().enumerate() {
-            self.groups.update(slot, index, state.map_or(Datum::Null, Datum::Word), 0);
-        }
-        Ok(true)
+            })
+        };
+        Ok(whole && self.take_chunk(view, at, state_of)?)
     }
 
     fn take(&mut self, view: &mut View<'_>) -> Result<(), DecodeError> {
@@ -282,7 +297,7 @@ fn with_values(
 }
 
 /// A whole run's state, which may be NULL, if its statistics give it.
-fn from_statistics(function: Function, column: Column, statistics: Statistics) -> Option<Option<u64>> {
+pub fn from_statistics(function: Function, column: Column, statistics: Statistics) -> Option<Option<u64>> {
     match function {
         _ if column.kind == ColumnKind::Tag => None,
         Function::FirstRow | Function::LastRow => None,

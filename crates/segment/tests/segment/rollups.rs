@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use windlass_base::{RollupId, Sequence, TableId};
-use windlass_scan::{Output, Scan, TimeBucket, TimeRange};
+use windlass_base::{ColumnId, ColumnKind, RollupId, Sequence, TableId};
+use windlass_batch::{SeriesKey, Value};
+use windlass_scan::{Aggregate, Column, Function, Output, Scan, TimeBucket, TimeRange};
 use windlass_segment::{Erase, Erasures, Plan, Rolled, RollupRules, SegmentFormat, Sizes};
 
 use crate::generate::Generator;
@@ -192,4 +193,35 @@ async fn a_rollup_agrees_with_a_naive_model_however_far_behind_it_is() {
         has_rolled_up |= history.run().await;
     }
     assert!(has_rolled_up);
+}
+
+/// Whole chunks of those are taken from their statistics, unless a sum has wrapped or a bucket has a lone value.
+#[tokio::test]
+async fn long_series_agree_with_the_model() {
+    let mut history = History::new(0);
+    history.shard.engine = history.shard.engine.with_sizes(Sizes::default());
+    let mut rows = windlass_batch::RowsBuilder::default();
+    for (device, size, step) in [("small", 1, 1000), ("huge", i64::MAX / 100, 1000), ("slow", 1, 2000)] {
+        let key = SeriesKey::encode([(ColumnId(0), device)]);
+        for row in 0..7000 {
+            let values = [Value::Float((row % 89) as f64 / 7.0), Value::Integer(row % 97 * size)];
+            rows.push(TABLE, &key, row * step, (1..).map(ColumnId).zip(values));
+        }
+    }
+    let rows = rows.finish();
+    history.model.write(&rows);
+    history.shard.write(rows);
+    history.publish();
+    history.shard.flush().await;
+    history.roll_up(i64::MAX).await;
+    let fields = [(1, ColumnKind::Float), (2, ColumnKind::Integer)]
+        .map(|(id, kind)| Column { id: ColumnId(id), kind });
+    let functions = [Function::Count, Function::Sum, Function::FloatSum, Function::Min, Function::Max];
+    let aggregates = fields.into_iter().flat_map(|field| functions.map(|it| Aggregate::Of(it, field)));
+    for aggregate in aggregates.chain([Aggregate::CountRows]) {
+        let output =
+            Output::Aggregate { group_by: vec![ColumnId(0)], bucket: None, aggregates: vec![aggregate] };
+        let scan = Scan { output, rollup: Some(ROLLUP), ..Scan::rows(TABLE, Vec::new()) };
+        history.model.check(&scan, &history.shard.scan(&scan).await.unwrap());
+    }
 }

@@ -17,9 +17,9 @@ use super::stale::{Windows, reaches};
 use super::tally::widen;
 use crate::Erasures;
 use crate::cells::Cells;
-use crate::scan::aggregate::AggregateSink;
+use crate::scan::aggregate::{AggregateSink, from_statistics};
 use crate::scan::query::Query;
-use crate::scan::view::View;
+use crate::scan::view::{StoredChunk, View};
 use crate::scan::walk::Sink;
 
 const INCOMPLETE: DecodeError = DecodeError("a rollup's row lacks a figure");
@@ -223,6 +223,16 @@ impl Sink for FiguresSink<'_> {
         self.sink.start_series();
     }
 
+    fn glance(&mut self, view: &mut View<'_>, at: StoredChunk, whole: bool) -> Result<bool, DecodeError> {
+        let Self { figures, aggregates, sink, .. } = self;
+        let is_plain = whole
+            && figures.erasures.dropped_columns.is_empty()
+            && !reaches(figures.stale.of(view.key), view.chunk(at).time);
+        let state_of =
+            |view: &mut View<'_>, index: usize| of_chunk(view, at, aggregates[index], figures.inputs[index]);
+        Ok(is_plain && sink.take_chunk(view, at, state_of)?)
+    }
+
     fn take(&mut self, view: &mut View<'_>) -> Result<(), DecodeError> {
         self.narrow(view)?;
         if view.times().is_empty() {
@@ -246,6 +256,38 @@ impl Sink for FiguresSink<'_> {
 
     fn finish(self) -> Frame {
         self.sink.finish()
+    }
+}
+
+/// The state of all a chunk's buckets, which may be NULL, if the statistics of its figures give it.
+fn of_chunk(
+    view: &mut View<'_>,
+    at: StoredChunk,
+    aggregate: Aggregate,
+    input: Option<Column>,
+) -> Result<Option<Option<u64>>, DecodeError> {
+    let mut of = |function, figure| {
+        let statistics = view.statistics(at, view.query.position(figure))?;
+        Ok(statistics.and_then(|statistics| from_statistics(function, figure, statistics)))
+    };
+    let (function, asked, field) = match (aggregate, input) {
+        (Aggregate::CountRows, _) => return of(Function::Sum, ROWS),
+        (Aggregate::Of(function, asked), Some(field)) if field.is_number() => (function, asked, field),
+        _ => return Ok(None),
+    };
+    if aggregate.has_time() || of(Function::Count, State::Only.of(field))? != Some(Some(0)) {
+        return Ok(None);
+    }
+    let figure = states(aggregate)[0].of(field);
+    match function {
+        Function::Count => Ok(of(Function::Sum, figure)?.map(|count| count.or(Some(0)))),
+        Function::FloatSum if field.kind != ColumnKind::Float => {
+            let wraps =
+                [of(Function::Min, State::Wraps.of(field))?, of(Function::Max, State::Wraps.of(field))?];
+            Ok(of(function, figure)?.filter(|_| wraps == [Some(Some(0)); 2]))
+        }
+        _ if asked.kind == field.kind => of(function, figure),
+        _ => Ok(None),
     }
 }
 
