@@ -66,6 +66,10 @@ a writer now gets an entry with its verdict in place of a push. The writer of th
 At 175,000 columns a second the relays still stalled, since each handed every entry to ten members, some of them several times over. The first thought was
 that their links were too thin and that the coordinator should slow down. But 0.3.0 took the same load in 12 s, by pushing everything down a tree. So large entries go down the tree again.
 
+One more design was written and dropped before it reached the fleet: the coordinator pushes nothing while one entry answers eight batches or more, and a relay that is asked
+for an entry it lacks reads the store at once. A relay cannot tell a skipped push from one in flight, so a calm cluster read the store too, which
+`entries_of_new_columns_are_pushed_to_the_relays_alone_and_reach_all` forbids. It needs the verdicts to say that pushes have stopped.
+
 ## A writer that drowned, and its successors
 
 A rehearsal of the upgrade from 0.3.0 found the cost of all this. That release had split the hottest database into many shards, and every query of it now went to one writer, which

@@ -86,7 +86,7 @@ impl Streams {
     pub fn referee<'a>(&self, catalog: &'a Catalog, stream: StreamId) -> Option<&'a Arc<Member>> {
         let (node, writer) = (&self.0, catalog.member(catalog.stream(stream)?.writer())?);
         let is_fit = writer.state == MemberState::Active && writer.incarnation != node.me;
-        (is_fit && node.log.refers(catalog) && !node.links.was_sealed_lately(stream)).then_some(writer)
+        (is_fit && node.log.refers(catalog) && !node.links.follows_recent_seal(stream)).then_some(writer)
     }
 
     /// Says what this node's writers do with a text. Only the first call counts.

@@ -86,10 +86,6 @@ impl Links {
         self.with(stream, |link| link.window.clone())
     }
 
-    pub fn was_sealed_lately(&self, stream: StreamId) -> bool {
-        self.with(stream, |link| link.seals.back().is_some_and(|at| at.elapsed() < SEALS_REMEMBERED))
-    }
-
     pub fn note_seal(&self, stream: StreamId) {
         self.with(stream, |link| link.seals.push_back(Instant::now()));
     }
