@@ -14,6 +14,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use tokio::time::timeout;
 use windlass_base::{ClusterId, DecodeError, Env, Incarnation, Level, Reader, Seal, Writer};
 
@@ -109,11 +110,14 @@ fn mismatch<T>(why: String) -> Result<T, PairingError> {
 }
 
 async fn read(bucket: &Bucket) -> Result<Option<(Pairing, Version)>, PairingError> {
-    // In this order, since the guard is put after the pairing.
-    let is_guarded = bucket.get(GUARD).await?.is_some();
+    let (guard, mut found) = try_join(bucket.get(GUARD), bucket.get(PAIRING)).await?;
+    if guard.is_some() && found.is_none() {
+        // Both may have been put between the two answers.
+        found = bucket.get(PAIRING).await?;
+    }
     let decode = |body: &[u8]| Pairing::decode(Seal::inspect(PAIRING_MAGIC, body).ok()?.1).ok();
-    match bucket.get(PAIRING).await? {
-        None if !is_guarded => Ok(None),
+    match found {
+        None if guard.is_none() => Ok(None),
         Some(object) if let Some(pairing) = decode(&object.body) => Ok(Some((pairing, object.version))),
         _ => mismatch(format!("{PAIRING}, which names the segment store, is missing or damaged; {MEND}")),
     }
