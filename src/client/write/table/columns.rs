@@ -94,6 +94,7 @@ pub struct Survey<'a> {
     /// The last time each way, and how often it has risen less how often it has fallen.
     trend: [(Option<Written>, i64); 2],
     cells: usize,
+    scratch: [Vec<u8>; 2],
 }
 
 impl<'a> Survey<'a> {
@@ -148,6 +149,7 @@ impl<'a> Survey<'a> {
             decimals: Evidence::default(),
             trend: Default::default(),
             cells: 0,
+            scratch: Default::default(),
         })
     }
 
@@ -181,9 +183,10 @@ impl<'a> Survey<'a> {
             {
                 continue;
             }
-            let numbers = [Decimal::Point, Decimal::Comma].map(|decimal| decimal.read(cell));
+            let [point, comma] = &mut self.scratch;
+            let numbers = [Decimal::Point.read(cell, point), Decimal::Comma.read(cell, comma)];
             // An address such as 10.200.100.100 is no sign of decimal commas.
-            if cell.matches('.').count() < 2 || cell.contains(',') {
+            if cell.bytes().filter(|&byte| byte == b'.').count() < 2 || cell.contains(',') {
                 self.decimals.add(line, cell, numbers);
             }
             if let Some(tally) = tally {

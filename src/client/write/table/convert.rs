@@ -213,6 +213,7 @@ impl<'a> Converter<'a> {
     /// Returns whether the chunk repeats no row of the one before. In a loop of their own, the cache misses overlap.
     fn note_repeats(&mut self) -> bool {
         let mut is_apart = true;
+        self.recent.reserve(self.hashes.len());
         for (hash, line) in self.hashes.drain(..) {
             if let Some(chunk) = self.recent.insert(hash, self.chunks) {
                 self.repeats.add(line);

@@ -55,10 +55,10 @@ impl Decimal {
         (rest.is_empty() && leading + fraction > 0).then_some(whole)
     }
 
-    pub fn read(self, cell: &str) -> Option<f64> {
-        let mut plain = Vec::with_capacity(cell.len());
-        self.append(cell, &mut plain)?;
-        str::from_utf8(&plain).ok()?.parse().ok()
+    /// The number as line protocol has it.
+    pub fn read<'a>(self, cell: &str, scratch: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        scratch.clear();
+        self.append(cell, scratch).map(|_| &scratch[..])
     }
 }
 

@@ -62,6 +62,7 @@ pub struct Reader {
     last: (String, NaiveDate),
     /// The same of the last offset from UTC, in seconds.
     last_offset: (String, i32),
+    last_time: (String, Option<Written>),
 }
 
 impl Reader {
@@ -72,10 +73,20 @@ impl Reader {
             precision,
             last: (String::new(), NaiveDate::MIN),
             last_offset: Default::default(),
+            last_time: Default::default(),
         }
     }
 
     pub fn read(&mut self, text: &str) -> Option<Written> {
+        // Rows of many devices share a time.
+        if text.is_empty() || text != self.last_time.0 {
+            self.last_time.1 = self.parse(text);
+            text.clone_into(&mut self.last_time.0);
+        }
+        self.last_time.1
+    }
+
+    fn parse(&mut self, text: &str) -> Option<Written> {
         let is_auto = self.precision == Precision::Auto;
         let compact = || {
             (is_auto && matches!(text.find('T').unwrap_or(text.len()), 8 | 14)).then(|| compact_date(text))?
@@ -187,11 +198,13 @@ pub struct Zone {
     descending: bool,
     /// For each series in an hour that clocks repeat: its last time, and whether that was in the second pass.
     repeating: HashMap<Vec<u8>, (NaiveDateTime, bool)>,
+    /// The last time that had one meaning.
+    last: Option<(NaiveDateTime, i64)>,
 }
 
 impl Zone {
     pub fn new(zone: Tz, descending: bool) -> Self {
-        Self { zone, descending, repeating: HashMap::new() }
+        Self { zone, descending, repeating: HashMap::new(), last: None }
     }
 
     /// In an hour that is repeated, a series' rows belong to the second pass from where their times step back.
@@ -200,8 +213,14 @@ impl Zone {
             Written::Instant(nanos) => return Ok(nanos),
             Written::Local(local) => local,
         };
+        if let Some((_, nanos)) = self.last.filter(|last| last.0 == local) {
+            return Ok(nanos);
+        }
         let instant: DateTime<Tz> = match self.zone.from_local_datetime(&local) {
-            MappedLocalTime::Single(only) => only,
+            MappedLocalTime::Single(only) => {
+                self.last = only.timestamp_nanos_opt().map(|nanos| (local, nanos));
+                only
+            }
             MappedLocalTime::None => return Err(format!("clocks in {} skipped this time", self.zone)),
             MappedLocalTime::Ambiguous(early, late) => {
                 let last =
