@@ -58,3 +58,5 @@ The last query in the table used a core and a half, probably because one site's 
 A query that needs rows still runs on one node, so it does not get faster with more machines. Grouping by a field's value, distinct counts
 and joins pay for moving rows into Arrow. A join keeps to batches of 512 rows, for the sake of long strings. `increase`, `integral` and
 `time_weighted_avg` run in parts at the asking node: an owner sees a series in pieces that are out of order, and their states do not merge so.
+
+[Rows by runs](rows-by-runs.md) is the next step.

@@ -19,7 +19,7 @@ and without it returned every tag as a field.
 
 On a million rows of 12 columns Flight sent 70 to 110 million values a second, JSON 14, CSV 8 and the aligned table 2. Arrow's
 table printer builds a string and a cell for each value, and the table is what `windlass query` prints by default. Appending to
-one buffer brought it to 7. The same change took CSV only to 9, so the guess that its writer was the cost was mostly wrong.
+one buffer brought it to 7. The same change took CSV only to 9, so the guess that its writer was the cost was mostly wrong, and CSV went back to Arrow's writer.
 Each text format is encoded on one thread.
 
 ## InfluxQL is translated to SQL
