@@ -81,7 +81,8 @@ those values, nothing could tell, and a planned move gave a 504. The simulation 
 | The owner holds batches back until the move, and then forwards them | The receiver can already send them again, and forwarding is a new message |
 | **The owner refuses them, and answers the steward's request to flush only when its last put has settled** | Chosen. The steward of 0.3.0 sends that request too, and old receivers know the refusal |
 
-The refusals end after 2 s, and cannot begin again for as long, since a steward that is unable to commit asks over and over.
+The refusals end after 2 s, since the move may be given up, and a steward that is unable to commit asks over and over. At first they could not begin again for
+as long. One upgrade in 3,000 seeds then had a real move just after an abandoned one, and a 504. Now further pauses are short, with a gap between them.
 
 The search remains for old owners and for unplanned moves. Its "left out" could be overturned: a slot that lands late is passed by one heir and
 replayed by the next. Repeating the search before each resend would need every earlier copy to be carried along. Instead such rows may go only to the

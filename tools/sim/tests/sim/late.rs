@@ -29,7 +29,8 @@ fn a_deaf_owner_does_not_take_the_manifest_of_a_dropped_database_for_lost() {
         sim.config.lock().shards.deletion_delay = Duration::ZERO;
         let it = Stage::manual(sim).await;
         it.flush(A).await;
-        sleep(Duration::from_secs(30)).await;
+        let shard = it.catalog().shards().next().unwrap().id;
+        it.until(|| it.catalog().manifested().contains(shard)).await;
         let claim = it.world.trap(B, Before, Step::Get, "shard/");
         it.move_to(B).await;
         let (deaf, manifests) = (it.deafen(B), it.world.store.keys("shard/").await);

@@ -64,8 +64,46 @@ fn a_slot_before_the_end_of_a_claim_may_be_replayed_by_a_later_heir_alone() {
 /// Had the move overtaken the put, the overwrite and the flush would leave no trace of whether it was replayed.
 #[test]
 fn a_planned_move_leaves_no_write_in_doubt() {
+    drain_during_a_put(false);
+}
+
+#[test]
+fn nor_does_one_that_follows_an_abandoned_one() {
+    drain_during_a_put(true);
+}
+
+#[test]
+fn a_steward_that_asks_again_and_again_starves_no_write() {
     play(async |sim| {
         let it = Stage::on_wals(sim).await;
+        let ask = async {
+            loop {
+                announce_a_move(&it).await;
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let write = async {
+            for time in 1..20 {
+                it.save(RECEIVER, time).await;
+                sleep(Duration::from_millis(400)).await;
+            }
+        };
+        tokio::select! { biased; never = ask => never, () = write => {} }
+    });
+}
+
+async fn announce_a_move(it: &Stage) {
+    let shard = it.catalog().shards().next().unwrap().id;
+    it.on(A, async move |session| session.shards.take_leave_of(&[shard]).await).await;
+}
+
+fn drain_during_a_put(after_another: bool) {
+    play(async |sim| {
+        let it = Stage::on_wals(sim).await;
+        if after_another {
+            announce_a_move(&it).await;
+            sleep(Duration::from_millis(2500)).await;
+        }
         let put = it.world.trap(A, After, Step::Put, "wal/");
         let write = it.send(RECEIVER, 1);
         put.sprung().await;
