@@ -144,20 +144,30 @@ impl Engine {
             }
             source.read(&request.database, &|view| Box::pin(start(parsed.clone(), view))).await
         };
+        let quick = (self.route == Route::Best).then(|| Quick::read(&request.sql)).flatten();
+        // Neither a device's latest reading nor an operator's search for the culprit waits behind a flood.
+        let is_of_flood = admitted.ticket.is_of_flood
+            && !quick.as_ref().is_some_and(Quick::is_lookup)
+            && !request.sql.to_ascii_lowercase().contains("system.");
+        let mut turn = None;
         let work = async {
-            match (self.route == Route::Best).then(|| Quick::read(&request.sql)).flatten() {
+            if is_of_flood {
+                turn = Some((admitted.tenant.flooding.clone().acquire_owned().await, step_aside().await));
+            }
+            match &quick {
                 Some(quick) => {
-                    let attempt = |view| run_quickly(&quick, self.session(&admitted, view));
+                    let attempt = |view| run_quickly(quick, self.session(&admitted, view));
                     source.read(&request.database, &|view| Box::pin(attempt(view))).await
                 }
                 None => Box::pin(in_full()).await,
             }
         };
-        let aside = if admitted.ticket.is_of_flood { Some(step_aside().await) } else { None };
-        let wanted = (Wanted(admitted.memory.clone()), aside);
+        let wanted = Wanted(admitted.memory.clone());
         Ok(match admitted.within_limits(work).await? {
             Begun::Rows(mut answer) => {
-                answer.batches = answer.batches.inspect(move |_| _ = &wanted).boxed();
+                // A slow download does not keep its turn.
+                let hold = move |_: &_| _ = (turn.take(), &wanted);
+                answer.batches = answer.batches.inspect(hold).boxed();
                 Begun::Rows(answer)
             }
             encoded => encoded,

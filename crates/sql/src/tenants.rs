@@ -19,6 +19,8 @@ const MAX_NAME_BYTES: usize = 1024;
 /// How many planned queries of one database may be on their way to a first row. More would only hold memory while
 /// they waited for threads and for seats at the owners.
 const STARTING_AT_ONCE: usize = 16;
+/// The same for all the queries of a flood. More would fill the owners' cursors, and be sent again and again.
+const FLOODING_AT_ONCE: usize = 16;
 const RECENT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Tenant {
@@ -26,6 +28,7 @@ pub(crate) struct Tenant {
     pub key: u64,
     pub memory: Pool,
     pub starting: Arc<Semaphore>,
+    pub flooding: Arc<Semaphore>,
     used: Mutex<(Usage, Instant)>,
 }
 
@@ -122,6 +125,7 @@ impl Tenants {
         let new = || Tenant {
             key: self.last_key.fetch_add(1, Relaxed),
             memory: self.memory.for_tenant(),
+            flooding: Arc::new(Semaphore::new(FLOODING_AT_ONCE)),
             starting: Arc::new(Semaphore::new(STARTING_AT_ONCE)),
             used: Mutex::new((Usage::default(), Instant::now())),
         };

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use windlass_sql::{Error, Limits, Route};
 
 use crate::fake::{Database, Ending, request};
@@ -250,6 +250,20 @@ async fn queries_are_listed_limited_and_cancelled() {
     drop((first, second));
     until_open(&database, 0).await;
     assert_eq!(database.rows("SELECT 1").await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_flood_takes_turns_and_holds_up_no_lookup() {
+    let database = Database::new(LINES);
+    *database.state.ending.lock() = Ending::Hang;
+    let mut flood: Vec<_> = (0..49).map(|_| Box::pin(database.rows("SELECT sum(v) AS v FROM t"))).collect();
+    flood.iter_mut().for_each(|query| assert!(query.now_or_never().is_none()));
+    assert_eq!(database.state.open_views.load(Ordering::SeqCst), 48);
+    *database.state.ending.lock() = Ending::End;
+    assert_eq!(database.rows("SELECT v FROM t ORDER BY time DESC LIMIT 1").await, ["1.0"]);
+    assert_eq!(database.rows("SELECT count(*) FROM system.queries").await, ["50"]);
+    drop(flood.remove(47));
+    assert_eq!(flood.pop().unwrap().await, ["1.0"]);
 }
 
 #[tokio::test]

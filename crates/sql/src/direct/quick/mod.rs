@@ -65,6 +65,11 @@ enum Key<'a> {
 }
 
 impl Quick<'_> {
+    /// Whether it asks for a number of rows, and sums none up.
+    pub fn is_lookup(&self) -> bool {
+        self.limit.is_some() && self.items.iter().all(|(_, item)| matches!(item, Item::Column(_)))
+    }
+
     pub fn bind(&self, table: &Arc<TableSchema>, constants: Constants) -> Option<Direct> {
         let pusher = Pusher { table, constants, formulas: None };
         let scan = self.filtered(pusher)?;
