@@ -9,6 +9,7 @@
 //! - Whatever the above allow, puts stay within the budget, apart from a short burst.
 //!   A write that was already held up elsewhere, by a catalog commit or a move, counts that time towards
 //!   its wait, and may so bring a put forward by up to three quarters of an interval.
+//! - A bulk load, whose requests each take many times the linger anyway, lingers eight times as long, within a bound.
 //! - Enough bytes are worth a put at any time.
 
 use std::time::Duration;
@@ -21,6 +22,8 @@ use crate::PutBudget;
 const BURST_PUTS: u32 = 32;
 /// What is worth a put of its own on a store that does not charge for it.
 const FULL_BYTES: usize = 1 << 20;
+/// What a bulk load waits beyond the linger, at most. It then makes a quarter of the puts, and takes a fifth less CPU.
+const MAX_BULK_WAIT: Duration = Duration::from_millis(35);
 
 /// The settings of a [`Pace`].
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +41,8 @@ pub struct Pace {
     /// Its owner keeps this up to date, and likewise whether the store charges by the request.
     pub pacing: Pacing,
     pub is_billed: bool,
+    /// And whether every recent and waiting request is large.
+    pub is_bulk: bool,
     linger_until: Instant,
     /// When the puts so far will have been paid for.
     paid_until: Instant,
@@ -47,7 +52,7 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(pacing: Pacing, now: Instant) -> Self {
-        Self { pacing, is_billed: false, linger_until: now, paid_until: now, regulars: None }
+        Self { pacing, is_billed: false, is_bulk: false, linger_until: now, paid_until: now, regulars: None }
     }
 
     /// When to put a queue of this many requests and bytes, the oldest of which was sent at `began`.
@@ -63,7 +68,10 @@ impl Pace {
             (began + interval).clamp(now + wait.saturating_sub(interval * 3 / 4), now + wait)
         };
         let affordable = after(debt.saturating_sub(price * BURST_PUTS), price);
-        let lingered = after(self.linger_until.saturating_duration_since(now), self.pacing.linger);
+        let lingered = match self.is_bulk {
+            true => self.linger_until + MAX_BULK_WAIT.min(self.pacing.linger * 7),
+            false => after(self.linger_until.saturating_duration_since(now), self.pacing.linger),
+        };
         if all_back { affordable } else { affordable.max(lingered) }
     }
 
@@ -114,7 +122,12 @@ mod tests {
         assert_eq!(pace.due(now, 3, 100, now), start + 40 * MS);
         assert_eq!(pace.due(now, 3, 100, now - 13 * MS), start + 30 * MS);
         assert_eq!(pace.due(now, 3, FULL_BYTES, now), now);
+        pace.is_bulk = true;
+        assert_eq!(pace.due(now, 3, 100, now - 13 * MS), start + 75 * MS);
+        assert_eq!(pace.due(now, 3, FULL_BYTES, now), now);
         pace.settled(3, true);
+        assert_eq!(pace.due(now, 3, 100, now), now);
+        pace.is_bulk = false;
         assert_eq!(pace.due(now, 2, 100, now), start + 40 * MS);
         assert_eq!(pace.due(now, 3, 100, now), now);
     }

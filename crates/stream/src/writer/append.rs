@@ -208,6 +208,7 @@ impl Writer {
                 {
                     return Stop::Retired(retirement);
                 }
+                pace.is_bulk = intake.queue.is_bulk();
                 let wake = intake.queue.backlog().map(|backlog| match stalled || full {
                     true => backlog.arrived + MAX_QUEUED,
                     false => pace.due(now, backlog.batches, backlog.bytes, backlog.began),

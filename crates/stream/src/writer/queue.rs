@@ -9,6 +9,10 @@ use windlass_catalog::ShardRange;
 
 use crate::ledger::Judge;
 
+/// So many batches in a row, each of this size, are a bulk load. A fleet's large batches come among many small ones.
+const BULK_BATCHES: u32 = 16;
+const LARGE_BATCH_BYTES: usize = 16 << 10;
+
 /// An admitted batch.
 pub(super) struct Waiting {
     pub receiver: Incarnation,
@@ -30,6 +34,8 @@ pub(super) struct Queue {
     /// The database that was served last.
     turn: DatabaseId,
     backlog: Option<Backlog>,
+    /// How many of the last batches in a row were large.
+    large_batches: u32,
 }
 
 /// How much is waiting.
@@ -58,6 +64,8 @@ impl Backlog {
 impl Queue {
     pub fn push(&mut self, batch: Waiting) {
         self.backlog = Backlog::with(self.backlog, &batch);
+        let is_large = batch.memory.bytes() >= LARGE_BATCH_BYTES;
+        self.large_batches = if is_large { self.large_batches.saturating_add(1) } else { 0 };
         let (batches, bytes) = self.databases.entry(batch.database).or_default();
         *bytes += batch.memory.bytes();
         batches.push_back(batch);
@@ -65,6 +73,11 @@ impl Queue {
 
     pub fn backlog(&self) -> Option<Backlog> {
         self.backlog
+    }
+
+    /// Whether only a bulk load is writing. One small batch ends that at once.
+    pub fn is_bulk(&self) -> bool {
+        self.large_batches >= BULK_BATCHES + self.backlog.map_or(0, |backlog| backlog.batches as u32)
     }
 
     pub fn bytes_of(&self, database: DatabaseId) -> usize {
