@@ -27,7 +27,7 @@ The bound is on what a node's shards have in the main bucket, which it learns by
 ## The bill
 
 The mix ran for four minutes on 30 nodes, with about 425 shards, which is near the 474 that 150 machines had. The segment store was a stand-in with S3's latency. It got 7.8 puts, 1.8 lists
-and 25 gets a second, which is $150 a month at S3 Standard's prices. In the fifth minute, as compaction began, it was $180. Puts follow the shards that take writes, and
+and 25 gets a second, which is $150 a month at S3 Standard's prices. Compaction had hardly begun; if it adds a put for every three, that is $185. Puts follow the shards that take writes, and
 not the nodes or the points, so keeping young segments back was not needed.
 
 ## Agreeing on the bucket

@@ -115,6 +115,7 @@ fn status(router: &Router) -> String {
             None => "down",
             Some(_) if profile.as_ref().is_some_and(|it| !it.held_up.is_empty()) => "needs operator",
             Some(health) if !health.caught_up => "catching up",
+            Some(_) if !roster.groups_on(slot).into_iter().all(|it| peers.has_majority(it)) => "waiting",
             Some(health) if health.low_on_space => "full",
             Some(_) if peers.is_ready(slot) => "ready",
             Some(_) => "draining",

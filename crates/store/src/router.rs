@@ -9,7 +9,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::command::{ChunkId, Operation, Outcome, Refusal};
-use crate::group::Group;
 use crate::layout::{GroupId, Slot};
 use crate::peer::message::{Reply, Request, ToGroup};
 use crate::peer::{CallError, Disk, Peers, Unfetched, piece_together};
@@ -138,16 +137,11 @@ impl Router {
 
     /// Whether this process should get traffic.
     pub fn is_ready(&self) -> bool {
-        let in_touch = |group: &Arc<Group>| {
-            let replicas = group.replicas();
-            2 * replicas.iter().filter(|slot| self.peers.takes_part(**slot, group.id)).count()
-                > replicas.len()
-        };
         let is_well = !self.peers.is_stopping() && self.peers.disk() != Disk::Hung;
         let caught_up = self.peers.health(self.peers.me).is_some_and(|health| health.caught_up);
         is_well
             && caught_up
-            && self.groups.all().iter().all(in_touch)
+            && self.groups.all().iter().all(|group| self.peers.has_majority(group.id))
             && !self.peers.is_retired(self.peers.me)
     }
 }

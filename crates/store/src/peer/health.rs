@@ -175,6 +175,12 @@ impl Peers {
         self.is_up(slot) && !self.profiles.lock().get(&slot).is_some_and(|it| it.held_up.contains(&group))
     }
 
+    /// Whether a majority of a group's replicas take part in it.
+    pub fn has_majority(&self, group: GroupId) -> bool {
+        let replicas = self.replicas(group);
+        2 * replicas.iter().filter(|slot| self.takes_part(**slot, group)).count() > replicas.len()
+    }
+
     pub fn is_ready(&self, slot: Slot) -> bool {
         self.health(slot).is_some_and(|health| health.caught_up && !health.draining)
     }

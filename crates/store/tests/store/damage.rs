@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use windlass_blob::{Backend, BackendError};
 
-use crate::cluster::{Cluster, copy_folder, eventually, files};
+use crate::cluster::{Cluster, bucket_at, copy_folder, eventually, files};
 use crate::{check_samples, noise, put_samples, sample};
 
 /// Longer than a replica waits before it frees the files that seem to hold nothing.
@@ -352,6 +352,9 @@ async fn a_running_process_is_not_ready_beside_two_that_wait_for_their_disks() {
         cluster.metric(2, "process_level").await == 6.0 && cluster.page(2, "/ready").await == waiting
     };
     eventually("it names the two", says_so).await;
+    let status =
+        bucket_at(&cluster.args([2])).get(windlass_store::orders::STATUS).await.unwrap().unwrap().body;
+    assert!(String::from_utf8_lossy(&status).contains("\twaiting\t"), "{status:?}");
 }
 
 #[tokio::test]
