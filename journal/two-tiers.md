@@ -51,3 +51,8 @@ are needed. If one has been merged away meanwhile, another snapshot is taken.
 
 The test for that deleted a segment and expected the backup to fail. It succeeded, and had it run into the earlier backup's folder it would have dropped the
 only copy, as "no longer in the bucket". That had been so in one tier too. Every backup is now checked against its manifests before it replaces the last.
+
+## What the history checker showed
+
+Its fault at first kept the segment store paused until every node served, which a node with a cold cache cannot, so the pause lasted two minutes. No answer was wrong, but queries ran to
+their limit of 120 s and did not fail with 503, presumably because each read in turn waited out its own 20 s. Reads now fail at once after 10 s of silence, and the fault ends by the clock.

@@ -1,11 +1,13 @@
 //! Agreeing on a segment store, and finding segments while they move.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use windlass_base::{ClusterId, Env, Incarnation, Level};
 use windlass_blob::pairing::{Pairer, PairingError};
-use windlass_blob::{Backend, Bucket, MemoryBackend};
+use windlass_blob::{Backend, BackendError, Bucket, Condition, Listed, MemoryBackend, Object, Version};
 
 const KEY: &str = "shard/1/1/1-0-0";
 
@@ -82,4 +84,47 @@ async fn until_a_segment_store_has_shown_its_mark_it_makes_no_segment_missing() 
     assert!(segments.get(KEY).await.is_err() && segments.list("shard/").await.is_err());
     assert!(!segments.offer(KEY, "rows".into()).await);
     assert!(matches!(mistaken.admit(false).await, Err(PairingError::Mismatch(_))));
+}
+
+/// Answers nothing while its lock is held.
+#[derive(Default)]
+struct Pausable(MemoryBackend, tokio::sync::RwLock<()>);
+
+#[async_trait::async_trait]
+impl Backend for Pausable {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError> {
+        drop(self.1.read().await);
+        self.0.get(key, range).await
+    }
+
+    async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {
+        self.0.put(key, body, condition).await
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), BackendError> {
+        self.0.delete(key).await
+    }
+
+    async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError> {
+        self.0.list(directory, after).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_an_outage_only_the_first_reads_wait_and_deletes_are_made_up_for() {
+    let (mut node, far) = (Buckets::new().node(None), Arc::new(Pausable::default()));
+    node.bucket = node.bucket.with_segment_store(far.clone(), "far".into());
+    assert_eq!(agree(&node, 1, &[1]).await, []);
+    let (segments, paused) = (node.bucket.segments(), far.1.write().await);
+    assert!(segments.offer(KEY, "rows".into()).await);
+    assert!(segments.get(KEY).await.is_err());
+    let began = tokio::time::Instant::now();
+    assert!(segments.get_range(KEY, 0..1).await.is_err() && !segments.offer(KEY, "rows".into()).await);
+    segments.delete_all(&[KEY.into()]).await.unwrap();
+    assert!(began.elapsed().is_zero() && node.bucket.silence().is_zero());
+
+    drop(paused);
+    assert!(far.get(KEY, None).await.is_ok());
+    segments.catch_up().await.unwrap();
+    assert_eq!(segments.get(KEY).await, Ok(None));
 }

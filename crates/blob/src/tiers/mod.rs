@@ -19,6 +19,8 @@ use crate::{Bucket, Listed, Object, StoreError};
 
 /// The segment store counts as away once it has given no answer for this long.
 const AWAY_AFTER: Duration = Duration::from_secs(2);
+/// After this long, reads fail at once. Each would otherwise wait out its patience, one after another.
+const NO_READS_AFTER: Duration = Duration::from_secs(10);
 /// A put that has a way out waits that long, and a second more for each this many bytes.
 const SLOWEST_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
 /// Deletes that wait for the segment store. Further ones are left to the sweep after a shard's next takeover.
@@ -90,6 +92,16 @@ impl<'a> Segments<'a> {
         }
     }
 
+    async fn read<T, F>(self, get: impl FnOnce(&'a Bucket) -> F) -> Result<Option<T>, StoreError>
+    where
+        F: Future<Output = Result<Option<T>, StoreError>>,
+    {
+        match self.store.filter(|_| self.are_tiered() && self.silence() > NO_READS_AFTER) {
+            Some(store) => Err(store.blame(StoreError::Unavailable("it does not answer".into()))),
+            None => Ok(self.ask(get).await?.flatten()),
+        }
+    }
+
     /// Whether this process was given a segment store.
     pub fn has_store(self) -> bool {
         self.store.is_some()
@@ -102,7 +114,7 @@ impl<'a> Segments<'a> {
 
     pub async fn get(self, key: &str) -> Result<Option<Object>, StoreError> {
         match self.main.get(key).await? {
-            None => Ok(self.ask(|store| store.get(key)).await?.flatten()),
+            None => self.read(|store| store.get(key)).await,
             found => Ok(found),
         }
     }
@@ -110,7 +122,7 @@ impl<'a> Segments<'a> {
     /// See [`Bucket::get_range`].
     pub async fn get_range(self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
         match self.main.get_range(key, range.clone()).await? {
-            None => Ok(self.ask(|store| store.get_range(key, range)).await?.flatten()),
+            None => self.read(|store| store.get_range(key, range)).await,
             found => Ok(found),
         }
     }

@@ -11,7 +11,7 @@ use windlass_load::local::FLUSH_PATH;
 
 use super::Driver;
 
-/// Long enough for flushes to go round the segment store, and too short for a query to be late.
+/// Long enough for flushes to go round the segment store, and too short for a query that needs it to be late.
 const SEGMENT_STORE_PAUSE: Duration = Duration::from_millis(3500);
 /// The command waits for the retirement, which goes on without it.
 const TIME_TO_ORDER: Duration = Duration::from_secs(1);
@@ -50,7 +50,6 @@ impl Driver {
         self.begin("PauseSegmentStore".into(), Vec::new());
         self.rig.segment_store.iter().for_each(|server| server.signal(Signal::SIGSTOP));
         (0..self.rig.nodes.len()).for_each(|node| self.ask(node, FLUSH_PATH));
-        self.expect_survivors(&[]).await;
         sleep(SEGMENT_STORE_PAUSE).await;
         self.rig.segment_store.iter().for_each(|server| server.signal(Signal::SIGCONT));
     }
