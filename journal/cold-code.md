@@ -67,7 +67,8 @@ one who makes the release. It is 3 MB, and 0.6 compressed. What it took:
 - A private function is also known by the number of its unit of code generation, and those are numbered by size. So most crates are one unit. With
   `server` as one too, a build on 8 cores took 9.5 minutes for 4.
 - The profile is sparse. A function that training never ran has no counts, and is compiled as usual and not for size. The same goes for one that has
-  changed since. So a stale profile, or another compiler, loses the gain and nothing else.
+  changed since. So a stale profile loses the gain and nothing else, but it does so fast: after 17 commits, one that did have
+  the store's counts gained 6.5%, twice. The likely cause is the numbering of the three large crates' units. No other compiler was tried.
 - Only a process that exits in order saves its counts. The first training killed the store at its end, and so gained it little.
 
 It costs half as much CPU again to build our crates. Nothing else got slower, in two pairs of runs in turn. A bulk load took 4.8 and 5.5 million
@@ -89,3 +90,6 @@ With no huge pages at all, a latest reading's p99 was 6.0 ms for 8.1, and the no
 
 The load tool had a share too. Its timers woke a millisecond late on average, and latency counts from when a request was due. With a thread that
 times the last stretch, it is 0.17 ms late at the median. At p99 it is still 1 to 2 ms late on these machines, which no database can mend.
+
+What is left is in restarts. Moved shards are [read cold](segment-cache.md#warming), flushes fill the cores, and each change of a stream's writer
+holds everything for up to 80 ms.

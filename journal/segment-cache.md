@@ -27,5 +27,8 @@ The cache kept what a node wrote, but not its decoded indexes, and a shard that 
   which were used, in preference to the new ones, which were not yet.
 - A new owner fetches a shard's newest segments, one get at a time and at half duty. It waits 5 s first unless the shard came by a
   split, because in a rolling restart most shards are lent for about that long and the fetches would be wasted in the busiest seconds.
-  Lent shards are therefore still read cold. Device queries in the seconds of a restart had a p99 of 26 to 37 ms, against 14 to 18 outside them.
+  Device queries in the seconds of a restart then had a p99 of 26 to 37 ms, against 14 to 18 outside them.
+- So the newest 4 MiB are now fetched at once, even of a lent shard: a move empties the memtable, and each latest reading goes to the last
+  segment. In two pairs of rolls side by side, those readings' p99 during restarts was 12 and 23 ms with that, and 17 and 31 without, at the same CPU.
+  Queries over an hour gained nothing. Each figure rests on some 17 slow queries.
 - Up to 512 files stay open. A device query reads one page from each of a dozen, and opened and closed each.

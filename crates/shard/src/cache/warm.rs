@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use windlass_segment::{Built, Keep, SegmentError};
 
+use super::disk::Disk;
 use super::{StoredSegment, blocks};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
@@ -19,6 +20,8 @@ const SETTLED_AFTER: Duration = Duration::from_secs(5);
 /// How much of a shard's newest data is fetched, at most, and as a share of the disk cache.
 const MAX_BYTES: u64 = 128 << 20;
 const SHARE_OF_CACHE: u64 = 64;
+/// This much is fetched at once, even of a lent shard. Its queries would fetch most of that, a block at a time.
+const LENT_BYTES: u64 = 4 << 20;
 const BLOCKS_PER_GET: usize = 16;
 
 /// The tables of a tenure's shard.
@@ -42,12 +45,18 @@ pub(crate) fn replaced(owner: &Owner, tenure: &Tenure, segments: &[Arc<StoredSeg
 /// For the segments that came with a shard, newest first. A failure leaves the rest to the queries.
 pub(crate) async fn inherited(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let Some(disk) = &owner.cache.disk else { return };
+    let most = MAX_BYTES.min(disk.limit() / SHARE_OF_CACHE);
     let just_split = tenure.segments().last().is_some_and(|newest| newest.part.shard != tenure.shard.id);
     if !just_split {
+        fetch_newest(&owner, &tenure, disk, most.min(LENT_BYTES)).await;
         sleep(SETTLED_AFTER).await;
     }
+    fetch_newest(&owner, &tenure, disk, most).await;
+}
+
+async fn fetch_newest(owner: &Owner, tenure: &Tenure, disk: &Disk, mut room: u64) {
     let _turn = owner.cache.warming.lock().await;
-    let (mut room, keep) = (MAX_BYTES.min(disk.limit() / SHARE_OF_CACHE), tables_of(&tenure));
+    let keep = tables_of(tenure);
     // Weak, so that waiting here does not keep replaced segments from being deleted.
     let segments: Vec<_> = tenure.segments().iter().rev().map(Arc::downgrade).collect();
     for segment in segments.iter().filter_map(std::sync::Weak::upgrade) {

@@ -6,23 +6,28 @@ use windlass_shard::Config;
 use crate::harness::{Cluster, fleet, pass};
 
 #[tokio::test(start_paused = true)]
-async fn a_shard_that_stays_is_fetched_unasked_and_one_that_is_lent_is_not() {
+async fn a_lent_shard_has_its_newest_segments_fetched_and_one_that_stays_the_rest() {
     let folder = tempfile::tempdir().unwrap();
     let cluster =
         Cluster::with_config(Config { cache_dir: Some(folder.path().into()), ..Config::default() }).await;
     let (a, b, c) = (cluster.node("a").await, cluster.node("b").await, cluster.node("c").await);
     let fetched_by_all = c.env.metrics().counter("segment_fetched_bytes", "");
     let table = cluster.table("db", &a).await;
-    cluster.write(table, &fleet(1, 1)).await;
-    a.shards.flush_all().await;
+    let old: Vec<_> = (0..700_000).map(|n| (n % 1000, i64::from(n) + 2, a.env.random() as i64)).collect();
+    for points in [&old, &fleet(1, 1)] {
+        cluster.write(table, points).await;
+        a.shards.flush_all().await;
+    }
+    // The nodes share the folder.
+    std::fs::read_dir(&folder).unwrap().for_each(|file| std::fs::remove_file(file.unwrap().path()).unwrap());
     cluster.hand(table, &b).await;
     pass(2).await;
-    assert_eq!(fetched_by_all.get(), 0);
+    assert!((1..1 << 20).contains(&fetched_by_all.get()), "{}", fetched_by_all.get());
     cluster.hand(table, &c).await;
     pass(8).await;
     let unasked = fetched_by_all.get();
-    assert!(unasked > 0);
-    assert_eq!(cluster.read(table).await, fleet(1, 1));
+    assert!(unasked > 4 << 20, "{unasked}");
+    assert_eq!(cluster.read(table).await.len(), old.len() + fleet(1, 1).len());
     assert_eq!(fetched_by_all.get(), unasked);
 }
 
