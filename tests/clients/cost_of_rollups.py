@@ -62,6 +62,7 @@ def main() -> None:
         subprocess.run([*mix, "--skip-preload"], check=False)
         print(f"CPU of nodes and store: {cpu_seconds(cluster) - before:.1f} s")
         print(f"bytes after the run: {dict(stored(cluster))}", flush=True)
+        print(f"bytes once compacted: {dict(settled(cluster))}", flush=True)
 
 
 if __name__ == "__main__":
