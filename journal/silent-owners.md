@@ -1,6 +1,6 @@
 # Queries beside a paused owner
 
-A query of a paused node's shards took 3.5 s, and should take 1 s. Each row below is one run of `windlass-load run --scale 1 --pause` on an
+A query of a paused node's shards took 3.5 s, and should take 1 s. Each figure below is from one run of `windlass-load run --scale 1 --pause` on an
 8-core machine whose speed drifts, with 6 nodes and 3 store processes.
 
 | Build | Slowest query, ms | Its p99 during pauses | Slowest write |
@@ -8,7 +8,8 @@ A query of a paused node's shards took 3.5 s, and should take 1 s. Each row belo
 | 0.4.0, which waits for the eviction | 3,490 | | 502 |
 | The shards move after 0.25 s of silence | 2,245 | 1,262 | 455 |
 | The same with packed rows, after a longer warm-up | 2,687 | 1,434 | 1,081 |
-| New owners read 256 ranges with one get | 930 | 344 to 401 | 606 |
+| New owners read 256 ranges with one get | 930 | 311 to 401 | 606 |
+| A new writer reads the last slots first, to answer for batches in doubt; two runs | 967, 1,106 | 387 to 729 | 516, 371 |
 
 ## Moving, and not evicting
 
@@ -28,10 +29,11 @@ The time followed the number of gets and not the bytes. A new owner made one for
 | Keep all unflushed slots in the writer's memory | 450 MB for the mix, and nothing if the writer is the paused node or has just changed |
 | Keep them on its disk | The same gap, and a copy of every byte at all times |
 | Flush busy shards sooner | More segments and merges at all times |
-| **Many ranges in one get** | The last row above. S3 has no such get, but its slots are 20 times fewer |
+| **Many ranges in one get** | The fourth row above. S3 has no such get, but its slots are 20 times fewer |
 
 Slots never change and each part has a checksum, so the store answers from any replica with no leader. What it lacks, or what fails the check, is read the ordinary way.
 
 ## What is left
 
-The slowest shard now takes 0.25 to 0.64 s, for 17 to 33 MB of rows applied on one thread. A paused writer costs 0.27 s until its stream is sealed and committed.
+The slowest shard now takes 0.25 to 0.64 s, for 17 to 33 MB of rows applied on one thread. A paused writer costs 0.27 s until its stream is sealed and committed,
+and 0.35 s in all. The write of 516 ms came in the pause of another node, and its cause was not found.
