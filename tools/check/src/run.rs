@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -31,6 +32,9 @@ pub(crate) const RESTLESS_FLAGS: &str = "--flush-interval 3s --split-above 40 --
 /// Among random faults, those that take a minute or more are drawn this much less often.
 const LONG_FAULT_WEIGHT: f64 = 0.4;
 const LONGEST_CALM: Duration = Duration::from_secs(2);
+/// Parsing a node's answers keeps one of the checker's threads busy.
+const READ_BACK_AT_ONCE: usize = 4;
+const READ_BACK_PATIENCE: Duration = Duration::from_secs(30);
 
 /// After an outage the mix works off its backlog in a burst. On the threads of the recorded clients, that kept
 /// them from reading their answers for over half a second.
@@ -264,11 +268,10 @@ async fn drive(
         if cold {
             driver.strike(Fault::KillAll).await?;
         }
-        for node in 0..driver.rig.nodes.len() {
-            let read =
-                Rig::until(Duration::from_secs(30), async || workload.read_everything(node).await).await;
-            ensure!(read.is_some(), "node{} cannot read everything back", node + 1);
-        }
+        let reads = stream::iter(0..driver.rig.nodes.len())
+            .map(|node| tokio::spawn(read_back(workload.clone(), node)))
+            .buffer_unordered(READ_BACK_AT_ONCE);
+        reads.map(|read| read?).try_collect::<()>().await?;
         report.audits.push(mix.audit().await);
     }
     let node = driver.rig.cluster.process(&driver.rig.nodes[0])?;
@@ -284,6 +287,15 @@ async fn drive(
             .broken(Promise::P1, format!("{} answers of the mix were wrong, as printed", report.wrong()));
     }
     Ok(report.audits[0].points)
+}
+
+async fn read_back(workload: Arc<Workload>, node: usize) -> Result<()> {
+    let deadline = Instant::now() + READ_BACK_PATIENCE;
+    while !workload.read_everything(node).await {
+        ensure!(Instant::now() < deadline, "node{} cannot read everything back", node + 1);
+        sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
 }
 
 /// A panic is a violation even if a kill hid the exit that it caused.

@@ -1,19 +1,18 @@
-//! Disks that come back empty, old or damaged, and disks that fill up.
+//! Disks that come back empty, old or damaged, and disks that fill up or lose power.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, symlink};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::fs::{FallocateFlags, fallocate, statvfs};
-use tokio::process::Command;
+use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use windlass_load::data::Rng;
-use windlass_load::local::disk_usage;
 
+use super::mounts::{Medium, OwnDisk, copy};
 use super::{Driver, Fault};
-use crate::rig::{Harm, run};
+use crate::rig::Harm;
 
 /// How long writes go on between two steps of a fault, at most.
 const STEP: Duration = Duration::from_secs(3);
@@ -24,7 +23,8 @@ const BLOCK: usize = 4096;
 const LONGEST_TEAR: usize = 200_000;
 /// The store's default for `--min-free`.
 const MIN_FREE: u64 = 256 << 20;
-const HEADROOM: u64 = 1 << 30;
+/// Moving to other disks takes longer than a cut, so several are made there.
+const POWER_CUTS: usize = 4;
 const FULL_FOR: Duration = Duration::from_secs(15);
 const REFILL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -109,12 +109,7 @@ impl Driver {
 
     /// Moves store processes to small file systems, which a stranger's file then fills and later frees.
     pub(super) async fn fill_disks(&mut self, stores: &[String]) -> Result<()> {
-        let mut disks = Vec::new();
-        for store in stores {
-            let disk = SmallDisk { dir: self.rig.cluster.process(store)?.dir, store: store.clone() };
-            self.restart_around(&disk.store, disk.move_in()).await?;
-            disks.push(disk);
-        }
+        let disks = self.move_in(stores, Medium::Memory).await?;
         // Where the store stops leading, where it stops taking bodies, and where even a vote cannot be written.
         let left = *self.rng.pick(&[MIN_FREE - 1, MIN_FREE / 2 - 1, 0, 0]);
         self.inflict(&format!("FullDisk on {stores:?}, with {left} bytes left"), &[]).await?;
@@ -134,7 +129,36 @@ impl Driver {
         tokio::select! { () = hold => {}, failed = fill => return failed }
         disks.iter().try_for_each(|disk| fs::remove_file(disk.filler()))?;
         self.recover().await?;
-        for disk in &disks {
+        self.move_out(&disks).await
+    }
+
+    /// Kills store processes, most often all, and throws away what their file systems had not synced.
+    pub(super) async fn cut_power(&mut self, stores: &[String]) -> Result<()> {
+        let mut disks = self.move_in(stores, Medium::Image).await?;
+        for _ in 0..POWER_CUTS {
+            self.step().await;
+            self.rng.shuffle(&mut disks);
+            let hit = &disks[..*self.rng.pick(&[1, 2, disks.len(), disks.len()])];
+            let kills: Vec<Harm> = hit.iter().map(|disk| Harm::Kill(disk.store.clone())).collect();
+            self.inflict("PowerCut", &kills).await?;
+            try_join_all(hit.iter().map(OwnDisk::cut_power)).await?;
+            self.recover().await?;
+        }
+        self.move_out(&disks).await
+    }
+
+    async fn move_in(&self, stores: &[String], medium: Medium) -> Result<Vec<OwnDisk>> {
+        let mut disks = Vec::new();
+        for store in stores {
+            let disk = OwnDisk { dir: self.rig.cluster.process(store)?.dir, store: store.clone(), medium };
+            self.restart_around(store, disk.move_in()).await?;
+            disks.push(disk);
+        }
+        Ok(disks)
+    }
+
+    async fn move_out(&self, disks: &[OwnDisk]) -> Result<()> {
+        for disk in disks {
             self.restart_around(&disk.store, disk.move_out()).await?;
         }
         Ok(())
@@ -143,54 +167,6 @@ impl Driver {
     async fn step(&mut self) {
         sleep(STEP.mul_f64(self.rng.unit())).await;
     }
-}
-
-/// A file system in memory that stands in for the folder of one store process.
-struct SmallDisk {
-    store: String,
-    dir: PathBuf,
-}
-
-impl SmallDisk {
-    fn mount_point(&self) -> PathBuf {
-        self.dir.with_extension("disk")
-    }
-
-    fn filler(&self) -> PathBuf {
-        self.mount_point().join("filler")
-    }
-
-    async fn move_in(&self) -> Result<()> {
-        let (disk, size) = (self.mount_point(), format!("size={}", disk_usage(&self.dir) + HEADROOM));
-        fs::create_dir(&disk)?;
-        run(Command::new("mount").args(["-t", "tmpfs", "-o", &size, "tmpfs"]).arg(&disk)).await?;
-        copy(&self.dir, &disk.join("data")).await?;
-        fs::remove_dir_all(&self.dir)?;
-        Ok(symlink(disk.join("data"), &self.dir)?)
-    }
-
-    async fn move_out(&self) -> Result<()> {
-        fs::remove_file(&self.dir)?;
-        copy(&self.mount_point().join("data"), &self.dir).await?;
-        run(Command::new("umount").arg(self.mount_point())).await?;
-        Ok(fs::remove_dir(self.mount_point())?)
-    }
-
-    /// Takes all free space but `left` bytes.
-    fn fill(&self, left: u64) -> Result<()> {
-        let filler = File::options().create(true).append(true).open(self.filler())?;
-        let disk = statvfs(self.mount_point())?;
-        let surplus = (disk.f_bavail * disk.f_frsize).saturating_sub(left);
-        // In halves, because the store writes too, and an allocation that no longer fits is undone whole.
-        for amount in [surplus / 2, surplus / 4, surplus - surplus / 2 - surplus / 4] {
-            _ = fallocate(&filler, FallocateFlags::empty(), filler.metadata()?.len(), amount);
-        }
-        Ok(())
-    }
-}
-
-async fn copy(from: &Path, to: &Path) -> Result<()> {
-    run(Command::new("cp").arg("-a").args([from, to])).await
 }
 
 type Damage = fn(&File, u64, &mut Rng) -> std::io::Result<()>;

@@ -2,7 +2,7 @@
 
 use windlass_load::data::Rng;
 
-use super::{catalog, clock};
+use super::{catalog, clock, mounts};
 use crate::rig::{Harm, Rig};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -105,6 +105,8 @@ pub enum Fault {
     FullDisk,
     /// The same for every store process at once
     AllDisksFull,
+    /// Store processes lose what their file systems had not synced, several times over
+    PowerCut,
     /// The cache files of running nodes are torn or have bits flipped
     DamagedCache,
     /// A node cannot write its log while all the others are paused
@@ -131,7 +133,7 @@ impl Fault {
         let cuts = blow.harms.iter().any(|harm| matches!(harm, Harm::Cut(..)));
         let one_store =
             matches!(self, KillStore | PauseStore | IsolateStore | KillNodeAndStore | PauseNodeAndStore);
-        let mounts = matches!(self, FullDisk | AllDisksFull);
+        let mounts = matches!(self, FullDisk | AllDisksFull | PowerCut);
         let our_store = one_store
             || mounts
             || self.spoils_replica()
@@ -157,6 +159,7 @@ impl Fault {
         };
         suits_the_moves
             && (!self.fakes_clocks() || clock::library().is_some())
+            && (self != PowerCut || mounts::can_mount_images())
             && (!cuts && !mounts || rig.network.is_some())
             && (!our_store || !rig.on_minio() && rig.stores.len() >= 3)
     }

@@ -8,6 +8,7 @@ mod disks;
 mod floods;
 mod kinds;
 mod logs;
+mod mounts;
 mod moves;
 mod objects;
 
@@ -138,6 +139,7 @@ impl Driver {
             Fault::RestartStore => self.restart(&stores[0]).await?,
             Fault::BlockedStoreLog => self.block_log(&stores[0], &stores[1..2]).await?,
             Fault::FullDisk => self.fill_disks(&stores[..1]).await?,
+            Fault::PowerCut => self.cut_power(&stores).await?,
             Fault::AllDisksFull => self.fill_disks(&stores).await?,
             Fault::PauseSegmentStore => self.pause_segment_store().await,
             Fault::RetireStore => self.retire_store(&stores[0]).await?,
