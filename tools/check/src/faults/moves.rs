@@ -5,11 +5,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use windlass_harness::{Minio, Signal};
 use windlass_load::local::FLUSH_PATH;
 
 use super::Driver;
+use crate::event::Promise;
 
 /// Long enough for flushes to go round the segment store, and too short for a query that needs it to be late.
 const SEGMENT_STORE_PAUSE: Duration = Duration::from_millis(3500);
@@ -51,6 +53,13 @@ impl Driver {
         self.rig.segment_store.iter().for_each(|server| server.signal(Signal::SIGSTOP));
         (0..self.rig.nodes.len()).for_each(|node| self.ask(node, FLUSH_PATH));
         sleep(SEGMENT_STORE_PAUSE).await;
+        // Queries may need the segment store, and writes do not.
+        let (workload, nodes) = (&self.workload, 0..self.rig.nodes.len());
+        let pairs = nodes.flat_map(|node| workload.in_use().map(move |database| (node, database)));
+        let writes = pairs.map(|(node, database)| workload.takes_write(node, database));
+        if join_all(writes).await.contains(&false) && self.timely {
+            workload.history.broken(Promise::Recovery, "a write fails while the segment store is paused");
+        }
         self.rig.segment_store.iter().for_each(|server| server.signal(Signal::SIGCONT));
     }
 
