@@ -49,6 +49,9 @@ Builds took six minutes, so changes were measured in two batches. The last colum
 | As of the reading before | not run | 24,400 | 1,830 | Our own as-of join |
 | Three percentiles of everything | Refused | 2,070 | 1,590 | The file; handover |
 
+Aggregates at the owners kept only 5.5 of 8 cores busy, since a scan had one slice in flight for each. A scan that makes few groups now has two.
+Taken in turn, twice, that cut the wall time of six such queries by 6 to 20%, at the same CPU time.
+
 ## Parts that may be large
 
 How many groups an aggregate makes is unknown until it has run. Dividing the weather query by time would have made 680 parts of 47 instants,

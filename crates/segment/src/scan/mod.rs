@@ -63,6 +63,8 @@ const MIN_SLICE_COST: usize = 32 << 10;
 const COST_PER_GROUP: usize = 4;
 /// With fewer groups than this, a frame costs more to send than to merge.
 const MANY_GROUPS: usize = 512;
+/// A frame of fewer groups than this is small beside its slice's pages.
+const FEW_GROUPS: usize = 4096;
 
 impl Engine {
     /// An engine whose scans hold about `bytes` each, up to [`SCAN_BYTES`].
@@ -247,6 +249,11 @@ impl Execution {
         let in_flight = (MAX_SLICES_IN_FLIGHT * engine.sizes.slice_cost / SLICE_COST)
             .clamp(2, most)
             .div_ceil(self.sharers);
+        // Slices that make few groups hold only their pages, so each thread can have a second one ready.
+        let holds_little = self.merger.as_ref().is_some_and(|merger| merger.groups() < FEW_GROUPS);
+        let is_wide = engine.env.parallelism() >= in_flight && in_flight == MAX_SLICES_IN_FLIGHT;
+        let in_flight =
+            if holds_little && is_wide && !self.passes_through { 2 * in_flight } else { in_flight };
         while self.running.len() < in_flight
             && let Some(slice) = self.slices.pop_front()
         {
