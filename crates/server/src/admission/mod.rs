@@ -52,7 +52,7 @@ impl Admission {
             env: env.clone(),
             keys: RandomState::new(),
             queue: Mutex::new(Queue::new(
-                Window::new(request_memory_bytes / 4, now),
+                Window::new(request_memory_bytes / 4, env.parallelism(), now),
                 2 * request_memory_bytes,
                 now,
             )),
@@ -69,7 +69,8 @@ impl Admission {
         let bytes = bytes.map(|bytes| bytes + REQUEST_COST_BYTES);
         let (own, (number, entry)) = {
             let mut queue = self.queue.lock();
-            if queue.window.is_shared(now) && queue.is_backed_up() {
+            // On one or two cores a small tenant would gain little, and the flood lose a sixth of its speed.
+            if queue.window.is_shared(now) && queue.is_backed_up() && self.env.parallelism() > 2 {
                 self.env.give_way();
             }
             let tenant = queue.arrive(key, now);
@@ -124,8 +125,6 @@ struct Turn {
     /// Its number in the queue, if it had to wait.
     number: Option<u64>,
     began: Instant,
-    /// The bytes that were in progress then.
-    ahead: usize,
 }
 
 impl Ticket<'_> {
@@ -149,10 +148,8 @@ impl Ticket<'_> {
         let (cost, began) = (bytes + REQUEST_COST_BYTES, Instant::now());
         let woken = {
             let mut queue = self.admission.queue.lock();
-            // However large it is, it leaves room for another.
-            let charge = cost.min(queue.window.bytes() / 2);
-            let turn =
-                self.turn.insert(Turn { cost, charge, number: None, began, ahead: queue.running_bytes });
+            let charge = queue.window.charge(cost, began);
+            let turn = self.turn.insert(Turn { cost, charge, number: None, began });
             let woken = (!queue.try_start(self.key, charge)).then(|| {
                 let (wake, woken) = oneshot::channel();
                 turn.number = Some(queue.push(self.key, Waiter { cost, charge, wake }, began));
@@ -164,13 +161,11 @@ impl Ticket<'_> {
             woken
         };
         let Some(woken) = woken else { return Ok(()) };
-        let Ok(Ok(ahead)) = timeout_at(began + LONGEST_WAIT.saturating_sub(self.waited), woken).await else {
-            return Err(self.shed());
-        };
+        let is_late = timeout_at(began + LONGEST_WAIT.saturating_sub(self.waited), woken).await.is_err();
         self.waited += began.elapsed();
         self.admission.waits.observe(self.waited.as_secs_f64());
-        self.turn.iter_mut().for_each(|turn| (turn.began, turn.ahead) = (Instant::now(), ahead));
-        Ok(())
+        self.turn.iter_mut().for_each(|turn| turn.began = Instant::now());
+        if is_late { Err(self.shed()) } else { Ok(()) }
     }
 
     /// Only writes that were dealt with widen the window.
@@ -184,8 +179,8 @@ impl Ticket<'_> {
     }
 
     fn note_done(&self, took: impl FnOnce(Instant) -> Duration) {
-        if let Some(Turn { cost, began, ahead, .. }) = self.turn {
-            self.admission.queue.lock().note_saved(self.key, cost, ahead, took(began), Instant::now());
+        if let Some(Turn { cost, began, .. }) = self.turn {
+            self.admission.queue.lock().note_saved(self.key, cost, took(began), Instant::now());
         }
     }
 

@@ -33,8 +33,7 @@ pub(super) struct Waiter {
     /// The bytes that it stands for, and those that it takes of the window.
     pub cost: usize,
     pub charge: usize,
-    /// Gets the bytes that are in progress before it.
-    pub wake: oneshot::Sender<usize>,
+    pub wake: oneshot::Sender<()>,
 }
 
 /// One database's writes at this node.
@@ -244,8 +243,8 @@ impl Queue {
         Some(waiter)
     }
 
-    pub fn note_saved(&mut self, key: Key, cost: usize, ahead: usize, took: Duration, now: Instant) {
-        self.window.note_saved(cost, ahead, took, now);
+    pub fn note_saved(&mut self, key: Key, cost: usize, took: Duration, now: Instant) {
+        self.window.note_saved(cost, took, now);
         let is_backed_up = self.is_backed_up();
         let tenant = self.tenant(key);
         let is_light = tenant.waiting() == 0 && cost <= SMALL_WRITE_BYTES;
@@ -288,7 +287,7 @@ impl Queue {
             if !tenant.waiters.is_empty() {
                 self.line.insert((place + cost as u64, key));
             }
-            let _ = wake.send(self.running_bytes - charge);
+            let _ = wake.send(());
         }
     }
 

@@ -173,3 +173,10 @@ async fn a_small_tenant_takes_no_capacity_from_a_flood_whose_writes_overlap_well
     assert_eq!(saved(&large), large.len());
     assert!(slowest(&small[500..]) < SECOND / 50, "{:?}", slowest(&small[500..]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_tenant_waits_behind_two_of_a_loaders_bodies_at_most() {
+    let cluster = Cluster::new(500 * MEGABYTE, SECOND / 500);
+    let (_, small) = tokio::join!(cluster.offer("a", MEGABYTE, 600), cluster.offer("small", 1000, 50));
+    assert!(saved(&small) == small.len() && slowest(&small) < SECOND / 100, "{:?}", slowest(&small));
+}

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::body::LARGE_BYTES;
+
 /// The narrowest window keeps a core busy, and lets this many bytes a second through a slow store.
 const NARROWEST: f64 = (2 << 20) as f64;
 const LEAST_RATE: f64 = 200e6;
@@ -16,12 +18,9 @@ const TARGET_OVER_QUICKEST: f64 = 4.0;
 const LONGEST_TARGET_SECONDS: f64 = 0.6;
 const SHORTEST_TARGET_SECONDS: f64 = 0.1;
 /// Queues further on keep every resource busy, but a small tenant's writes wait in them too. So for a while after one
-/// has written, the target is only this many times what a write of that size takes behind few others. The window then
-/// grows for as long as that gains speed, and no further.
-const SHARED_TARGET_OVER_USUAL: f64 = 1.2;
-const NARROWEST_SHARED: usize = 1 << 20;
-/// The weight of the latest write in that usual time.
-const USUAL_WEIGHT: f64 = 0.05;
+/// has written, the target is shorter, and a loader's large bodies go two at a time for each so many cores.
+const SHORTEST_SHARED_TARGET_SECONDS: f64 = 0.03;
+const CORES_PER_NARROWEST: usize = 8;
 const SHARED_FOR: Duration = Duration::from_secs(2);
 /// The quickest write is forgotten so slowly that a lasting queue is not taken for a slow store.
 const QUICKEST_FADES_IN: Duration = Duration::from_secs(600);
@@ -62,37 +61,44 @@ impl Fading {
 
 pub(super) struct Window {
     widest: usize,
+    narrowest_shared: f64,
     bytes: usize,
     saved: Fading,
     /// The highest recent rate of that.
     peak_rate: Fading,
     /// One over the seconds that the quickest write took.
     speed: Fading,
-    /// The seconds that writes take behind few others, by the logarithm of their size.
-    usual: [Option<f64>; usize::BITS as usize],
-    /// The bytes lately saved, each times that. Its rate is what would be in progress if no write waited for another.
-    work: Fading,
+    /// The same two without large bodies.
+    ordinary: Fading,
+    peak_ordinary_rate: Fading,
     shared_until: Instant,
 }
 
 impl Window {
-    pub fn new(widest: usize, now: Instant) -> Self {
+    pub fn new(widest: usize, cores: usize, now: Instant) -> Self {
         let [saved, peak_rate, speed] =
             [RATE_SPAN, NARROWS_IN, QUICKEST_FADES_IN].map(|span| Fading::new(span, now));
         Self {
             widest,
+            narrowest_shared: NARROWEST * cores.div_ceil(CORES_PER_NARROWEST) as f64,
             bytes: widest.min(NARROWEST as usize),
             saved,
             peak_rate,
             speed,
-            usual: [None; _],
-            work: saved,
+            ordinary: saved,
+            peak_ordinary_rate: peak_rate,
             shared_until: now,
         }
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// What a write takes of it. However large that is, it leaves room for another.
+    pub fn charge(&self, cost: usize, now: Instant) -> usize {
+        let least = if cost >= LARGE_BYTES && self.is_shared(now) { NARROWEST as usize / 2 } else { 0 };
+        cost.max(least).min(self.bytes / 2)
     }
 
     /// Bytes saved a second, lately.
@@ -108,24 +114,18 @@ impl Window {
         now < self.shared_until
     }
 
-    /// `ahead` is the bytes that were in progress when the write began.
-    pub fn note_saved(&mut self, bytes: usize, ahead: usize, took: Duration, now: Instant) {
+    pub fn note_saved(&mut self, bytes: usize, took: Duration, now: Instant) {
         self.saved.add(bytes, now);
         self.peak_rate.raise(self.saved.rate(now), now);
+        self.ordinary.add(if bytes < LARGE_BYTES { bytes } else { 0 }, now);
+        self.peak_ordinary_rate.raise(self.ordinary.rate(now), now);
         self.speed.raise(1.0 / took.as_secs_f64().max(1e-3), now);
         let quickest = (1.0 / self.speed.value).min(LONGEST_TARGET_SECONDS / TARGET_OVER_QUICKEST);
-        let usual = &mut self.usual[bytes.ilog2() as usize];
-        if ahead < NARROWEST_SHARED && took.as_secs_f64() < LONGEST_TARGET_SECONDS {
-            let usual = usual.get_or_insert(took.as_secs_f64());
-            *usual += USUAL_WEIGHT * (took.as_secs_f64() - *usual);
-        }
-        self.work.add((bytes as f64 * usual.unwrap_or(quickest)) as usize, now);
-        let bytes = if self.is_shared(now) {
-            (SHARED_TARGET_OVER_USUAL * self.work.rate(now)).max(NARROWEST_SHARED as f64)
-        } else {
-            let target = (TARGET_OVER_QUICKEST * quickest).max(SHORTEST_TARGET_SECONDS);
-            (self.peak_rate.value * target).max(NARROWEST)
+        let (rate, shortest, narrowest) = match self.is_shared(now) {
+            true => (self.peak_ordinary_rate.value, SHORTEST_SHARED_TARGET_SECONDS, self.narrowest_shared),
+            false => (self.peak_rate.value, SHORTEST_TARGET_SECONDS, NARROWEST),
         };
-        self.bytes = self.widest.min(bytes.max(LEAST_RATE * quickest) as usize);
+        let target = (TARGET_OVER_QUICKEST * quickest).max(shortest);
+        self.bytes = self.widest.min((rate * target).max(LEAST_RATE * quickest).max(narrowest) as usize);
     }
 }

@@ -21,6 +21,9 @@ use crate::listener::Exchange;
 use crate::meter::Meter;
 use crate::traffic::Kind;
 
+/// While a small database writes beside a flood, bodies leave the event loop from this size on.
+const FLOOD_BYTES: usize = 96 << 10;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Api {
     V1,
@@ -116,7 +119,8 @@ impl Write<'_> {
         let turn = ticket.wait(bytes).await;
         usage.waited = ticket.waited;
         turn?;
-        let _aside = if bytes >= LARGE_BYTES { Some(step_aside().await) } else { None };
+        let gives_way = || bytes >= FLOOD_BYTES && server.env.is_giving_way();
+        let _aside = if bytes >= LARGE_BYTES || gives_way() { Some(step_aside().await) } else { None };
         let session = server.session().await?;
         // Its client may since have written a newer value through another node, which this one would replace.
         if exchange.connection.is_abandoned().await {
