@@ -115,7 +115,7 @@ impl Workload {
 }
 
 async fn drop_flood(nodes: &Nodes) -> Result<()> {
-    let path = format!("/api/v3/configure/database?db={DATABASE}");
+    let path = format!("/api/v3/configure/database?db={DATABASE}&now=true");
     let is_gone = async || {
         let answer =
             send(nodes.request(nodes.pick(), Method::DELETE, &path).timeout(QUERY_TIMEOUT), 200).await;
