@@ -93,7 +93,7 @@ async fn write_until_split(cluster: &Fixture) {
     }
 }
 
-/// Leaves splits, compacted and fresh segments, a checkpoint with a tail, drops, deletes, and writes that are only in
+/// Leaves splits, compacted and fresh segments, a checkpoint with a tail, drops, deletes, a rollup, and writes that are only in
 /// the WAL of a killed node.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "run it once when cutting a release"]
@@ -109,6 +109,7 @@ async fn write_the_store_of_this_release() {
     }
     cluster.write(0, "grid", "feeder kv=1i 1").await.expect(204);
     cluster.write(0, "gone", "t v=1 1").await.expect(204);
+    cluster.command(&["rollup", "create", "--db", "plant", "ten", "--every", "10min"], b"").await.ok();
     cluster.post(0, "/api/node/compact", "").await.expect(200);
     for path in ["table?db=grid&table=feeder", "database?db=gone"] {
         assert!(
@@ -134,6 +135,11 @@ async fn write_the_store_of_this_release() {
     let mut recorded = Vec::new();
     for (database, sql, count) in [
         ("plant", "SELECT * FROM turbine ORDER BY id, time", 22 * 149),
+        (
+            "plant",
+            "SELECT id, count(kw), max(hum), avg(starts) FROM ten.turbine GROUP BY id ORDER BY id",
+            149,
+        ),
         (
             "plant",
             "SELECT column_name, unit FROM information_schema.columns WHERE table_schema = 'iox' AND unit IS NOT NULL",

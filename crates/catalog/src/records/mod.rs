@@ -146,6 +146,7 @@ registry! {
     65 STREAM_PLAN     Setting                 "streams that are opened ahead of the load";
     66 PACKED_ROWS     Format                  "packed rows in streams";
     67 SEGMENT_STORE   Format                  "a segment store";
+    // Release 0.5.0 ends here.
 }
 
 /// The ID of a named hold on the level.
@@ -163,7 +164,7 @@ pub const NOTES: &[RecordType] = &[
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = STREAM_V1.level();
+const FINISHED_LEVEL: Level = SEGMENT_STORE.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {

@@ -10,7 +10,7 @@ use windlass_base::{
 use windlass_catalog::Manifested;
 use windlass_catalog::{
     Blocker, Change, Deed, Destination, Gate, Grant, Handoff, NodeInfo, Note, Position, Quota, Record,
-    RecordId, Refusal, RowFilter, SUPPORTED_LEVEL, Scope, Shortening, Terms, Token,
+    RecordId, Refusal, RowFilter, Scope, Shortening, Terms, Token,
 };
 
 use crate::model::{Model, ensure};
@@ -25,9 +25,7 @@ pub struct History {
 
 /// Oldest first.
 pub fn histories() -> Vec<History> {
-    let mut histories = vec![release_0_1_0(), release_0_2_0(), release_0_3_0(), release_0_4_0()];
-    histories.extend((SUPPORTED_LEVEL > Level(55)).then(release_0_5_0));
-    histories
+    vec![release_0_1_0(), release_0_2_0(), release_0_3_0(), release_0_4_0(), release_0_5_0()]
 }
 
 /// A skip-safe record of a type that no release will know. An empty body deletes.
@@ -300,7 +298,7 @@ fn release_0_4_0() -> History {
 }
 
 fn release_0_5_0() -> History {
-    let level = SUPPORTED_LEVEL;
+    let level = Level(67);
     let mut model = Model::new(level, &[("a", level), ("b", level)]);
     let mut changes = Vec::new();
     let mut commit = |model: &mut Model, change: Change| {

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use windlass_base::ColumnKind::Float;
 use windlass_base::{DatabaseId, TableId};
-use windlass_catalog::records::PUT_ROLLUP;
 use windlass_catalog::{Change, Database, Refusal, RollupChange, RowFilter, SUPPORTED_LEVEL};
 
 use crate::model::{Model, change_rollups as change, create_rollup as create, ensure};
@@ -31,14 +30,13 @@ fn database(model: &Model) -> &Database {
     model.catalog.database(DB).unwrap()
 }
 
-/// A rollup of ten seconds, under a retention of a hundred. `None` while this build does not write rollups.
-fn rolled_up() -> Option<Model> {
+/// A rollup of ten seconds, under a retention of a hundred.
+fn rolled_up() -> Model {
     let mut model = Model::new(SUPPORTED_LEVEL, &[("a", SUPPORTED_LEVEL)]);
     model.commit(ensure("db", "t", &[("f", Float)])).unwrap();
-    let created = model.commit(create("ten", 10, &[], 0));
-    assert_eq!(matches!(created, Err(Refusal::Gated(_))), SUPPORTED_LEVEL < PUT_ROLLUP.level());
+    model.commit(create("ten", 10, &[], 0)).unwrap();
     model.commit(retain(None, 100, 0)).unwrap();
-    created.ok().map(|()| model)
+    model
 }
 
 fn seal(model: &mut Model) {
@@ -47,7 +45,7 @@ fn seal(model: &mut Model) {
 
 #[test]
 fn raw_rows_may_go_only_once_their_whole_bucket_is_sealed() {
-    let Some(mut model) = rolled_up() else { return };
+    let mut model = rolled_up();
     let (now, before) = (1005 * SECOND, model.catalog.sequence());
     assert!(database(&model).rollups_lag(now));
     model.commit(change(RollupChange::Close { now })).unwrap();
@@ -63,7 +61,7 @@ fn raw_rows_may_go_only_once_their_whole_bucket_is_sealed() {
 
 #[test]
 fn a_deletion_may_not_cut_a_closed_bucket() {
-    let Some(mut model) = rolled_up() else { return };
+    let mut model = rolled_up();
     model.commit(delete(13, 27)).unwrap();
     model.commit(change(RollupChange::Close { now: 1005 * SECOND })).unwrap();
     for (start, stop, is_granted) in [(30, 50, true), (33, 50, false), (30, 899, false), (890, 901, true)] {
@@ -73,7 +71,7 @@ fn a_deletion_may_not_cut_a_closed_bucket() {
 
 #[test]
 fn what_has_expired_stays_so_through_a_lengthening_and_the_drop_of_the_rollup() {
-    let Some(mut model) = rolled_up() else { return };
+    let mut model = rolled_up();
     model.commit(retain(None, 5000, 1005)).unwrap();
     let found = database(&model);
     assert_eq!((found.shown_from(T, 1005 * SECOND), found.expiries(T).count()), (905 * SECOND, 0));
@@ -89,7 +87,7 @@ fn what_has_expired_stays_so_through_a_lengthening_and_the_drop_of_the_rollup() 
 
 #[test]
 fn a_new_table_with_a_retention_of_its_own_takes_its_history() {
-    let Some(mut model) = rolled_up() else { return };
+    let mut model = rolled_up();
     model.commit(change(RollupChange::Close { now: 1005 * SECOND })).unwrap();
     seal(&mut model);
     model.commit(ensure("db", "alarms", &[("f", Float)])).unwrap();
@@ -102,7 +100,7 @@ fn a_new_table_with_a_retention_of_its_own_takes_its_history() {
 
 #[test]
 fn a_name_means_one_thing() {
-    let Some(mut model) = rolled_up() else { return };
+    let mut model = rolled_up();
     model.commit(Change::EnsureDatabase { name: "db/weekly".into() }).unwrap();
     for (name, every) in [("ten", 20), ("weekly", 10), ("system", 10), ("a.b", 10), ("", 10), ("none", 0)] {
         assert!(model.commit(create(name, every, &[], 0)).is_err(), "{name}");

@@ -7,8 +7,7 @@ use futures::TryStreamExt;
 use windlass_base::{ColumnId, ColumnKind, RollupId};
 use windlass_batch::{Cause, Verdict};
 use windlass_blob::Backend;
-use windlass_catalog::records::VOLUMES;
-use windlass_catalog::{Change, Manifested, RollupChange, RollupTerms, RowFilter, SUPPORTED_LEVEL};
+use windlass_catalog::{Change, Manifested, RollupChange, RollupTerms, RowFilter};
 use windlass_scan::{Aggregate, Column, Datum, Function, Merger, Output, Scan, TimeBucket};
 use windlass_segment::Binding;
 use windlass_shard::Config;
@@ -31,9 +30,7 @@ struct Plant {
 }
 
 impl Plant {
-    /// `None` while this build does not write rollups.
-    async fn new(config: Config, retention: Option<Duration>) -> Option<(Self, [Node; 2])> {
-        (SUPPORTED_LEVEL >= VOLUMES.level()).then_some(())?;
+    async fn new(config: Config, retention: Option<Duration>) -> (Self, [Node; 2]) {
         let cluster = Cluster::streamed(config).await;
         let nodes = [cluster.node("a").await, cluster.node("b").await];
         let table = cluster.table("db", &nodes[0]).await;
@@ -42,7 +39,7 @@ impl Plant {
         let change = RollupChange::Create { terms, now: cluster.env.wall_nanos() };
         cluster.commit(Change::Rollup { database: table.database, change }).await;
         let rollup = cluster.client.log.current().database(table.database).unwrap().rollups()[0].id;
-        Some((Self { cluster, table, rollup, readings: BTreeMap::new() }, nodes))
+        (Self { cluster, table, rollup, readings: BTreeMap::new() }, nodes)
     }
 
     fn now(&self) -> i64 {
@@ -125,9 +122,7 @@ fn stored(nodes: &[Node]) -> [u64; 2] {
 async fn a_rollup_holds_every_reading_while_shards_change_and_rows_expire() {
     let tiny_volumes = Binding { settled_bytes: 1, segments: 2, volumes: 2 };
     for binding in [Binding::default(), tiny_volumes] {
-        let Some((mut plant, nodes)) = Plant::new(Config { binding, ..Config::default() }, None).await else {
-            return;
-        };
+        let (mut plant, nodes) = Plant::new(Config { binding, ..Config::default() }, None).await;
         let (table, mut refusals) = (plant.table, 0);
         plant.cluster.commit(retain(table, Some(RETENTION), plant.now())).await;
         for _ in 0..150 {
@@ -163,7 +158,7 @@ async fn a_rollup_holds_every_reading_while_shards_change_and_rows_expire() {
 
 #[tokio::test(start_paused = true)]
 async fn rows_stay_until_every_shard_has_rolled_them_up() {
-    let Some((mut plant, nodes)) = Plant::new(Config::default(), None).await else { return };
+    let (mut plant, nodes) = Plant::new(Config::default(), None).await;
     plant.cluster.reshard(plant.table, &[&nodes[0], &nodes[1]]).await;
     settle().await;
     plant.write_some(500).await;
@@ -183,7 +178,7 @@ async fn rows_stay_until_every_shard_has_rolled_them_up() {
 
 #[tokio::test(start_paused = true)]
 async fn a_write_that_a_closing_overtakes_is_refused() {
-    let Some((mut plant, _nodes)) = Plant::new(Config::default(), None).await else { return };
+    let (mut plant, _nodes) = Plant::new(Config::default(), None).await;
     let (time, before) = (plant.now() - 500 * SECOND, plant.cluster.client.log.current());
     plant.write(&[(1, time, 1)]).await;
     plant.cluster.commit(retain(plant.table, Some(10), plant.now())).await;
@@ -195,10 +190,7 @@ async fn a_write_that_a_closing_overtakes_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rollup_expires_by_its_own_retention_while_the_raw_rows_stay() {
-    let Some((mut plant, nodes)) = Plant::new(Config::default(), Some(Duration::from_secs(RETENTION))).await
-    else {
-        return;
-    };
+    let (mut plant, nodes) = Plant::new(Config::default(), Some(Duration::from_secs(RETENTION))).await;
     plant.write_some(300).await;
     pass(300).await;
     plant.check().await;
@@ -210,7 +202,7 @@ async fn a_rollup_expires_by_its_own_retention_while_the_raw_rows_stay() {
 
 #[tokio::test(start_paused = true)]
 async fn a_repair_has_a_lost_segment_of_a_rollup_computed_again() {
-    let Some((mut plant, nodes)) = Plant::new(Config::default(), None).await else { return };
+    let (mut plant, nodes) = Plant::new(Config::default(), None).await;
     plant.write_some(500).await;
     pass(300).await;
     let lost = nodes[0].shards.segment_infos().into_iter().find(|it| it.rollup.is_some()).unwrap().key;
@@ -228,7 +220,7 @@ async fn a_repair_has_a_lost_segment_of_a_rollup_computed_again() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rebuilt_manifest_tells_figures_from_rows_and_keeps_what_is_sealed() {
-    let Some((mut plant, nodes)) = Plant::new(Config::default(), None).await else { return };
+    let (mut plant, nodes) = Plant::new(Config::default(), None).await;
     plant.write_some(3 * RETENTION).await;
     plant.cluster.commit(retain(plant.table, Some(2 * RETENTION), plant.now())).await;
     pass(400).await;
