@@ -10,9 +10,9 @@ use windlass_base::{DatabaseId, TableId};
 use windlass_catalog::Part;
 
 /// One part a line: a database's ID, and a table's unless it is the database's directory.
-pub struct Familiar(Option<PathBuf>);
+pub struct KnownSchemas(Option<PathBuf>);
 
-impl Familiar {
+impl KnownSchemas {
     pub fn new(dir: Option<&Path>) -> Self {
         Self(dir.map(|dir| dir.join("recent-tables")))
     }
@@ -51,7 +51,7 @@ mod tests {
     #[test]
     fn parts_come_back_once_and_damage_is_passed_over() {
         let dir = tempfile::tempdir().unwrap();
-        let familiar = Familiar::new(Some(dir.path()));
+        let familiar = KnownSchemas::new(Some(dir.path()));
         let parts = [Part::directory(DatabaseId(1)), Part::table(DatabaseId(1), TableId(20))];
         familiar.keep(&parts);
         assert_eq!(familiar.take(), parts);

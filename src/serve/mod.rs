@@ -23,7 +23,7 @@ use windlass_sql::{Engine, Limits};
 use windlass_tls::{Certificates, MIN_SECRET_BYTES};
 
 pub use self::args::Args;
-use self::familiar::Familiar;
+use self::familiar::KnownSchemas;
 use self::identity::Identity;
 use self::memory::Memory;
 
@@ -71,7 +71,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));
     let identity = Identity::recall(args.cluster_id, args.dir.as_deref());
     (config.log.cluster, config.log.create) = (identity.expected, identity.may_found);
-    let familiar = Familiar::new(args.dir.as_deref());
+    let familiar = KnownSchemas::new(args.dir.as_deref());
     config.familiar = familiar.take();
     config.cluster.oldest_level = windlass_cluster::OLDEST_RELEASE.1;
     args.tuning.apply(&mut config);

@@ -91,7 +91,7 @@ impl Fleet {
     }
 
     /// The members that may know of rolls, the likeliest first.
-    fn keepers(&self) -> Vec<Client> {
+    fn state_holders(&self) -> Vec<Client> {
         let mut members: Vec<_> = self.view.nodes.iter().collect();
         members
             .sort_by_key(|node| (node.state != "active", u16::MAX - node.level, u64::MAX - node.incarnation));
@@ -100,7 +100,7 @@ impl Fleet {
 
     /// The latest roll. The outer `None` means that no node could say, as none of release 0.4.0 or earlier can.
     pub async fn read_roll(&self) -> Option<Option<Roll>> {
-        for client in self.keepers() {
+        for client in self.state_holders() {
             if let Ok(roll) = client.json(client.request(Method::GET, ROLL)).await {
                 return Some(roll);
             }
@@ -110,7 +110,7 @@ impl Fleet {
 
     /// Saves the roll in place of the one that `follows` drove. Returns whether any node could.
     pub async fn save_roll(&self, roll: &Roll, follows: &str) -> Result<bool> {
-        for client in self.keepers() {
+        for client in self.state_holders() {
             let request = client.request(Method::PUT, ROLL).query(&[("follows", follows)]).json(roll);
             match request.timeout(PATIENCE).send().await.map(|response| response.status()) {
                 Ok(StatusCode::CONFLICT) => {

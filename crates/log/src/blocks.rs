@@ -2,8 +2,8 @@
 //!
 //! Any node may be sent any table, so in time every node wants every block. If all asked the store, one
 //! store process would have to send the catalog once for each node. So in a large cluster each block has a
-//! **keeper**, a member chosen by hash, which reads it once and serves the rest. Blocks never change and carry
-//! a checksum, so any keeper will do. If one is slow the next is asked, and the store only within a node's share.
+//! **cache peer**, a member chosen by hash, which reads it once and serves the rest. Blocks never change and carry
+//! a checksum, so any cache peer will do. If one is slow the next is asked, and the store only within a node's share.
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
@@ -30,9 +30,9 @@ use crate::schemas::{BySize, sized_cache};
 use crate::share::peers_first;
 use crate::stored::{are_adjacent, pack_key, read_blocks};
 
-/// How many keepers are asked for a block, and how long each has before the next is. It may have to ask S3.
-const KEEPERS_ASKED: usize = 2;
-const KEEPER_PATIENCE: Duration = Duration::from_millis(100);
+/// How many cache peers are asked for a block, and how long each has before the next is. It may have to ask S3.
+const CACHE_PEERS_ASKED: usize = 2;
+const CACHE_PEER_PATIENCE: Duration = Duration::from_millis(100);
 /// The blocks that a node keeps for others get this fraction of the memory for blocks.
 const KEPT_SHARE: usize = 8;
 
@@ -110,10 +110,10 @@ impl Replica {
         let cluster = self.chain.current().cluster();
         let read = async {
             let key = Key(run, place.pack, place.offset, place.stored_bytes);
-            let keepers = self.keepers(key);
-            let rationed = !keepers.is_empty();
-            let ask = |keeper| async move {
-                let stored = self.network.call(&keeper, Service::Block, key.encode()).await.ok()?;
+            let cache_peers = self.cache_peers(key);
+            let rationed = !cache_peers.is_empty();
+            let ask = |cache_peer| async move {
+                let stored = self.network.call(&cache_peer, Service::Block, key.encode()).await.ok()?;
                 Block::decode(cluster, place, &stored).ok().map(|block| Ok(Some(block)))
             };
             let store = async {
@@ -121,18 +121,18 @@ impl Replica {
                 Ok(read_blocks(&self.bucket, cluster, run, &[*place]).await?.and_then(|mut all| all.pop()))
             };
             let block: Result<_, LogError> =
-                peers_first(keepers.into_iter().map(ask), KEEPER_PATIENCE, store).await;
+                peers_first(cache_peers.into_iter().map(ask), CACHE_PEER_PATIENCE, store).await;
             Ok(block?.map(Arc::new))
         };
         self.blocks.decoded.get_or_read(Key(run, place.pack, place.offset, place.raw_bytes), read).await
     }
 
     /// Caches the blocks of some parts that are in order, with one get for each run of neighbours. Where blocks have
-    /// keepers, it leaves them to be asked for one by one.
+    /// cache peers, it leaves them to be asked for one by one.
     pub async fn read_ahead(&self, parts: &[Part], gets_at_once: usize) {
         let (root, catalog) = (self.chain.schemas.lock().root.clone(), self.chain.current());
         let (cluster, decoded, mut reads) = (catalog.cluster(), &self.blocks.decoded.0, Vec::new());
-        for run in root.runs.iter().filter(|_| !self.has_keepers(&catalog)) {
+        for run in root.runs.iter().filter(|_| !self.has_cache_peers(&catalog)) {
             let key = |place: &BlockRef| Key(run.id, place.pack, place.offset, place.raw_bytes);
             let mut places: Vec<_> =
                 parts.iter().flat_map(|&part| run.blocks_between(part, part)).copied().collect();
@@ -148,7 +148,7 @@ impl Replica {
         futures::stream::iter(reads).for_each_concurrent(gets_at_once, |read| read).await;
     }
 
-    /// Answers a node that takes this one for a block's keeper. No bytes send it elsewhere.
+    /// Answers a node that takes this one for a block's cache peer. No bytes send it elsewhere.
     pub async fn keep_block(&self, request: Bytes) -> Bytes {
         let Ok(key @ Key(run, pack, offset, bytes)) = Key::decode(&request) else { return Bytes::new() };
         let range = u64::from(offset)..u64::from(offset) + u64::from(bytes);
@@ -156,23 +156,23 @@ impl Replica {
         self.blocks.kept.get_or_read(key, read).await.ok().flatten().unwrap_or_default()
     }
 
-    fn has_keepers(&self, catalog: &Catalog) -> bool {
+    fn has_cache_peers(&self, catalog: &Catalog) -> bool {
         catalog.level() >= BLOCK_KEEPERS.level() && catalog.members().len() > self.config.direct_readers
     }
 
     /// The members whose names hash highest with the block, so that a restart moves only its own blocks.
-    fn keepers(&self, key: Key) -> Vec<Address> {
+    fn cache_peers(&self, key: Key) -> Vec<Address> {
         let catalog = self.chain.current();
-        if !self.has_keepers(&catalog) {
+        if !self.has_cache_peers(&catalog) {
             return Vec::new();
         }
         let active = catalog.members().filter(|member| member.state == MemberState::Active);
         let mut scored: Vec<_> =
             active.map(|member| (Reverse(Hasher::default().hash_one((key, &member.name))), member)).collect();
-        if scored.len() > KEEPERS_ASKED {
-            scored.select_nth_unstable_by_key(KEEPERS_ASKED - 1, |&(score, _)| score);
+        if scored.len() > CACHE_PEERS_ASKED {
+            scored.select_nth_unstable_by_key(CACHE_PEERS_ASKED - 1, |&(score, _)| score);
         }
-        scored.iter().take(KEEPERS_ASKED).map(|(_, member)| member.peer_address.as_str().into()).collect()
+        scored.iter().take(CACHE_PEERS_ASKED).map(|(_, member)| member.peer_address.as_str().into()).collect()
     }
 }
 

@@ -19,7 +19,7 @@ pub struct LogConfig {
     pub checkpoint_entries: usize,
     /// At least this many entries before the checkpoint's are left unpacked, for nodes that are starting.
     pub unpacked_entries: u64,
-    /// In a cluster of more members than this, relays read the tail for the rest, and keepers the checkpoint.
+    /// In a cluster of more members than this, relays read the tail for the rest, and cache peers the checkpoint.
     pub direct_readers: usize,
     /// Up to this many members use their share of a nearby store before they ask a relay, which then takes
     /// longer than the store and saves no money.

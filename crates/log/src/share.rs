@@ -36,7 +36,7 @@ const LAST_RESORT_AFTER: Duration = Duration::from_millis(100);
 
 /// What a node's reads are charged against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Tariff {
+pub(crate) enum ReadPrice {
     /// The cluster is small, and the bound on each node's reads in flight is enough.
     Free,
     /// With the least time between two of its reads.
@@ -45,7 +45,7 @@ pub(crate) enum Tariff {
     Member(u32),
 }
 
-impl Tariff {
+impl ReadPrice {
     pub fn of_member(catalog: &Catalog, config: &LogConfig) -> Self {
         let members = catalog.members().len();
         if members > config.direct_readers { Self::Member(members as u32) } else { Self::Free }
@@ -79,7 +79,7 @@ struct Account {
 /// Leave to read the store once. Dropping it charges for the time since it was given.
 pub(crate) struct Permit<'a> {
     share: &'a Share,
-    tariff: Tariff,
+    read_price: ReadPrice,
     given: Instant,
     /// How many reads it counts as.
     pub reads: u32,
@@ -99,31 +99,35 @@ impl Share {
     ///
     /// Savings are not spent on a store that has lately been slow: the whole cluster would swing between flooding
     /// it and shunning it. Twice the least price is no sign of trouble, since a read may meet a new entry.
-    pub fn spare(&self, tariff: Tariff) -> Option<Permit<'_>> {
+    pub fn spare(&self, read_price: ReadPrice) -> Option<Permit<'_>> {
         let Account { typical, last_begun, .. } = *self.0.lock();
-        let rest = tariff.price(typical).saturating_sub(tariff.price(Duration::ZERO) * 2) * 2;
-        if last_begun.elapsed() < rest { None } else { self.within(tariff, SAVINGS / 2, MAX_OPEN / 2).ok() }
+        let rest = read_price.price(typical).saturating_sub(read_price.price(Duration::ZERO) * 2) * 2;
+        if last_begun.elapsed() < rest {
+            None
+        } else {
+            self.within(read_price, SAVINGS / 2, MAX_OPEN / 2).ok()
+        }
     }
 
     /// A permit, or when to ask again.
-    pub fn try_permit(&self, tariff: Tariff) -> Result<Permit<'_>, Instant> {
-        self.within(tariff, SAVINGS, MAX_OPEN)
+    pub fn try_permit(&self, read_price: ReadPrice) -> Result<Permit<'_>, Instant> {
+        self.within(read_price, SAVINGS, MAX_OPEN)
     }
 
-    async fn permit(&self, tariff: Tariff) -> Permit<'_> {
+    async fn permit(&self, read_price: ReadPrice) -> Permit<'_> {
         loop {
-            match self.try_permit(tariff) {
+            match self.try_permit(read_price) {
                 Ok(permit) => return permit,
                 Err(later) => sleep_until(later).await,
             }
         }
     }
 
-    fn within(&self, tariff: Tariff, credit: Duration, max_open: u32) -> Result<Permit<'_>, Instant> {
-        let (now, least, mut account) = (Instant::now(), tariff.price(Duration::ZERO), self.0.lock());
-        match tariff {
-            Tariff::Member(_) if account.open >= max_open => return Err(now + least),
-            Tariff::Member(_) | Tariff::Relay(_) if account.paid_until > now + credit => {
+    fn within(&self, read_price: ReadPrice, credit: Duration, max_open: u32) -> Result<Permit<'_>, Instant> {
+        let (now, least, mut account) = (Instant::now(), read_price.price(Duration::ZERO), self.0.lock());
+        match read_price {
+            ReadPrice::Member(_) if account.open >= max_open => return Err(now + least),
+            ReadPrice::Member(_) | ReadPrice::Relay(_) if account.paid_until > now + credit => {
                 return Err(account.paid_until - credit);
             }
             _ => {}
@@ -131,21 +135,22 @@ impl Share {
         account.paid_until = now.max(account.paid_until) + least;
         account.last_begun = now;
         account.open += 1;
-        Ok(Permit { share: self, tariff, given: now, reads: 1 })
+        Ok(Permit { share: self, read_price, given: now, reads: 1 })
     }
 }
 
 impl Replica {
     /// Waits until this node may read the store for itself.
     pub async fn permit(&self) -> Permit<'_> {
-        self.tail.share.permit(Tariff::of_member(&self.chain.current(), &self.config)).await
+        self.tail.share.permit(ReadPrice::of_member(&self.chain.current(), &self.config)).await
     }
 }
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let (took, mut account) = (self.given.elapsed(), self.share.0.lock());
-        account.paid_until += self.tariff.price(took) * self.reads - self.tariff.price(Duration::ZERO);
+        account.paid_until +=
+            self.read_price.price(took) * self.reads - self.read_price.price(Duration::ZERO);
         account.typical = (account.typical * 3 + took.min(LONGEST_READ)) / 4;
         account.open -= 1;
     }
@@ -189,7 +194,7 @@ mod tests {
     async fn rate(members: u32, took: Duration) -> u32 {
         let (share, began, mut reads) = (Share::new(), Instant::now(), 0);
         while began.elapsed() < Duration::from_secs(100) {
-            let _permit = share.permit(Tariff::Member(members)).await;
+            let _permit = share.permit(ReadPrice::Member(members)).await;
             sleep(took).await;
             reads += 1;
         }

@@ -28,11 +28,11 @@ pub(crate) async fn run(
     let interval = owner.config.flush_interval;
     if replay_size != ReplaySize::Nothing {
         let delay = owner.env.jitter(AFTER_TAKEOVER.min(interval));
-        let urged = timeout(delay, tenure.urged.notified()).await.is_ok();
+        let flush_wanted = timeout(delay, tenure.flush_wanted.notified()).await.is_ok();
         // A shard that takes writes flushes in its own time. Doing so now as well would cost it a thin
         // segment at every planned move, for its queries to open and its compactions to merge.
         let is_written = tenure.contents.lock().meter.points_per_second(Instant::now()) > 0.0;
-        if urged || replay_size == ReplaySize::Large || !is_written || tenure.live_bytes() == 0 {
+        if flush_wanted || replay_size == ReplaySize::Large || !is_written || tenure.live_bytes() == 0 {
             flush(&owner, &tenure).await?;
         }
     }
@@ -40,7 +40,7 @@ pub(crate) async fn run(
         tenure.written.notified().await;
         // The jitter spreads out shards that began together.
         let delay = interval / 2 + owner.env.jitter(interval / 2);
-        let _ = timeout(delay, tenure.urged.notified()).await;
+        let _ = timeout(delay, tenure.flush_wanted.notified()).await;
         if tenure.live_bytes() > 0 {
             flush(&owner, &tenure).await?;
         }
@@ -88,8 +88,8 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
         let places = contents.places.clone();
         (end, places, contents.buffers().map(|buffer| buffer.memtable.snapshot()).collect())
     };
-    // An urge that came while this flush waited for its turn was about the memtable just frozen.
-    let _ = futures::FutureExt::now_or_never(tenure.urged.notified());
+    // A request that came while this flush waited for its turn was about the memtable just frozen.
+    let _ = futures::FutureExt::now_or_never(tenure.flush_wanted.notified());
     let parts = poison::guard_flush(owner, tenure, write(owner, tenure, memtables)).await?;
     let bytes: u64 = parts.iter().map(|part| part.summary.bytes).sum();
     let edit = Edit::Flush { parts, wal: (!is_streamed).then_some(watermark), streamed: places.to_store() };

@@ -13,7 +13,7 @@ use windlass_log::Log;
 use windlass_peer::Network;
 use windlass_segment::Engine;
 use windlass_stream::Streams;
-use windlass_stream::ledger::Judge;
+use windlass_stream::ledger::VerdictSender;
 
 use crate::cache::Cache;
 use crate::claim::Manifests;
@@ -102,7 +102,7 @@ impl Owner {
         Manifests { bucket: &self.bucket, cluster: self.cluster, database }
     }
 
-    pub fn pronounce(&self, judge: Judge, verdict: Verdict) {
+    pub fn pronounce(&self, judge: VerdictSender, verdict: Verdict) {
         match verdict {
             Verdict::Saved => {}
             Verdict::Refused(_) => drop(self.metrics.refused.inc()),
@@ -122,7 +122,7 @@ impl Owner {
         if sizes.iter().map(|&(bytes, _)| bytes).sum::<usize>() >= high_water
             && let Some((_, largest)) = sizes.iter().max_by_key(|&&(bytes, _)| bytes)
         {
-            largest.urged.notify_one();
+            largest.flush_wanted.notify_one();
         }
     }
 

@@ -57,7 +57,7 @@ pub(crate) struct Tenure {
     /// The live memtable got its first batch.
     pub written: Notify,
     /// The live memtable should be flushed now.
-    pub urged: Notify,
+    pub flush_wanted: Notify,
     /// Its latest flush is for a planned move.
     pub leaving: AtomicBool,
     pub farewell: Farewell,
@@ -126,7 +126,7 @@ impl Tenure {
             flushing: Default::default(),
             compacting: Default::default(),
             written: Notify::new(),
-            urged: Notify::new(),
+            flush_wanted: Notify::new(),
             leaving: AtomicBool::new(false),
             farewell: Farewell::default(),
             flushed: watch::Sender::new(0),
@@ -243,7 +243,7 @@ impl Tenure {
             }
         }
         if live.memtable.row_bytes() >= owner.config.flush_bytes {
-            self.urged.notify_one();
+            self.flush_wanted.notify_one();
         }
     }
 

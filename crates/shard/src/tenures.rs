@@ -72,9 +72,9 @@ impl Owner {
     }
 
     /// Has those of these tenures flushed that still last.
-    pub fn urge(&self, ids: &[(ShardId, Epoch)]) {
+    pub fn ask_to_flush(&self, ids: &[(ShardId, Epoch)]) {
         for &id in ids {
-            self.find(id).inspect(|tenure| tenure.urged.notify_one());
+            self.find(id).inspect(|tenure| tenure.flush_wanted.notify_one());
         }
     }
 

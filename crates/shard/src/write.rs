@@ -12,7 +12,7 @@ use windlass_catalog::Catalog;
 use crate::owner::Owner;
 use crate::tenure::Phase;
 use crate::wal::Waiting;
-use windlass_stream::ledger::{Awaited, Judge, Sighting};
+use windlass_stream::ledger::{Awaited, Sighting, VerdictSender};
 
 /// How long a request waits for this node to learn of an assignment and claim the shard.
 const ADMISSION_PATIENCE: Duration = Duration::from_secs(1);
@@ -63,7 +63,7 @@ pub(crate) async fn verdicts_given(owner: &Owner) {
 }
 
 /// Returns the batches never seen before, and the verdict to come for each that is still wanted.
-fn sort_out(owner: &Owner, request: WriteRequest) -> (Vec<(Batch, Judge)>, Vec<Option<Awaited>>) {
+fn sort_out(owner: &Owner, request: WriteRequest) -> (Vec<(Batch, VerdictSender)>, Vec<Option<Awaited>>) {
     let mut ledger = owner.wal.ledger.lock();
     // Asked under the lock, so that the catalog is at least as new as any that made the ledger forget.
     if owner.log.current().has_departed(request.receiver) {
@@ -89,7 +89,12 @@ pub(crate) fn is_stale(catalog: &Catalog, batch: &Batch) -> bool {
 }
 
 /// Makes a batch ready for the queue, or refuses it.
-async fn admit(owner: &Arc<Owner>, mut batch: Batch, judge: Judge, deadline: Instant) -> Option<Waiting> {
+async fn admit(
+    owner: &Arc<Owner>,
+    mut batch: Batch,
+    judge: VerdictSender,
+    deadline: Instant,
+) -> Option<Waiting> {
     if !windlass_base::obeys("A batch names its epoch") {
         batch.epoch = owner.log.current().shard(batch.shard).map_or(batch.epoch, |it| it.epoch);
     }

@@ -15,7 +15,7 @@ use windlass_base::{HashMap, Incarnation};
 use windlass_batch::{BatchId, Verdict};
 
 /// Gives a batch its verdict.
-pub struct Judge {
+pub struct VerdictSender {
     verdict: oneshot::Sender<Verdict>,
     _cohort: Arc<()>,
 }
@@ -41,13 +41,13 @@ pub struct Account {
 
 /// Whether a batch has been seen before.
 pub enum Sighting {
-    First(Judge, Awaited),
+    First(VerdictSender, Awaited),
     Again(Awaited),
     /// Its receiver no longer waits for it.
     Forgotten,
 }
 
-impl Judge {
+impl VerdictSender {
     pub fn send(self, verdict: Verdict) -> Result<(), Verdict> {
         self.verdict.send(verdict)
     }
@@ -88,7 +88,8 @@ impl Account {
             return Sighting::Again(verdict.clone());
         }
         let (judge, verdict) = oneshot::channel();
-        let judge = Judge { verdict: judge, _cohort: self.cohort.upgrade().expect("the ledger holds it") };
+        let judge =
+            VerdictSender { verdict: judge, _cohort: self.cohort.upgrade().expect("the ledger holds it") };
         Sighting::First(judge, self.verdicts.entry(id).or_insert(verdict.shared()).clone())
     }
 }

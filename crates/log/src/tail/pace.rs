@@ -15,7 +15,7 @@ use super::read::Source;
 use super::relays::{Plan, is_active};
 use crate::LogError;
 use crate::replica::Replica;
-use crate::share::Tariff;
+use crate::share::ReadPrice;
 
 /// The most reads in flight at once, and the most to which another is added only because they are slow.
 const MAX_READS: usize = 16;
@@ -92,7 +92,7 @@ impl<'a> Pace<'a> {
     fn spacing(&self, in_flight: usize) -> Duration {
         match in_flight {
             // Evenly, or the savings would go in a burst and leave a long gap.
-            _ if let Tariff::Relay(price) = self.plan.tariff
+            _ if let ReadPrice::Relay(price) = self.plan.read_price
                 && self.replica.bucket.kind().is_billed() =>
             {
                 price
@@ -114,18 +114,18 @@ impl<'a> Pace<'a> {
             self.replan_at = Instant::now() + REPLAN_EVERY;
             self.plan = Plan::new(replica, &catalog, nearby);
         }
-        let Plan { tariff, ref relays, pulls } = self.plan;
+        let Plan { read_price, ref relays, pulls } = self.plan;
         if relays.is_empty() {
-            let share = if matches!(tariff, Tariff::Relay(_)) {
+            let share = if matches!(read_price, ReadPrice::Relay(_)) {
                 &replica.tail.relay_share
             } else {
                 &replica.tail.share
             };
-            let permit = share.try_permit(tariff);
+            let permit = share.try_permit(read_price);
             return permit.inspect_err(|&later| self.affordable_at = later).ok().map(Source::Store);
         }
         let direct = nearby && !pulls && catalog.members().len() <= replica.config.nearby_readers;
-        let spare = direct.then(|| replica.tail.share.spare(tariff)).flatten();
+        let spare = direct.then(|| replica.tail.share.spare(read_price)).flatten();
         let patience = (self.relayed.0 * RELAY_PATIENCE).clamp(MIN_RELAY_PATIENCE, MAX_RELAY_PATIENCE);
         Some(Source::Relays { spare, relays: relays.iter().take(RELAYS_ASKED).cloned().collect(), patience })
     }
@@ -180,7 +180,7 @@ pub(crate) async fn serve_readers(replica: Arc<Replica>) {
         last_begun: now,
         affordable_at: now,
         failed_at: None,
-        plan: Plan { tariff: Tariff::Free, relays: Vec::new(), pulls: false },
+        plan: Plan { read_price: ReadPrice::Free, relays: Vec::new(), pulls: false },
         planned_for: (Sequence(0), false, false),
         replan_at: now,
     };

@@ -16,7 +16,7 @@ use windlass_peer::Address;
 
 use crate::LogConfig;
 use crate::replica::Replica;
-use crate::share::Tariff;
+use crate::share::ReadPrice;
 
 /// How many relays read a store that charges for each request, and how many a nearby one.
 const FAR_RELAYS: usize = 2;
@@ -29,7 +29,7 @@ const MIN_STREAM_RELAYS: usize = 2;
 /// How one node reads the tail.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Plan {
-    pub tariff: Tariff,
+    pub read_price: ReadPrice,
     /// Whom to ask, the best first.
     pub relays: Vec<Address>,
     /// Whether this node is not pushed every entry, and so should leave the store to the relays.
@@ -39,14 +39,14 @@ pub(crate) struct Plan {
 impl Plan {
     pub fn new(replica: &Replica, catalog: &Catalog, nearby: bool) -> Self {
         let (me, config) = (replica.chain.me(), &replica.config);
-        let (members, tariff) = (catalog.members().len(), Tariff::of_member(catalog, config));
-        let alone = |tariff| Self { tariff, relays: Vec::new(), pulls: false };
-        let Some(me) = me.and_then(|me| catalog.member(me)).filter(|_| tariff != Tariff::Free) else {
-            return alone(Tariff::Free);
+        let (members, read_price) = (catalog.members().len(), ReadPrice::of_member(catalog, config));
+        let alone = |read_price| Self { read_price, relays: Vec::new(), pulls: false };
+        let Some(me) = me.and_then(|me| catalog.member(me)).filter(|_| read_price != ReadPrice::Free) else {
+            return alone(ReadPrice::Free);
         };
         let mut relays = replica.stream_relays(catalog).to_vec();
         if relays.contains(me) {
-            return alone(Tariff::of_relay(relays.len(), nearby));
+            return alone(ReadPrice::of_relay(relays.len(), nearby));
         }
         if !relays.is_empty() {
             // A writer is asked first, and the members are spread over the writers. One that drains is asked last,
@@ -56,7 +56,7 @@ impl Plan {
                 relays.iter().take_while(|relay| is_active(relay) && is_writer(catalog, relay)).count();
             relays[..writers].rotate_left(me.incarnation.0 as usize % writers.max(1));
             let relays = relays.iter().map(|relay| relay.peer_address.as_str().into()).collect();
-            return Self { tariff, relays, pulls: true };
+            return Self { read_price, relays, pulls: true };
         }
         let top = if nearby { NEARBY_RELAYS } else { FAR_RELAYS };
         let mut above: Vec<_> = catalog.members().filter(|member| rank(member) < rank(me)).collect();
@@ -64,7 +64,7 @@ impl Plan {
         let outranked = above.len() >= top && !is_active(me);
         above.retain(|member| is_active(member));
         if above.len() < top && !outranked {
-            return alone(Tariff::of_relay(top, nearby));
+            return alone(ReadPrice::of_relay(top, nearby));
         }
         above.sort_by_cached_key(|member| rank(member));
         let level = match above.len().saturating_sub(top) < top * FAN_OUT {
@@ -74,7 +74,7 @@ impl Plan {
         // Incarnations are consecutive, so they spread the members evenly.
         let turns = level.iter().cycle().skip(me.incarnation.0 as usize % level.len().max(1));
         let relays = turns.take(level.len()).map(|relay| relay.peer_address.as_str().into()).collect();
-        Self { tariff, relays, pulls: false }
+        Self { read_price, relays, pulls: false }
     }
 }
 

@@ -372,7 +372,7 @@ async fn a_preload_reads_neighbouring_blocks_together() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn keepers_spare_the_store_and_a_node_cut_off_from_them_asks_it() {
+async fn cache_peers_spare_the_store_and_a_node_cut_off_from_them_asks_it() {
     let cluster = Cluster::new(eager());
     let writer = cluster.join("writer").await;
     for batch in 0..6 {

@@ -216,7 +216,12 @@ impl Sink for AggregateSink<'_> {
         self.tag_group.take_if(|_| !self.group_by.is_empty());
     }
 
-    fn glance(&mut self, view: &mut View<'_>, at: StoredChunk, whole: bool) -> Result<bool, DecodeError> {
+    fn take_summary(
+        &mut self,
+        view: &mut View<'_>,
+        at: StoredChunk,
+        whole: bool,
+    ) -> Result<bool, DecodeError> {
         let aggregates = self.aggregates;
         let state_of = |view: &mut View<'_>, index: usize| {
             let chunk = view.chunk(at);

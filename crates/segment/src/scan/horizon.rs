@@ -18,7 +18,7 @@ pub struct Horizon {
     time: TimeRange,
     descending: bool,
     rows: usize,
-    /// As [`Horizon::merit`] gives them, the worst on top.
+    /// As [`Horizon::score`] gives them, the worst on top.
     best: BinaryHeap<Reverse<i64>>,
 }
 
@@ -29,23 +29,23 @@ impl Horizon {
     }
 
     /// Higher for a time that comes sooner in the result. Its own inverse.
-    fn merit(&self, time: i64) -> i64 {
+    fn score(&self, time: i64) -> i64 {
         if self.descending { time } else { !time }
     }
 
     /// Sorts ranges so that the most promising comes first.
     pub fn promise(&self, time: TimeRange) -> Reverse<i64> {
-        Reverse(self.merit(time.min).max(self.merit(time.max)))
+        Reverse(self.score(time.min).max(self.score(time.max)))
     }
 
     /// False if this time is no better than `rows` others.
     fn offer(&mut self, time: i64) -> bool {
-        let merit = self.merit(time);
-        if self.best.len() >= self.rows && self.best.peek().is_some_and(|worst| worst.0 >= merit) {
+        let score = self.score(time);
+        if self.best.len() >= self.rows && self.best.peek().is_some_and(|worst| worst.0 >= score) {
             return false;
         }
         if self.time.contains(time) {
-            self.best.push(Reverse(merit));
+            self.best.push(Reverse(score));
             if self.best.len() > self.rows {
                 self.best.pop();
             }
@@ -89,7 +89,7 @@ impl Horizon {
     }
 
     fn edge(&self) -> Option<i64> {
-        self.best.peek().filter(|_| self.best.len() >= self.rows).map(|worst| self.merit(worst.0))
+        self.best.peek().filter(|_| self.best.len() >= self.rows).map(|worst| self.score(worst.0))
     }
 
     /// The time that is thought to hold the rows. It only shrinks as more is observed.

@@ -113,7 +113,7 @@ impl TopSink {
 }
 
 impl Sink for TopSink {
-    fn glance(&mut self, view: &mut View<'_>, at: StoredChunk, _: bool) -> Result<bool, DecodeError> {
+    fn take_summary(&mut self, view: &mut View<'_>, at: StoredChunk, _: bool) -> Result<bool, DecodeError> {
         let (chunk, admits) = (view.chunk(at), |word: u64| self.top_rows.admits(Datum::Word(word)));
         let Some(key) = self.key else {
             return Ok(!admits(chunk.time.min as u64) && !admits(chunk.time.max as u64));

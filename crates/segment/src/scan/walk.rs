@@ -27,7 +27,7 @@ pub trait Sink {
 
     /// Offers a chunk that overlaps no other piece. True if its index entry and statistics were
     /// enough to deal with it. `whole` says that each of its rows is known to pass.
-    fn glance(
+    fn take_summary(
         &mut self,
         _view: &mut View<'_>,
         _chunk: StoredChunk,
@@ -196,7 +196,7 @@ impl<'a> Walk<'a> {
             {
                 let passes = filter::by_statistics(view, chunk, filters)?;
                 let whole = passes == Some(true) && !chunk.doubtful && piece.time == view.chunk(chunk).time;
-                if passes == Some(false) || sink.glance(view, chunk, whole)? {
+                if passes == Some(false) || sink.take_summary(view, chunk, whole)? {
                     return Ok(());
                 }
             }

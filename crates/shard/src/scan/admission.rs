@@ -21,14 +21,14 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 /// A number of seats, given out fairly among databases. All the scans of one query share a seat, or a table
 /// with more shards here than there are seats could never be read.
-pub(super) struct Seats {
+pub(super) struct ScanPermits {
     turns: Turns,
     by_query: Mutex<HashMap<QueryId, Weak<Seat>>>,
 }
 
 pub(super) type Seat = OnceCell<Turn>;
 
-impl Seats {
+impl ScanPermits {
     pub fn new(bytes: usize) -> Self {
         Self { turns: Turns::new(bytes.max(MIN_SEATS) / Self::bytes_each(bytes)), by_query: Mutex::default() }
     }

@@ -19,7 +19,7 @@ use windlass_base::{
 };
 use windlass_gather::message::{CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request};
 
-use self::admission::Seats;
+use self::admission::ScanPermits;
 pub(crate) use self::linger::release;
 use crate::Config;
 use crate::owner::Owner;
@@ -44,8 +44,8 @@ pub(crate) struct Scans {
     pins: Mutex<HashMap<PinKey, (run::Pinned, Instant)>>,
     /// For large scans that go at their reader's pace, and for those that merge first and go at their own.
     /// They are apart so that stalled exports cannot keep dashboards out.
-    paging: Seats,
-    merging: Seats,
+    paging: ScanPermits,
+    merging: ScanPermits,
     computing: OnceLock<Turns>,
     /// The bytes of flushed memtables that scans keep alive.
     lingering: Budget,
@@ -119,8 +119,8 @@ impl Scans {
             cursors: Mutex::default(),
             closed_early: Mutex::default(),
             pins: Mutex::default(),
-            paging: Seats::new(config.working_bytes / 2),
-            merging: Seats::new(config.working_bytes / 2),
+            paging: ScanPermits::new(config.working_bytes / 2),
+            merging: ScanPermits::new(config.working_bytes / 2),
             lingering: Budget::new(config.unflushed_bytes / linger::SHARE_OF_UNFLUSHED),
             sharing: Default::default(),
             helping: Default::default(),
@@ -130,7 +130,7 @@ impl Scans {
 
     /// What each large scan may hold.
     pub fn bytes_each(config: &Config) -> usize {
-        Seats::bytes_each(config.working_bytes / 2)
+        ScanPermits::bytes_each(config.working_bytes / 2)
     }
 
     /// The turns at the compute threads of `env`.

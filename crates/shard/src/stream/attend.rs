@@ -74,7 +74,7 @@ async fn attend(owner: Arc<Owner>, id: StreamId) {
         reported.extend(flushed);
         // By the newest list, since the question may have been asked before some were assigned.
         let find = |shard| owner.tenure_of(shard);
-        due.overdue.into_iter().filter_map(find).for_each(|tenure| tenure.urged.notify_one());
+        due.overdue.into_iter().filter_map(find).for_each(|tenure| tenure.flush_wanted.notify_one());
         fetch(&owner, id, due.waiting.into_iter().filter_map(|(shard, bytes)| Some((find(shard)?, bytes))));
     }
 }

@@ -112,7 +112,7 @@ pub(super) async fn screen(owner: &Owner, tenure: &Tenure, stream: StreamId, pie
             Some((slot, how)) => {
                 set_aside(owner, tenure, &mut tenure.contents.lock(), StreamPosition { stream, slot }, how);
             }
-            None => tenure.urged.notify_one(),
+            None => tenure.flush_wanted.notify_one(),
         }
     }
 }

@@ -9,7 +9,7 @@ use windlass_base::Reservation;
 use windlass_batch::Batch;
 
 use crate::tenure::Tenure;
-use windlass_stream::ledger::Judge;
+use windlass_stream::ledger::VerdictSender;
 
 /// An object takes no more batches once it has this many bytes.
 const MAX_OBJECT_BYTES: usize = 16 << 20;
@@ -18,7 +18,7 @@ const MAX_OBJECT_BYTES: usize = 16 << 20;
 pub(crate) struct Waiting {
     pub batch: Batch,
     pub tenure: Arc<Tenure>,
-    pub judge: Judge,
+    pub judge: VerdictSender,
     /// Its share of the bound on unflushed bytes, which therefore bounds this queue too.
     pub memory: Reservation,
 }

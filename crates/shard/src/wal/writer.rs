@@ -146,7 +146,7 @@ fn settle(owner: &Owner, Checked { slot, batches, catalog, .. }: Checked) {
     holds.settle(slot);
     let overdue = holds.grow(bytes, owner.config.wal_bytes);
     drop(holds);
-    owner.urge(&overdue);
+    owner.ask_to_flush(&overdue);
     verdicts.into_iter().for_each(|(judge, verdict)| owner.pronounce(judge, verdict));
     owner.relieve_memory();
 }

@@ -37,7 +37,7 @@ pub struct Round {
     number: u64,
     confirmed: Option<Ballot>,
     /// The follower that answered, which is asked first next time.
-    witness: Option<Slot>,
+    confirmer: Option<Slot>,
 }
 
 impl Group {
@@ -124,8 +124,8 @@ impl Group {
         // All the queries that queued up behind one round share the next.
         if round.number <= begun_before {
             let number = self.rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
-            let witness = self.find_witness(ballot, round.witness).await;
-            *round = Round { number, confirmed: witness.map(|_| ballot), witness };
+            let confirmer = self.find_confirmer(ballot, round.confirmer).await;
+            *round = Round { number, confirmed: confirmer.map(|_| ballot), confirmer };
             METRICS.read_rounds.inc();
         }
         if round.confirmed != Some(ballot) {
@@ -148,7 +148,7 @@ impl Group {
         Standing { members, slot, ballot: (ballot.term, ballot.node_id.0), role }
     }
 
-    async fn find_witness(&self, ballot: Ballot, usual: Option<Slot>) -> Option<Slot> {
+    async fn find_confirmer(&self, ballot: Ballot, usual: Option<Slot>) -> Option<Slot> {
         let Some(first) = usual.or_else(|| self.others().next()).filter(|slot| *slot != self.peers.me) else {
             return Some(self.peers.me);
         };

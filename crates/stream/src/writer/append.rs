@@ -26,7 +26,7 @@ use super::{Retirement, Writer};
 use crate::config::{
     BILLED_PUTS_PER_SECOND, BILLED_STREAMS, LEAST_BILLED_PUTS_PER_SECOND, MAX_QUEUED, STALLED,
 };
-use crate::ledger::{Awaited, Judge, Ledger, Sighting};
+use crate::ledger::{Awaited, Ledger, Sighting, VerdictSender};
 use crate::message::Append;
 use crate::slot::SlotId;
 use crate::{Hedge, Pace, Pacing};
@@ -95,7 +95,7 @@ impl Writer {
     }
 
     /// Enters a batch's ID. Only its first copy gets the judge, who must give the verdict.
-    pub(super) fn sight(&self, append: &Append<'_>) -> Option<(Option<Judge>, Awaited)> {
+    pub(super) fn sight(&self, append: &Append<'_>) -> Option<(Option<VerdictSender>, Awaited)> {
         let mut intake = self.intake.lock();
         // Asked under the lock, so that the catalog is at least as new as any that made the ledger forget.
         if self.node.log.current().has_departed(append.receiver) {
@@ -108,7 +108,12 @@ impl Writer {
         }
     }
 
-    pub(super) fn enqueue(&self, append: &Append<'_>, parts: Vec<(ShardRange, Packed)>, judge: Judge) {
+    pub(super) fn enqueue(
+        &self,
+        append: &Append<'_>,
+        parts: Vec<(ShardRange, Packed)>,
+        judge: VerdictSender,
+    ) {
         let Append { receiver, id, database, stamp, .. } = *append;
         let arrived = Instant::now();
         let mut intake = self.intake.lock();
@@ -143,7 +148,7 @@ impl Writer {
         }
     }
 
-    pub(super) fn refuse(&self, judge: Judge, cause: Cause) {
+    pub(super) fn refuse(&self, judge: VerdictSender, cause: Cause) {
         self.node.metrics.refused.inc();
         let _ = judge.send(Verdict::Refused(cause));
     }

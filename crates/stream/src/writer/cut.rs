@@ -10,7 +10,7 @@ use windlass_catalog::{Catalog, ShardRange};
 
 use super::Writer;
 use super::queue::Waiting;
-use crate::ledger::Judge;
+use crate::ledger::VerdictSender;
 use crate::slot::{Head, Part, SUMMARY_SLOTS, SlotIndex, Trail};
 
 /// A trail has at most this many ranges, of about ten bytes each.
@@ -22,7 +22,7 @@ pub(super) struct Slot {
     pub object: Bytes,
     /// The size of each part's rows once they are unpacked.
     pub plain_bytes: Vec<u32>,
-    pub judges: Vec<Judge>,
+    pub judges: Vec<VerdictSender>,
     _memory: Vec<Reservation>,
 }
 

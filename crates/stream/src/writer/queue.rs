@@ -7,7 +7,7 @@ use windlass_base::{DatabaseId, Incarnation, Reservation, Sequence};
 use windlass_batch::Packed;
 use windlass_catalog::ShardRange;
 
-use crate::ledger::Judge;
+use crate::ledger::VerdictSender;
 
 /// So many batches in a row, each of this size, are a bulk load. A fleet's large batches come among many small ones.
 const BULK_BATCHES: u32 = 16;
@@ -20,7 +20,7 @@ pub(super) struct Waiting {
     pub database: DatabaseId,
     pub stamp: Sequence,
     pub parts: Vec<(ShardRange, Packed)>,
-    pub judge: Judge,
+    pub judge: VerdictSender,
     pub memory: Reservation,
     pub arrived: Instant,
     /// When it arrived at its receiver.

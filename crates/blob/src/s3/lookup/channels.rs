@@ -63,7 +63,7 @@ impl Dialer {
         frames.send(proof).await.map_err(|_| REST_UNREACHABLE)?;
         let reply = frames.next().await.and_then(|frame| Reply::decode(&frame.ok()?).ok());
         let standing = reply.ok_or(REST_UNWILLING)?.standing;
-        // One process among several that takes itself for a whole store would be believed with no witness.
+        // One process among several that takes itself for a whole store would be believed with no confirmer.
         if standing.role == Role::Sole && self.endpoints.count() > 1 {
             return Err(REST_UNWILLING);
         }

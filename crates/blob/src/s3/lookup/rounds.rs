@@ -20,7 +20,7 @@ use super::wire::{self, Answer, Get, Reply, Role, Standing};
 /// Further gets wait, and then share a round.
 const MAX_ROUNDS: usize = 16;
 
-/// This often, the oldest round is put to every replica if it has lasted so long. That gets round a witness
+/// This often, the oldest round is put to every replica if it has lasted so long. That gets round a confirmer
 /// that has stopped, and finds a new leader as soon as there is one.
 const ASK_AROUND_EVERY: Duration = Duration::from_millis(15);
 
@@ -38,7 +38,7 @@ struct Round {
     /// The latest reply of a leader.
     led: Option<Reply>,
     /// The first standing of each replica that voted. A later one could only confirm less.
-    witnesses: Vec<Standing>,
+    confirmers: Vec<Standing>,
     asked_around: bool,
 }
 
@@ -46,13 +46,13 @@ impl Round {
     /// Takes a reply in, and returns whether that settled the round.
     fn hear(&mut self, reply: Reply) -> bool {
         let standing = reply.standing;
-        if standing.role != Role::Recovering && self.witnesses.iter().all(|it| it.slot != standing.slot) {
-            self.witnesses.push(standing);
+        if standing.role != Role::Recovering && self.confirmers.iter().all(|it| it.slot != standing.slot) {
+            self.confirmers.push(standing);
         }
         if standing.leads() && reply.answers.len() == self.callers.len() {
             self.led = Some(reply);
         }
-        let confirmed = |led: &mut Reply| self.witnesses.iter().any(|it| led.standing.is_confirmed_by(it));
+        let confirmed = |led: &mut Reply| self.confirmers.iter().any(|it| led.standing.is_confirmed_by(it));
         let Some(led) = self.led.take_if(confirmed) else { return false };
         self.callers.drain(..).zip(led.answers).for_each(|(caller, answer)| drop(caller.send(answer)));
         true
@@ -64,7 +64,7 @@ pub struct Rounds {
     rounds: BTreeMap<u64, Round>,
     next: u64,
     rest_until: Instant,
-    /// Makes clients differ in the follower that they prefer as their witness.
+    /// Makes clients differ in the follower that they prefer as their confirmer.
     taste: RandomState,
 }
 
@@ -114,18 +114,18 @@ impl Rounds {
         self.next += 1;
         let frame = wire::encode_gets(&gets);
         let pair = self.usual_pair();
-        if let Some((leader, witness)) = pair {
+        if let Some((leader, confirmer)) = pair {
             self.channels.open[leader].ask(number, frame.clone());
-            witness.into_iter().for_each(|at| self.channels.open[at].ask(number, wire::encode_gets(&[])));
+            confirmer.into_iter().for_each(|at| self.channels.open[at].ask(number, wire::encode_gets(&[])));
         }
-        let round = Round { frame, callers, began, led: None, witnesses: Vec::new(), asked_around: false };
+        let round = Round { frame, callers, began, led: None, confirmers: Vec::new(), asked_around: false };
         self.rounds.insert(number, round);
         if pair.is_none() {
             self.ask_around(number);
         }
     }
 
-    /// The channels of the replica that is thought to lead and, unless it needs none, of a witness.
+    /// The channels of the replica that is thought to lead and, unless it needs none, of a confirmer.
     fn usual_pair(&self) -> Option<(usize, Option<usize>)> {
         let open = || self.channels.open.iter().enumerate();
         let (leader, Channel { standing, .. }) =
@@ -133,10 +133,10 @@ impl Rounds {
         if standing.role == Role::Sole {
             return Some((leader, None));
         }
-        let witnesses = open().filter(|(_, it)| standing.is_confirmed_by(&it.standing));
-        let (witness, _) =
-            witnesses.min_by_key(|(_, it)| (it.owed.len(), self.taste.hash_one(it.endpoint)))?;
-        Some((leader, Some(witness)))
+        let confirmers = open().filter(|(_, it)| standing.is_confirmed_by(&it.standing));
+        let (confirmer, _) =
+            confirmers.min_by_key(|(_, it)| (it.owed.len(), self.taste.hash_one(it.endpoint)))?;
+        Some((leader, Some(confirmer)))
     }
 
     fn hear(&mut self, number: u64, reply: Reply) {

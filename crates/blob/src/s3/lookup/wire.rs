@@ -90,13 +90,13 @@ impl Standing {
         matches!(self.role, Role::Leader | Role::Sole)
     }
 
-    /// Whether this and `witness` show that the group had no later leader before either was asked. That
+    /// Whether this and `confirmer` show that the group had no later leader before either was asked. That
     /// would have taken the votes of two of the three replicas, and so of one of these.
-    pub fn is_confirmed_by(&self, witness: &Self) -> bool {
-        let agrees = witness.slot != self.slot
-            && witness.role != Role::Recovering
-            && witness.members == self.members
-            && witness.ballot <= self.ballot;
+    pub fn is_confirmed_by(&self, confirmer: &Self) -> bool {
+        let agrees = confirmer.slot != self.slot
+            && confirmer.role != Role::Recovering
+            && confirmer.members == self.members
+            && confirmer.ballot <= self.ballot;
         self.role == Role::Sole || (self.role == Role::Leader && agrees)
     }
 }
@@ -172,14 +172,14 @@ mod tests {
     fn only_another_current_voter_that_has_not_moved_on_confirms_a_leader() {
         assert!(LEADER.is_confirmed_by(&VOTER));
         assert!(LEADER.is_confirmed_by(&Standing { ballot: (2, 1), ..VOTER }));
-        for witness in [
+        for confirmer in [
             LEADER,
             Standing { ballot: (3, 1), ..VOTER },
             Standing { ballot: (4, 0), ..VOTER },
             Standing { members: 8, ..VOTER },
             Standing { role: Role::Recovering, ..VOTER },
         ] {
-            assert!(!LEADER.is_confirmed_by(&witness), "{witness:?}");
+            assert!(!LEADER.is_confirmed_by(&confirmer), "{confirmer:?}");
         }
         assert!(!VOTER.is_confirmed_by(&LEADER));
     }

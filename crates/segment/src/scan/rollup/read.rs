@@ -223,7 +223,12 @@ impl Sink for FiguresSink<'_> {
         self.sink.start_series();
     }
 
-    fn glance(&mut self, view: &mut View<'_>, at: StoredChunk, whole: bool) -> Result<bool, DecodeError> {
+    fn take_summary(
+        &mut self,
+        view: &mut View<'_>,
+        at: StoredChunk,
+        whole: bool,
+    ) -> Result<bool, DecodeError> {
         let Self { figures, aggregates, sink, .. } = self;
         let is_plain = whole
             && figures.erasures.dropped_columns.is_empty()

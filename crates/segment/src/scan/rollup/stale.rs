@@ -155,7 +155,7 @@ impl<'a> StaleSink<'a> {
 
 impl Sink for StaleSink<'_> {
     /// Evenly spaced rows that are no further apart than a bucket is wide leave none out.
-    fn glance(&mut self, view: &mut View<'_>, at: StoredChunk, _: bool) -> Result<bool, DecodeError> {
+    fn take_summary(&mut self, view: &mut View<'_>, at: StoredChunk, _: bool) -> Result<bool, DecodeError> {
         let chunk = view.chunk(at);
         let step = chunk.time.max.abs_diff(chunk.time.min) / u64::from(chunk.rows).saturating_sub(1).max(1);
         let is_dense = !chunk.irregular && step <= self.rules.width as u64;
