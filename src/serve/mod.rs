@@ -1,8 +1,8 @@
 //! `windlass serve`: one database node.
 
 mod args;
-mod familiar;
 mod identity;
+mod known_schemas;
 mod memory;
 
 use std::net::SocketAddr;
@@ -23,8 +23,8 @@ use windlass_sql::{Engine, Limits};
 use windlass_tls::{Certificates, MIN_SECRET_BYTES};
 
 pub use self::args::Args;
-use self::familiar::KnownSchemas;
 use self::identity::Identity;
+use self::known_schemas::KnownSchemas;
 use self::memory::Memory;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -71,8 +71,8 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));
     let identity = Identity::recall(args.cluster_id, args.dir.as_deref());
     (config.log.cluster, config.log.create) = (identity.expected, identity.may_found);
-    let familiar = KnownSchemas::new(args.dir.as_deref());
-    config.familiar = familiar.take();
+    let known = KnownSchemas::new(args.dir.as_deref());
+    config.familiar = known.take();
     config.cluster.oldest_level = windlass_cluster::OLDEST_RELEASE.1;
     args.tuning.apply(&mut config);
     let node = Node::start(&env, bucket, network.clone(), config);
@@ -85,7 +85,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     ));
     let stop = async {
         let grace = stop.await;
-        node.session().inspect(|session| familiar.keep(&session.log.loaded_parts()));
+        node.session().inspect(|session| known.keep(&session.log.loaded_parts()));
         grace
     };
 

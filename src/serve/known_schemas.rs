@@ -51,12 +51,12 @@ mod tests {
     #[test]
     fn parts_come_back_once_and_damage_is_passed_over() {
         let dir = tempfile::tempdir().unwrap();
-        let familiar = KnownSchemas::new(Some(dir.path()));
+        let known = KnownSchemas::new(Some(dir.path()));
         let parts = [Part::directory(DatabaseId(1)), Part::table(DatabaseId(1), TableId(20))];
-        familiar.keep(&parts);
-        assert_eq!(familiar.take(), parts);
-        assert_eq!(familiar.take(), []);
+        known.keep(&parts);
+        assert_eq!(known.take(), parts);
+        assert_eq!(known.take(), []);
         fs::write(dir.path().join("recent-tables"), "x\n1 2 3\n99999999999\n1\n").unwrap();
-        assert_eq!(familiar.take(), parts[..1]);
+        assert_eq!(known.take(), parts[..1]);
     }
 }
