@@ -328,14 +328,11 @@ impl Detector {
         let everyone = [&first.present[..], &first.silent[..]].concat();
         if self.node.prober.take_callers().into_iter().any(was_silent) {
             // They reach us but we do not reach them, so they see nothing wrong and will never evict us.
-            if !self.call_roll(everyone, timing.second_opinion()).await.is_majority() {
-                self.resign("it cannot reach nodes that reach it").await;
-            }
-            return;
+            return self.resign_unless_reached(everyone, "it cannot reach nodes that reach it").await;
         }
         let again = async {
             sleep(timing.minority_wait() - timing.suspect_after()).await;
-            self.call_roll(everyone, timing.suspect_after()).await
+            self.call_roll(everyone.clone(), timing.suspect_after()).await
         };
         let watch = self.node.heartbeat.watch(timing.minority_wait(), was_silent);
         let (pulse, mut roll) = futures::join!(watch, again);
@@ -346,9 +343,16 @@ impl Detector {
         }
         let callers = self.node.prober.take_callers();
         if pulse == Pulse::Beating || roll.silent.iter().any(|member| callers.contains(&member.incarnation)) {
-            self.resign("it is cut off from nodes that are alive").await;
+            self.resign_unless_reached(everyone, "it is cut off from nodes that are alive").await;
         } else {
             self.evict(&roll.silent, "it and half the cluster show no sign of life").await;
+        }
+    }
+
+    /// A sign of life may come from nodes that woke after the last roll call, so they are called once more.
+    async fn resign_unless_reached(&self, everyone: Members, reason: &str) {
+        if !self.call_roll(everyone, self.node.timing.second_opinion()).await.is_majority() {
+            self.resign(reason).await;
         }
     }
 
