@@ -17,7 +17,7 @@ that have less than their share running, so writes that are stuck behind one sha
 
 A body is read before it waits, because Telegraf sends it gzipped and chunked, so that its cost is unknown until its last four bytes. Waiting
 first would also let a slow sender hold the window. A database whose queue has stood for 3 s is refused before the body is read. Anything shorter
-must not shed: a failover looks the same for up to 2.2 s.
+must not shed: a failover looks the same for up to 2.2 s. Release 0.5.0 [reads a body only when its turn is near](neighbours.md).
 
 ## What it gained
 
