@@ -93,3 +93,16 @@ times the last stretch, it is 0.17 ms late at the median. At p99 it is still 1 t
 
 What is left is in restarts. Moved shards are [read cold](segment-cache.md#warming), flushes fill the cores, and each change of a stream's writer
 holds everything for up to 80 ms.
+
+## Where it ended
+
+Three runs each in turn, on one 8-core machine, with everything else that 0.5.0 changed. Cores, for 6 nodes and the store:
+
+| | 0.3.0 | 0.4.0 | 0.5.0 | Wanted |
+|---|---|---|---|---|
+| The mix through a roll | 2.73–2.84 | 2.54–2.77 | 2.16–2.40 | 1.4 |
+| 8,600 small writes a second | 3.17–3.67 | 3.00–3.37 | 2.20–2.61 | 1.2 |
+
+Both are misses. A small write still costs its node about 200 µs, of which a quarter is in the kernel, and gathering two to a wake-up did not lessen
+that. No step that is left is worth more than a few percent. The next to try are the profile for the dependencies and for `segment`, and not waking
+a node for the two replies of a tail read while it waits for a scan anyway, which by the counts is worth 2%.
