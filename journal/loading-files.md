@@ -35,3 +35,21 @@ would need a second copy of the rules for zones, types and reports. Both end as 
 | CSV of 2 million rows of 2 fields | 1.7 s | 2.4 million | 1.7 s |
 
 Wide CSV waits for the node, since requests go one at a time. Narrow CSV is bound by the one thread that converts rows, at 0.8 µs a row.
+
+## Narrow files
+
+The 0.8 µs a row had no single cause. Figures are million points a second for 2 million rows of two fields, into three nodes on a virtual machine of 8 shared cores.
+
+| Change | ISO times | Local times, decimal commas | Seconds since 1970 |
+|---|---|---|---|
+| Release 0.4.0 | 1.9 to 3.8 | 2.1 to 2.8 | 1.7 to 2.3 |
+| Usual clocks are read directly, and two requests may be in flight | 3.5 to 4.2 | 2.2 to 4.0 | 2.8 to 3.3 |
+| Reading has a thread of its own, and repeats are looked up a chunk at a time | 5.0 to 5.5 | 4.6 to 5.5 | 5.6 to 6.1 |
+| A time is read once for the rows that share it | 5.0 to 6.6 | 5.5 to 5.6 | 5.9 to 6.2 |
+
+The parser of times was the first suspect, and mending it gained little. A profile then showed a fifth of the time in the table of recent rows, one cache miss after another, and a fifth in the
+CSV reader. That table also makes the second request safe: a chunk goes ahead only if none of its rows is in the chunk before. An eighth of the third case was a comparison with an empty string,
+probably because its dangling pointer makes a masked vector load slow.
+
+A small file is bound by what it pays once: starting the program, the survey, and making the database and the table. 200,000 rows take 0.11 to 0.16 s and 50,000 take 0.05 to 0.10,
+which is half of what they did, but only 1 to 3.5 million points a second.

@@ -112,7 +112,7 @@ twice, and answering 504 would fail requests in every roll from 0.3.0. So the re
 On rows of 10 tags and 10 integers, Windlass takes 2.7 million points per CPU-second before and after streams, and ClickHouse 2.4 to 2.5.
 By calculation a row is about 170 bytes, of which 110 are its series key, and each is copied to the writer, to three replicas and to the owner. Half of the CPU
 is the kernel's, a quarter of that the first touch of memory. Checking keys took 7%, and is now done in one pass; that gain was not timed. The cure is to
-send each key once, by a dictionary or by compressing a batch. Either is a new form of slot, and was not tried.
+send each key once, by a dictionary or by compressing a batch. Either is a new form of slot. [Both were tried later](packed-rows.md), and the bytes proved not to be the cost.
 
 ## The cost in bulk
 
