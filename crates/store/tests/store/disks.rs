@@ -90,7 +90,9 @@ async fn a_damaged_body_is_never_served_and_is_repaired_from_a_peer() {
     cluster.bucket().put("catalog/big", body.clone()).await.unwrap();
     let group = |at: usize| cluster.processes[at].dir.join("group-0");
     logs(&group(0)).for_each(|path| flip_middle_bit(&path));
-    assert!(cluster.client().get("catalog/big", None).await.unwrap().body == body);
+    // Any other process may answer from its own copy.
+    let at_the_damage = windlass_blob::s3::S3::new(&cluster.args([0])).unwrap();
+    assert!(at_the_damage.get("catalog/big", None).await.unwrap().body == body);
     eventually("the chunk is repaired", async || cluster.metric(0, "repaired_chunks").await == 1.0).await;
 
     // Nobody reads it here: the scrub finds it.
