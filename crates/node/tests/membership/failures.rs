@@ -207,3 +207,21 @@ async fn a_query_does_not_wait_for_a_silent_owners_eviction_and_the_shards_go_ho
         assert!(fleet.catalog().members().eq(&members), "{victim}");
     }
 }
+
+/// The others stand still, as in a pause, and wake at each moment of the survivor's wait.
+#[tokio::test(start_paused = true)]
+async fn a_survivor_does_not_resign_because_the_others_wake() {
+    for tenths in 10..35 {
+        let fleet = Fleet::of(5, 10).await;
+        let survivor = fleet.catalog().members().find(|member| member.name == "3").unwrap().incarnation;
+        for node in without(3) {
+            fleet.set_store(node, false);
+            fleet.partition(&[node], &without(node));
+        }
+        seconds(f64::from(tenths) / 10.0).await;
+        fleet.hub.heal();
+        without(3).into_iter().for_each(|node| fleet.set_store(node, true));
+        seconds(8.0).await;
+        assert!(fleet.catalog().members().any(|member| member.incarnation == survivor), "{tenths}");
+    }
+}
