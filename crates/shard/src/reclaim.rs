@@ -198,9 +198,12 @@ async fn judge(
     if segment.part.volume.is_some() {
         let doubtful = match engine.may_erase_from(&segment.for_engine(), &keep, known).await {
             Ok(true) => volume::contents(owner.cluster, segment, tenure.shard.range).await,
-            clean => clean.map(|_| Vec::new()),
+            Ok(false) => return Ok(Fate::Keep),
+            Err(error) => Err(error),
         };
         return match doubtful {
+            // A split has left this shard none of its segments, which the volume would keep from being deleted.
+            Ok(parts) if parts.is_empty() => Ok(Fate::Open),
             Ok(parts) => Box::pin(judge_listed(owner, tenure, parts, known)).await,
             // Unlisting it would leave nothing that names its segments.
             Err(error) => blame(segment, error).await.map(|()| Fate::Unknown),
