@@ -58,7 +58,7 @@ its own CPU fell by as much.
 ## A profile in the default build
 
 A profile had gained 11% before, and was left out because each release would need two builds. Committing the profile spares everybody but the
-one who makes the release. It is 3 MB, and 0.6 compressed. What it took:
+one who makes the release. It is 5 MB, and 1 compressed. What it took:
 
 - Cargo cannot give flags to some crates only, and a relative path in `rustflags` fails for dependencies. So `pgo/rustc` wraps the compiler.
   Dependencies are compiled as before. Their generic code is instantiated in our crates, and so is covered.
