@@ -103,6 +103,8 @@ async fn memory_is_limited_for_each_query_and_for_all() {
         assert!(database.refusal(sql).await.contains("MiB of memory"), "{sql}");
         assert!(matches!(crowded.try_json(sql).await, Err(Error::Unavailable(_))), "{sql}");
     }
+    // The tasks of a refused query end, and free their memory, after its answer.
+    until_open(&crowded, 0).await;
     let streamed = crowded.engine.query(&crowded, request("SELECT * FROM t")).await.unwrap().batches;
     assert_eq!(streamed.fold(0, async |rows, batch| rows + batch.unwrap().num_rows()).await, 200_000);
     assert_eq!(crowded.rows("SELECT v FROM t ORDER BY v DESC LIMIT 1").await, ["199999.0"]);
