@@ -82,6 +82,15 @@ fn walk(folder: &Path, prefix: &str, found: &mut BTreeMap<String, u64>) -> io::R
     Ok(())
 }
 
+pub struct FolderLock(File);
+
+impl Drop for FolderLock {
+    /// Closing is not enough: a child that is being started shares the file, and so the lock, until its `exec`.
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
 impl Files {
     pub fn new(place: &Place) -> Result<Self> {
         Ok(match place {
@@ -90,13 +99,13 @@ impl Files {
         })
     }
 
-    /// Creates the folder, and keeps other backups out of it for as long as the returned file is open.
-    pub fn lock(&self) -> Result<Option<File>> {
+    /// Creates the folder, and keeps other backups out of it until the result is dropped.
+    pub fn lock(&self) -> Result<Option<FolderLock>> {
         let Self::Folder(folder) = self else { return Ok(None) };
         let lock = create_folder(folder).and_then(|()| File::open(folder));
         let lock = lock.with_context(|| format!("cannot create {}", folder.display()))?;
         lock.try_lock().with_context(|| format!("another backup is writing to {}", folder.display()))?;
-        Ok(Some(lock))
+        Ok(Some(FolderLock(lock)))
     }
 
     /// Some mounted file systems have no modes, and are as private as they were mounted.
