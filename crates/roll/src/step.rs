@@ -204,6 +204,7 @@ fn advance(roll: &mut Roll, plan: &Plan, nodes: &[Node], checked: bool) -> Actio
     let mut due: Vec<_> = nodes.iter().filter(|node| !node.is_member || !node.is_done).collect();
     due.retain(|node| !roll.on_trial.contains(&node.name));
     due.sort_by_key(|node| (node.is_member, node.leads));
+    roll.unproven = roll.unproven.min(roll.on_trial.len());
     if roll.unproven > 0 && !checked {
         let needed = match roll.on_trial.len() {
             _ if !judges(roll, plan) => 0,
@@ -214,9 +215,7 @@ fn advance(roll: &mut Roll, plan: &Plan, nodes: &[Node], checked: bool) -> Actio
         };
         let paused = due.is_empty() || roll.watched >= plan.pause;
         return match paused && roll.strikes.clean_windows() >= needed {
-            true => {
-                Action::Check(roll.on_trial[roll.on_trial.len().saturating_sub(roll.unproven)..].to_vec())
-            }
+            true => Action::Check(roll.on_trial[roll.on_trial.len() - roll.unproven..].to_vec()),
             false => Action::Watch,
         };
     }
