@@ -20,7 +20,9 @@ trimmed past what the receiver knew. A rule that one seed in eight exercises nee
 
 ## What the runs found
 
-The real processes broke no promise. The simulation found three bugs in 20,000 seeds.
+On real processes, a last survivor resigned when its paused peers woke between its roll call and its verdict. It showed once, with S3's
+latency. The fuzzer found a saved roll that never ends. The fault `power-cut` was tried on a build whose syncs do nothing, and the run
+failed at once, as it should. The simulation found three bugs in 20,000 seeds.
 
 | Seeds | Bug |
 |---|---|
