@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades from each of the two releases before this checkout's, under the history checker.
+"""Upgrades from each of the three releases before this checkout's, under the history checker.
 
 Usage: tools/check/upgrades.py BINARY_FOLDER [FLAGS FOR windlass-check upgrade]
        tools/check/upgrades.py --build
@@ -24,7 +24,7 @@ RELEASES = TARGET / "releases"
 # A story is a cluster under load. It mostly waits, but needs this much to answer in time.
 CORES_PER_STORY = 4
 # How many releases a roll may start from.
-WINDOW = 2
+WINDOW = 3
 # The other stories test the raise, which does not depend on how old the release is.
 OF_EARLIER_RELEASES = ["roll"]
 
