@@ -8,6 +8,7 @@ mod cases;
 mod commands;
 mod connections;
 mod editing;
+mod erasing;
 mod http;
 mod limits;
 mod loading;

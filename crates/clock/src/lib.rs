@@ -19,15 +19,13 @@ use windlass_blob::{Bucket, Object, StoreError};
 use windlass_catalog::{Catalog, Member};
 use windlass_log::{Log, LogError};
 
-use self::sources::{Sources, TOLERANCE, distance};
+use self::sources::{NEAR, Sources, TOLERANCE, distance};
 
 const KEY: &str = "cluster/time";
 /// With [`RECORD_EVERY`], this keeps the record within [`TOLERANCE`] of the present.
 const READ_EVERY: Duration = Duration::from_secs(30);
 /// The whole cluster puts the record about this often at most.
 const RECORD_EVERY: Duration = Duration::from_secs(10);
-/// The store's clock is read again, which takes a put, only while this node's is further from it than this.
-const NEAR: Duration = Duration::from_secs(5);
 
 /// The record is moved for a joiner after each of these, since it is not known when that first reads it.
 const GREETING_PAUSES: [Duration; 3] =
@@ -146,6 +144,14 @@ impl Clock {
         let _alone = self.reading.lock().await;
         self.read().await?;
         Ok(self.state.lock().sources.settled(self.env.wall_nanos()).expect("a reading has the store's time"))
+    }
+
+    /// What `now()` means in a statement that erases, where too early is as bad as too late. `None` if this node's
+    /// clock and the store's have never agreed, since nothing then says which is wrong.
+    pub async fn present(&self) -> Result<Option<i64>, Error> {
+        let _alone = self.reading.lock().await;
+        self.read().await?;
+        Ok(self.state.lock().sources.present(self.env.wall_nanos()))
     }
 
     /// Takes a new reading unless the last is recent. Only a reading moves [`Self::for_destroying`].

@@ -17,6 +17,8 @@ use tokio::time::Instant;
 
 /// Clocks this close agree. Rows are destroyed this long after they expire, so such an error loses none.
 pub(super) const TOLERANCE: Duration = Duration::from_secs(60);
+/// The store's clock is read again, which takes a put, only while this node's is further from it than this.
+pub(super) const NEAR: Duration = Duration::from_secs(5);
 /// A jump must stand for as long as it is large, or for this long: time for someone to mend a clock.
 const LONGEST_DOUBT: Duration = Duration::from_secs(6 * 3600);
 
@@ -125,6 +127,15 @@ impl Sources {
     /// How far both wall clocks are from the count, while that is not believed.
     pub fn doubted(&self) -> Option<Duration> {
         Some(distance(self.jump.as_ref()?.to.now(), self.count?.now()))
+    }
+
+    /// The present as a user means it: `wall` if the store's clock bears it out, and else the middle source.
+    pub fn present(&self, wall: i64) -> Option<i64> {
+        let (early, late) = self.walls(wall)?;
+        if distance(early, late) <= NEAR {
+            return Some(wall);
+        }
+        self.count.map(|count| count.now().clamp(early, late))
     }
 
     /// The time for decisions that cannot be undone.
@@ -253,5 +264,15 @@ mod tests {
         it.hear_store(0);
         assert_eq!((it.weigh(-YEAR), it.weigh(YEAR), it.settled(YEAR)), (None, None, Some(0)));
         assert_eq!(it.weigh(1), Some(0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_present_survives_one_wrong_clock() {
+        let mut sources = Sources::default();
+        hour(&mut sources, YEAR).await;
+        assert_eq!(sources.present(YEAR + 1), Some(YEAR + 1));
+        assert_eq!([YEAR - HOUR, YEAR + HOUR].map(|wall| sources.present(wall)), [Some(YEAR); 2]);
+        sources.hear_store(YEAR + HOUR);
+        assert_eq!(sources.present(YEAR), Some(YEAR));
     }
 }

@@ -79,7 +79,11 @@ pub trait Host: Send + Sync {
     /// As of now.
     async fn catalog(&self) -> Outcome<Arc<Catalog>>;
 
-    async fn commit(&self, change: Change) -> Outcome<()>;
+    /// Makes all of the changes, or none.
+    async fn commit(&self, changes: Vec<Change>) -> Outcome<()>;
+
+    /// The present, in nanoseconds since 1970, whatever this node's own clock says.
+    async fn present_time(&self) -> Outcome<i64>;
 
     async fn set_retention(&self, database: &str, period: Duration) -> Outcome<()>;
 

@@ -41,7 +41,7 @@ pub(crate) async fn run(statement: Manage, host: &dyn Host) -> Outcome<Prepared>
         Manage::DropDatabase { name } => {
             let policies = catalog.policies(&name).map(|(_, database)| database);
             for database in policies.chain(catalog.database_named(&name)).collect::<Vec<_>>() {
-                host.commit(Change::drop_database(&catalog, database.id)).await?;
+                host.commit(vec![Change::drop_database(&catalog, database.id)]).await?;
             }
         }
         Manage::CreatePolicy(policy) => manager.create_policy(policy).await?,
@@ -69,7 +69,7 @@ impl Manager<'_> {
     async fn ensure(&self, name: &str) -> Outcome<()> {
         match self.catalog.database_named(name) {
             Some(_) => Ok(()),
-            None => self.host.commit(Change::EnsureDatabase { name: name.into() }).await,
+            None => self.host.commit(vec![Change::EnsureDatabase { name: name.into() }]).await,
         }
     }
 
@@ -156,7 +156,7 @@ impl Manager<'_> {
         let catalog = self.host.catalog().await?;
         let found =
             catalog.database_named(database).ok_or_else(|| Error::DatabaseNotFound(database.into()))?;
-        self.host.commit(Change::set_default_policy(found.id, policy)).await
+        self.host.commit(vec![Change::set_default_policy(found.id, policy)]).await
     }
 
     async fn drop_policy(&self, database: &str, policy: &str) -> Outcome<()> {
@@ -165,12 +165,15 @@ impl Manager<'_> {
         } else if let Some((found, rollup)) =
             self.catalog.rollup_as_policy(&policy_database(database, policy))
         {
-            return self.host.commit(RollupChange::Destroy { id: rollup.id, until: None }.of(found)).await;
+            return self
+                .host
+                .commit(vec![RollupChange::Destroy { id: rollup.id, until: None }.of(found)])
+                .await;
         } else if self.default_of(database) == policy {
             self.set_default(database, AUTOGEN).await?;
         }
         match self.catalog.database_named(&policy_database(database, policy)) {
-            Some(stored) => self.host.commit(Change::drop_database(self.catalog, stored.id)).await,
+            Some(stored) => self.host.commit(vec![Change::drop_database(self.catalog, stored.id)]).await,
             None => Ok(()),
         }
     }

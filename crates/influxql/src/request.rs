@@ -145,11 +145,12 @@ impl Runner {
             Statement::Manage(statement) => manage::run(statement, &*self.host).await?,
             Statement::Erase(statement) => {
                 let (job, databases) = begin()?;
-                let now = job.now();
-                for change in
-                    job.run(async move { erase::changes(&statement, &databases, now).await }).await?
-                {
-                    self.host.commit(change).await?;
+                let is_relative = statement.condition.as_ref().is_some_and(erase::names_now);
+                let now = if is_relative { self.host.present_time().await? } else { job.now() };
+                let changes =
+                    job.run(async move { erase::changes(&statement, &databases, now).await }).await?;
+                if !changes.is_empty() {
+                    self.host.commit(changes).await?;
                 }
                 Prepared::Fixed(Layout::default(), None)
             }

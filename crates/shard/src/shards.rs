@@ -130,6 +130,12 @@ impl Shards {
         self.0.clock.settled().await.map_err(|error| TimeUnknown(error.to_string()))
     }
 
+    /// The present, in nanoseconds since 1970, such that one wrong clock makes it neither early nor late.
+    pub async fn present_time(&self) -> Result<i64, TimeUnknown> {
+        let present = self.0.clock.present().await.map_err(|error| TimeUnknown(error.to_string()))?;
+        present.ok_or_else(|| TimeUnknown("this node's clock and the store's disagree".into()))
+    }
+
     /// Flushes whichever of these shards this node owns, so that their next owner has next to nothing to
     /// replay. The flushes begin one after another, over `spread` at most, so as to leave the cores and the
     /// store to requests. Waits out a store outage. Dropping the call does not stop those that have begun.

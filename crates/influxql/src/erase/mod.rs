@@ -1,109 +1,85 @@
 //! `DELETE`, `DROP SERIES` and `DROP MEASUREMENT`, as changes to the catalog.
 
-use windlass_base::ColumnKind;
-use windlass_catalog::{Change, MAX_DELETES_PER_TABLE, RowFilter};
+mod filters;
+mod terms;
+
+use std::collections::BTreeMap;
+
+pub(crate) use terms::names_now;
+use windlass_catalog::{Change, MAX_DELETES_PER_DATABASE};
 use windlass_scan::TimeRange;
 use windlass_sql::Result;
 
-use crate::formula::Formula;
+use self::filters::row_filters;
+use self::terms::{MEASUREMENT, TagTest, tag_tests};
 use crate::invalid;
-use crate::plan::position;
 use crate::read::{Databases, Policies, Table};
-use crate::show::series;
-use crate::syntax::{Erase, Expr};
-use crate::time::{Clock, Condition};
-use crate::value::Operator;
+use crate::syntax::Erase;
+use crate::time::Clock;
 
-/// All the changes are worked out before any is made, so a refusal erases nothing.
+/// All that a statement erases. They must be committed together, since the catalog may yet refuse any of them.
 pub(crate) async fn changes(erase: &Erase, databases: &Databases, now: i64) -> Result<Vec<Change>> {
     let condition = Clock { now, zone: None }.condition(erase.condition.as_ref())?;
     if erase.whole_series && condition.range != TimeRange::ALL {
         return Err(invalid("DROP SERIES does not take time in its WHERE: use DELETE"));
-    } else if erase.condition.as_ref().is_some_and(has_time_under_or) {
-        return Err(invalid("in a statement that erases, time cannot be under an OR"));
     }
+    let tests = erase.condition.as_ref().map_or(Ok(Vec::new()), tag_tests)?;
+    let tables = tables(erase, databases).await?;
+    check_names(&tests, &tables)?;
     let mut changes = Vec::new();
-    for measurement in &erase.from {
-        for found in databases.find(measurement, Policies::All).await? {
-            let Some(mut table) = found.load().await? else { continue };
-            if let Some(rollup) = &table.rollup {
-                let name = &rollup.terms.name;
-                return Err(invalid(format!("{name} is a rollup, which follows its raw rows: delete those")));
+    for mut table in tables {
+        let (database, id) = (table.schema.database, table.schema.id);
+        if erase.whole_series && erase.condition.is_none() {
+            changes.push(Change::DropTable { database, table: id });
+            continue;
+        }
+        let filters = loop {
+            match row_filters(&table, &condition, &tests).await {
+                Ok(filters) => break filters,
+                Err(error) => table = table.after(error).await?,
             }
-            let (database, id) = (table.schema.database, table.schema.id);
-            if erase.whole_series && erase.condition.is_none() {
-                changes.push(Change::DropTable { database, table: id });
-                continue;
-            }
-            let filters = loop {
-                match row_filters(&table, &condition).await {
-                    Ok(filters) => break filters,
-                    Err(error) => table = table.after(error).await?,
-                }
-            };
-            changes.extend(filters.into_iter().map(|rows| Change::DeleteRows {
-                database,
-                table: id,
-                rows,
-                nonce: rand::random(),
-            }));
+        };
+        // The name may have passed to another table, whose tags have other IDs.
+        let (database, table) = (table.schema.database, table.schema.id);
+        changes.extend(filters.into_iter().map(|rows| Change::DeleteRows {
+            database,
+            table,
+            rows,
+            nonce: rand::random(),
+        }));
+        if changes.len() > MAX_DELETES_PER_DATABASE {
+            return Err(invalid(format!(
+                "more than {MAX_DELETES_PER_DATABASE} values of tags match in all: name fewer measurements at a time"
+            )));
         }
     }
     Ok(changes)
 }
 
-fn has_time_under_or(condition: &Expr) -> bool {
-    fn names_time(expr: &Expr) -> bool {
-        expr.is_time()
-            || matches!(expr, Expr::Binary(left, _, right) if names_time(left) || names_time(right))
+/// Each once.
+async fn tables(erase: &Erase, databases: &Databases) -> Result<Vec<Table>> {
+    let mut tables = BTreeMap::new();
+    for measurement in &erase.from {
+        for found in databases.find(measurement, Policies::All).await? {
+            let Some(table) = found.load().await? else { continue };
+            if let Some(rollup) = &table.rollup {
+                let name = &rollup.terms.name;
+                return Err(invalid(format!("{name} is a rollup, which follows its raw rows: delete those")));
+            }
+            tables.insert((table.schema.database, table.schema.id), table);
+        }
     }
-    condition
-        .terms(Operator::And)
-        .into_iter()
-        .any(|term| matches!(term, Expr::Binary(_, Operator::Or, _)) && names_time(term))
+    Ok(tables.into_values().collect())
 }
 
-/// The catalog deletes by exact values of tags, so there is one filter for each combination that passes.
-async fn row_filters(table: &Table, condition: &Condition) -> Result<Vec<RowFilter>> {
-    let (mut tags, mut field) = (Vec::new(), None);
-    if let Some(rest) = &condition.rest {
-        Formula::condition(rest, &table.name, &mut |reference| {
-            let kind = table.column(reference)?.kind;
-            field = field.take().or((kind != ColumnKind::Tag).then(|| reference.name.clone()));
-            Some((position(&mut tags, reference.name.clone()), kind))
-        })?;
+/// A name that none of the tables has is a slip, whatever it would match.
+fn check_names(tests: &[TagTest<'_>], tables: &[Table]) -> Result<()> {
+    let mut names = tests.iter().flat_map(|test| &test.tags).filter(|tag| *tag.name != MEASUREMENT);
+    match names.find(|tag| tables.iter().all(|table| table.column(tag).is_none())) {
+        Some(tag) if !tables.is_empty() => Err(invalid(format!(
+            "nothing was deleted: no measurement of this statement has the tag {}; a value goes in single quotes",
+            tag.name
+        ))),
+        _ => Ok(()),
     }
-    if let Some(field) = field {
-        return Err(invalid(format!("rows are deleted by time and tags, and {field} is a field")));
-    }
-    let mut combinations = series(table, condition, &tags).await?;
-    // A series whose raw rows have expired is still in its rollups.
-    for rolled_up in table.through_rollups() {
-        let all_time = Condition { range: TimeRange::ALL, ..condition.clone() };
-        combinations.extend(series(&rolled_up, &all_time, &tags).await?);
-    }
-    if combinations.len() > MAX_DELETES_PER_TABLE {
-        let limit = format!("at most {MAX_DELETES_PER_TABLE} can be deleted at a time");
-        return Err(invalid(format!(
-            "{} values of tags in {} match, and {limit}",
-            combinations.len(),
-            table.name
-        )));
-    }
-    let filters = combinations.into_iter().map(|values| {
-        let tags =
-            tags.iter().zip(values).map(|(tag, value)| match table.tag(tag).filter(|_| !value.is_empty()) {
-                Some(column) => Ok((column.id, value.to_string())),
-                None => Err(invalid(format!(
-                    "rows of {} without the tag {tag} match, and cannot be deleted by that",
-                    table.name
-                ))),
-            });
-        Ok(RowFilter {
-            first: condition.range.min,
-            last: condition.range.max,
-            tags: tags.collect::<Result<_>>()?,
-        })
-    });
-    filters.collect()
 }

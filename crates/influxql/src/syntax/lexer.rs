@@ -26,7 +26,7 @@ pub(crate) fn unit_nanos(name: &str) -> Option<i64> {
 }
 
 pub(crate) struct Lexer<'a> {
-    /// Begins with neither a space nor a comment.
+    /// Begins with neither a space nor a whole comment.
     rest: &'a str,
 }
 
@@ -39,11 +39,21 @@ impl<'a> Lexer<'a> {
 
     fn advance(&mut self, bytes: usize) {
         self.rest = self.rest[bytes..].trim_start();
-        while let Some(end) =
-            [("--", "\n"), ("/*", "*/")].iter().find(|(start, _)| self.rest.starts_with(start))
-        {
-            self.rest = self.rest[2..].split_once(end.1).map_or("", |(_, after)| after.trim_start());
+        while let Some(after) = self.after_comment() {
+            self.rest = after.trim_start();
         }
+    }
+
+    /// A comment that is never closed is not passed. No token begins as it does, so the parser refuses it.
+    fn after_comment(&self) -> Option<&'a str> {
+        match self.rest.strip_prefix("--") {
+            Some(comment) => Some(comment.trim_start_matches(|c| c != '\n' && c != '\r')),
+            None => Some(self.rest.strip_prefix("/*")?.split_once("*/")?.1),
+        }
+    }
+
+    fn is_at_open_comment(&self) -> bool {
+        self.rest.starts_with("/*")
     }
 
     pub fn is_done(&self) -> bool {
@@ -51,6 +61,12 @@ impl<'a> Lexer<'a> {
     }
 
     pub fn expected(&self, what: &str) -> Error {
+        if self.is_at_open_comment() {
+            return invalid(format!(
+                "error parsing query: the comment `{:.30}` has no closing */",
+                self.rest
+            ));
+        }
         let found = if self.is_done() { "the end".into() } else { format!("`{:.30}`", self.rest) };
         invalid(format!("error parsing query: expected {what}, found {found}"))
     }
@@ -65,6 +81,7 @@ impl<'a> Lexer<'a> {
         let is_keyword = token.starts_with(char::is_alphabetic);
         let found =
             if is_keyword { self.word().eq_ignore_ascii_case(token) } else { self.rest.starts_with(token) };
+        let found = found && !self.is_at_open_comment();
         if found {
             self.advance(token.len());
         }
@@ -117,7 +134,8 @@ impl<'a> Lexer<'a> {
     }
 
     fn delimited(&mut self, quote: char) -> Result<Option<String>> {
-        let Some(inside) = self.rest.strip_prefix(quote) else { return Ok(None) };
+        let inside = self.rest.strip_prefix(quote).filter(|_| !self.is_at_open_comment());
+        let Some(inside) = inside else { return Ok(None) };
         let (mut text, mut chars) = (String::new(), inside.chars());
         while let Some(next) = chars.next() {
             if next == quote {

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-use super::parse;
+use super::{Statement, parse};
 
 #[test]
 fn oversized_statements_are_refused() {
@@ -28,6 +28,20 @@ fn what_is_not_supported_is_refused_by_name() {
         [("SHOW users", "SHOW USERS"), ("create continuous query c on d", "CREATE CONTINUOUS")]
     {
         assert_eq!(parse(text, &Value::Null).unwrap_err().to_string(), format!("{name} is not supported"));
+    }
+}
+
+#[test]
+fn a_comment_hides_no_more_than_itself() {
+    for end in ["\n", "\r", "\r\n"] {
+        let parsed = parse(&format!("DELETE FROM t -- retired{end}WHERE id = 'a'"), &Value::Null).unwrap();
+        assert!(matches!(&parsed[..], [Statement::Erase(erase)] if erase.condition.is_some()), "{end:?}");
+    }
+    for text in
+        ["DELETE FROM t /* a * / WHERE id = 'a'", "SELECT v /* a / 2 FROM t", "SELECT v FROM /* a /", "/*/"]
+    {
+        let error = parse(text, &Value::Null).unwrap_err().to_string();
+        assert!(error.contains("no closing */"), "{text}: {error}");
     }
 }
 

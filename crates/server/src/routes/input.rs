@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::extract::{FromRequest, FromRequestParts, Request};
-use axum::http::Uri;
+use axum::body::Body;
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::request::Parts;
+use axum::http::{Method, Uri};
+use axum::middleware::Next;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
+use super::Shared;
 use crate::error::{ApiError, ApiResult};
 use crate::{Server, body};
 
@@ -40,6 +43,24 @@ impl<T: DeserializeOwned> FromRequest<Arc<Server>> for Document<T> {
             let about_value = message.strip_suffix(&place).filter(|_| error.is_data());
             ApiError::invalid(about_value.map_or_else(|| format!("bad JSON body: {message}"), String::from))
         })
+    }
+}
+
+/// A `DELETE` takes its keys in the URL, and other changes in the body. One in the other place would go unread.
+pub(super) async fn refuse_misplaced_keys(State(server): Shared, request: Request, next: Next) -> ApiResult {
+    match *request.method() {
+        Method::DELETE => {
+            let (head, body) = request.into_parts();
+            let body = small_body(&server, Request::from_parts(head.clone(), body)).await?;
+            if !matches!(body.trim_ascii(), b"" | b"{}" | b"null") {
+                return Err(ApiError::invalid("a DELETE takes its keys in the URL, and no body"));
+            }
+            Ok(next.run(Request::from_parts(head, Body::empty())).await)
+        }
+        Method::POST | Method::PUT if request.uri().query().is_some_and(|query| !query.is_empty()) => {
+            Err(ApiError::invalid("this request takes its keys in a JSON body, and none in the URL"))
+        }
+        _ => Ok(next.run(request).await),
     }
 }
 

@@ -123,10 +123,15 @@ impl Host for Reading {
         Ok(self.server.fresh().await?.1)
     }
 
-    async fn commit(&self, change: Change) -> Outcome<()> {
+    async fn commit(&self, changes: Vec<Change>) -> Outcome<()> {
         let session = self.server.session().await?;
-        let work = destroy(&self.server, &session, vec![change], false);
+        let work = destroy(&self.server, &session, changes, false);
         Ok(on_behalf_of(&self.server, &self.caller, self.address, work).await.map(drop)?)
+    }
+
+    async fn present_time(&self) -> Outcome<i64> {
+        let session = self.server.session().await?;
+        Ok(retention::confirmed(session.shards.present_time()).await?)
     }
 
     async fn set_retention(&self, database: &str, period: Duration) -> Outcome<()> {

@@ -53,6 +53,7 @@ fn router(server: Arc<Server>) -> Router {
         .route("/api/cluster", get(cluster::view))
         .route("/metrics", get(observe::metrics));
     let for_the_operator = configure::changes()
+        .route_layer(from_fn_with_state(server.clone(), input::refuse_misplaced_keys))
         .route("/api/upgrade/{action}", post(upgrade::act))
         .route("/api/upgrade/holds", axum::routing::put(holds::put).delete(holds::end))
         .route("/api/upgrade/roll", get(holds::roll).put(holds::save_roll))

@@ -125,7 +125,14 @@ pub(super) async fn set_on_new(
 
 /// What has expired by this time stays expired for good, so this node's clock alone will not do.
 pub(super) async fn settled_time(session: &windlass_node::Session) -> ApiResult<i64> {
-    let now = timeout(CATALOG_PATIENCE, session.shards.settled_time()).await;
+    confirmed(session.shards.settled_time()).await
+}
+
+/// A reading of the cluster's time, or the refusal to go on without one.
+pub(in crate::routes) async fn confirmed(
+    reading: impl Future<Output = Result<i64, impl std::fmt::Display>>,
+) -> ApiResult<i64> {
+    let now = timeout(CATALOG_PATIENCE, reading).await;
     now.map_err(|_| ApiError::unavailable("the time cannot be confirmed: the store is not answering"))?
         .map_err(ApiError::unavailable)
 }

@@ -1,10 +1,9 @@
 //! Deleting rows by time and tags.
 
-use std::collections::BTreeMap;
-
 use axum::extract::State;
 use chrono::DateTime;
-use serde::Deserialize;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use windlass_catalog::{Change, RowFilter};
 
 use super::{column_named, find_table};
@@ -21,8 +20,25 @@ pub(super) struct Deletion {
     start: Option<String>,
     /// Not included.
     stop: Option<String>,
-    #[serde(default)]
-    tags: BTreeMap<String, String>,
+    #[serde(default, deserialize_with = "pairs")]
+    tags: Vec<(String, String)>,
+}
+
+/// A map would keep only the last value of a tag that is given twice, which the catalog refuses.
+fn pairs<'de, D: Deserializer<'de>>(object: D) -> Result<Vec<(String, String)>, D::Error> {
+    struct Pairs;
+    impl<'de> Visitor<'de> for Pairs {
+        type Value = Vec<(String, String)>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("a map of tags to their values")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+            std::iter::from_fn(|| map.next_entry().transpose()).collect()
+        }
+    }
+    object.deserialize_map(Pairs)
 }
 
 pub(super) async fn remove(State(server): Shared, Document(order): Document<Deletion>) -> ApiResult<()> {
