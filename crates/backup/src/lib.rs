@@ -25,7 +25,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use windlass_base::Env;
 use windlass_blob::s3::{S3, S3Args, SegmentStoreArgs};
-use windlass_blob::{Bucket, StoreError, pairing};
+use windlass_blob::{Bucket, RESTORED_KEY, StoreError, pairing};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::contents::Contents;
@@ -135,7 +135,7 @@ fn connect(args: &S3Args) -> Result<Bucket, StoreError> {
 /// Keys that are about the bucket, and are no part of the cluster's data. A starting node leaves trials even in an
 /// emptied bucket that it then refuses, which must still count as empty.
 fn is_left_out(key: &str) -> bool {
-    key.starts_with("cluster/trial-") || pairing::is_own(key) || key == pairing::MARK
+    key.starts_with("cluster/trial-") || pairing::is_own(key) || [pairing::MARK, RESTORED_KEY].contains(&key)
 }
 
 /// The reasons why objects could not be copied, as the lines of an error.

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::Env;
 use windlass_blob::pairing::{self, Pairer};
 use windlass_blob::s3::Unreadable;
-use windlass_blob::{Bucket, Created, Listed, RESTORE_MARKER, StoreError, Swapped};
+use windlass_blob::{Bucket, Created, Listed, RESTORE_MARKER, RESTORED_KEY, StoreError, Swapped};
 
 use crate::index::{Entry, Index, stamp};
 use crate::{
@@ -96,6 +96,7 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
         // An older form of a lost object would be taken for the right one.
         delete(&bucket, &Vec::from_iter(failures.keys().filter(|key| present.contains_key(*key)).cloned()))
             .await?;
+        bucket.put(RESTORED_KEY, format!("{:016x}", Env::system().random()).into()).await?;
         bucket.delete(RESTORE_MARKER).await?;
     }
     let outcome = if stays_unfinished {

@@ -21,3 +21,7 @@ pub use tiers::{Segments, pairing};
 /// A restore puts this key first and deletes it last. It sorts after every entry of the catalog's log, so no
 /// node of any release starts on a bucket that holds it.
 pub const RESTORE_MARKER: &str = "catalog/log/restoring";
+
+/// A restore leaves a new random body here as it opens the bucket, to show that the bucket went back on purpose.
+/// No backup holds it.
+pub const RESTORED_KEY: &str = "cluster/restored";
