@@ -90,6 +90,13 @@ impl Endpoint {
             takes_writes: AtomicBool::new(false),
         })
     }
+
+    /// Has keyed TLS tried before the next request, unless the URL itself asks for TLS.
+    fn reconsider(&self) {
+        if !self.url.starts_with("https:") {
+            self.way.reconsider();
+        }
+    }
 }
 
 fn builder() -> ClientBuilder {
@@ -103,7 +110,7 @@ fn builder() -> ClientBuilder {
 
 fn keyed_client(args: &S3Args) -> Result<Option<Client>, String> {
     let pairs = args.key_pairs();
-    if pairs.is_empty() || args.endpoints.iter().any(|url| url.starts_with("https:")) {
+    if pairs.is_empty() || args.endpoints.iter().all(|url| url.starts_with("https:")) {
         return Ok(None);
     }
     let config = keyed::client(keyed::keys(Purpose::StoreClients, pairs.iter().map(|pair| &pair.secret)));
@@ -147,7 +154,7 @@ impl Endpoints {
         let is_here = |it: &Endpoint| {
             ["localhost:", "127.0.0.1:", "[::1]:"].iter().any(|host| it.address.starts_with(host))
         };
-        all.iter().filter(|it| keyed_client.is_some() && !is_here(it)).for_each(|it| it.way.reconsider());
+        all.iter().filter(|it| keyed_client.is_some() && !is_here(it)).for_each(Endpoint::reconsider);
         Ok(Self {
             client: client(args)?,
             keyed_client,
@@ -199,18 +206,20 @@ impl Endpoints {
             };
             self.count_probe();
             let keyed = client.head(format!("{}/health", self.all[at].keyed_url)).timeout(CONNECT_TIMEOUT);
-            keyed.send().await.map_or_else(
-                |error| {
-                    let (store, error) = (self.url(at), describe(&error));
+            let Err(error) = keyed.send().await else { return Tried::Keyed };
+            let tried = Tried::of(&error);
+            let (store, error) = (self.url(at), describe(&error));
+            match tried {
+                Tried::Failed => {
                     tracing::warn!(
                         store,
                         error,
                         "cannot encrypt the link, as with a wrong key or an HTTP proxy"
-                    );
-                    Tried::Failed
-                },
-                |_| Tried::Keyed,
-            )
+                    )
+                }
+                _ => tracing::warn!(store, error, "the store offers TLS, but that connection got no answer"),
+            }
+            tried
         };
         // Requests take turns at the trial, so behind a silent one they would wait without end.
         match timeout(STALL_TIMEOUT, self.way(at).settle(trial)).await {
@@ -343,7 +352,7 @@ impl Endpoints {
         }
         self.all[at].takes_writes.store(headers.contains_key(writes::wire::OFFER_HEADER), Ordering::Relaxed);
         if self.keyed_client.is_some() && headers.contains_key(KEYED_HEADER) {
-            self.all.iter().for_each(|it| it.way.reconsider());
+            self.all.iter().for_each(Endpoint::reconsider);
         }
         let offers = headers.contains_key(OFFER_HEADER);
         if offers || named.is_some() {

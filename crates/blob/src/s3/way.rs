@@ -1,9 +1,12 @@
 //! Whether an `http` endpoint is reached as it is, or through TLS that is keyed from the secret key.
 //!
 //! `windlass store` offers that to clients on other machines, once its level rules out a process that cannot. The
-//! offer may have come through a balancer that speaks only HTTP, so it is tried first. After it has worked once,
-//! the endpoint is never again reached without.
+//! offer may have come through a balancer that speaks only HTTP, so it is tried first. Only an answer can show
+//! that it does not work: a connection that breaks or stalls shows nothing. After it has worked once, the endpoint is
+//! never again reached without.
 
+use std::error::Error;
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -20,8 +23,22 @@ const REST: Duration = Duration::from_secs(60);
 pub enum Tried {
     Keyed,
     NotOffered,
+    /// What answered does not speak TLS, or has another key.
     Failed,
     Silent,
+}
+
+impl Tried {
+    /// TLS reports what it received and cannot accept as invalid data. All else is the network's doing.
+    pub fn of(error: &(dyn Error + 'static)) -> Self {
+        let cause = match error.downcast_ref::<io::Error>() {
+            Some(error) if error.kind() == io::ErrorKind::InvalidData => return Self::Failed,
+            // Its `source` passes over the error that it wraps.
+            Some(error) => error.get_ref().map(|inner| inner as &(dyn Error + 'static)),
+            None => error.source(),
+        };
+        cause.map_or(Self::Silent, Self::of)
+    }
 }
 
 #[derive(Default)]
