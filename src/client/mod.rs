@@ -4,16 +4,18 @@ pub mod query;
 mod shell;
 pub mod write;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use reqwest::{Certificate, Method, RequestBuilder, Response};
+use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use windlass_local::{Cluster, Role};
-use windlass_server::api::ClusterView;
+use windlass_server::api::{ClusterView, NodeView};
 
 use crate::up::DEFAULT_DIR;
 
@@ -39,6 +41,11 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// The URL that was asked for, if any.
+    pub fn url(&self) -> Option<&str> {
+        Some(self.url.as_deref()?.trim_end_matches('/'))
+    }
+
     pub fn open(&self) -> Result<Client> {
         let local = Cluster::read(Path::new(DEFAULT_DIR)).ok();
         let nodes = || local.iter().flat_map(|cluster| cluster.with_role(Role::Node));
@@ -49,7 +56,7 @@ impl Connection {
         let running = || {
             nodes().filter(|node| node.running_pid().is_some()).map(|node| node.url.as_str()).find(listens)
         };
-        let url = self.url.as_deref().or_else(running).unwrap_or(DEFAULT_URL).trim_end_matches('/');
+        let url = self.url().or_else(running).unwrap_or(DEFAULT_URL);
         if !url.starts_with("http://") && !url.starts_with("https://") {
             bail!("--url must start with http:// or https://, as in {DEFAULT_URL}");
         }
@@ -59,41 +66,82 @@ impl Connection {
         let token =
             self.token.as_ref().or(local_token).context("no token: pass --token or set WINDLASS_TOKEN")?;
 
-        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
-        if let Some(path) = &self.ca {
+        let read = |path: &PathBuf| {
             let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
-        } else if url.starts_with("http://") {
-            // Loading the system's certificates would take longer than most commands.
-            http = http.tls_certs_only([]);
-        }
-        if ["://127.", "://localhost:", "://[::1]"].iter().any(|loopback| url.contains(loopback)) {
-            http = http.no_proxy();
-        }
-        Ok(Client { http: http.build()?, url: url.into(), token: token.clone() })
+            anyhow::Ok(Certificate::from_pem_bundle(&pem)?)
+        };
+        let roots = self.ca.as_ref().map(read).transpose()?;
+        let is_loopback = ["://127.", "://localhost:", "://[::1]"].iter().any(|it| url.contains(it));
+        let settings = move || {
+            let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
+            if let Some(roots) = &roots {
+                http = http.tls_certs_only(roots.clone());
+            }
+            if is_loopback { http.no_proxy() } else { http }
+        };
+        Client::new(settings, url, token)
     }
 }
+
+type Deferred<T> = LazyLock<T, Box<dyn FnOnce() -> T + Send>>;
 
 /// One node, and the token for it.
 #[derive(Clone)]
 pub struct Client {
-    http: reqwest::Client,
+    plain: reqwest::Client,
+    /// Made when the first `https` URL is met: loading the system's certificates takes longer than most commands.
+    secure: Arc<Deferred<reqwest::Client>>,
+    /// Whether the first URL was `https`. The token then stays within TLS, which may end at a proxy before plain nodes.
+    needs_tls: bool,
     url: String,
     token: String,
 }
 
+fn has_tls(url: &str) -> bool {
+    url.starts_with("https:")
+}
+
 impl Client {
     pub fn local(url: &str, token: &str) -> Self {
-        Self::new(windlass_local::http_client(), url, token)
+        Self::new(|| reqwest::Client::builder().no_proxy(), url, token).expect("the settings are valid")
     }
 
-    pub fn new(http: reqwest::Client, url: &str, token: &str) -> Self {
-        Self { http, url: url.into(), token: token.into() }
+    pub fn new(
+        settings: impl Fn() -> ClientBuilder + Send + 'static,
+        url: &str,
+        token: &str,
+    ) -> Result<Self> {
+        let plain = settings().tls_certs_only([]).build()?;
+        // A system may have no certificates at all. A request then fails as for any unknown issuer.
+        let distrusting = plain.clone();
+        let secure = Deferred::new(Box::new(move || settings().build().unwrap_or(distrusting)));
+        Ok(Self {
+            plain,
+            secure: Arc::new(secure),
+            needs_tls: has_tls(url),
+            url: url.into(),
+            token: token.into(),
+        })
     }
 
-    /// Another node of the same cluster.
+    /// Another node of the same cluster. Its requests carry the token only if it [may be sent](Self::may_tell) there.
     pub fn at(&self, url: &str) -> Self {
         Self { url: url.into(), ..self.clone() }
+    }
+
+    pub fn may_tell(&self, url: &str) -> bool {
+        has_tls(url) || !self.needs_tls
+    }
+
+    /// Whether this URL leads to the cluster of `view`. From another machine, a node's own URL may lead anywhere.
+    /// A cluster that was restored from a backup has the same ID, so a run of some node must be common to both.
+    pub async fn is_of(&self, view: &ClusterView) -> bool {
+        let request = self.request(Method::GET, "/api/cluster").timeout(CONNECT_TIMEOUT);
+        let Ok(response) = self.send(request).await else { return false };
+        let Ok(other) = response.json::<ClusterView>().await else { return false };
+        let run = |node: &NodeView| (node.incarnation, node.joined_at.clone());
+        let runs: BTreeSet<_> = view.nodes.iter().map(run).collect();
+        other.cluster_id == view.cluster_id && other.nodes.iter().any(|node| runs.contains(&run(node)))
     }
 
     /// This node or, while releases are mixed, one of the newest if it can be reached. Only that one knows
@@ -108,10 +156,9 @@ impl Client {
             newest.min_by_key(|node| node.url != self.url).filter(|_| !view.upgrade.blockers.is_empty())
         {
             let other = self.at(&node.url);
-            // The token must not leave TLS, which a proxy in front of plain nodes may be providing.
-            let is_as_safe = other.url.starts_with("https:") || self.url.starts_with("http:");
-            if is_as_safe
+            if self.may_tell(&node.url)
                 && other.send(other.request(Method::GET, "/ready").timeout(CONNECT_TIMEOUT)).await.is_ok()
+                && other.is_of(&view).await
             {
                 return Ok(other);
             }
@@ -120,7 +167,9 @@ impl Client {
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
+        let http = if has_tls(&self.url) { &self.secure } else { &self.plain };
+        let request = http.request(method, format!("{}{path}", self.url));
+        if self.may_tell(&self.url) { request.bearer_auth(&self.token) } else { request }
     }
 
     /// Sends a request. A refusal becomes an error with the node's own reason.

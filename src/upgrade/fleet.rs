@@ -1,10 +1,14 @@
 //! A cluster whose nodes come and go, as seen through whichever of them answers.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use futures::{Stream, StreamExt, stream};
 use reqwest::{Method, StatusCode};
-use windlass_roll::Roll;
+use windlass_catalog::Hold;
+use windlass_roll::{Roll, knows_rolls};
 use windlass_server::api::{ClusterView, NodeView};
 
 use super::questions::PATIENCE;
@@ -63,7 +67,12 @@ impl Fleet {
         let mut outcome = Ok(());
         for client in clients {
             let request = client.request(Method::GET, "/api/cluster").timeout(PATIENCE);
-            match async { anyhow::Ok(client.send(request).await?.json().await?) }.await {
+            let view = async {
+                let view: ClusterView = client.send(request).await?.json().await?;
+                ensure!(view.cluster_id == self.view.cluster_id, "a node's URL leads to another cluster");
+                Ok(view)
+            };
+            match view.await {
                 Ok(view) => {
                     self.client = client;
                     self.take_in(view);
@@ -81,26 +90,49 @@ impl Fleet {
             && client.send(client.request(Method::GET, "/ready").timeout(PATIENCE)).await.is_ok()
     }
 
-    /// Gives one of the orders that every release takes.
-    pub async fn order(&mut self, action: &str) -> Result<()> {
-        self.look().await?;
-        super::order(&self.client, action, &[])
-            .await
-            .map(drop)
-            .with_context(|| format!("cannot {action} the level"))
+    pub async fn unready(&self) -> Vec<&NodeView> {
+        let ready = join_all(self.view.nodes.iter().map(|node| self.is_ready(node))).await;
+        self.view.nodes.iter().zip(ready).filter(|(_, ready)| !ready).map(|(node, _)| node).collect()
     }
 
-    /// The members that may know of rolls, the likeliest first.
-    fn state_holders(&self) -> Vec<Client> {
-        let mut members: Vec<_> = self.view.nodes.iter().collect();
+    /// Fails if a member can be reached only in a way that the token must not take.
+    pub fn check_tls(&self) -> Result<()> {
+        match self.view.nodes.iter().find(|node| !self.client.may_tell(&node.url)) {
+            Some(NodeView { name, url, .. }) => bail!(
+                "a roll asks each node at its own URL, and that of {name} has no TLS. The token was given for https, so \
+                 it is not sent there. If this network may carry it in clear, pass --url {url}"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Begins the unnamed hold, which every release honours.
+    pub async fn hold(&mut self) -> Result<()> {
+        self.look().await?;
+        self.take_in(super::order(&self.client, "hold", &[]).await.context("cannot hold the level")?);
+        Ok(())
+    }
+
+    /// The members that can store a roll.
+    pub fn keepers(&self) -> impl Iterator<Item = &NodeView> {
+        self.view.nodes.iter().filter(|node| knows_rolls(&node.version))
+    }
+
+    /// Those of them that answer at their URL, the likeliest first.
+    fn state_holders(&self) -> impl Stream<Item = Client> {
+        let mut members: Vec<_> = self.keepers().collect();
         members
             .sort_by_key(|node| (node.state != "active", u16::MAX - node.level, u64::MAX - node.incarnation));
-        members.into_iter().take(MOST_ASKED).map(|node| self.at(node)).collect()
+        stream::iter(members).take(MOST_ASKED).filter_map(async |node| {
+            let client = self.at(node);
+            client.is_of(&self.view).await.then_some(client)
+        })
     }
 
     /// The latest roll. The outer `None` means that no node could say, as none of release 0.4.0 or earlier can.
     pub async fn read_roll(&self) -> Option<Option<Roll>> {
-        for client in self.state_holders() {
+        let mut holders = pin!(self.state_holders());
+        while let Some(client) = holders.next().await {
             if let Ok(roll) = client.json(client.request(Method::GET, ROLL)).await {
                 return Some(roll);
             }
@@ -110,7 +142,8 @@ impl Fleet {
 
     /// Saves the roll in place of the one that `follows` drove. Returns whether any node could.
     pub async fn save_roll(&self, roll: &Roll, follows: &str) -> Result<bool> {
-        for client in self.state_holders() {
+        let mut holders = pin!(self.state_holders());
+        while let Some(client) = holders.next().await {
             let request = client.request(Method::PUT, ROLL).query(&[("follows", follows)]).json(roll);
             match request.timeout(PATIENCE).send().await.map(|response| response.status()) {
                 Ok(StatusCode::CONFLICT) => {
@@ -121,5 +154,18 @@ impl Fleet {
             }
         }
         Ok(false)
+    }
+
+    /// Ends the roll's hold and leaves no roll stored. Returns whether any node could, or found no hold to end.
+    pub async fn forget_roll(&self) -> bool {
+        let mut holders = pin!(self.state_holders());
+        while let Some(client) = holders.next().await {
+            let request = client.request(Method::DELETE, "/api/upgrade/holds").query(&[("name", Hold::ROLL)]);
+            let status = request.timeout(PATIENCE).send().await.map(|response| response.status());
+            if status.is_ok_and(|status| status.is_success() || status == StatusCode::NOT_FOUND) {
+                return true;
+            }
+        }
+        false
     }
 }

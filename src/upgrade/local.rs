@@ -26,6 +26,8 @@ pub struct Local {
     dir: PathBuf,
     cluster: Mutex<Cluster>,
     binary: Option<PathBuf>,
+    /// That binary's release.
+    pub version: Option<String>,
     levels: Option<Levels>,
     binaries: BTreeMap<String, Binaries>,
 }
@@ -43,7 +45,7 @@ impl Local {
         let cluster =
             Cluster::read(dir).context("no cluster started with `up` was found: pass --dir, or --exec")?;
         let binary = binary.map(std::path::absolute).transpose()?;
-        let mut levels = None;
+        let (mut release, mut levels) = (None, None);
         if let Some(binary) = &binary {
             // Found out before any node is stopped.
             let version = std::process::Command::new(binary).arg("--version").output();
@@ -51,12 +53,13 @@ impl Local {
             let version = version.strip_prefix(b"windlass ");
             let version =
                 version.with_context(|| format!("{} is not a windlass binary", binary.display()))?;
-            levels = Levels::of(&String::from_utf8_lossy(version));
+            let version = String::from_utf8_lossy(version);
+            (release, levels) = (version.split_whitespace().next().map(String::from), Levels::of(&version));
         }
         let dir = std::path::absolute(dir)?;
         let list = std::fs::read(dir.join(EARLIER).join(LIST)).ok();
         let binaries = list.and_then(|list| serde_json::from_slice(&list).ok()).unwrap_or_default();
-        Ok(Self { dir, cluster: Mutex::new(cluster), binary, levels, binaries })
+        Ok(Self { dir, cluster: Mutex::new(cluster), binary, version: release, levels, binaries })
     }
 
     /// Notes what each process runs now, as what a bad verdict goes back to. One that the last roll left on trial
@@ -92,6 +95,10 @@ impl Local {
         };
         let store = join_all(self.all(Role::Store).iter().map(store_level)).await.into_iter().flatten().max();
         levels.reach(Levels { database: view.committed_level, store: store.unwrap_or(1) })
+    }
+
+    pub fn has_node_at(&self, url: &str) -> bool {
+        self.all(Role::Node).iter().any(|node| node.url == url)
     }
 
     fn all(&self, role: Role) -> Vec<Process> {

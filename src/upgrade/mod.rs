@@ -2,6 +2,7 @@
 
 mod counters;
 mod fleet;
+mod ledger;
 mod levels;
 mod local;
 mod observer;

@@ -1,6 +1,6 @@
 //! Measures a window: what every node counted, and what test requests showed from outside.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
@@ -22,17 +22,26 @@ const ROUNDS: u32 = 40;
 const MOST_DATABASES: usize = 8;
 /// The level of release 0.3.0.
 const LAST_TO_REFUSE_EMPTY_WRITES: u16 = 32;
+/// For how many windows after its shards have moved a [forgetful](Observer::forgetful) observer expects an answer to stay.
+const WINDOWS_AFTER_A_MOVE: u32 = 6;
 
 /// A question, with what was seen of it before the roll.
 struct Known {
     question: Question,
     answer: Option<Value>,
     latencies: Latencies,
+    /// The runs that own its database's shards, and the windows for which they have.
+    owners: Vec<u64>,
+    unmoved: u32,
 }
 
 pub struct Observer {
     length: Duration,
     known: Vec<Known>,
+    /// The windows after a move at which a changed answer becomes the expected one.
+    memory: u32,
+    /// The URLs from which any answer has come, be it an error.
+    heard: BTreeSet<String>,
     /// The run of each node, and its totals, at the end of the last window.
     last: BTreeMap<String, (u64, Option<Counters>)>,
 }
@@ -54,7 +63,16 @@ struct Round<'a> {
 
 impl Observer {
     pub fn new(length: Duration) -> Self {
-        Self { length, known: Vec::new(), last: BTreeMap::new() }
+        Self { length, known: Vec::new(), memory: u32::MAX, heard: BTreeSet::new(), last: BTreeMap::new() }
+    }
+
+    /// For a watch of hours or days, in which rows expire and people change them. A wrong owner shows as it takes over.
+    pub fn forgetful(self) -> Self {
+        Self { memory: WINDOWS_AFTER_A_MOVE, ..self }
+    }
+
+    pub fn has_heard(&self, node: &NodeView) -> bool {
+        self.heard.contains(&node.url)
     }
 
     /// Chooses the test queries. Up to half are about databases that have shards on the `first` nodes to restart.
@@ -65,7 +83,13 @@ impl Observer {
         let (early, late) = theirs.split_at(theirs.len().min(MOST_DATABASES / 2));
         let chosen = early.iter().chain(&rest).chain(late).take(MOST_DATABASES);
         let questions = join_all(chosen.map(|(database, _)| Question::about(client, database))).await;
-        let unseen = |question| Known { question, answer: None, latencies: Latencies::default() };
+        let unseen = |question| Known {
+            question,
+            answer: None,
+            latencies: Latencies::default(),
+            owners: Vec::new(),
+            unmoved: 0,
+        };
         self.known = questions.into_iter().flatten().map(unseen).collect();
     }
 
@@ -89,16 +113,21 @@ impl Observer {
     pub async fn watch(&mut self, fleet: &mut Fleet, is_on_trial: impl Fn(&NodeView) -> bool) -> Window {
         self.meet(fleet).await;
         let members = fleet.view.nodes.clone();
+        let can_be_asked = |node: &&NodeView| node.state == "active" && fleet.client.may_tell(&node.url);
         let (trial, others): (Vec<_>, Vec<_>) =
-            members.iter().filter(|node| node.state == "active").partition(|node| is_on_trial(node));
+            members.iter().filter(can_be_asked).partition(|node| is_on_trial(node));
         let rounds = (0..ROUNDS).map(|number| {
             let [trial, other] = [&trial, &others].map(|nodes| nodes.choose(&mut rand::rng()).copied());
             self.round(fleet, number, trial, other)
         });
-        let (rounds, owned, ()) =
-            tokio::join!(join_all(rounds), self.owned_by(fleet, &trial), sleep(self.length));
+        let (rounds, ()) = tokio::join!(join_all(rounds), sleep(self.length));
         // Whatever keeps every node from answering shows as failed test requests.
         _ = fleet.look().await;
+        // Asked last, so that no answer of a new owner is taken for its predecessor's.
+        let owned = self.follow_owners(fleet, &is_on_trial).await;
+        let visits = rounds.iter().flat_map(|round| [&round.other, &round.trial]).flatten();
+        let answered = visits.filter(|visit| visit.query.status.or(visit.ping.status).is_some());
+        self.heard.extend(answered.map(|visit| visit.node.url.clone()));
 
         let mut window = Window::default();
         self.count(fleet, &mut window).await;
@@ -122,7 +151,10 @@ impl Observer {
         window.nodes.retain(|name, _| fleet.member(name).is_some_and(|node| node.state == "active"));
         match trial.is_empty() {
             true => self.remember(&rounds),
-            false => window.changed = self.changes(&rounds, &owned),
+            false => {
+                window.changed = self.changes(&rounds, &owned);
+                self.learn(&rounds, &owned);
+            }
         }
         window
     }
@@ -188,18 +220,33 @@ impl Observer {
         Round { question: index, other, trial, differing }
     }
 
-    /// The numbers of the questions about databases that have a shard on one of `nodes`.
-    async fn owned_by(&self, fleet: &Fleet, nodes: &[&NodeView]) -> Vec<usize> {
-        let (mut owned, mut first) = (Vec::new(), 0);
-        let Some(client) = nodes.first().map(|node| fleet.at(node)) else { return owned };
-        for alike in self.known.chunk_by(|a, b| a.question.database == b.question.database) {
-            let owners = questions::owners(&client, &alike[0].question.database).await;
-            if nodes.iter().any(|node| owners.contains(&node.name)) {
-                owned.extend(first..first + alike.len());
-            }
-            first += alike.len();
+    /// Notes whose shards have moved. Returns the numbers of the questions about databases with a shard on trial.
+    async fn follow_owners(&mut self, fleet: &Fleet, is_on_trial: impl Fn(&NodeView) -> bool) -> Vec<usize> {
+        let databases: BTreeSet<_> = self.known.iter().map(|known| known.question.database.clone()).collect();
+        let found =
+            join_all(databases.iter().map(|database| questions::owners(&fleet.client, database))).await;
+        let found: BTreeMap<_, _> = databases.iter().zip(found).collect();
+        let mut owned = Vec::new();
+        for (index, known) in self.known.iter_mut().enumerate() {
+            let names = &found[&known.question.database];
+            let owners: Vec<_> = fleet.view.nodes.iter().filter(|node| names.contains(&node.name)).collect();
+            let runs: Vec<_> = owners.iter().map(|node| node.incarnation).collect();
+            known.unmoved =
+                if runs == known.owners && !runs.is_empty() { known.unmoved.saturating_add(1) } else { 0 };
+            known.owners = runs;
+            owned.extend(owners.into_iter().any(&is_on_trial).then_some(index));
         }
         owned
+    }
+
+    /// A watch that began with nodes on trial has no window from before, but the earlier release still owns shards.
+    fn learn(&mut self, rounds: &[Round<'_>], owned: &[usize]) {
+        for (index, known) in self.known.iter_mut().enumerate() {
+            let is_first = known.answer.is_none() && !known.owners.is_empty() && !owned.contains(&index);
+            if is_first || known.unmoved > self.memory {
+                known.answer = settled(replies(rounds, index)).cloned().or(known.answer.take());
+            }
+        }
     }
 
     /// Keeps each question's latencies, and its answer if that stood still.

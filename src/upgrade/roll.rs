@@ -10,10 +10,11 @@ use tokio::time::{Instant, sleep};
 use windlass_roll::{Action, Node, Observation, Outcome, Phase, Plan, Roll, judge, step};
 
 use super::fleet::Fleet;
+use super::ledger::Ledger;
 use super::local::Local;
 use super::observer::Observer;
 use super::restart::{POLL, Patience, Release, Restart, Restarter, shell};
-use crate::client::Connection;
+use crate::client::{Client, Connection};
 use crate::up::DEFAULT_DIR;
 
 const PATIENCE: Patience = Patience { whole: Duration::from_secs(300), start: Duration::from_secs(40) };
@@ -78,9 +79,11 @@ struct Driver<'a> {
     fleet: Fleet,
     observer: Observer,
     roll: Roll,
-    /// The driver of the roll in the catalog, once that has been read. Only a node of 0.5.0 or later can read it.
-    follows: Option<String>,
-    saved: String,
+    ledger: Ledger,
+    /// The version that every node must come back with, if one was named.
+    wanted: Option<String>,
+    /// The nodes that an earlier command had begun to restart when it was cut short.
+    cut_short: Vec<String>,
     was_judged: bool,
     /// Why the roll cannot go on, if not for its verdict.
     obstacle: Option<String>,
@@ -89,6 +92,7 @@ struct Driver<'a> {
 pub async fn run(args: Args, connection: &Connection) -> Result<()> {
     ensure!(args.window >= SHORTEST_WINDOW, "--window must be at least {SHORTEST_WINDOW:?}");
     let patience = args.timeout.map_or(PATIENCE, |whole| Patience { whole, start: whole });
+    let mut wanted = args.to.clone();
     let (restarter, client) = match &args.exec {
         Some(exec) => {
             (Restarter::Commands { exec: exec.clone(), undo: args.undo_exec.clone() }, connection.open()?)
@@ -96,17 +100,28 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
         None => {
             let local = Local::open(&args.dir, args.binary.as_deref())?;
             let client = local.start_essentials(patience).await?;
+            if let Some(url) = connection.url().filter(|url| !local.has_node_at(url)) {
+                ensure!(
+                    is_same_cluster(connection, &client).await?,
+                    "{url} does not answer as the cluster in {}, so no node was restarted. To roll the cluster at \
+                     that URL pass --exec, and for the one in the folder leave out --url and WINDLASS_URL",
+                    args.dir.display()
+                );
+            }
+            wanted = wanted.or(local.version.clone());
             (Restarter::Local(local), client)
         }
     };
     let fleet = Fleet::open(client).await?;
+    fleet.check_tls()?;
     let size = fleet.view.nodes.len() + fleet.view.absent.len();
     ensure!(
         size == 1 || args.batch.is_none_or(|batch| batch.get() < size),
         "--batch must leave a node running"
     );
     let observer = Observer::new(args.window);
-    let (roll, follows, saved, was_judged, obstacle) = Default::default();
+    let (ledger, stored) = Ledger::open(&fleet).await;
+    let (roll, cut_short, was_judged, obstacle) = Default::default();
     let mut driver = Driver {
         args: &args,
         patience,
@@ -114,26 +129,32 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
         fleet,
         observer,
         roll,
-        follows,
-        saved,
+        ledger,
+        wanted,
+        cut_short,
         was_judged,
         obstacle,
     };
-    driver.begin().await?;
+    driver.begin(stored).await?;
     driver.drive().await.context("the roll has stopped; mend the cause and run it again with --resume")?;
     driver.conclude().await
 }
 
+async fn is_same_cluster(connection: &Connection, local: &Client) -> Result<bool> {
+    let view = local.get("/api/cluster").await?;
+    let Ok(named) = connection.open() else { return Ok(false) };
+    Ok(named.is_of(&view).await)
+}
+
 impl Driver<'_> {
-    /// Takes up the stored roll or makes a new one, and holds the level.
-    async fn begin(&mut self) -> Result<()> {
-        let (args, stored) = (self.args, self.fleet.read_roll().await);
-        self.follows =
-            stored.as_ref().map(|roll| roll.as_ref().map(|it| it.driver.clone()).unwrap_or_default());
+    /// Takes up the stored roll, or makes a new one.
+    async fn begin(&mut self, stored: Option<Roll>) -> Result<()> {
+        let args = self.args;
         let binary = args.binary.as_deref().map(std::path::absolute).transpose()?;
         let target = args.to.clone().or(binary.map(|path| path.display().to_string())).unwrap_or_default();
-        let unfinished = stored.flatten().filter(|roll| roll.phase != Phase::Passed).unwrap_or_default();
+        let unfinished = stored.filter(|roll| roll.phase != Phase::Passed).unwrap_or_default();
         let resumes = !unfinished.driver.is_empty()
+            && unfinished.is_to(&target)
             && match unfinished.phase {
                 Phase::Rolling => {
                     args.resume.is_some() || (!target.is_empty() && target == unfinished.target)
@@ -153,20 +174,19 @@ impl Driver<'_> {
         }
         if resumes {
             println!("carrying on. {}", unfinished.summary());
+            self.cut_short.clone_from(&unfinished.restarting);
             self.roll = unfinished;
         } else {
-            (self.roll.target, self.roll.took_hold) = (target, unfinished.took_hold);
+            self.roll.target = target;
         }
+        if let Some(wanted) = self.wanted.as_ref().filter(|_| self.roll.phase != Phase::Rejected) {
+            self.roll.to.clone_from(wanted);
+        }
+        self.roll.was_compared &= !args.no_judge;
         let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         self.roll.driver = format!("{} {:08x}", host.trim(), rand::random::<u32>());
-        if !self.fleet.view.held {
-            // Every release honours this hold, and it is in place before any node could raise the level.
-            self.fleet.order("hold").await?;
-            self.roll.took_hold = true;
-        }
         if !args.no_judge {
-            let canary =
-                self.nodes().into_iter().filter(|it| !it.is_done).min_by_key(|it| (it.is_member, it.leads));
+            let canary = self.nodes().into_iter().filter(|it| !it.is_done).min_by_key(Node::turn);
             let first: Vec<_> = self.roll.on_trial.iter().cloned().chain(canary.map(|it| it.name)).collect();
             self.observer.choose(&self.fleet.client, &first).await;
         }
@@ -211,7 +231,7 @@ impl Driver<'_> {
                 Phase::RollingBack => println!("this is an earlier release, so it is not judged"),
                 _ => {}
             }
-            self.save().await?;
+            self.save(matches!(action, Action::Restart(_)) || self.roll.phase == Phase::Passed).await?;
             outcome = match action {
                 Action::Watch => self.watch().await,
                 Action::Restart(names) => self.restart(&names).await?,
@@ -223,17 +243,23 @@ impl Driver<'_> {
         }
     }
 
-    /// A roll goes on while no node can save it: the unnamed hold then keeps the level down.
-    async fn save(&mut self) -> Result<()> {
-        if self.follows.is_none() {
-            let Some(stored) = self.fleet.read_roll().await else { return Ok(()) };
-            self.follows = Some(stored.map(|it| it.driver).unwrap_or_default());
-        }
-        let text = serde_json::to_string(&self.roll)?;
-        if text != self.saved
-            && self.fleet.save_roll(&self.roll, self.follows.as_deref().unwrap_or("")).await?
-        {
-            (self.saved, self.follows) = (text, Some(self.roll.driver.clone()));
+    /// A release that cannot even save the roll must still be judged and turned back. But it spreads only under the
+    /// hold, and a pass is reported only once it is stored.
+    async fn save(&mut self, is_needed: bool) -> Result<()> {
+        let deadline = Instant::now() + self.patience.start;
+        while !self.ledger.save(&mut self.fleet, &self.roll).await? && is_needed {
+            // Starting what is down may be the very cure.
+            let restarting = &self.roll.restarting;
+            if restarting.iter().any(|name| self.fleet.member(name).is_none()) {
+                break;
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "no node could save the roll within {:?}",
+                self.patience.start
+            );
+            sleep(POLL).await;
+            _ = self.fleet.look().await;
         }
         Ok(())
     }
@@ -245,7 +271,10 @@ impl Driver<'_> {
         let is_lost = |name: &&String| self.fleet.member(name).is_none() && !window.crashed.contains(name);
         let lost: Vec<_> = on_trial.iter().filter(is_lost).cloned().collect();
         window.crashed.extend(lost);
-        if !on_trial.is_empty() && !self.args.no_judge && self.roll.phase == Phase::Rolling {
+        let (view, judges) = (&self.fleet.view, !self.args.no_judge && self.roll.phase == Phase::Rolling);
+        let mut measured = view.nodes.iter().filter(|node| window.nodes.contains_key(&node.name));
+        self.roll.was_compared |= judges && measured.any(|node| node.level <= view.committed_level);
+        if !on_trial.is_empty() && judges {
             self.was_judged = true;
             judge(&window, on_trial, &self.roll.before)
                 .iter()
@@ -255,6 +284,7 @@ impl Driver<'_> {
     }
 
     async fn restart(&mut self, names: &[String]) -> Result<Outcome> {
+        self.fleet.check_tls()?;
         // A node that is down is started whatever state the others are in.
         if names.iter().any(|name| self.fleet.member(name).is_some()) && !self.others_are_ready(names).await?
         {
@@ -262,12 +292,15 @@ impl Driver<'_> {
         }
         let before = self.nodes();
         let fared = self.restarter.restart(&mut self.fleet, names, Release::New, self.patience).await;
+        self.fleet.check_tls()?;
         let (mut untouched, mut faults, mut done) = (Vec::new(), Vec::new(), self.roll.restarted());
         let due = before.iter().filter(|it| !it.is_done || self.roll.on_trial.contains(&it.name)).count();
         for (name, fared) in names.iter().zip(fared) {
             let was = before.iter().find(|node| &node.name == name).cloned().unwrap_or_default();
             let version = self.fleet.member(name).map(|node| node.version.clone()).unwrap_or_default();
-            let obstacle = match (fared, &self.args.to) {
+            // A roll back is not judged, so it must not bring a newer release after all.
+            let is_astray = self.roll.phase == Phase::RollingBack && version != was.version;
+            let obstacle = match (fared, self.wanted.as_ref().or(is_astray.then_some(&self.roll.to))) {
                 (Restart::Back(_), Some(wanted)) if &version != wanted => {
                     format!("{name} came back as version {version}, not {wanted}")
                 }
@@ -285,6 +318,10 @@ impl Driver<'_> {
                     continue;
                 }
                 (Restart::Untouched(why), _) if was.is_member => why,
+                (Restart::Untouched(fault), _) if self.cut_short.contains(name) => {
+                    faults.push(fault);
+                    continue;
+                }
                 (Restart::Untouched(why), _) => {
                     format!(
                         "{name} is down, and if it is retired run `windlass upgrade forget {name}`: {why}"
@@ -294,6 +331,7 @@ impl Driver<'_> {
             self.obstacle = Some(obstacle);
             untouched.push(name.clone());
         }
+        self.cut_short.clear();
         self.observer.expect(&self.fleet, names).await;
         Ok(Outcome::Restarted { untouched, faults })
     }
@@ -306,15 +344,13 @@ impl Driver<'_> {
             if self.fleet.view.absent.iter().any(|node| !restarting.contains(&node.name)) {
                 return Ok(false);
             }
-            let members = &self.fleet.view.nodes;
-            let ready = join_all(members.iter().map(|node| self.fleet.is_ready(node))).await;
             let unready =
-                members.iter().zip(ready).find(|(node, ready)| !ready && !restarting.contains(&node.name));
+                self.fleet.unready().await.into_iter().find(|node| !restarting.contains(&node.name));
             match (looked, unready) {
                 (Ok(()), None) => return Ok(true),
                 _ if Instant::now() < deadline => sleep(POLL).await,
                 (Err(error), _) => return Err(error),
-                (_, Some((node, _))) => {
+                (_, Some(node)) => {
                     bail!("{} was not ready at {} within {:?}", node.name, node.url, self.patience.whole)
                 }
             }
@@ -334,6 +370,11 @@ impl Driver<'_> {
 
     async fn finish(&mut self) -> Result<Vec<String>> {
         self.fleet.look().await?;
+        if let Some(wanted) = &self.wanted
+            && let Some(node) = self.fleet.view.nodes.iter().find(|node| &node.version != wanted)
+        {
+            bail!("{} runs version {}, not {wanted}", node.name, node.version);
+        }
         let lost: Vec<_> =
             self.fleet.view.absent.iter().map(|node| format!("{} has gone down", node.name)).collect();
         Ok(match &self.restarter {
@@ -348,20 +389,62 @@ impl Driver<'_> {
         })
     }
 
-    async fn undo(&mut self, names: Vec<String>) -> Result<Outcome> {
+    async fn undo(&mut self, mut names: Vec<String>) -> Result<Outcome> {
+        if names.iter().any(|name| self.fleet.member(name).is_some()) {
+            names = self.safe_to_turn_back(names).await?;
+        }
         let fared = self.restarter.restart(&mut self.fleet, &names, Release::Earlier, self.patience).await;
-        for (name, fared) in names.iter().zip(fared) {
+        let (mut back, mut stuck) = (Vec::new(), Vec::new());
+        for (name, fared) in names.into_iter().zip(fared) {
+            let version = self.fleet.member(&name).map_or("", |node| &node.version);
             match fared {
+                Restart::Back(_) if version == self.roll.to && version != self.roll.from => {
+                    println!("{name}: was to be turned back, but runs {version} again");
+                    stuck.push(name);
+                }
                 Restart::Back(took) => {
-                    let version = self.fleet.member(name).map_or("", |node| &node.version);
                     println!("{name}: turned back to {version}, ready again after {took:.1?}");
+                    back.push(name);
+                }
+                Restart::Untouched(why) if !self.roll.on_trial.contains(&name) => {
+                    println!("{name}: is still down: {why}");
+                    stuck.push(name);
                 }
                 Restart::Untouched(why) | Restart::Failed(why) => {
                     bail!("{}\nbut turning back failed: {why}", self.rejection())
                 }
             }
         }
-        Ok(Outcome::Undone(names))
+        Ok(Outcome::Undone { back, stuck })
+    }
+
+    /// Nodes on trial that serve nobody go before the `planned` ones. The others are waited for, but not for long,
+    /// since the rejected release may be what ails them.
+    async fn safe_to_turn_back(&mut self, planned: Vec<String>) -> Result<Vec<String>> {
+        let deadline = Instant::now() + self.patience.start;
+        loop {
+            _ = self.fleet.look().await;
+            let unready = self.fleet.unready().await;
+            let is_idle = |name: &&String| {
+                let is_down = self.fleet.member(name).is_none() || unready.iter().any(|it| it.name == **name);
+                is_down && !self.roll.stuck.contains(name)
+            };
+            let idle: Vec<_> =
+                self.roll.on_trial.iter().filter(is_idle).take(planned.len()).cloned().collect();
+            if !idle.is_empty() {
+                return Ok(idle);
+            } else if unready.is_empty() || Instant::now() >= deadline {
+                let view = &self.fleet.view;
+                ensure!(
+                    view.nodes.len() > unready.len() + planned.len()
+                        || view.nodes.len() + view.absent.len() == 1,
+                    "{}\nbut turning back would stop the last node that is ready",
+                    self.rejection()
+                );
+                return Ok(planned);
+            }
+            sleep(POLL).await;
+        }
     }
 
     fn rejection(&self) -> String {
@@ -370,27 +453,25 @@ impl Driver<'_> {
 
     async fn conclude(&mut self) -> Result<()> {
         // No node of 0.4.0 or earlier can give the roll to the next command.
-        let (held, way_back) = match self.fleet.read_roll().await.flatten() {
-            Some(_) => (
-                "a roll passes, or until `windlass upgrade resume roll`",
-                "this command again with --resume --undo-exec".into(),
-            ),
-            None => {
-                ("`windlass upgrade resume`", format!("windlass upgrade roll --to {} --exec", self.roll.from))
+        let way_back = match self.fleet.read_roll().await.flatten() {
+            Some(roll) if roll.phase == Phase::Rejected => {
+                "this command again with --resume --undo-exec".into()
             }
+            _ => format!("windlass upgrade roll --to {} --exec", self.roll.from),
+        };
+        let held = match self.ledger.holds_level() {
+            true => "The level is held until a roll passes, or until `windlass upgrade resume roll`.",
+            false => "No node could store a hold. `windlass upgrade hold` keeps the level down.",
         };
         match self.roll.phase {
             Phase::Passed => {}
             Phase::TurnedBack => {
-                bail!(
-                    "{}\nEvery node runs the earlier release again. The level is held until {held}.",
-                    self.rejection()
-                )
+                bail!("{}\nEvery node runs the earlier release again. {held}", self.rejection())
             }
             Phase::Rejected => bail!(
                 "{}\nThese nodes still have it: {}. To turn them back, run\n  \
                  {way_back} 'A COMMAND THAT RESTARTS $NODE_HOST INTO THE EARLIER RELEASE'\n\
-                 The level is held until {held}.",
+                 {held}",
                 self.rejection(),
                 self.roll.on_trial.join(", "),
             ),
@@ -398,10 +479,6 @@ impl Driver<'_> {
                 "the roll has stopped; mend the cause and run it again with --resume: {}",
                 self.obstacle.take().unwrap_or_default()
             ),
-        }
-        // The node that saves a pass ends the hold, but a roll back may have left none that can.
-        if self.roll.took_hold && self.saved != serde_json::to_string(&self.roll)? {
-            self.fleet.order("resume").await?;
         }
         self.fleet.look().await?;
         let passed = if self.was_judged { "the release passed; " } else { "" };

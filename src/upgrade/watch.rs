@@ -36,13 +36,8 @@ impl Access {
         for path in &self.trusted {
             roots.extend(Certificate::from_pem_bundle(&std::fs::read(path)?)?);
         }
-        let http = reqwest::Client::builder().no_proxy();
-        let http = if self.url.starts_with("https:") {
-            http.tls_certs_merge(roots)
-        } else {
-            http.tls_certs_only(roots)
-        };
-        Fleet::open(Client::new(http.build()?, &self.url, &self.token)).await
+        let settings = move || reqwest::Client::builder().no_proxy().tls_certs_merge(roots.clone());
+        Fleet::open(Client::new(settings, &self.url, &self.token)?).await
     }
 }
 
@@ -73,7 +68,7 @@ async fn watch(session: &Session, mut fleet: Fleet) {
     let catalog = session.log.current();
     let Some(level) = catalog.member(session.incarnation).map(|me| me.level.0) else { return };
     let is_new = |node: &NodeView| node.level >= level;
-    let mut observer = Observer::new((session.soak / 8).clamp(WINDOWS[0], WINDOWS[1]));
+    let mut observer = Observer::new((session.soak / 8).clamp(WINDOWS[0], WINDOWS[1])).forgetful();
     let mut before = baseline_of_roll(&catalog);
     let (mut strikes, mut doubted_at) = (Strikes::default(), Instant::now());
     while is_judge(session) {
@@ -87,8 +82,12 @@ async fn watch(session: &Session, mut fleet: Fleet) {
         window.crashed.clear();
         window.evicted.clear();
         // Nodes need not be able to reach each other's URLs.
-        window.nodes.retain(|_, figures| figures.seconds > 0.0);
+        window.nodes.retain(|name, _| fleet.member(name).is_some_and(|node| observer.has_heard(node)));
         let on_trial = names(&fleet.view, is_new);
+        if on_trial.iter().all(|name| !window.nodes.contains_key(name)) {
+            // A window that shows nothing of the release does not speak for it.
+            doubted_at = Instant::now();
+        }
         let old =
             Figures::sum(window.nodes.iter().filter(|(name, _)| !on_trial.contains(name)).map(|it| it.1));
         if before.fleet.test_queries.requests == 0 && old.test_queries.requests > 0 {

@@ -1,8 +1,8 @@
 //! When the feature level may rise.
 //!
 //! A raise ends the chance to roll back. So the soak begins anew whenever a member joins or departs: the last old
-//! node may be away only for a restart, and a new one that restarts has not proved itself. A roll, and a node
-//! that finds fault with the release, stop the raise with a named hold.
+//! node may be away only for a restart, and a new one that restarts has not proved itself. One that crashed and
+//! stays down stops the soak. A roll, and a node that finds fault with the release, stop the raise with a named hold.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use windlass_base::Level;
 use windlass_catalog::records::RETIRE_DELETES;
-use windlass_catalog::{Blocker, Catalog, Change, Member, Refusal};
+use windlass_catalog::{Blocker, Catalog, Change, Departure, Member, Refusal};
 use windlass_log::Log;
 
 use crate::Membership;
@@ -46,6 +46,8 @@ pub enum Outlook {
     Held,
     /// It could rise, but that would lock out these absent nodes, which are at least half of the fleet.
     AwaitingOperator { absent: Vec<String> },
+    /// It could rise, but these nodes were evicted while they ran a newer release, and have not come back.
+    Crashed { absent: Vec<String> },
     /// It rises to `supported` at this wall time, in nanoseconds since 1970, unless the members change first.
     RisesAt(i64),
 }
@@ -58,6 +60,9 @@ impl UpgradeStatus {
         let (supported, newest) = (levels().min().unwrap_or(committed), levels().max().unwrap_or(committed));
         let absent = catalog.roster().filter(|node| node.departure.is_some() && node.level < supported);
         let absent: Vec<_> = absent.map(|node| node.name.clone()).collect();
+        let evicted = catalog.roster().filter(|node| node.departure == Some(Departure::Evicted));
+        let crashed: Vec<_> =
+            evicted.filter(|node| node.level >= supported).map(|node| node.name.clone()).collect();
         let outlook = if newest <= committed {
             Outlook::Current
         } else if supported <= committed {
@@ -66,6 +71,8 @@ impl UpgradeStatus {
             Outlook::Held
         } else if absent.len() >= catalog.members().len() {
             Outlook::AwaitingOperator { absent }
+        } else if !crashed.is_empty() {
+            Outlook::Crashed { absent: crashed }
         } else {
             let (_, since) = log.members_changed_at();
             Outlook::RisesAt(since.saturating_add(i64::try_from(soak.as_nanos()).unwrap_or(i64::MAX)))

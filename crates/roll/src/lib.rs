@@ -12,8 +12,10 @@ mod figures;
 mod judge;
 mod state;
 mod step;
+mod version;
 
 pub use figures::{Baseline, Figures, Latencies, Tally, Window};
 pub use judge::{Fault, Finding, Strikes, judge};
 pub use state::{Phase, Roll};
 pub use step::{Action, Node, Observation, Outcome, Plan, step};
+pub use version::knows_rolls;

@@ -21,7 +21,8 @@ pub enum Phase {
     Unknown,
 }
 
-/// Stored as JSON, and read by other releases: fields are added and never removed, and each has a default.
+/// Stored as JSON, and read by other releases: each field has a default, and no name is used again.
+/// Release 0.5.0 clears the unnamed hold if it finds `took_hold`, so that is never written.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Roll {
@@ -30,11 +31,11 @@ pub struct Roll {
     pub phase: Phase,
     /// The version or binary that was asked for, if any.
     pub target: String,
-    /// The newest version that the nodes ran, and the one that they came back with.
+    /// The newest version that the nodes ran, and the one that was asked for or that they came back with.
     pub from: String,
     pub to: String,
-    /// Whether the unnamed hold is this roll's to end.
-    pub took_hold: bool,
+    /// Whether the release has been set against one of the committed level. Only such a pass overrules the nodes' judge.
+    pub was_compared: bool,
     /// How many nodes the cluster has.
     pub fleet: usize,
     /// The nodes that have been told to restart, in order. Those that were turned back are taken out.
@@ -48,6 +49,9 @@ pub struct Roll {
     pub before: Baseline,
     /// Why the verdict is bad.
     pub evidence: Vec<String>,
+    /// Nodes that this command has tried in vain to turn back.
+    #[serde(skip)]
+    pub stuck: Vec<String>,
     #[serde(skip)]
     pub(crate) strikes: Strikes,
     /// The windows that the latest step has been watched for, and the last of them.
@@ -61,6 +65,12 @@ impl Roll {
     /// Whether the level must stay where it is. A roll back needs no hold: its own nodes keep the level down.
     pub fn holds_level(&self) -> bool {
         !matches!(self.phase, Phase::Passed | Phase::RollingBack)
+    }
+
+    /// Whether a command that names `target`, or with an empty one names none, can mean this roll.
+    pub fn is_to(&self, target: &str) -> bool {
+        let is_open = self.target.is_empty() && self.to.is_empty();
+        is_open || ["", &self.target, &self.to].contains(&target)
     }
 
     /// The nodes that have come back since their restart.

@@ -1,6 +1,7 @@
 //! What a roll does next.
 
 use crate::judge::some_of;
+use crate::version::numbers;
 use crate::{Figures, Phase, Roll, Strikes, Window, judge};
 
 /// The clean windows that a step needs. The watch is longest while few nodes are at risk, and after the last step,
@@ -35,6 +36,13 @@ pub struct Node {
     pub is_done: bool,
 }
 
+impl Node {
+    /// Nodes restart in this order. The newest go late, since they may be the only ones that can store the roll.
+    pub fn turn(&self) -> impl Ord + use<> {
+        (self.is_member, numbers(&self.version), self.leads)
+    }
+}
+
 /// The cluster as it is now, and what came of the last action.
 #[derive(Clone, Debug, Default)]
 pub struct Observation {
@@ -61,7 +69,11 @@ pub enum Outcome {
     Finished {
         faults: Vec<String>,
     },
-    Undone(Vec<String>),
+    /// `stuck` nodes are not on the earlier release for all that.
+    Undone {
+        back: Vec<String>,
+        stuck: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,7 +98,7 @@ pub fn step(roll: &mut Roll, plan: &Plan, Observation { nodes, outcome }: Observ
     let (mut checked, mut stopped) = (false, false);
     let faults = match outcome {
         Outcome::None => {
-            adopt(roll, &nodes);
+            begin(roll, &nodes);
             Vec::new()
         }
         Outcome::Watched(window) => weigh(roll, plan, window),
@@ -99,6 +111,8 @@ pub fn step(roll: &mut Roll, plan: &Plan, Observation { nodes, outcome }: Observ
             let postponed = std::mem::take(&mut roll.restarting);
             roll.on_trial.retain(|name| !postponed.contains(name));
             roll.unproven = 0;
+            // An earlier command may have got as far as to restart some of them.
+            adopt(roll, &nodes);
             let lost = roll.on_trial.iter().filter(|name| !is_member(&nodes, name));
             lost.map(|name| format!("{name} has gone down")).collect()
         }
@@ -110,8 +124,9 @@ pub fn step(roll: &mut Roll, plan: &Plan, Observation { nodes, outcome }: Observ
             roll.phase = Phase::Passed;
             faults
         }
-        Outcome::Undone(names) => {
-            roll.on_trial.retain(|name| !names.contains(name));
+        Outcome::Undone { back, stuck } => {
+            roll.on_trial.retain(|name| !back.contains(name));
+            roll.stuck.extend(stuck);
             Vec::new()
         }
     };
@@ -119,17 +134,16 @@ pub fn step(roll: &mut Roll, plan: &Plan, Observation { nodes, outcome }: Observ
         (roll.phase, roll.evidence) = (Phase::Rejected, faults);
         roll.restarting.clear();
     }
+    if roll.phase == Phase::Rejected {
+        adopt(roll, &nodes);
+    }
     match roll.phase {
         Phase::Rolling | Phase::RollingBack if !stopped => advance(roll, plan, &nodes, checked),
         Phase::Rejected if roll.on_trial.is_empty() => {
             roll.phase = Phase::TurnedBack;
             Action::End
         }
-        Phase::Rejected if plan.can_undo => {
-            let (down, up): (Vec<_>, Vec<_>) =
-                roll.on_trial.iter().cloned().partition(|name| !is_member(&nodes, name));
-            Action::Undo(down.into_iter().chain(up.into_iter().take(widest(plan, nodes.len()))).collect())
-        }
+        Phase::Rejected if plan.can_undo => turn_back(roll, plan, &nodes),
         _ => Action::End,
     }
 }
@@ -142,22 +156,55 @@ fn judges(roll: &Roll, plan: &Plan) -> bool {
     plan.judges && roll.phase == Phase::Rolling
 }
 
-fn numbers(version: &str) -> Vec<u64> {
-    version.split(['.', '-']).map_while(|it| it.parse().ok()).collect()
+/// Notes where a new roll starts from, and brings one that had stopped into line with what the nodes now run.
+fn begin(roll: &mut Roll, nodes: &[Node]) {
+    if roll.from.is_empty() {
+        let due = nodes.iter().filter(|node| !node.is_done).map(|node| &node.version);
+        roll.from = due.max_by_key(|it| (**it != roll.to, numbers(it))).cloned().unwrap_or_default();
+    }
+    if roll.phase == Phase::Rolling && goes_back(roll) {
+        roll.phase = Phase::RollingBack;
+    }
+    let is_put_back = |node: &&Node| {
+        node.is_member
+            && !roll.to.is_empty()
+            && node.version != roll.to
+            && !roll.restarting.contains(&node.name)
+    };
+    let put_back: Vec<_> = nodes.iter().filter(is_put_back).map(|node| &node.name).collect();
+    roll.on_trial.retain(|name| !put_back.contains(&name));
+    adopt(roll, nodes);
 }
 
-/// Notes where a new roll starts from. Nodes that already run the new release are no measure of it, and go on trial.
+fn goes_back(roll: &Roll) -> bool {
+    !roll.to.is_empty() && numbers(&roll.to) < numbers(&roll.from)
+}
+
+/// Nodes that got the new release in another way are no measure of it. They go on trial, unless their turn is to come.
 fn adopt(roll: &mut Roll, nodes: &[Node]) {
-    let (done, due): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.is_done);
-    let Some(newest) =
-        due.iter().map(|node| &node.version).max_by_key(|it| numbers(it)).filter(|_| roll.from.is_empty())
-    else {
-        return;
+    let is_ahead = |node: &&Node| {
+        let is_meant = node.is_done || (roll.phase == Phase::Rejected && node.version == roll.to);
+        is_meant && !roll.from.is_empty() && numbers(&node.version) > numbers(&roll.from)
     };
-    roll.from.clone_from(newest);
-    let ahead = done.iter().filter(|node| numbers(&node.version) > numbers(newest));
-    roll.on_trial.extend(ahead.map(|node| node.name.clone()));
-    roll.unproven = roll.on_trial.len();
+    let ahead = nodes.iter().filter(is_ahead).map(|node| node.name.clone());
+    let adopted: Vec<_> = ahead.filter(|name| !roll.on_trial.contains(name)).collect();
+    roll.unproven += adopted.len();
+    roll.on_trial.extend(adopted);
+}
+
+/// What is down is started first, and alone. One node is always left running, if the cluster has several.
+fn turn_back(roll: &Roll, plan: &Plan, nodes: &[Node]) -> Action {
+    let (up, down): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.is_member);
+    let forgotten = roll.on_trial.iter().filter(|name| nodes.iter().all(|node| node.name != **name));
+    let is_left = |name: &&String| !roll.stuck.contains(name);
+    let mut names: Vec<_> =
+        down.iter().map(|node| &node.name).chain(forgotten).filter(is_left).cloned().collect();
+    if names.is_empty() {
+        let spare = if nodes.len() == 1 { 1 } else { up.len().saturating_sub(1) };
+        let running = roll.on_trial.iter().filter(is_left);
+        names.extend(running.take(widest(plan, nodes.len()).min(spare)).cloned());
+    }
+    if names.is_empty() { Action::End } else { Action::Undo(names) }
 }
 
 fn note_restart(roll: &mut Roll, nodes: &[Node], untouched: &[String]) {
@@ -168,7 +215,7 @@ fn note_restart(roll: &mut Roll, nodes: &[Node], untouched: &[String]) {
         |node: &&Node| node.is_member && restarted.contains(&node.name) && !untouched.contains(&node.name);
     if let Some(node) = nodes.iter().find(came_back) {
         roll.to.clone_from(&node.version);
-        if numbers(&roll.to) < numbers(&roll.from) {
+        if goes_back(roll) {
             roll.phase = Phase::RollingBack;
         }
     }
@@ -203,7 +250,7 @@ fn advance(roll: &mut Roll, plan: &Plan, nodes: &[Node], checked: bool) -> Actio
     }
     let mut due: Vec<_> = nodes.iter().filter(|node| !node.is_member || !node.is_done).collect();
     due.retain(|node| !roll.on_trial.contains(&node.name));
-    due.sort_by_key(|node| (node.is_member, node.leads));
+    due.sort_by_key(|node| node.turn());
     roll.unproven = roll.unproven.min(roll.on_trial.len());
     if roll.unproven > 0 && !checked {
         let needed = match roll.on_trial.len() {
@@ -213,8 +260,7 @@ fn advance(roll: &mut Roll, plan: &Plan, nodes: &[Node], checked: bool) -> Actio
             _ if due.is_empty() => LAST_WINDOWS,
             _ => 1,
         };
-        let paused = due.is_empty() || roll.watched >= plan.pause;
-        return match paused && roll.strikes.clean_windows() >= needed {
+        return match roll.watched >= plan.pause && roll.strikes.clean_windows() >= needed {
             true => Action::Check(roll.on_trial[roll.on_trial.len() - roll.unproven..].to_vec()),
             false => Action::Watch,
         };

@@ -43,7 +43,7 @@ fn run(fleet: usize, plan: &Plan, watch: impl Fn(usize, &[String], &mut Window))
             Action::Restart(_) => Outcome::Restarted { untouched: Vec::new(), faults: Vec::new() },
             Action::Check(_) => Outcome::Checked { faults: Vec::new() },
             Action::Finish => Outcome::Finished { faults: Vec::new() },
-            Action::Undo(names) => Outcome::Undone(names.clone()),
+            Action::Undo(names) => Outcome::Undone { back: names.clone(), stuck: Vec::new() },
             Action::End => return (roll, actions),
         };
         actions.push(action);
@@ -144,14 +144,73 @@ fn what_is_down_starts_first_and_an_earlier_release_is_not_judged() {
     assert!(roll.phase == Phase::RollingBack && !roll.holds_level());
 }
 
+/// Nodes `n0`, `n1` and so on, in a roll that was asked for version 2. One whose version is empty is down.
+fn fleet(versions: &[&str]) -> Vec<Node> {
+    let node = |(n, version): (usize, &&str)| Node {
+        name: format!("n{n}"),
+        version: version.to_string(),
+        is_member: !version.is_empty(),
+        is_done: *version == "2",
+        leads: false,
+    };
+    versions.iter().enumerate().map(node).collect()
+}
+
+fn names(names: &[&str]) -> Vec<String> {
+    names.iter().map(|name| name.to_string()).collect()
+}
+
+fn stopped(phase: Phase, on_trial: &[&str]) -> Roll {
+    let mut roll = Roll::default();
+    (roll.phase, roll.from, roll.to, roll.on_trial) = (phase, "1".into(), "2".into(), names(on_trial));
+    roll
+}
+
+#[test]
+fn a_resumed_roll_goes_by_what_the_nodes_run() {
+    let mut roll = stopped(Phase::Rolling, &["n0", "n1"]);
+    step(&mut roll, &JUDGED, Observation { nodes: fleet(&["1", "2", "2", "1"]), outcome: Outcome::None });
+    assert_eq!(roll.on_trial, ["n1", "n2"]);
+    assert!(roll.is_to("") && roll.is_to("2") && !roll.is_to("3"));
+
+    roll.restarting = names(&["n2"]);
+    let nodes = fleet(&["1", "2", "2", ""]);
+    step(&mut roll, &Plan { judges: false, ..JUDGED }, Observation { nodes, outcome: Outcome::Postponed });
+    assert_eq!(roll.on_trial, ["n1", "n2"]);
+}
+
+#[test]
+fn turning_back_starts_what_is_down_and_leaves_a_node_running() {
+    let mut roll = stopped(Phase::Rejected, &["n0", "n1"]);
+    let mut next =
+        |versions, outcome| step(&mut roll, &JUDGED, Observation { nodes: fleet(versions), outcome });
+    assert_eq!(next(&["2", ""], Outcome::None), Action::Undo(names(&["n1"])));
+    let undone = |back, stuck| Outcome::Undone { back: names(back), stuck: names(stuck) };
+    assert_eq!(next(&["2", "1"], undone(&["n1"], &[])), Action::Undo(names(&["n0"])));
+    assert_eq!(next(&["2", "1"], undone(&[], &["n0"])), Action::End);
+    assert_eq!((roll.phase, roll.on_trial), (Phase::Rejected, names(&["n0"])));
+
+    let mut roll = stopped(Phase::Rejected, &["n0"]);
+    let observation = Observation { nodes: fleet(&["2", ""]), outcome: undone(&[], &["n1"]) };
+    assert_eq!(step(&mut roll, &JUDGED, observation), Action::End);
+}
+
+#[test]
+fn the_last_step_is_watched_for_the_whole_pause() {
+    let (_, actions) = run(1, &Plan { pause: 7, judges: false, ..JUDGED }, |_, _, _| ());
+    assert_eq!(actions.iter().filter(|it| **it == Action::Watch).count(), 7);
+}
+
 #[test]
 fn the_stored_form_is_pinned_and_may_grow() {
     let tally = r#"{"requests":2,"failed":1,"refused":0,"latencies":{"40":2.0}}"#;
     let figures = format!(r#"{{"writes":{tally},"queries":{tally},"cpu_seconds":1.5,"seconds":4.0}}"#);
     let text = format!(
-        r#"{{"driver":"d","phase":"rejected","target":"2","from":"1","to":"2","took_hold":true,"fleet":3,"on_trial":["a"],"restarting":[],"unproven":1,"bystanders":["b"],"before":{{"fleet":{figures},"own":{figures}}},"evidence":["e"]}}"#
+        r#"{{"driver":"d","phase":"rejected","target":"2","from":"1","to":"2","was_compared":true,"fleet":3,"on_trial":["a"],"restarting":[],"unproven":1,"bystanders":["b"],"before":{{"fleet":{figures},"own":{figures}}},"evidence":["e"]}}"#
     );
     assert_eq!(serde_json::to_string(&serde_json::from_str::<Roll>(&text).unwrap()).unwrap(), text);
+    let earlier: Roll = serde_json::from_str(r#"{"took_hold":true}"#).unwrap();
+    assert!(!serde_json::to_string(&earlier).unwrap().contains("took_hold"));
     let later: Roll = serde_json::from_str(r#"{"phase":"pondering","more":1}"#).unwrap();
     assert!(later.phase == Phase::Unknown && later.holds_level());
 }

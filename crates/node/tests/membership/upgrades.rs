@@ -61,6 +61,17 @@ async fn a_canary_that_outlived_the_fleet_waits_for_an_operator() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_crashed_on_the_new_release_stops_the_soak_until_it_is_back() {
+    let mut fleet = fleet(3).await;
+    fleet.kill(2);
+    seconds(60.0).await;
+    assert_eq!(outlook(&fleet), Outlook::Crashed { absent: vec!["2".into()] });
+    fleet.start(2, new).joined().await.unwrap();
+    seconds(30.0).await;
+    assert_eq!(fleet.catalog().level(), SUPPORTED_LEVEL);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_soak_counts_from_when_the_last_old_node_went() {
     let mut fleet = fleet(2).await;
     seconds(60.0).await;

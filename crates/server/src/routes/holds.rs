@@ -39,15 +39,9 @@ fn stored_roll(catalog: &Catalog) -> Option<Roll> {
     serde_json::from_slice(catalog.roll()?).ok()
 }
 
-/// Whether a roll has set the unnamed hold, and will end it.
-fn is_lent_to_roll(catalog: &Catalog) -> bool {
-    catalog.hold_named(Hold::ROLL).is_some() && stored_roll(catalog).is_some_and(|roll| roll.took_hold)
-}
-
-/// Begins the unnamed hold, in such a way that the end of a roll does not end it.
-pub(super) fn hold_unnamed(server: &Server, caller: &Caller, catalog: &Catalog) -> Vec<Change> {
-    let stand_in = is_lent_to_roll(catalog).then(|| new_hold(server, caller, Hold::UNNAMED, ""));
-    [Change::Hold].into_iter().chain(stand_in).collect()
+/// Release 0.5.0 may have left a named hold in place of the unnamed one, which earlier releases would not honour.
+fn restore_unnamed(catalog: &Catalog) -> impl Iterator<Item = Change> {
+    catalog.hold_named(Hold::UNNAMED).into_iter().flat_map(|_| [Change::Hold, Hold::end(Hold::UNNAMED)])
 }
 
 pub(super) fn resume_unnamed(catalog: &Catalog) -> Vec<Change> {
@@ -87,11 +81,15 @@ pub(super) async fn end(
     Parameters(Named { name, .. }): Parameters<Named>,
 ) -> ApiResult<Json<ClusterView>> {
     let (session, catalog) = server.fresh().await?;
-    catalog.hold_named(&name).ok_or_else(|| ApiError::not_found(format!("there is no hold named {name}")))?;
-    let mut changes = vec![Hold::end(&name)];
-    if name == Hold::ROLL {
+    let mut changes = Vec::from_iter(catalog.hold_named(&name).map(|_| Hold::end(&name)));
+    // A roll back has no hold, but is abandoned in the same way.
+    let is_rolling_back = stored_roll(&catalog).is_some_and(|roll| roll.phase == Phase::RollingBack);
+    if name == Hold::ROLL && (is_rolling_back || !changes.is_empty()) {
         changes.push(Change::set_roll(None));
-        changes.extend(is_lent_to_roll(&catalog).then_some(Change::Resume));
+        changes.extend(restore_unnamed(&catalog));
+    }
+    if changes.is_empty() {
+        return Err(ApiError::not_found(format!("there is no hold named {name}")));
     }
     let catalog = commit(&session, changes).await?;
     Ok(Json(cluster::describe(&session, &catalog)))
@@ -103,6 +101,8 @@ pub(super) async fn roll(State(server): Shared) -> ApiResult<Json<Option<Value>>
 }
 
 /// The body is kept whole, since it may come from a later release. The holds change in the same commit.
+///
+/// The unnamed hold never ends here, even for a command of 0.5.0 that set it: the operator may have set it too.
 pub(super) async fn save_roll(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
@@ -123,13 +123,15 @@ pub(super) async fn save_roll(
         _ => {}
     }
     let is_news = stored.as_ref().is_none_or(|it| (it.phase, &it.driver) != (roll.phase, &roll.driver));
-    if is_news && !roll.holds_level() {
-        // The release that the nodes judged has been replaced, or has now been judged in full.
+    let mut newer = catalog.members().filter(|member| member.level > catalog.level());
+    let is_replaced = !roll.holds_level() && newer.all(|member| roll.restarting.contains(&member.name));
+    if is_replaced || (is_news && roll.phase == Phase::Passed && roll.was_compared) {
+        // The release that the nodes judged is leaving its last nodes, or has now been judged in full.
         let judged =
             [Hold::FIGURES, Hold::ANSWERS].into_iter().filter(|name| catalog.hold_named(name).is_some());
         changes.extend(judged.map(Hold::end));
-        changes.extend((roll.took_hold && roll.phase == Phase::Passed).then_some(Change::Resume));
     }
+    changes.extend(restore_unnamed(&catalog));
     match is_news {
         true => commit(&session, changes).await.map(drop),
         // Mere progress is kept out of the audit trail.

@@ -1,8 +1,8 @@
 //! Where an upgrade stands, and the operator's orders about it.
 
+use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::Uri;
-use axum::{Extension, Json};
 use serde::Deserialize;
 use windlass_catalog::{Catalog, Change, Hold, records};
 use windlass_cluster::{Outlook, UpgradeStatus};
@@ -10,7 +10,6 @@ use windlass_node::Session;
 
 use super::input::parameters;
 use super::{Shared, cluster, commit, holds};
-use crate::access::Caller;
 use crate::api::{ClusterView, UpgradeView};
 use crate::error::{ApiError, ApiResult};
 
@@ -24,13 +23,12 @@ struct Named {
 /// Carries out an order, and answers with the cluster as it then is.
 pub(super) async fn act(
     State(server): Shared,
-    Extension(caller): Extension<Caller>,
     Path(action): Path<String>,
     uri: Uri,
 ) -> ApiResult<Json<ClusterView>> {
     let (session, catalog) = server.fresh().await?;
     let changes = match &*action {
-        "hold" => holds::hold_unnamed(&server, &caller, &catalog),
+        "hold" => vec![Change::Hold],
         "resume" => holds::resume_unnamed(&catalog),
         "finalize" => vec![finalize(&session, &catalog)?],
         "forget" => vec![forget(&catalog, parameters::<Named>(&uri)?.name)?],
@@ -84,6 +82,14 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
             "awaiting_operator",
             format!(
                 "Level {supported} would lock out {}, so it will not rise by itself. {FINALIZE}",
+                some_of(&absent)
+            ),
+        ),
+        Outlook::Crashed { absent } => (
+            "awaiting_operator",
+            format!(
+                "Level {supported} will not rise by itself, since {} went down on the new release. \
+                 Start each again, or retire it with `windlass upgrade forget`. {FINALIZE}",
                 some_of(&absent)
             ),
         ),
