@@ -169,6 +169,10 @@ async fn parse(shared: &Shared, database: DatabaseId, seen: Sequence, text: &Byt
     let body = if is_gzipped { &inflated } else { body };
     let (lines, _rows) = shared.reserve_for(body)?;
     let catalog = shared.log.catch_up(seen).await.ok()?;
+    // The client named the database as the receiver knew it. If it has been dropped since, that name means another.
+    if catalog.tables_invalidated_since(database, seen, []) {
+        return None;
+    }
     let name = catalog.database(database)?.name.clone();
     if means_default && catalog.default_policy(&name).is_some() {
         return None;
