@@ -12,7 +12,7 @@ use windlass_blob::Bucket;
 use windlass_catalog::checkpoint::Root;
 use windlass_catalog::records::{NOTES, TYPES, describe};
 use windlass_catalog::{PartState, Records, SUPPORTED_LEVEL};
-use windlass_log::stored::{read_blocks, read_entries, read_root};
+use windlass_log::stored::{read_blocks, read_root, read_to_end};
 
 use crate::bucket::WhichBucket;
 
@@ -77,7 +77,7 @@ async fn print_log(
     limit: Option<usize>,
     out: &mut impl Write,
 ) -> Result<()> {
-    let mut entries = std::pin::pin!(read_entries(bucket, from, WINDOW).take(limit.unwrap_or(usize::MAX)));
+    let mut entries = std::pin::pin!(read_to_end(bucket, from, WINDOW).take(limit.unwrap_or(usize::MAX)));
     let mut found = limit == Some(0);
     while let Some(entry) = entries.try_next().await? {
         let time = DateTime::from_timestamp_nanos(entry.author.wall_time)

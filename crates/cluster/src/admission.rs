@@ -10,8 +10,9 @@ use std::sync::Arc;
 use tokio::time::sleep;
 use windlass_base::{Env, Incarnation};
 use windlass_catalog::{Catalog, Member};
-use windlass_log::Log;
+use windlass_log::{Log, LogError};
 use windlass_peer::Network;
+use windlass_stream::newest_stamp;
 
 use crate::Membership;
 use crate::heartbeat::Pulse;
@@ -35,20 +36,31 @@ pub(crate) async fn await_admission(
     log: &Log,
     name: &str,
     arrival: Arrival,
-) -> Vec<Incarnation> {
+) -> Result<Vec<Incarnation>, LogError> {
     spare_living_namesake(node, log, name).await;
     let all_dead = async {
-        while node.heartbeat.watch(node.timing.dead_cluster_wait(), |_| true).await != Pulse::Still {
+        // A member that reads its own bucket, and leaves no sign in ours, runs the original of which ours is a copy.
+        while node.heartbeat.watch(node.timing.dead_cluster_wait(), |_| true).await != Pulse::Still
+            || log.meets_running_member().await != Ok(false)
+        {
             sleep(node.timing.probe_interval()).await;
         }
         tracing::warn!("no member shows any sign of life; joining without them");
         log.current().members().map(|member| member.incarnation).collect()
     };
-    tokio::select! {
+    let dead = tokio::select! {
         biased;
         gone = reach_members(env, node, log, name, arrival) => gone,
         all = all_dead => all,
+    };
+    // No member would know if the log had lost its last entries, and our join would take the place of the first.
+    let catalog = log.current();
+    if required(&catalog, name, arrival).iter().all(|member| dead.contains(&member.incarnation))
+        && let Some((stamp, slot)) = newest_stamp(&node.bucket, catalog.cluster()).await?
+    {
+        log.require(stamp, &slot).await?;
     }
+    Ok(dead)
 }
 
 /// A join replaces the member of the same name. If that one is alive, our bucket may be a restored copy of a

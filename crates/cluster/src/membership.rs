@@ -53,7 +53,7 @@ impl Membership {
         arrival: Arrival,
     ) -> Result<Incarnation, CommitError> {
         check_window(self, log).await?;
-        let dead = await_admission(env, self, log, name, arrival).await;
+        let dead = await_admission(env, self, log, name, arrival).await?;
         // Once sent, a join may land at any time. Until we know how it ended, we prove nobody's death.
         self.prober.set_standing(Standing::Joining);
         log.suspect(dead);

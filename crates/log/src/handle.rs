@@ -6,18 +6,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use windlass_base::{DatabaseId, Env, Incarnation, Level, Sequence, TableId};
 use windlass_blob::Bucket;
 use windlass_catalog::records::PEER_V3;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Change, Departure, Directory, Intent, NodeInfo, Part, Refusal, TableSchema};
+use windlass_catalog::{
+    Catalog, Change, Departure, Directory, Intent, Member, NodeInfo, Part, Refusal, TableSchema,
+};
 use windlass_peer::{Network, Service};
 
 use crate::message::{News, Outcome, Reply, Request};
 use crate::outbox::{BATCH_INTENTS, Lane};
+use crate::repair::likely_holders;
 use crate::replica::Replica;
+use crate::stored::entry_key;
 use crate::{
     CommitError, Halt, LogConfig, LogError, checkpoint, coordinator, history, open, outbox, repair, tail,
 };
@@ -98,19 +103,51 @@ impl Log {
     /// Halts if the member that would commit our join has entries that our bucket lacks. The join would land in
     /// that member's bucket, and disturb its cluster.
     async fn refuse_a_copy(&self) -> Result<(), LogError> {
-        let (replica, catalog) = (&self.0, self.current());
-        let Some(member) = replica.route(&catalog).to else { return Ok(()) };
-        let address = member.peer_address.as_str().into();
-        let ask = replica.network.call(&address, Service::Tail, catalog.sequence().encode().into());
-        let reply = tokio::time::timeout(COMPARISON_PATIENCE, ask).await.ok().and_then(Result::ok);
-        let Some(News { sequence, .. }) = reply.and_then(|reply| Option::<News>::decode(&reply).ok()?) else {
-            return Ok(());
+        self.compare_with(self.0.route(&self.current()).to).await.map(drop)
+    }
+
+    /// Whether one of the coordinator and the newest members runs, and reads its bucket. Halts if it has entries that
+    /// our bucket lacks.
+    pub async fn meets_running_member(&self) -> Result<bool, LogError> {
+        self.compare_with(likely_holders(&*self.0.network, &self.current()).cloned().collect::<Vec<_>>())
+            .await
+    }
+
+    /// Returns whether any of `members` said how far its log goes.
+    async fn compare_with(&self, members: impl IntoIterator<Item = Arc<Member>>) -> Result<bool, LogError> {
+        let (replica, have) = (&self.0, self.current().sequence());
+        let ask = |member: Arc<Member>| async move {
+            let address = member.peer_address.as_str().into();
+            let ask = replica.network.call(&address, Service::Tail, have.encode().into());
+            let reply = tokio::time::timeout(COMPARISON_PATIENCE, ask).await.ok()?.ok()?;
+            Some((Option::<News>::decode(&reply).ok()??.sequence, member))
         };
-        if sequence <= catalog.sequence() || sequence <= self.fresh().await?.sequence() {
+        let mut answers: FuturesOrdered<_> = members.into_iter().map(ask).collect();
+        while let Some(answer) = answers.next().await {
+            let Some((sequence, member)) = answer else { continue };
+            if sequence <= have || sequence <= self.fresh().await?.sequence() {
+                return Ok(true);
+            }
+            let why = format!("it lacks entry {sequence}, which the running member '{}' has", member.name);
+            return Err(replica.chain.stop(Halt::WrongBucket(why)));
+        }
+        Ok(false)
+    }
+
+    /// Halts unless the log reaches an entry that the object `witness` names.
+    pub async fn require(&self, sequence: Sequence, witness: &str) -> Result<(), LogError> {
+        if sequence <= self.current().sequence() {
             return Ok(());
         }
-        let why = format!("it lacks entry {sequence}, which the running member '{}' has", member.name);
-        Err(replica.chain.stop(Halt::WrongBucket(why)))
+        let end = self.fresh().await?.sequence();
+        if sequence <= end {
+            return Ok(());
+        }
+        let why = format!(
+            "{} is missing, yet {witness} was written under entry {sequence}; put it back from a backup",
+            entry_key(end.next())
+        );
+        Err(self.0.chain.stop(Halt::Damaged(why)))
     }
 
     /// This node's incarnation.

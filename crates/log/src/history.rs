@@ -86,9 +86,10 @@ pub(crate) async fn pack_old_entries(replica: Arc<Replica>) {
 
 impl Replica {
     /// Whether the keys after this node's newest entry are kept for it, unless it has promised otherwise since.
+    ///
+    /// A level that allows no packing is no such promise: releases 0.4.0 and 0.5.0 freed keys from before the raise.
     pub fn keys_are_kept(&self) -> bool {
-        self.chain.current().level() < PACKED_LOG.level()
-            || self.chain.me().is_some() && !self.chain.identity.is_leaving.load(SeqCst)
+        self.chain.me().is_some() && !self.chain.identity.is_leaving.load(SeqCst)
     }
 
     /// Whether what was just learned from the key of the entry after `have` may be believed. `were_kept` is from
@@ -122,8 +123,9 @@ impl Replica {
         }
         let mut first = match *next {
             Some(known) => known,
-            None => *next.insert(self.first_unpacked(kept).await?),
+            None => self.first_unpacked(kept).await?,
         };
+        // Not remembered: while no stretch is due, `kept` may lie before the raise.
         if first >= kept {
             return Ok(());
         }

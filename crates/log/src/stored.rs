@@ -69,6 +69,21 @@ pub fn read_entries(
     stretches.try_flatten()
 }
 
+/// Like [`read_entries`], but ends in an error if it stopped at a hole.
+pub fn read_to_end(
+    bucket: &Bucket,
+    first: Sequence,
+    window: usize,
+) -> impl Stream<Item = Result<Entry, LogError>> + Send {
+    let state = (Box::pin(read_entries(bucket, first, window)), Sequence(first.0 - 1));
+    stream::try_unfold(state, move |(mut entries, last)| async move {
+        match entries.try_next().await? {
+            Some(entry) => Ok(Some((entry, (entries, last.next())))),
+            None => replay_whole(bucket, last, async { Ok(last) }).await.map(|()| None),
+        }
+    })
+}
+
 /// The entries from `first` to the end of its stretch, the tail or the first that cannot be read, and whether they
 /// are from a pack.
 async fn read_stretch(
@@ -105,20 +120,28 @@ pub async fn replay_whole(
     start: Sequence,
     replay: impl Future<Output = Result<Sequence, LogError>>,
 ) -> Result<(), LogError> {
-    let list = async { Ok(bucket.list(LOG_DIRECTORY, Some(&entry_key(start))).await?.pop()) };
-    let (end, highest) = futures::try_join!(replay, list)?;
+    let (end, highest) = futures::try_join!(replay, last_key_after(bucket, start))?;
     // The log may have grown since the replay ended, so look once more.
     match highest {
-        Some(highest) if highest.key == RESTORE_MARKER => Err(unfinished_restore().into()),
+        Some(highest) if highest == RESTORE_MARKER => Err(unfinished_restore().into()),
         Some(highest)
-            if highest.key > entry_key(end)
+            if highest > entry_key(end)
                 && read_entry(bucket, end.next()).await?.is_none()
                 && !is_packed(bucket, end.next()).await? =>
         {
-            Err(Halt::Damaged(format!("entry {} is missing, yet {} exists", end.next(), highest.key)).into())
+            Err(hole(end.next(), &highest).into())
         }
         _ => Ok(()),
     }
+}
+
+/// The log's last key, if it lies past this entry's.
+pub(crate) async fn last_key_after(bucket: &Bucket, entry: Sequence) -> Result<Option<String>, LogError> {
+    Ok(bucket.list(LOG_DIRECTORY, Some(&entry_key(entry))).await?.pop().map(|listed| listed.key))
+}
+
+pub(crate) fn hole(missing: Sequence, later: &str) -> Halt {
+    Halt::Damaged(format!("entry {missing} is missing, yet {later} exists"))
 }
 
 pub(crate) fn unfinished_restore() -> Halt {

@@ -34,6 +34,7 @@ pub mod slot;
 mod streams;
 mod succession;
 mod window;
+mod witness;
 mod writer;
 
 pub use client::{Batch, Content, Due, Sender};
@@ -45,4 +46,5 @@ pub use push::Push;
 pub use read::{Fetched, Piece, Run, Setback, within};
 pub use streams::Streams;
 pub use window::Turn;
+pub use witness::newest_stamp;
 pub use writer::{Parsed, Parser};

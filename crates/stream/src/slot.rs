@@ -102,9 +102,13 @@ pub enum Damage {
     Decode(#[from] DecodeError),
 }
 
-/// The folder of a stream. Release 0.3.0 takes `wal/NUMBER/` for a node's, hence the letter.
+pub(crate) const WAL: &str = "wal/";
+/// How every stream's keys begin. Release 0.3.0 takes `wal/NUMBER/` for a node's folder, hence the letter.
+pub(crate) const STREAMS: &str = "wal/s";
+
+/// The folder of a stream.
 pub fn directory(stream: StreamId) -> String {
-    format!("wal/s{stream}/")
+    format!("{STREAMS}{stream}/")
 }
 
 impl SlotId {
@@ -114,11 +118,11 @@ impl SlotId {
     }
 
     pub fn key(&self) -> String {
-        format!("wal/s{}/{:010}-{:016}", self.stream, self.generation, self.slot)
+        format!("{STREAMS}{}/{:010}-{:016}", self.stream, self.generation, self.slot)
     }
 
     pub fn parse(key: &str) -> Option<Self> {
-        let (stream, name) = key.strip_prefix("wal/s")?.split_once('/')?;
+        let (stream, name) = key.strip_prefix(STREAMS)?.split_once('/')?;
         let (generation, slot) = name.split_once('-')?;
         let stream = StreamId(stream.parse().ok()?);
         Some(Self { stream, generation: generation.parse().ok()?, slot: slot.parse().ok()? })

@@ -17,7 +17,7 @@ use crate::streams::Node;
 const TURN: Duration = Duration::from_millis(400);
 const MAX_TURNS: usize = 8;
 /// How many of the last slots are asked which had settled, if they are damaged themselves.
-const HEADS_TRIED: usize = 4;
+pub(crate) const HEADS_TRIED: usize = 4;
 
 pub(crate) fn is_open(catalog: &Catalog, (stream, generation): (StreamId, u64)) -> bool {
     catalog.stream(stream).is_some_and(|stream| stream.current().number == generation)

@@ -1,12 +1,13 @@
 //! Putting a log entry back from memory.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
 use windlass_base::Sequence;
 use windlass_blob::{Created, Swapped};
-use windlass_catalog::{Catalog, Entry};
+use windlass_catalog::{Catalog, Entry, Member};
 use windlass_peer::Network;
 
 use super::{Damage, ask};
@@ -19,11 +20,19 @@ use crate::{Halt, LogError};
 const MEMBERS_ASKED: usize = 4;
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// Has the members that are likely to hold an entry put it back.
-pub(crate) async fn ask_for_entry(network: &dyn Network, catalog: &Catalog, sequence: Sequence) {
+/// The other members that are likeliest to be running, and to hold the newest entries.
+pub(crate) fn likely_holders<'a>(
+    network: &'a dyn Network,
+    catalog: &'a Catalog,
+) -> impl Iterator<Item = &'a Arc<Member>> {
     let coordinator = catalog.coordinator().and_then(|coordinator| catalog.member(coordinator));
     let members = coordinator.into_iter().chain(catalog.members().rev().take(MEMBERS_ASKED));
-    let others = members.filter(|member| *member.peer_address != **network.address());
+    members.filter(|member| *member.peer_address != **network.address())
+}
+
+/// Has the members that are likely to hold an entry put it back.
+pub(crate) async fn ask_for_entry(network: &dyn Network, catalog: &Catalog, sequence: Sequence) {
+    let others = likely_holders(network, catalog);
     join_all(others.map(|member| ask(network, catalog, member, Damage::Entry(sequence), PATIENCE))).await;
 }
 

@@ -23,7 +23,7 @@ use windlass_catalog::{Catalog, Member, wire_enum};
 use windlass_peer::{Network, Service};
 
 pub(crate) use self::checkpoint::{Repairs, repair_checkpoints};
-pub(crate) use self::entries::ask_for_entry;
+pub(crate) use self::entries::{ask_for_entry, likely_holders};
 pub(crate) use self::scrub::scrub;
 use crate::message::Request;
 use crate::replica::Replica;

@@ -4,6 +4,7 @@
 //! is a comparison of numbers and never of times. In a large cluster a read may be a request to a relay, which
 //! is one more caller of the relay's own shared read.
 
+mod hole;
 mod pace;
 mod read;
 mod relays;
@@ -46,6 +47,8 @@ pub(crate) struct Tail {
     done: watch::Sender<u64>,
     /// The latest moment at which a caller asked for a read that then succeeded.
     confirmed: Mutex<Option<Instant>>,
+    /// When the last read that found the tail began.
+    found_at: Mutex<Instant>,
     wake: Notify,
     /// Whether this node has read the store itself since [`poll`] last asked.
     has_looked: AtomicBool,
@@ -70,6 +73,7 @@ impl Tail {
             wanted: AtomicU64::new(0),
             done: watch::Sender::new(0),
             confirmed: Mutex::new(None),
+            found_at: Mutex::new(Instant::now()),
             wake: Notify::new(),
             has_looked: AtomicBool::new(false),
             share: Share::new(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt};
+use tokio::time::Instant;
 use windlass_base::{SEAL_HEADER_BYTES, Sequence};
 use windlass_catalog::Entry;
 use windlass_catalog::wire::Wire;
@@ -47,6 +48,11 @@ enum Stop {
 impl Replica {
     /// Returns the relay that answered, if one did.
     pub(super) async fn read(&self, source: Source<'_>) -> Result<Option<Address>, LogError> {
+        let began = Instant::now();
+        self.read_from(source).await.inspect(|_| self.note_found(began))
+    }
+
+    async fn read_from(&self, source: Source<'_>) -> Result<Option<Address>, LogError> {
         let (spare, relays, patience) = match source {
             Source::Store(permit) => return self.read_store(permit).await.map(|()| None),
             Source::Relays { spare, relays, patience } => (spare, relays, patience),
@@ -80,15 +86,26 @@ impl Replica {
         if found == Some(header) { Ok(()) } else { self.restore_anchor(&anchor).await }
     }
 
-    pub(super) async fn read_store(&self, permit: Permit<'_>) -> Result<(), LogError> {
+    async fn read_store(&self, permit: Permit<'_>) -> Result<(), LogError> {
         self.find_tail(permit, u64::MAX).await.map(drop)
+    }
+
+    /// Applies entries up to the tail, and returns whether that took at most `rounds`.
+    async fn find_tail(&self, permit: Permit<'_>, rounds: u64) -> Result<bool, LogError> {
+        let lapse = self.lapse();
+        let beyond = self.key_beyond(self.chain.sequence(), lapse);
+        let (has_stopped, beyond) = futures::try_join!(self.find_gap(permit, rounds), beyond)?;
+        if has_stopped && beyond.is_some() && self.goes_on(lapse).await? {
+            self.read_on().await?;
+        }
+        Ok(has_stopped)
     }
 
     /// Applies entries until one is missing, and returns whether that took at most `rounds`.
     ///
     /// If a get takes longer than a commit, asking for one at a time would never get there. So each round asks
     /// for as many as the log gained in the last, and a few more.
-    async fn find_tail(&self, permit: Permit<'_>, rounds: u64) -> Result<bool, LogError> {
+    async fn find_gap(&self, permit: Permit<'_>, rounds: u64) -> Result<bool, LogError> {
         self.tail.from_store.inc();
         self.tail.has_looked.store(true, SeqCst);
         let (were_kept, anchor) = (self.keys_are_kept(), self.chain.anchor());
@@ -104,16 +121,21 @@ impl Replica {
                 }
             }
         }
+        self.read_on().await.map(|()| true)
+    }
+
+    /// Applies entries until one is missing, going by their packs where there are any.
+    async fn read_on(&self) -> Result<(), LogError> {
         let anchor = self.chain.anchor();
         let entries = read_entries(&self.bucket, anchor.sequence.next(), MAX_WINDOW as usize);
         let rest = entries.try_for_each(|entry| std::future::ready(self.chain.accept(entry)));
         match futures::try_join!(rest, self.check_anchor(anchor)) {
-            Ok(_) => Ok(true),
+            Ok(_) => Ok(()),
             Err(error) => Err(self.survive_next_entry(error).await),
         }
     }
 
-    /// [`Self::find_tail`] by the entries' own keys alone.
+    /// [`Self::find_gap`] by the entries' own keys alone.
     async fn read_keys(&self, mut permit: Permit<'_>, anchor: Entry, rounds: u64) -> Result<Stop, LogError> {
         let mut from = anchor.sequence;
         let both = futures::try_join!(read_entry(&self.bucket, from.next()), self.check_anchor(anchor));

@@ -1,5 +1,6 @@
 //! Each kind of catalog object is damaged or removed, with nodes running and with none.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -166,5 +167,37 @@ async fn no_cluster_is_founded_over_the_data_of_another() {
         cluster.bucket().put(key, "data".into()).await.unwrap();
         let opened = cluster.open("n", LogConfig::default()).await;
         assert!(matches!(opened, Err(LogError::Halted(Halt::WrongBucket(why))) if why.contains(key)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_away_takes_no_hole_for_the_end() {
+    for (away, lost) in [(1, 1), (10, 3)] {
+        let cluster = Cluster::new(LogConfig::default());
+        let nodes = cluster.start(2).await;
+        let start = cluster.store.objects_of("").await;
+        cluster.isolate(&nodes[1], &nodes);
+        let end = nodes[1].current().sequence();
+        // The later entries are made elsewhere, so that no read sees them whole.
+        let elsewhere = Cluster::seeded(2, LogConfig::default());
+        elsewhere.store.replace_all(start).await;
+        nodes[0].env.cancel();
+        cluster.store.down.store(true, Relaxed);
+        let other = elsewhere.join("n0").await;
+        for index in 0..5 {
+            other.commit(column("t", &format!("c{index}"))).await.unwrap();
+        }
+        sleep(Duration::from_secs(away)).await;
+        let whole = elsewhere.store.objects_of("").await;
+        cluster.store.replace_all(whole.clone()).await;
+        for ahead in 1..=lost {
+            harm(&cluster, &entry_key(Sequence(end.0 + ahead)), Harm::Remove).await;
+        }
+        cluster.store.down.store(false, Relaxed);
+
+        let Err(LogError::Unavailable(why)) = nodes[1].fresh().await else { panic!("it found an end") };
+        assert!(why.contains(&format!("entry {} is missing", end.next())), "{why}");
+        cluster.store.replace_all(whole).await;
+        assert_eq!(nodes[1].fresh().await.unwrap().sequence(), other.current().sequence());
     }
 }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use windlass_base::Sequence;
-use windlass_catalog::records::RETIRE_DELETES;
+use windlass_base::{Seal, Sequence, Writer};
+use windlass_catalog::records::{PACKED_LOG, RETIRE_DELETES};
 use windlass_catalog::{Change, Departure, SUPPORTED_LEVEL};
-use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key};
+use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key, history_key};
 use windlass_log::{Halt, LogConfig, LogError, audit};
 
 use crate::fixture::{Cluster, Node, column, table};
@@ -94,4 +94,47 @@ async fn the_raise_and_all_before_it_stay_for_a_node_of_an_older_release() {
     let keys = cluster.store.keys(LOG).await;
     assert!((1..=raised.sequence().0).all(|it| keys.contains(&entry_key(Sequence(it)))) && keys.len() < 1200);
     assert!(matches!(old.fresh().await, Err(LogError::Halted(Halt::Departed(Departure::Evicted)))));
+}
+
+/// A cluster of one new node that still has the level of release 0.3.0.
+async fn before_the_raise(cluster: &Cluster) -> Node {
+    let old =
+        cluster.join_with("old", LogConfig { level: RETIRE_DELETES.level(), ..LogConfig::default() }).await;
+    let new = cluster.join("new").await;
+    old.commit(Change::Drain { member: old.incarnation() }).await.unwrap();
+    old.commit(Change::Leave { member: old.incarnation() }).await.unwrap();
+    new
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_round_with_nothing_to_pack_frees_nothing_from_before_the_raise_later() {
+    let cluster = Cluster::new(LogConfig::default());
+    let node = before_the_raise(&cluster).await;
+    grow(&node, 410).await;
+    let raised = node.commit(Change::Raise { level: SUPPORTED_LEVEL, despite_hold: false }).await.unwrap();
+    grow(&node, 0).await;
+    grow(&node, 1000).await;
+    let keys = cluster.store.keys(LOG).await;
+    assert!((1..=raised.sequence().0).all(|it| keys.contains(&entry_key(Sequence(it)))) && keys.len() < 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starting_node_goes_by_a_pack_that_an_earlier_release_made_before_the_raise() {
+    let cluster = Cluster::new(LogConfig::default());
+    let node = before_the_raise(&cluster).await;
+    grow(&node, 130).await;
+    let start = cluster.store.objects_of("").await;
+    grow(&node, 130).await;
+    node.env.cancel();
+    let mut now = cluster.store.objects_of("").await;
+    let freed: Vec<_> = (129..=256).map(|it| entry_key(Sequence(it))).collect();
+    let seal = Seal { magic: *b"WHIS", level: PACKED_LOG.level(), cluster: node.current().cluster() };
+    let entries: Vec<_> = now.extract_if(.., |(key, _)| freed.contains(key)).collect();
+    let pack = seal.wrap(|out| entries.iter().for_each(|(_, entry)| out.put_bytes(entry)));
+    now.push((history_key(Sequence(129)), pack.into()));
+
+    cluster.store.replace_all(start).await;
+    let late = cluster.open("late", LogConfig::default()).await.unwrap();
+    cluster.store.replace_all(now).await;
+    assert_eq!(late.fresh().await.unwrap().sequence(), node.current().sequence());
 }

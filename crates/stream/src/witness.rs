@@ -1,0 +1,39 @@
+//! What the slots say of the catalog.
+//!
+//! No entry names the log's last, so its loss would pass for an earlier end. The IDs that it gave out would be given
+//! again, and rows would turn up in another table. But a row is acknowledged only in a slot that names an entry at
+//! least as new as its table.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use windlass_base::{ClusterId, Sequence};
+use windlass_blob::{Bucket, StoreError};
+
+use crate::slot::{SEAL_BYTES, STREAMS, SlotId, WAL};
+use crate::succession::HEADS_TRIED;
+
+/// The newest entry under which a slot was cut, with that slot's key. This goes by the bucket alone, since the catalog
+/// may have lost the entry that opened a stream.
+pub async fn newest_stamp(
+    bucket: &Bucket,
+    cluster: ClusterId,
+) -> Result<Option<(Sequence, String)>, StoreError> {
+    let mut streams = BTreeMap::<_, Vec<_>>::new();
+    for listed in bucket.list(WAL, Some(STREAMS)).await? {
+        if let Some(id) = SlotId::parse(&listed.key).filter(|_| listed.size != SEAL_BYTES) {
+            streams.entry(id.stream).or_default().push(id);
+        }
+    }
+    let last_stamp = |slots: Vec<SlotId>| async move {
+        for id in slots.into_iter().rev().take(HEADS_TRIED) {
+            if let Ok(head) = id.read_head(bucket, cluster).await?
+                && !head.salvaged
+            {
+                return Ok(Some((head.own.stamp, id.key())));
+            }
+        }
+        Ok::<_, StoreError>(None)
+    };
+    Ok(try_join_all(streams.into_values().map(last_stamp)).await?.into_iter().flatten().max())
+}
