@@ -35,7 +35,7 @@ pub use encoder::{Encoder, Layouts};
 pub use error::SyntaxError;
 pub use layout::{Layout, Twins};
 pub use line::{Column, Line};
-pub use text::{first_line, next_line, skip_line, skip_whole_line};
+pub use text::{BYTE_ORDER_MARK, first_line, next_line, skip_line, skip_whole_line};
 pub use time::{Clock, Precision};
 
 /// The longest line.

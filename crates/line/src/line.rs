@@ -124,6 +124,9 @@ impl<'a> Reader<'a> {
     }
 
     fn value(&mut self) -> Result<ColumnKind, BadValue> {
+        if byte(self.body, self.at) == b'"' && text::is_unclosed(self.body, self.at) {
+            return Err(BadValue::Unclosed);
+        }
         let (value, end) = field_value(self.body, self.at, &mut self.scratch)?;
         self.at = end;
         if ends_value(self.body, end) { Ok(value.kind()) } else { Err(BadValue::Malformed) }

@@ -36,10 +36,12 @@ pub(crate) fn skip_spaces(body: &[u8], mut at: usize) -> usize {
     at
 }
 
+/// What Windows puts at the start of a file.
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// Where the first line starts, after any byte-order mark, blanks and comments.
 pub fn first_line(body: &[u8]) -> Option<usize> {
-    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-    next_line(body, if body.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 })
+    next_line(body, 0)
 }
 
 /// Where the next line starts, given where the previous one ended.
@@ -48,6 +50,8 @@ pub fn next_line(body: &[u8], mut at: usize) -> Option<usize> {
     loop {
         match body.get(at)? {
             b' ' | b'\t' | b'\r' | b'\n' => at += 1,
+            // Files that were joined have a mark each.
+            0xef if body[at..].starts_with(BYTE_ORDER_MARK) => at += BYTE_ORDER_MARK.len(),
             // A file whose lines end in CR alone must not pass for one long comment.
             b'#' => at += memchr2(b'\n', b'\r', &body[at..])?,
             _ => return Some(at),
@@ -57,8 +61,9 @@ pub fn next_line(body: &[u8], mut at: usize) -> Option<usize> {
 
 /// Where the line that begins at `start` ends, whether or not it is well formed.
 ///
-/// A string counts only if it closes and a delimiter follows. So a stray quote costs one line and
-/// not the rest of the batch, while text inside a true string is never mistaken for a line.
+/// A string counts only if it closes and a delimiter follows, and one that holds a newline only if the rest of a
+/// line follows. So a stray quote costs one line and not the rest of the batch, while text inside a true string is
+/// never mistaken for a line.
 pub fn skip_line(body: &[u8], start: usize) -> usize {
     line_end(body, start).0
 }
@@ -80,6 +85,10 @@ fn line_end(body: &[u8], start: usize) -> (usize, bool) {
             (b'\n', _) => return (body.len().min(at + 1), settled && at < body.len()),
             (b'\\', escaped) if escaped != b'\n' => 2,
             (b'=', b'"') if in_fields => match closing_quote(body, at + 2) {
+                Some((quote, _)) if is_stray(body, at + 2, quote) => {
+                    settled &= memchr(b'\n', &body[quote..]).is_some();
+                    1
+                }
                 Some((quote, _)) if ends_value(body, quote + 1) => quote + 1 - at,
                 Some(_) => 1,
                 None => {
@@ -93,6 +102,39 @@ fn line_end(body: &[u8], start: usize) -> (usize, bool) {
             }
         };
     }
+}
+
+/// Whether the string whose opening quote is at `at` lacks a closing one of its own.
+pub(crate) fn is_unclosed(body: &[u8], at: usize) -> bool {
+    closing_quote(body, at + 1).is_none_or(|(quote, _)| is_stray(body, at + 1, quote))
+}
+
+/// Whether the quote that would close the text from `start` on belongs to a later line.
+fn is_stray(body: &[u8], start: usize, quote: usize) -> bool {
+    if memchr(b'\n', &body[start..quote]).is_none() {
+        return false;
+    }
+    // Looking no further than this keeps a body of such strings from being read again for each line.
+    let rest = &body[quote + 1..];
+    !is_rest_of_line(&rest[..memchr(b'\n', rest).unwrap_or(rest.len())])
+}
+
+/// Whether `text` has the shape of more fields and a timestamp, even if their values are bad.
+fn is_rest_of_line(text: &[u8]) -> bool {
+    let (mut at, mut scratch) = (0, Vec::new());
+    while byte(text, at) == b',' {
+        at = match Token::ColumnName.read(text, at + 1, &mut scratch) {
+            Ok((_, end)) if byte(text, end) == b'=' => end + 1,
+            _ => return false,
+        };
+        if byte(text, at) == b'"' {
+            let Some((quote, _)) = closing_quote(text, at + 1) else { return true };
+            at = quote + 1;
+        } else {
+            at += text[at..].iter().take_while(|byte| !b", \"".contains(byte)).count();
+        }
+    }
+    ends_value(text, at) && memchr2(b'"', b'=', &text[at..]).is_none()
 }
 
 /// Whether what stands at `at` may follow a field value.

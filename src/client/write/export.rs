@@ -11,8 +11,13 @@ use super::{Args, Step, Steps};
 const AUTOGEN: &str = "autogen";
 
 pub enum Directive {
+    /// The line with which `influx_inspect` begins.
+    Heading,
     BeginDefinitions,
-    Define { database: String, policy: String },
+    Define {
+        database: String,
+        policy: String,
+    },
     BeginData,
     Database(String),
     Policy(String),
@@ -20,7 +25,7 @@ pub enum Directive {
 
 #[derive(Default)]
 pub struct Export {
-    has_begun: bool,
+    has_heading: bool,
     /// The policies of each database, while they are being listed.
     definitions: Option<BTreeMap<String, Vec<String>>>,
     database: Option<String>,
@@ -28,8 +33,9 @@ pub struct Export {
 }
 
 impl Export {
-    pub fn has_begun(&self) -> bool {
-        self.has_begun
+    /// Whether InfluxDB wrote it, and so in nanoseconds. A file for `influx -import` may be in any unit.
+    pub fn has_heading(&self) -> bool {
+        self.has_heading
     }
 
     /// Whether lines are statements, and not points.
@@ -44,6 +50,7 @@ impl Export {
             "# DDL" => Some(Directive::BeginDefinitions),
             "# DML" => Some(Directive::BeginData),
             "" => None,
+            comment if comment.starts_with("# INFLUXDB EXPORT") => Some(Directive::Heading),
             comment if comment.starts_with('#') => after("# CONTEXT-DATABASE:")
                 .map(Directive::Database)
                 .or_else(|| after("# CONTEXT-RETENTION-POLICY:").map(Directive::Policy)),
@@ -54,8 +61,8 @@ impl Export {
     }
 
     pub fn follow(&mut self, directive: Directive, args: &Args, steps: Steps) -> Result<()> {
-        self.has_begun = true;
         match directive {
+            Directive::Heading => self.has_heading = true,
             Directive::BeginDefinitions => self.definitions = Some(BTreeMap::new()),
             Directive::Define { database, policy } => {
                 self.enter(database.clone(), args)?;

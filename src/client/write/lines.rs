@@ -3,19 +3,27 @@
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use windlass_line::{MAX_LINE_BYTES, MAX_STRING_BYTES, Precision, skip_line, skip_whole_line};
+use anyhow::{Result, bail};
+use windlass_line::{
+    BYTE_ORDER_MARK, Clock, Line, MAX_LINE_BYTES, MAX_STRING_BYTES, Precision, SyntaxError, first_line,
+    skip_line, skip_whole_line,
+};
 
 use super::export::Export;
-use super::input::{Input, blocks};
-use super::rewrite::Rewriter;
+use super::input::{Block, Input, blocks};
+use super::rewrite::{Rewriter, Unfit};
 use super::{Args, CHUNK_BYTES, Chunk, Numbers, Step, Steps};
 
 /// A quote that is still open after this much text is a stray one: the longest string, with every character escaped.
 const LOOKAHEAD_BYTES: usize = 2 * MAX_STRING_BYTES + 16;
 /// The longest that a line of a slow pipe waits for others to share its request.
 const LINGER: Duration = Duration::from_millis(200);
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// A quote that has kept a well-formed line of a pipe waiting for this long is a stray one too.
+const QUOTE_PATIENCE: Duration = Duration::from_secs(2);
+/// For parsing a line whose time is of no interest.
+const NO_CLOCK: Clock = Clock { precision: Precision::Nanoseconds, now: 0 };
+/// How much of a refused line is shown.
+const SHOWN_BYTES: usize = 256;
 
 /// Gives `steps` the whole input, in chunks of about `target_bytes`.
 pub fn cut(args: &Args, input: Input, target_bytes: usize, steps: Steps) -> Result<()> {
@@ -24,7 +32,7 @@ pub fn cut(args: &Args, input: Input, target_bytes: usize, steps: Steps) -> Resu
 
 /// Reads the input without sending it, so that one with timestamps of several units leaves nothing behind.
 pub fn check_units(args: &Args, input: Input) -> Result<()> {
-    Cutter::new(args, CHUNK_BYTES, &mut |_| Ok(())).run(input, Export::has_begun)
+    Cutter::new(args, CHUNK_BYTES, &mut |_| Ok(())).run(input, Export::has_heading)
 }
 
 struct Cutter<'a> {
@@ -39,6 +47,12 @@ struct Cutter<'a> {
     lines: u64,
     /// When the chunk must go, once it has a line.
     due: Option<Instant>,
+    /// What has been read of a line that may not be whole yet.
+    held: Vec<u8>,
+    /// When the open quote in `held` counts as a stray one.
+    quote_due: Option<Instant>,
+    /// The input is inside a line that was refused for its length.
+    is_skipping: bool,
 }
 
 impl<'a> Cutter<'a> {
@@ -54,35 +68,81 @@ impl<'a> Cutter<'a> {
             first_line: 1,
             lines: 0,
             due: None,
+            held: Vec::new(),
+            quote_due: None,
+            is_skipping: false,
         }
     }
 
     fn run(mut self, input: Input, is_enough: fn(&Export) -> bool) -> Result<()> {
-        let (blocks, mut held) = (blocks(input), Vec::new());
+        let read = self.read(input, is_enough);
+        // The lines before one that stops the load are sent all the same.
+        self.flush().and(read)?;
+        self.export.end_definitions(self.args, self.steps)
+    }
+
+    fn read(&mut self, input: Input, is_enough: fn(&Export) -> bool) -> Result<()> {
+        let blocks = blocks(input);
         while !is_enough(&self.export) {
-            let patience =
-                self.due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()));
-            match blocks.recv_timeout(patience) {
-                Ok(block) => {
-                    let block = block?;
-                    self.rewriter.set_time(block.arrived);
-                    held.extend_from_slice(&block.bytes);
-                    let taken = self.take_lines(&held, false)?;
-                    held.drain(..taken);
-                    if held.len() > MAX_LINE_BYTES + LOOKAHEAD_BYTES {
-                        self.flush()?;
-                        anyhow::bail!("line {} is longer than {MAX_LINE_BYTES} bytes", self.first_line);
-                    }
-                }
+            let due = self.due.into_iter().chain(self.quote_due).min();
+            match blocks
+                .recv_timeout(due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now())))
+            {
+                Ok(block) => self.take_block(block?)?,
+                Err(RecvTimeoutError::Timeout) if due == self.quote_due => self.give_up_on_quote()?,
                 Err(RecvTimeoutError::Timeout) => self.flush()?,
-                Err(RecvTimeoutError::Disconnected) => {
-                    self.take_lines(&held, true)?;
-                    self.flush()?;
-                    return self.export.end_definitions(self.args, self.steps);
-                }
+                Err(RecvTimeoutError::Disconnected) => return self.take_held(true),
             }
         }
         Ok(())
+    }
+
+    fn take_block(&mut self, Block { bytes, arrived }: Block) -> Result<()> {
+        self.rewriter.set_time(arrived);
+        let start = match self.is_skipping {
+            true => memchr::memchr(b'\n', &bytes).unwrap_or(bytes.len()),
+            false => 0,
+        };
+        self.is_skipping &= start == bytes.len();
+        self.held.extend_from_slice(&bytes[start..]);
+        if memchr::memchr2(b'\n', b'\r', &bytes).is_some() {
+            self.take_held(false)?;
+        }
+        if self.held.len() > MAX_LINE_BYTES + LOOKAHEAD_BYTES {
+            let line = std::mem::take(&mut self.held);
+            (self.is_skipping, self.quote_due) = (!line.ends_with(b"\n"), None);
+            self.refuse(&line, &SyntaxError::LineTooLong)?;
+        }
+        Ok(())
+    }
+
+    fn take_held(&mut self, ended: bool) -> Result<()> {
+        let mut held = std::mem::take(&mut self.held);
+        let taken = self.take_lines(&held, ended)?;
+        held.drain(..taken);
+        self.quote_due = match self.quote_due.filter(|_| taken == 0) {
+            None if has_later_point(&held) => Some(Instant::now() + QUOTE_PATIENCE),
+            due => due,
+        };
+        self.held = held;
+        Ok(())
+    }
+
+    /// The line does not go to a node, where a quote of the same chunk might yet close its string.
+    fn give_up_on_quote(&mut self) -> Result<()> {
+        let end = skip_line(&self.held, 0);
+        // The last string of a line may still be arriving.
+        if end == self.held.len() {
+            self.quote_due = None;
+            return Ok(());
+        }
+        let line: Vec<u8> = self.held.drain(..end).collect();
+        self.quote_due = None;
+        match first_line(&line).map(|start| Line::parse(&line, start, NO_CLOCK)) {
+            Some(Err(error)) => self.refuse(&line, &error)?,
+            _ => _ = self.take_lines(&line, true)?,
+        }
+        self.take_held(false)
     }
 
     /// Takes the lines that are certainly whole, and returns where they end.
@@ -116,17 +176,37 @@ impl<'a> Cutter<'a> {
     }
 
     fn add(&mut self, line: &[u8]) -> Result<()> {
-        if self.text.len() + line.len() > self.target_bytes {
+        if self.rewriter.needs_nanos(line) {
+            self.flush()?;
+            self.rewriter.give_nanos();
+        } else if self.text.len() + line.len() > self.target_bytes {
             self.flush()?;
         }
-        ensure!(
-            self.rewriter.append(line, &mut self.text),
-            "line {}: its timestamp seems to be in another unit than those before it: name the unit with --precision",
-            self.first_line + newlines(&self.text)
-        );
+        match self.rewriter.append(line, &mut self.text) {
+            Ok(()) => {}
+            Err(Unfit::Malformed(error)) => return self.refuse(line, &error),
+            Err(Unfit::OtherUnit) => bail!(
+                "line {}: its timestamp seems to be in another unit than {}: name the unit with --precision",
+                self.line_number(),
+                if self.rewriter.precision() == Precision::Auto { "those before it" } else { "nanoseconds" }
+            ),
+        }
         self.lines += 1;
         self.due.get_or_insert_with(|| Instant::now() + LINGER);
         Ok(())
+    }
+
+    /// Reports a line that is not sent.
+    fn refuse(&mut self, line: &[u8], error: &SyntaxError) -> Result<()> {
+        let text = String::from_utf8_lossy(line[..line.len().min(SHOWN_BYTES)].trim_ascii()).into();
+        let step = Step::Refuse { line: self.line_number(), reason: error.to_string(), text };
+        self.flush()?;
+        self.first_line += newlines(line);
+        (self.steps)(step)
+    }
+
+    fn line_number(&self) -> u64 {
+        self.first_line + newlines(&self.text)
     }
 
     /// Takes a line that holds no point.
@@ -136,7 +216,7 @@ impl<'a> Cutter<'a> {
             self.flush()?;
             self.export.follow(directive, self.args, self.steps)?;
             if self.args.precision() == Precision::Auto {
-                self.rewriter = Rewriter::new(&self.args.floats, Precision::Nanoseconds);
+                self.rewriter.expect_nanos(self.export.has_heading());
             }
         }
         self.text.extend(line.ends_with(b"\n").then_some(b'\n'));
@@ -151,8 +231,7 @@ impl<'a> Cutter<'a> {
             return Ok(());
         }
         self.text.reserve(text.len());
-        let is_exact = self.export.has_begun() && self.args.precision() == Precision::Auto;
-        let precision = if is_exact { "ns".into() } else { self.args.precision.clone() };
+        let precision = self.rewriter.precision().name().into();
         let database = self.export.database(self.args)?;
         (self.steps)(Step::Write(Chunk {
             may_overtake: false,
@@ -163,6 +242,12 @@ impl<'a> Cutter<'a> {
             lines,
         }))
     }
+}
+
+/// Whether a whole line after the first would be a point by itself.
+fn has_later_point(text: &[u8]) -> bool {
+    let mut lines = text.split_inclusive(|&byte| byte == b'\n').skip(1).filter(|line| line.ends_with(b"\n"));
+    lines.any(|line| Line::parse(line.trim_ascii_start(), 0, NO_CLOCK).is_ok())
 }
 
 pub fn newlines(text: &[u8]) -> u64 {
@@ -218,10 +303,65 @@ mod tests {
         assert!(chunks.len() > 5 && chunks.iter().all(|chunk| chunk.0.ends_with("\" 1\n")));
     }
 
+    /// Each chunk as its first line's number, unit and text, and each refusal as its line's number.
+    fn steps_of(flags: &[&str], input: Input, mut on_step: impl FnMut()) -> (Vec<String>, Result<()>) {
+        let (args, mut steps) =
+            (Command::parse_from([&["write", "--db=d"], flags].concat()).args, Vec::new());
+        let result = cut(&args, input, 1 << 20, &mut |step| {
+            steps.push(match step {
+                Step::Write(it) => {
+                    format!("{} {} {}", it.numbers.of(0), it.precision, it.text.escape_ascii())
+                }
+                Step::Refuse { line, .. } => format!("refused {line}"),
+                _ => unreachable!(),
+            });
+            on_step();
+            Ok(())
+        });
+        (steps, result)
+    }
+
     #[test]
-    fn an_endless_line_is_an_error_that_names_it() {
-        let error = texts(&format!("a v=1\n{}", "x".repeat(2 * MAX_LINE_BYTES)), 1 << 20).unwrap_err();
-        assert!(error.to_string().starts_with("line 2 is longer"));
+    fn an_endless_line_costs_only_itself() {
+        let text = format!("a v=1 1\n{}\nb v=2 2\n", "x".repeat(2 * MAX_LINE_BYTES));
+        let (steps, result) = steps_of(&[], Box::new(Cursor::new(text)), || ());
+        assert_eq!(steps, [r"1 auto a v=1 1\n", "refused 2", r"2 auto \nb v=2 2\n"]);
+        result.unwrap();
+    }
+
+    #[test]
+    fn a_stray_quote_does_not_hold_a_pipe_up() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(b"a s=\"cut\nb v=2 2\n").unwrap();
+        let mut writer = Some(writer);
+        let (steps, _) = steps_of(&[], Box::new(reader), || writer = None);
+        assert_eq!(steps, ["refused 1", r"2 auto b v=2 2\n"]);
+    }
+
+    #[test]
+    fn readings_within_one_coarse_unit_stay_apart() {
+        let input = "a v=0 7\na v=1\na v=2\na v=3 8\na v=4 9223372037\n";
+        let (steps, _) = steps_of(&["--precision=s"], Box::new(input.as_bytes()), || ());
+        assert_eq!((&*steps[0], &*steps[2]), (r"1 s a v=0 7\n", "refused 5"));
+        assert!(steps[1].starts_with("2 n a v=1 ") && steps[1].contains(r"000000000\na v=2 "), "{steps:?}");
+        assert!(steps[1].ends_with(r"000000001\na v=3 8000000000\n"), "{steps:?}");
+    }
+
+    #[test]
+    fn the_lines_before_one_that_stops_the_load_are_sent() {
+        let (steps, result) =
+            steps_of(&[], Box::new("a v=1 1790000000\na v=2 1790000000000\n".as_bytes()), || ());
+        assert_eq!(steps, [r"1 auto a v=1 1790000000\n"]);
+        assert!(result.is_err());
+    }
+
+    #[test]
+    fn only_a_true_export_is_taken_for_nanoseconds_unasked() {
+        let file = "# DML\n# CONTEXT-DATABASE: a\nt v=1 1790000000\n";
+        assert!(texts(file, 1 << 20).unwrap_err().to_string().ends_with("--precision"));
+        let (steps, _) =
+            steps_of(&[], Box::new(Cursor::new(format!("# INFLUXDB EXPORT: all\n{file}"))), || ());
+        assert_eq!(steps, [r"3 n \nt v=1 1790000000\n"]);
     }
 
     #[test]
@@ -256,7 +396,7 @@ mod tests {
         let chunks = chunks_of(&[], Box::new(export.as_bytes()), 1 << 20).unwrap();
         let targets: Vec<_> =
             chunks.iter().map(|chunk| (&*chunk.database, &*chunk.precision, chunk.lines)).collect();
-        assert_eq!(targets, [("a", "ns", 2), ("b \"c/year", "ns", 1)]);
+        assert_eq!(targets, [("a", "n", 2), ("b \"c/year", "n", 1)]);
         assert!(chunks_of(&["--db=one"], Box::new(export.as_bytes()), 1 << 20).is_err());
     }
 }

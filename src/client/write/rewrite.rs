@@ -1,51 +1,98 @@
 //! What is checked and changed in a line before it is sent.
 
 use std::collections::HashSet;
+use std::hash::BuildHasher;
 use std::io::Write;
 
+use foldhash::fast::FixedState;
 use windlass_base::ColumnKind;
-use windlass_line::{Clock, Line, Precision};
+use windlass_line::{Clock, Line, Precision, SyntaxError};
 
-/// How many series are remembered as having the current stamp.
-const MAX_STAMPED_SERIES: usize = 100_000;
+/// How many readings are remembered as having the current stamp.
+const MAX_STAMPED_READINGS: usize = 1_000_000;
+/// A smaller timestamp is in the first years after 1970 in any unit up to seconds, so it tells nothing.
+const LEAST_TELLING_IN_IMPORT: u64 = 100_000_000;
 
 pub struct Rewriter<'a> {
     floats: &'a [String],
     precision: Precision,
     /// The nanoseconds in the unit of the timestamps so far, if that is guessed.
     unit: Option<i64>,
+    /// No unit is guessed from a timestamp below this.
+    least_telling: u64,
+    /// Timestamps go out in nanoseconds, whatever they came in.
+    gives_nanos: bool,
     /// The time of a line that has none. A resent line must be the same point, so the node's clock will not do.
     stamp: i64,
-    /// The lines that were given `stamp`, each up to the name of its first field.
-    stamped: HashSet<Vec<u8>>,
+    /// A hash of the series and field of each value that was given `stamp`.
+    stamped: HashSet<u64>,
+}
+
+/// Why a line was not appended.
+#[derive(Debug)]
+pub enum Unfit {
+    /// Its timestamp would be read in another unit than the earlier ones.
+    OtherUnit,
+    /// A node, which is told of nanoseconds, might take it.
+    Malformed(SyntaxError),
 }
 
 impl<'a> Rewriter<'a> {
     pub fn new(floats: &'a [String], precision: Precision) -> Self {
-        Self { floats, precision, unit: None, stamp: super::input::now(), stamped: HashSet::new() }
+        let stamped = HashSet::new();
+        Self { floats, precision, unit: None, least_telling: 1, gives_nanos: false, stamp: i64::MIN, stamped }
+    }
+
+    /// Ends the guessing of units. Unless `is_certain`, a timestamp that looks like another unit's is still unfit.
+    pub fn expect_nanos(&mut self, is_certain: bool) {
+        self.unit = Some(1);
+        self.least_telling = if is_certain { u64::MAX } else { LEAST_TELLING_IN_IMPORT };
+    }
+
+    /// The unit in which a node must read what is appended.
+    pub fn precision(&self) -> Precision {
+        let is_told = self.precision == Precision::Auto && self.least_telling > 1;
+        if self.gives_nanos || is_told { Precision::Nanoseconds } else { self.precision }
+    }
+
+    /// Whether [`Self::give_nanos`] must come before `line`, since a coarse unit has no room between two readings.
+    pub fn needs_nanos(&self, line: &[u8]) -> bool {
+        self.precision().unit(i64::MAX) > 1 && timestamp(line).is_none()
+    }
+
+    pub fn give_nanos(&mut self) {
+        self.gives_nanos = true;
     }
 
     /// Says when the next lines arrived.
     pub fn set_time(&mut self, now: i64) {
-        self.stamp = now.max(self.stamp + 1);
-        self.stamped.clear();
+        let now = now - now % self.precision.unit(i64::MAX);
+        if now > self.stamp {
+            self.stamp = now;
+            self.stamped.clear();
+        }
     }
 
-    /// Appends `line` to `out`, unless its timestamp would be read in another unit than the earlier ones.
-    /// A malformed line goes as it is, for the node to refuse.
-    #[must_use]
-    pub fn append(&mut self, line: &[u8], out: &mut Vec<u8>) -> bool {
+    /// Appends `line` to `out`. A malformed line mostly goes as it is, for the node to refuse.
+    pub fn append(&mut self, line: &[u8], out: &mut Vec<u8>) -> Result<(), Unfit> {
         let timestamp = timestamp(line);
-        let unit =
-            timestamp.filter(|&timestamp| timestamp != 0).map(|timestamp| self.precision.unit(timestamp));
-        let is_plain = timestamp.is_some() && (unit.is_none() || unit == self.unit) && self.floats.is_empty();
+        let telling = timestamp.filter(|timestamp| timestamp.unsigned_abs() >= self.least_telling);
+        let unit = telling.map(|timestamp| self.precision.unit(timestamp));
+        let is_plain = timestamp.is_some()
+            && (unit.is_none() || unit == self.unit)
+            && self.floats.is_empty()
+            && !self.gives_nanos;
         let clock = Clock { precision: self.precision, now: 0 };
-        let Some(Ok(parsed)) = (!is_plain).then(|| Line::parse(line, 0, clock)) else {
-            out.extend_from_slice(line);
-            return true;
+        let parsed = match (!is_plain).then(|| Line::parse(line, 0, clock)) {
+            Some(Ok(parsed)) => parsed,
+            Some(Err(error)) if self.gives_nanos => return Err(Unfit::Malformed(error)),
+            _ => {
+                out.extend_from_slice(line);
+                return Ok(());
+            }
         };
         if unit.is_some_and(|unit| *self.unit.get_or_insert(unit) != unit) {
-            return false;
+            return Err(Unfit::OtherUnit);
         }
         let mut copied = 0;
         for column in &parsed.columns {
@@ -55,26 +102,34 @@ impl<'a> Rewriter<'a> {
                 copied = column.end;
             }
         }
-        out.extend_from_slice(line[copied..].trim_ascii_end());
-        if timestamp.is_none() {
-            let stamp = self.stamp(line, &parsed);
-            _ = write!(out, " {stamp}");
-        }
-        out.push(b'\n');
-        true
+        out.extend_from_slice(&line[copied..parsed.columns.last().map_or(copied, |last| last.end)]);
+        let time = match timestamp {
+            None => self.stamp(line, &parsed),
+            Some(_) if self.gives_nanos => parsed.time,
+            Some(timestamp) => timestamp,
+        };
+        _ = writeln!(out, " {time}");
+        Ok(())
     }
 
-    /// A second reading of a series comes a nanosecond after the first, or it would overwrite it.
+    /// A second reading of a series and field comes a nanosecond after the first, or it would overwrite it.
     fn stamp(&mut self, line: &[u8], parsed: &Line) -> i64 {
-        let tags = parsed.columns.iter().take_while(|column| column.kind == ColumnKind::Tag).count();
+        let (tags, fields) =
+            parsed.columns.split_at(parsed.columns.partition_point(|it| it.kind == ColumnKind::Tag));
+        let text = tags.last().map_or(parsed.table.as_bytes(), |last| &line[..last.end]);
+        // Neither the order of tags nor their escapes count. Two series that share a hash only cost a nanosecond.
+        let unescaped: Vec<u8> = text.iter().copied().filter(|&byte| byte != b'\\').collect();
+        let hasher = FixedState::default();
         let series =
-            tags.checked_sub(1).map_or(parsed.table.as_bytes(), |last| &line[..parsed.columns[last].end]);
-        let reading = [series, b" ", parsed.columns[tags].name.as_bytes()].concat();
-        if self.stamped.contains(&reading) || self.stamped.len() == MAX_STAMPED_SERIES {
-            self.set_time(self.stamp);
+            unescaped.split(|&byte| byte == b',').map(|it| hasher.hash_one(it)).fold(0, u64::wrapping_add);
+        let readings = fields.iter().map(|field| hasher.hash_one((series, &field.name)));
+        if self.stamped.len() >= MAX_STAMPED_READINGS || readings.clone().any(|it| self.stamped.contains(&it))
+        {
+            self.stamp += 1;
+            self.stamped.clear();
         }
-        self.stamped.insert(reading);
-        self.stamp / self.precision.unit(i64::MAX)
+        self.stamped.extend(readings);
+        self.stamp
     }
 }
 
@@ -90,8 +145,8 @@ mod tests {
 
     fn rewritten(mut rewriter: Rewriter, lines: &[&str]) -> String {
         let mut out = Vec::new();
-        rewriter.stamp = 5_000_000_000;
-        assert!(lines.iter().all(|line| rewriter.append(line.as_bytes(), &mut out)));
+        rewriter.set_time(5_000_000_000);
+        lines.iter().for_each(|line| rewriter.append(line.as_bytes(), &mut out).unwrap());
         String::from_utf8(out).unwrap()
     }
 
@@ -101,7 +156,9 @@ mod tests {
         let expected = "a,id=1 v=1 5000000000\na,id=2 v=1 5000000000\na,id=1 w=\"x 6\" 5000000000\n\
                         a,id=1 v=2 5000000001\nnot a line\n";
         assert_eq!(rewritten(Rewriter::new(&[], Precision::Auto), &lines), expected);
-        assert_eq!(rewritten(Rewriter::new(&[], Precision::Seconds), &["a v=1"]), "a v=1 5\n");
+        let lines = ["a,i=1,j=x=y u=1,v=1", "a,j=x\\=y,i=1 v=2"];
+        let expected = "a,i=1,j=x=y u=1,v=1 5000000000\na,j=x\\=y,i=1 v=2 5000000001\n";
+        assert_eq!(rewritten(Rewriter::new(&[], Precision::Auto), &lines), expected);
     }
 
     #[test]

@@ -64,7 +64,7 @@ fn each_fault_is_named() {
 
 #[test]
 fn marks_comments_blanks_and_carriage_returns_are_skipped() {
-    let body = "\u{feff}m f=1 1\r\n\r\n# a \"quote\n \tm f=1 2 \r\nm f=t\r\n#";
+    let body = "\u{feff}m f=1 1\r\n\r\n# a \"quote\n \tm f=1 2 \r\n\u{feff}m f=t\r\n#";
     assert_eq!(times(body), [Some(1), Some(2), Some(CLOCK.now)]);
     assert!(read(body).iter().flatten().all(|point| point.table == "m"));
 }
@@ -81,6 +81,20 @@ fn a_newline_in_a_string_is_data_even_in_a_refused_line() {
 #[test]
 fn a_stray_quote_or_backslash_costs_one_line() {
     assert_eq!(times("m s=\"open 1\nm s=\"x\" 2\nm\\\nm f=1 3"), [None, Some(2), None, Some(3)]);
+}
+
+#[test]
+fn a_later_lines_quote_does_not_close_a_stray_one() {
+    for later in
+        ["m s=\" a\"", "m s=\",3,7\"", "m s=\",a=b\"", "m,t=5\" f=1", "m,t=5\",u=a f=1", "m s=\" 5\""]
+    {
+        let body = format!("m s=\"C:\\\" 1\nm f=1 2\n{later} 3\n");
+        assert_eq!(times(&body), [None, Some(2), Some(3)], "{later}");
+        assert_eq!(error(&body), Some(UnclosedString("s".into())), "{later}");
+    }
+    for rest in [",f=NaN 2", ",z=\"b\nm f=1 9\n\",f=+1 2", " 2025-03-01 12:00"] {
+        assert_eq!(times(&format!("m s=\"a\nm f=1 1\n\"{rest}\nm f=1 3")), [None, Some(3)], "{rest}");
+    }
 }
 
 #[test]
