@@ -66,6 +66,11 @@ impl Fields {
         self.present
     }
 
+    /// The bytes of the strings and wide numbers.
+    pub fn tail_bytes(&self) -> usize {
+        self.tail.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.present == 0
     }

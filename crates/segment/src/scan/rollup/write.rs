@@ -14,7 +14,11 @@ use crate::scan::view::View;
 use crate::scan::walk::Sink;
 use crate::{Memtable, WriteOrder};
 
-/// Where the rows of a rollup go. No two of them are for one series and bucket, so their order does not matter.
+/// A row's format is sized for one line. So a bucket with more figures is written in parts, which a memtable joins.
+const MAX_PART_CELLS: usize = 10_000;
+const MAX_PART_TAIL_BYTES: usize = 8 << 20;
+
+/// Where the rows of a rollup go. No two of them have a column of one series and bucket, so their order does not matter.
 pub struct Tallies {
     pub stamp: Sequence,
     pub memtable: Mutex<Memtable>,
@@ -67,6 +71,10 @@ impl<'a> TallySink<'a> {
         self.fields.set(SHAPES.id, Value::String(&shapes));
         self.tallied.sort_unstable();
         for column in self.tallied.drain(..) {
+            if self.fields.len() >= MAX_PART_CELLS || self.fields.tail_bytes() >= MAX_PART_TAIL_BYTES {
+                self.rows.push_fields(self.query.table, &self.key, bucket.min, &self.fields);
+                self.fields.clear();
+            }
             let tally = self.tallies[column].take().expect("it is listed because it is there");
             tally.write(self.query.columns[column], all.time, &mut self.fields);
         }
