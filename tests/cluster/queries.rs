@@ -60,3 +60,19 @@ async fn a_query_is_listed_and_ends_when_it_is_killed_or_its_token_is_revoked() 
     answer.expect(401);
     running(&cluster, 0).await;
 }
+
+#[tokio::test]
+async fn a_tag_that_arrives_during_an_influxql_download_merges_no_series() {
+    let cluster = Fixture::start(1, &[]).await;
+    // More than the sockets hold, so that the statement reaches `z` only after the write below.
+    for time in 0..60 {
+        cluster.write(0, "db", format!("a,id=1 v=\"{}\" {time}", "x".repeat(1_000_000))).await.expect(204);
+    }
+    cluster.write(0, "db", "z,id=1 v=\"own\" 1").await.expect(204);
+    let statement = [("db", "db"), ("q", "SELECT v FROM a, z GROUP BY *")];
+    let begun = cluster.request(0, reqwest::Method::GET, "/query").query(&statement).send().await.unwrap();
+    cluster.write(0, "db", "z,id=1,phase=2 v=\"another's\" 2").await.expect(204);
+    let answer: serde_json::Value = begun.json().await.unwrap();
+    let z = &answer["results"][0]["series"][1];
+    assert_eq!(z["values"], serde_json::json!([["1970-01-01T00:00:01Z", "own"]]));
+}

@@ -26,15 +26,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
 pub use request::Parameters;
 use windlass_catalog::{Catalog, Change, Refusal};
 use windlass_sql::{Answer, Engine, Error, Job, Request, Result, Source};
 
 use crate::output::{Batches, Layout, Series, Sink, encode};
 use crate::plan::Plan;
-use crate::read::Databases;
+use crate::read::{Databases, Replans};
 use crate::show::Listed;
-use crate::syntax::{Read, Statement};
+use crate::syntax::{Read, Select, Statement};
 
 /// What InfluxQL reads with.
 #[derive(Clone)]
@@ -107,8 +108,12 @@ impl InfluxQl {
         };
         let (job, databases) = self.begin(database, None, query)?;
         let prepared = job.run(Prepared::new(read.map_err(invalid)?, databases, job.now())).await?;
-        let (mut batches, tables) = (Batches::new(prepared.layout().clone()), prepared.tables());
-        Ok(job.answer(batches.schema()?, encode(prepared, batches), tables))
+        let tables = prepared.tables();
+        let batches = encode(prepared, |prepared| Batches::new(prepared.layout().clone()));
+        // Until the first batch, the statement may be planned again with other columns.
+        let (first, rest) = job.run(batches.into_future().map(Ok)).await?;
+        let first = first.expect("there is always a last piece")?;
+        Ok(job.answer(first.schema(), stream::iter([Ok(first)]).chain(rest).boxed(), tables))
     }
 
     fn begin(&self, database: &str, policy: Option<&str>, query: &str) -> Result<(Job, Databases)> {
@@ -122,7 +127,7 @@ impl InfluxQl {
 
 /// A statement whose columns are known, and whose rows are yet to be read.
 enum Prepared {
-    Select { plan: Box<Plan>, now: i64 },
+    Select { plan: Box<Plan>, select: Box<Select>, databases: Databases, now: i64 },
     Show(Box<Listed>),
     Fixed(Layout, Option<Series>),
 }
@@ -131,11 +136,21 @@ impl Prepared {
     async fn new(read: Read, databases: Databases, now: i64) -> Result<Self> {
         Ok(match read {
             Read::Select(select) => {
-                Self::Select { plan: Plan::new(&select, &databases, now).await?.into(), now }
+                databases.replans.allow();
+                Self::select(select, databases, now).await?
             }
             Read::Show(show) => Self::Show(Listed::new(show, &databases, now).await?.into()),
             Read::Policies { database } => manage::policies(database, &databases).await?,
         })
+    }
+
+    async fn select(select: Box<Select>, databases: Databases, now: i64) -> Result<Self> {
+        Ok(Self::Select { plan: Plan::new(&select, &databases, now).await?.into(), select, databases, now })
+    }
+
+    fn replans(&self) -> Replans {
+        let Self::Select { databases, .. } = self else { return Replans::default() };
+        databases.replans.clone()
     }
 
     fn layout(&self) -> &Layout {
@@ -151,13 +166,20 @@ impl Prepared {
         plan.tables.iter().map(|table| table.schema.clone()).collect()
     }
 
-    async fn run(self, sink: &mut dyn Sink) -> Result<()> {
+    /// Gives the plan to run instead, if this one has met a newer schema. What `sink` has taken is then void.
+    async fn run(self, sink: &mut dyn Sink) -> Result<Option<Self>> {
         match self {
-            Self::Select { plan, now } => run::select(&plan, now, sink).await,
-            Self::Show(listed) => listed.run(sink).await,
-            Self::Fixed(_, Some(series)) => sink.take(&series).await,
-            Self::Fixed(_, None) => Ok(()),
+            Self::Select { plan, select, databases, now } => match run::select(&plan, now, sink).await {
+                Err(error) if databases.replans.take(&error) => {
+                    return Self::select(select, databases, now).await.map(Some);
+                }
+                ran => ran?,
+            },
+            Self::Show(listed) => listed.run(sink).await?,
+            Self::Fixed(_, Some(series)) => sink.take(&series).await?,
+            Self::Fixed(_, None) => {}
         }
+        Ok(None)
     }
 }
 

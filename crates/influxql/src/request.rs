@@ -137,10 +137,7 @@ impl Runner {
     async fn start(&self, statement: Statement) -> Outcome<Pieces> {
         let [query, database] = [&self.given.q, &self.given.db].map(|part| part.as_deref().unwrap_or(""));
         let (begin, epoch) = (|| self.influxql.begin(database, self.given.rp.as_deref(), query), self.epoch);
-        let as_json = move |prepared: Prepared| {
-            let json = Json::new(prepared.layout().clone(), epoch);
-            encode(prepared, json)
-        };
+        let as_json = move |prepared| encode(prepared, move |it| Json::new(it.layout().clone(), epoch));
         let prepared = match statement {
             Statement::Manage(statement) => manage::run(statement, &*self.host).await?,
             Statement::Erase(statement) => {
@@ -175,9 +172,9 @@ impl Runner {
         let (database, policy) = databases.qualify(&into)?;
         let target = self.host.write_target(database, policy).await?;
         let measurement = if let Pattern::Name(name) = into.name { Some(name) } else { None };
-        let as_points = move |prepared: Prepared| {
-            let points = Points::new(prepared.layout().clone(), measurement.clone());
-            encode(prepared, points)
+        let as_points = move |prepared| {
+            let measurement = measurement.clone();
+            encode(prepared, move |it| Points::new(it.layout().clone(), measurement.clone()))
         };
         let prepared = Prepared::new(Read::Select(select), databases, job.now());
         let (mut pieces, mut written) =

@@ -132,10 +132,8 @@ async fn list(show: &Show, condition: &Condition, name: Text, tables: Vec<Found>
     }
     let mut rows = Rows::new();
     for found in tables {
-        let Some(mut table) = found.load().await? else { continue };
-        while let Err(error) = list_table(show, condition, &table, &mut rows).await {
-            table = table.after(error).await?;
-        }
+        let Some(table) = found.load().await? else { continue };
+        list_table(show, condition, &table, &mut rows).await?;
     }
     if let (Listing::TagValues { .. }, Some(_)) = (&show.listing, show.count) {
         rows = rows.into_iter().map(|mut row| row.split_off(1)).collect();

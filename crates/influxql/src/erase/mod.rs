@@ -27,26 +27,15 @@ pub(crate) async fn changes(erase: &Erase, databases: &Databases, now: i64) -> R
     let tables = tables(erase, databases).await?;
     check_names(&tests, &tables)?;
     let mut changes = Vec::new();
-    for mut table in tables {
+    for table in tables {
         let (database, id) = (table.schema.database, table.schema.id);
         if erase.whole_series && erase.condition.is_none() {
             changes.push(Change::DropTable { database, table: id });
             continue;
         }
-        let filters = loop {
-            match row_filters(&table, &condition, &tests).await {
-                Ok(filters) => break filters,
-                Err(error) => table = table.after(error).await?,
-            }
-        };
-        // The name may have passed to another table, whose tags have other IDs.
-        let (database, table) = (table.schema.database, table.schema.id);
-        changes.extend(filters.into_iter().map(|rows| Change::DeleteRows {
-            database,
-            table,
-            rows,
-            nonce: rand::random(),
-        }));
+        let filters = row_filters(&table, &condition, &tests).await?;
+        let deletion = |rows| Change::DeleteRows { database, table: id, rows, nonce: rand::random() };
+        changes.extend(filters.into_iter().map(deletion));
         if changes.len() > MAX_DELETES_PER_DATABASE {
             return Err(invalid(format!(
                 "more than {MAX_DELETES_PER_DATABASE} values of tags match in all: name fewer measurements at a time"

@@ -16,6 +16,7 @@ use windlass_base::ColumnKind;
 use windlass_sql::{Error, Result};
 
 use crate::Prepared;
+use crate::read::Replans;
 use crate::syntax::Reference;
 use crate::value::{Text, Value, text};
 
@@ -111,10 +112,12 @@ pub(crate) trait Encoder: Send + 'static {
 struct Encoding<E: Encoder> {
     encoder: E,
     pieces: mpsc::Sender<E::Piece>,
+    replans: Replans,
 }
 
 impl<E: Encoder> Encoding<E> {
     async fn send(&mut self, is_last: bool) -> Result<()> {
+        self.replans.forbid();
         let piece = self.encoder.piece(is_last)?;
         self.pieces.send(piece).await.map_err(|closed| Error::Internal(closed.to_string()))
     }
@@ -129,11 +132,18 @@ impl<E: Encoder> Sink for Encoding<E> {
 }
 
 /// Runs a statement as its pieces are read. They are whole only if they end without an error.
-pub(crate) fn encode<E: Encoder>(prepared: Prepared, encoder: E) -> BoxStream<'static, Result<E::Piece>> {
+/// `encoder` is called for each plan that is tried.
+pub(crate) fn encode<E: Encoder>(
+    mut prepared: Prepared,
+    mut encoder: impl FnMut(&Prepared) -> E + Send + 'static,
+) -> BoxStream<'static, Result<E::Piece>> {
     let (pieces, ready) = mpsc::channel(0);
     let work = async move {
-        let mut encoding = Encoding { encoder, pieces };
-        prepared.run(&mut encoding).await?;
+        let mut encoding = Encoding { encoder: encoder(&prepared), pieces, replans: prepared.replans() };
+        while let Some(planned_again) = prepared.run(&mut encoding).await? {
+            prepared = planned_again;
+            encoding.encoder = encoder(&prepared);
+        }
         encoding.send(true).await
     };
     let failure = work.into_stream().filter_map(async |outcome| outcome.err().map(Err));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{
     ArrayRef, BooleanArray, PrimitiveArray, RecordBatch, StringArray, TimestampNanosecondArray,
 };
-use arrow::datatypes::{ArrowPrimitiveType, Field, Float64Type, Int64Type, Schema, SchemaRef, UInt64Type};
+use arrow::datatypes::{ArrowPrimitiveType, Field, Float64Type, Int64Type, Schema, UInt64Type};
 use windlass_base::ColumnKind;
 use windlass_sql::Result;
 
@@ -41,11 +41,6 @@ impl Batches {
         let columns = keys.map(|name| (name, ColumnKind::Tag)).chain(values);
         let columns = columns.map(|(name, kind)| (name.into(), kind, Vec::new())).collect();
         Self { layout, tags, times: Vec::new(), columns, text_bytes: 0 }
-    }
-
-    /// Call it before anything is pushed.
-    pub fn schema(&mut self) -> Result<SchemaRef> {
-        self.piece(false).map(|empty| empty.schema())
     }
 }
 

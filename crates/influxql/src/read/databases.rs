@@ -8,7 +8,7 @@ use windlass_catalog::{AUTOGEN, Rollup};
 use windlass_quota::outside;
 use windlass_sql::{Error, Result, Source, View};
 
-use super::Table;
+use super::{Replans, Table};
 use crate::invalid;
 use crate::syntax::{Measurement, Pattern};
 use crate::value::{Text, text};
@@ -30,6 +30,7 @@ pub(crate) struct Databases {
     database: String,
     policy: Option<String>,
     views: Mutex<BTreeMap<String, Arc<dyn View>>>,
+    pub replans: Replans,
 }
 
 /// A table that exists.
@@ -37,21 +38,28 @@ pub(crate) struct Found {
     view: Arc<dyn View>,
     pub name: Text,
     rollup: Option<Arc<Rollup>>,
+    replans: Replans,
 }
 
 impl Found {
     pub async fn load(self) -> Result<Option<Table>> {
-        let Self { view, name, rollup } = self;
+        let Self { view, name, rollup, replans } = self;
         let schema =
             view.table(&name).await?.filter(|table| rollup.as_ref().is_none_or(|it| it.covers(table.id)));
-        Ok(schema.map(|schema| Table { view, schema, name, rollup, now: i64::MAX }))
+        Ok(schema.map(|schema| Table { view, schema, name, rollup, now: i64::MAX, replans }))
     }
 }
 
 impl Databases {
     pub fn new(source: Arc<dyn Source>, database: &str, policy: Option<&str>) -> Self {
         let policy = policy.filter(|policy| !policy.is_empty()).map(String::from);
-        Self { source, database: database.into(), policy, views: Mutex::default() }
+        Self {
+            source,
+            database: database.into(),
+            policy,
+            views: Mutex::default(),
+            replans: Replans::default(),
+        }
     }
 
     /// The database and policy of `measurement`, as far as the request fills them in.
@@ -85,6 +93,7 @@ impl Databases {
                 view: view.clone(),
                 name,
                 rollup: rollup.clone(),
+                replans: self.replans.clone(),
             }));
         }
         Ok(found)

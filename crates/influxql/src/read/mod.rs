@@ -3,6 +3,7 @@
 mod databases;
 mod decode;
 mod filter;
+mod replans;
 
 use std::sync::Arc;
 
@@ -11,13 +12,15 @@ use decode::Decoder;
 pub(crate) use decode::{Stretch, Watch};
 pub(crate) use filter::{Filter, one_of};
 use futures::TryStreamExt;
+pub(crate) use replans::Replans;
+use replans::outdated;
 use windlass_base::{ColumnId, ColumnKind, DatabaseId};
 use windlass_catalog::{Rollup, TableSchema};
 use windlass_quota::claim;
 use windlass_scan::{
     Column, Datum, Formula, Frame, Merger, Output, Predicate, Scan, SortKey, Test, Top, Vector,
 };
-use windlass_sql::{Error, Result, View, check_exact};
+use windlass_sql::{Error, Frames, Result, View, check_exact};
 
 use crate::output::Key;
 use crate::plan::position;
@@ -26,6 +29,8 @@ use crate::value::{Text, Value, text};
 
 /// How many tables are loaded or listed side by side.
 pub(crate) const TABLES_AT_ONCE: usize = 16;
+/// How often one scan is started while its table's schema keeps changing.
+const MAX_SCANS: usize = 20;
 /// The longest list of first rows that owners are asked for.
 const MAX_FIRST_ROWS: usize = 100_000;
 /// How many rows beyond a limit are asked for, in the hope of getting all that share the time of the last.
@@ -66,11 +71,17 @@ pub(crate) struct Table {
     pub rollup: Option<Arc<Rollup>>,
     /// The statement's, once it is known.
     pub now: i64,
+    replans: Replans,
 }
 
 impl Table {
     pub fn identity(&self) -> (&str, DatabaseId) {
         (&self.name, self.schema.database)
+    }
+
+    /// The same table, for a statement whose `now()` is this.
+    pub fn at(&self, now: i64) -> Self {
+        Self { now, ..self.clone() }
     }
 
     /// The same table through each of its rollups, with the dropped ones that can be brought back.
@@ -99,16 +110,6 @@ impl Table {
 
     pub fn tag(&self, name: &Text) -> Option<Column> {
         self.column(&Reference { name: name.clone(), cast: Cast::To(ColumnKind::Tag) })
-    }
-
-    /// The table to try again with, if `error` came of a first scan that met a newer schema.
-    pub async fn after(&self, error: Error) -> Result<Self> {
-        match self.view.table(&self.name).await {
-            Ok(Some(schema)) if error == outdated() && !Arc::ptr_eq(&schema, &self.schema) => {
-                Ok(Self { schema, ..self.clone() })
-            }
-            _ => Err(error),
-        }
     }
 
     /// Applies only the filter's range and predicates.
@@ -141,13 +142,43 @@ impl Table {
             ..Scan::rows(self.schema.id, Vec::new())
         };
         self.rollup.iter().try_for_each(|rollup| check_exact(&scan, rollup, self.now))?;
-        let mut frames = self.view.scan(&scan).await?.ok_or_else(outdated)?;
+        let mut frames = self.start(scan).await?;
         while let Some(frame) = frames.try_next().await? {
             claim(frame.bytes() * GROWTH)?;
             take(&frame)?;
             tokio::task::coop::consume_budget().await;
         }
         Ok(())
+    }
+
+    /// Starts a scan that has no series with a tag which this table's schema lacks.
+    async fn start(&self, mut scan: Scan) -> Result<Frames> {
+        let (own_filters, mut known) = (scan.filters.len(), self.schema.clone());
+        for _ in 0..MAX_SCANS {
+            let frames = self.view.scan(&scan).await?;
+            // Another scan of the statement may have been the one to be told of a newer schema.
+            let current = self.view.table(&self.name).await?.filter(|it| it.id == known.id);
+            let current = current.ok_or_else(|| Error::Unavailable(format!("{} was dropped", self.name)))?;
+            if current.version == known.version
+                && let Some(frames) = frames
+            {
+                return Ok(frames);
+            }
+            self.replans.meet_newer_schema()?;
+            let is_new = |it: &windlass_catalog::Column| {
+                it.kind == ColumnKind::Tag && it.id >= self.schema.next_column()
+            };
+            let absent = current.columns().filter(is_new).map(|it| Column { id: it.id, kind: it.kind });
+            let absent: Vec<_> = absent.map(|tag| Predicate::Test(tag, Test::IsNull)).collect();
+            if own_filters + absent.len() == scan.filters.len()
+                && let Some(frames) = frames
+            {
+                return Ok(frames);
+            }
+            scan.filters.splice(own_filters.., absent);
+            known = current;
+        }
+        Err(outdated())
     }
 
     /// The filter without the rows that lack every required field.
@@ -204,10 +235,6 @@ impl Table {
         let vectors = tags.iter().map(|tag| Some(position(&mut group_by, self.tag(tag)?.id))).collect();
         (group_by, Keys { name: self.name.clone(), vectors })
     }
-}
-
-fn outdated() -> Error {
-    Error::Unavailable("the schema kept changing while the query was planned".into())
 }
 
 #[inline]

@@ -154,10 +154,7 @@ impl Run<'_> {
             let wanted =
                 Wanted { tags: self.tags, columns: &columns, required: calls.active.len(), is_ordered };
             for table in self.tables {
-                let mut table = Table { now: self.now, ..table.clone() };
-                while let Err(error) = self.read_calls(&table, range, &wanted, &mut calls).await {
-                    table = table.after(error).await?;
-                }
+                self.read_calls(&table.at(self.now), range, &wanted, &mut calls).await?;
             }
             self.subqueries(range, &wanted, &mut calls).await?;
         }

@@ -106,15 +106,13 @@ impl Run<'_> {
         let can_slice = self.tables.len() == 1 && self.plan.subqueries.is_empty();
         let mut rows = self.no_rows(None, if can_slice { SLICE_BYTES } else { usize::MAX });
         for table in self.tables {
-            let mut table = table.clone();
-            while let Err(error) = self.read_rows(&table, &wanted, &mut rows).await {
-                if rows.bytes > rows.max_bytes {
-                    let fitting = rows.series.items.iter().map(|held| held.places.len()).sum();
-                    drop(rows);
-                    return self.in_slices(&table, &wanted, fitting, emitter).await;
-                }
-                table = table.after(error).await?;
+            let read = self.read_rows(table, &wanted, &mut rows).await;
+            if rows.bytes > rows.max_bytes {
+                let fitting = rows.series.items.iter().map(|held| held.places.len()).sum();
+                drop(rows);
+                return self.in_slices(table, &wanted, fitting, emitter).await;
             }
+            read?;
         }
         self.subqueries(self.range, &wanted, &mut rows).await?;
         self.emit(rows, emitter).await

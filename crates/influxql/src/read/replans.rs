@@ -1,0 +1,42 @@
+//! What a statement does when a scan meets data of a newer schema than it was planned with.
+//!
+//! A `SELECT` that has sent nothing yet is planned again. Any other statement goes on by the columns that it knows,
+//! and leaves out the series that have a new tag: those were all written after it began, and would pass for others.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
+
+use windlass_sql::Error;
+
+/// Each throws away the work so far.
+const MAX_REPLANS: u8 = 2;
+
+/// How many more times one statement may be planned.
+#[derive(Clone, Default)]
+pub(crate) struct Replans(Arc<AtomicU8>);
+
+impl Replans {
+    pub fn allow(&self) {
+        self.0.store(MAX_REPLANS, Relaxed);
+    }
+
+    /// Call it before any of the result leaves.
+    pub fn forbid(&self) {
+        self.0.store(0, Relaxed);
+    }
+
+    /// Fails if the statement should be planned again.
+    pub(super) fn meet_newer_schema(&self) -> Result<(), Error> {
+        if self.0.load(Relaxed) > 0 { Err(outdated()) } else { Ok(()) }
+    }
+
+    /// Uses one up, if that is what `error` asks for.
+    pub fn take(&self, error: &Error) -> bool {
+        *error == outdated() && self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
+    }
+}
+
+pub(super) fn outdated() -> Error {
+    Error::Unavailable("the schema kept changing while the query was planned".into())
+}
