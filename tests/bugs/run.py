@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""Runs the scripts that show the known bugs, side by side, each in a network namespace of its own. Needs root and `ip`.
+"""Runs the scripts that show bugs, side by side, each in a network namespace of its own. Needs root and `ip`.
 
-    run.py                      every script
+    run.py                      every script but the heavy ones
     run.py store sql/join       those whose AREA/NAME holds one of these words
     run.py --kind loss,leak     those of these kinds
     run.py --control            with each trigger left out, so that all must hold
 
-README.md lists the variables and packages that the scripts need.
+A bug that open.txt lists is expected to show. Every other script must hold. README.md says what the scripts need.
 """
 
 from __future__ import annotations
@@ -20,6 +20,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -33,11 +34,24 @@ def name_of(script: Path) -> str:
     return f"{script.parent.name}/{script.stem.removeprefix('bug_')}"
 
 
+def listed(file: str) -> set[str]:
+    return {line for line in (HERE / file).read_text().splitlines() if line and not line.startswith("#")}
+
+
+def check_lists(scripts: list[Path]) -> None:
+    """The README's known issues link to the script of each open bug, and to no other."""
+    described = {name_of(Path(it)) for it in re.findall(r"\(tests/bugs/(\w+/bug_\w+\.py)\)", (HERE.parents[1] / "README.md").read_text())}
+    if differing := described ^ listed("open.txt"):
+        sys.exit(f"open.txt and the README's known issues differ in {sorted(differing)}")
+    if unknown := (listed("open.txt") | listed("heavy.txt")) - set(map(name_of, scripts)):
+        sys.exit(f"there is no script for {sorted(unknown)}")
+
+
 def kind_of(script: Path) -> str:
     return re.findall(r"^Kind: (\w+)", script.read_text(), re.MULTILINE)[0]
 
 
-def passes(script: Path, args: argparse.Namespace) -> bool:
+def outcome(script: Path, args: argparse.Namespace) -> str:
     log = args.logs / f"{name_of(script).replace('/', '-')}.log"
     argv = [*IN_OWN_NETWORK, sys.executable, script, *["--control"] * args.control]
     started = time.monotonic()
@@ -52,8 +66,9 @@ def passes(script: Path, args: argparse.Namespace) -> bool:
         child.wait()
     last = log.read_text(errors="replace").strip().rsplit("\n", 1)[-1]
     word = {0: "holds", SHOWS: "BUG", None: "TIMED OUT"}.get(status, "SCRIPT FAILED")
-    print(f"{word} {name_of(script)} ({time.monotonic() - started:.0f} s): {last[:240]}", flush=True)
-    return status == 0
+    is_expected = status == SHOWS and not args.control and name_of(script) in listed("open.txt")
+    print(f"{word} {name_of(script)} ({time.monotonic() - started:.0f} s{', open' * is_expected}): {last[:240]}", flush=True)
+    return "open" if is_expected else "passed" if status == 0 else "failed"
 
 
 def main() -> None:
@@ -64,19 +79,26 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--limit", type=int, default=900, help="seconds for one script")
     parser.add_argument("--logs", type=Path, help="folder for each script's whole output")
-    parser.add_argument("--folder", type=Path, default=HERE, help="holds AREA/bug_NAME.py")
+    parser.add_argument("--heavy", action="store_true", help="only those that heavy.txt lists")
+    parser.add_argument("--check-lists", action="store_true", help="run nothing, and compare open.txt with the README")
     args = parser.parse_args()
     # A background job starts with these ignored, and the programs under test would inherit that.
     for number in (signal.SIGINT, signal.SIGHUP):
         signal.signal(number, signal.default_int_handler)
+    scripts = sorted(HERE.glob("*/bug_*.py"))
+    if args.check_lists:
+        return check_lists(scripts)
     args.logs = args.logs or Path(tempfile.mkdtemp(prefix="windlass-bugs-"))
     args.logs.mkdir(parents=True, exist_ok=True)
-    scripts = [it for it in sorted(args.folder.glob("*/bug_*.py")) if not args.words or any(word in name_of(it) for word in args.words)]
+    if args.heavy or not args.words:
+        scripts = [it for it in scripts if (name_of(it) in listed("heavy.txt")) == args.heavy]
+    scripts = [it for it in scripts if not args.words or any(word in name_of(it) for word in args.words)]
     scripts = [it for it in scripts if not args.kind or kind_of(it) in args.kind.split(",")]
     with ThreadPoolExecutor(args.jobs) as pool:
-        passed = sum(pool.map(lambda script: passes(script, args), scripts))
-    print(f"whole outputs are in {args.logs}\n{passed} passed, {len(scripts) - passed} failed")
-    sys.exit(0 if scripts and passed == len(scripts) else 1)
+        counts = Counter(pool.map(lambda script: outcome(script, args), scripts))
+    print(f"whole outputs are in {args.logs}\n{counts['open']} open bugs showed, as expected")
+    print(f"{counts['passed']} passed, {counts['failed']} failed")
+    sys.exit(0 if scripts and not counts["failed"] else 1)
 
 
 if __name__ == "__main__":

@@ -3,9 +3,10 @@
 
 Usage: tools/check/upgrades.py BINARY_FOLDER [FLAGS FOR windlass-check upgrade]
        tools/check/upgrades.py --build
+       tools/check/upgrades.py --binary VERSION
 
 BINARY_FOLDER holds this checkout's windlass and windlass-check. Each release is built once from its
-commit and kept as target/releases/COMMIT/windlass; --build does only that.
+commit and kept as target/releases/COMMIT/windlass; --build does only that, and --binary prints the path.
 """
 
 import os
@@ -26,7 +27,7 @@ CORES_PER_STORY = 4
 # How many releases a roll may start from.
 WINDOW = 3
 # The other stories test the raise, which does not depend on how old the release is.
-OF_EARLIER_RELEASES = ["roll"]
+OF_EVERY_RELEASE = ["roll"]
 
 Release = dict[str, Any]
 
@@ -96,14 +97,17 @@ def main(arguments: list[str]) -> int:
     binaries = {release["version"]: build(release) for release in previous_releases()}
     if arguments == ["--build"]:
         return 0
+    if arguments[0] == "--binary":
+        print(binaries[arguments[1]])
+        return 0
     folder, *flags = arguments
     check = str(Path(folder, "windlass-check"))
     runs: list[tuple[list[str], str, str]] = []
     for version, old in binaries.items():
         command = [check, "upgrade", "--from", str(old), *flags]
         stories = subprocess.check_output([*command, "--list"], text=True).split()
-        if runs:
-            stories = [it for it in stories if it in OF_EARLIER_RELEASES] or stories
+        told = {story for _, _, story in runs}
+        stories = [it for it in stories if it in OF_EVERY_RELEASE or it not in told]
         assert stories, f"no story suits release {version}"
         runs += [(command, version, story) for story in stories]
     *later, (version, oldest) = binaries.items()

@@ -168,7 +168,9 @@ impl Upgrade<'_> {
             order(self.driver, "hold").await?;
             self.roll(&self.new.clone()).await?;
             order(self.driver, "resume").await?;
-            self.level_must_rise().await?;
+            if level_of(&self.new).await? > self.old_level {
+                self.level_must_rise().await?;
+            }
             if !self.driver.rig.on_minio() {
                 self.raise_store().await?;
             }
