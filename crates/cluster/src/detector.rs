@@ -9,7 +9,8 @@
 //! | a majority | none of the silent | evicts them |
 //! | a majority | several of them | resigns, since its own links are bad |
 //! | a majority | one of them | evicts that one, after giving it time to resign |
-//! | no majority | (not asked) | resigns if the silent show signs of life, and otherwise evicts them all |
+//! | no majority | enough for one | resigns, since its own links are bad |
+//! | no majority | too few | resigns if the silent show signs of life, and otherwise evicts those that none reaches |
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,7 +25,9 @@ use windlass_log::Log;
 use windlass_peer::Address;
 
 use crate::Membership;
+use crate::blind::Blind;
 use crate::heartbeat::Pulse;
+use crate::majority::show_life;
 use crate::probe::Answer;
 
 /// How many of the members that joined just before it a node probes. So the steward's heirs watch it.
@@ -50,8 +53,7 @@ pub(crate) struct Detector {
     node: Arc<Membership>,
     log: Log,
     me: Incarnation,
-    /// Members that the store does not answer although it answers us, and since when.
-    blind: HashMap<Incarnation, Instant>,
+    blind: Blind,
     /// Members other than our neighbours that have failed every probe since then.
     silent: HashMap<Incarnation, Instant>,
     /// Since when we have been unable to reach members that others can.
@@ -80,7 +82,7 @@ impl Detector {
             node,
             log,
             me,
-            blind: HashMap::default(),
+            blind: Blind::default(),
             silent: HashMap::default(),
             bad_links_since: None,
         }
@@ -108,12 +110,21 @@ impl Detector {
                 tips.contains(member.peer_address.as_str()) || self.silent.contains_key(&member.incarnation)
             });
             let tipped: Members = tipped.filter(|member| !neighbours.contains(member)).cloned().collect();
-            let suspects = self.probe(&neighbours, &tipped, hold).await;
-            if suspects.is_empty() {
-                self.bad_links_since = None;
-            } else {
-                self.investigate(&suspects, hold).await;
+            let (env, node, log, me) = (self.env.clone(), self.node.clone(), self.log.clone(), self.me);
+            tokio::select! {
+                biased;
+                () = self.round(&neighbours, &tipped, hold) => {}
+                never = show_life(&env, &node, &log, me) => match never {},
             }
+        }
+    }
+
+    async fn round(&mut self, neighbours: &Members, tipped: &Members, hold: Duration) {
+        let suspects = self.probe(neighbours, tipped, hold).await;
+        if suspects.is_empty() {
+            self.bad_links_since = None;
+        } else {
+            self.investigate(&suspects, hold).await;
         }
     }
 
@@ -123,8 +134,15 @@ impl Detector {
         earlier.chain(catalog.members().rev().filter(move |member| member.incarnation > me))
     }
 
+    /// A member without the store can evict nobody, so its own neighbours are watched in its place.
     fn neighbours(&self, catalog: &Catalog) -> Members {
-        self.others(catalog).take(NEIGHBOURS).cloned().collect()
+        let mut sighted = 0;
+        let is_near = |member: &&Arc<Member>| {
+            let is_near = sighted < NEIGHBOURS;
+            sighted += usize::from(!self.blind.contains(member));
+            is_near
+        };
+        self.others(catalog).take_while(is_near).cloned().collect()
     }
 
     /// One round of probes. The nearest neighbour answers after `hold`. Returns the members to suspect.
@@ -158,26 +176,20 @@ impl Detector {
         suspects
     }
 
-    /// Evicts members that have long been unable to use a store that works for us. Each comes with the time
-    /// of its report, which may be a whole probe's time-out ago.
-    async fn judge_blind(&mut self, blind: Vec<(Arc<Member>, Instant)>) {
+    /// Evicts members that have long been unable to use a store that works for us.
+    async fn judge_blind(&mut self, reports: Vec<(Arc<Member>, Instant)>) {
         let (asked, timing) = (Instant::now(), self.node.timing);
-        if blind.is_empty()
-            || !self.node.heartbeat.store_answers().await
-            || asked.elapsed() > timing.probe_interval()
-        {
-            return self.blind.clear();
+        if reports.is_empty() || !self.node.heartbeat.store_answers().await {
+            return self.blind = Blind::default();
         }
-        let since = |member: &Member| self.blind.get(&member.incarnation).copied().unwrap_or(asked);
-        let lasted = |(member, at): &(Arc<Member>, Instant)| at.saturating_duration_since(since(member));
-        let longest = blind.iter().max_by_key(|report| lasted(report)).map(|it| (it.0.clone(), lasted(it)));
-        self.blind = blind.iter().map(|(member, _)| (member.incarnation, since(member))).collect();
-        if let Some((member, lasted)) = longest
-            && lasted > timing.blind_limit()
-            && (lasted > timing.shared_blind_limit() || self.is_blind_alone(&member).await)
+        self.blind.hear(reports, asked, asked.elapsed() <= timing.probe_interval());
+        let mut due = self.blind.for_at_least(timing.shared_blind_limit());
+        if let ([], [only]) = (&due[..], &self.blind.beside_prompt_store_for(timing.blind_limit())[..])
+            && self.is_blind_alone(only).await
         {
-            self.evict(&[member], "the store does not answer it").await;
+            due.push(only.clone());
         }
+        self.evict_past(&due, self.blind.members(), "the store does not answer it").await;
     }
 
     /// When several nodes are blind, the store is more likely overloaded than they are cut off, and each
@@ -335,10 +347,20 @@ impl Detector {
             self.call_roll(everyone.clone(), timing.suspect_after()).await
         };
         let watch = self.node.heartbeat.watch(timing.minority_wait(), was_silent);
-        let (pulse, mut roll) = futures::join!(watch, again);
+        let testimony = self.testimonies(&first.silent, &first.present);
+        let (pulse, mut roll, testimony) = futures::join!(watch, again, testimony);
         roll.silent
             .retain(|member| was_silent(member.incarnation) && !self.node.prober.has_answered_late(member));
         if pulse == Pulse::Unknown || roll.is_majority() {
+            return;
+        }
+        let reached =
+            roll.silent.extract_if(.., |member| testimony.contains(&(member.clone(), true))).count();
+        if roll.present.len() + 1 + reached > roll.silent.len() {
+            // The witnesses have a majority, and judge the rest. With one bad link, we have one too once they have.
+            if reached > 1 {
+                self.resign_unless_reached(everyone, "it cannot reach several nodes that others can").await;
+            }
             return;
         }
         let callers = self.node.prober.take_callers();
@@ -358,6 +380,15 @@ impl Detector {
 
     /// All in one intent, so that when two sides of a partition evict each other, one wins outright.
     async fn evict(&self, members: &[Arc<Member>], reason: &str) {
+        self.evict_past(members, members.iter(), reason).await;
+    }
+
+    async fn evict_past(
+        &self,
+        members: &[Arc<Member>],
+        unreachable: impl Iterator<Item = &Arc<Member>>,
+        reason: &str,
+    ) {
         if members.is_empty() {
             return;
         }
@@ -365,7 +396,7 @@ impl Detector {
             tracing::warn!(node = member.name, incarnation = %member.incarnation, reason, "evicting a node");
         }
         let evictions = members.iter().map(|member| Change::Evict { member: member.incarnation }).collect();
-        self.commit(evictions, members.iter()).await;
+        self.commit(evictions, unreachable).await;
     }
 
     async fn resign(&self, reason: &str) {

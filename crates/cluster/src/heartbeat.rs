@@ -1,7 +1,7 @@
 //! A sign of life that crosses partitions: one object on the store, rewritten by the steward.
 //!
-//! A node that cannot reach its peers reads it to tell "they are dead" from "I am cut off". One writer is
-//! enough, because any living member evicts the dead ones, and so becomes or finds a living steward.
+//! A node that cannot reach its peers reads it to tell "they are dead" from "I am cut off". Members of a
+//! majority that has lost the steward write it too, until they have a new one.
 
 use std::time::Duration;
 

@@ -4,10 +4,12 @@
 //! data safe, so a wrong decision here costs time and nothing else.
 
 mod admission;
+mod blind;
 mod config;
 mod detector;
 mod heartbeat;
 mod loads;
+mod majority;
 mod membership;
 mod placement;
 mod probe;

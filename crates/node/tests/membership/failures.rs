@@ -65,6 +65,62 @@ async fn a_node_with_several_bad_links_goes_and_not_those_it_cannot_reach() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_reaches_only_the_steward_evicts_nobody() {
+    for odd in 1..5 {
+        let fleet = Fleet::of(5, 10).await;
+        fleet.partition(&[odd], &without(odd)[1..]);
+        seconds(15.0).await;
+        fleet.assert_settled(&without(odd)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_majority_outlasts_a_minority_that_has_the_steward() {
+    let fleet = Fleet::of(27, 10).await;
+    let (minority, majority): (Vec<u64>, Vec<u64>) = (0..27).partition(|node| *node < 13);
+    fleet.partition(&minority, &majority);
+    seconds(15.0).await;
+    fleet.assert_settled(&majority).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_steward_that_was_slow_before_it_was_cut_off_evicts_nobody() {
+    let (fleet, rest) = (Fleet::of(10, 10).await, Vec::from_iter(1..10));
+    for millis in [900, 0] {
+        fleet.processes.values().for_each(|process| process.calls.delay_probes_to("0", millis));
+        seconds(2.0).await;
+    }
+    fleet.partition(&[0], &rest);
+    seconds(15.0).await;
+    fleet.assert_settled(&rest).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rack_without_the_store_is_evicted_together() {
+    for first in [0, 5] {
+        let fleet = Fleet::of(16, 10).await;
+        let (rack, rest): (Vec<u64>, Vec<u64>) = (0..16).partition(|node| (first..first + 6).contains(node));
+        rack.iter().for_each(|&node| fleet.set_store(node, false));
+        seconds(15.0).await;
+        assert_eq!(fleet.members().len(), 16);
+        // An idle node takes some seconds to miss the store. In pairs, they would take over 72.
+        seconds(25.0).await;
+        fleet.assert_settled(&rest).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_cut_off_from_a_slow_store_is_evicted_in_the_end() {
+    let fleet = Fleet::of(5, 10).await;
+    ALL.into_iter().for_each(|node| fleet.slow_store(node, 250));
+    fleet.set_store(2, false);
+    seconds(15.0).await;
+    assert_eq!(fleet.members(), ALL);
+    seconds(15.0).await;
+    assert_eq!(fleet.members(), without(2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_side_of_an_even_split_wins_outright() {
     let fleet = Fleet::of(4, 10).await;
     fleet.partition(&[0, 3], &[1, 2]);

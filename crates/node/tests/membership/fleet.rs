@@ -14,13 +14,16 @@ use windlass_ingest::{Outcome, Precision, WriteOptions};
 use windlass_node::{Node, NodeConfig};
 use windlass_peer::{Address, CallError, Handler, MemoryHub, Network, Service};
 
-/// One node's way to the store. Requests hang while it is closed.
-struct Link(Arc<MemoryBackend>, watch::Sender<bool>);
+/// One node's way to the store. Requests hang while it is closed, and then take so many milliseconds.
+struct Link(Arc<MemoryBackend>, watch::Sender<bool>, AtomicU64);
 
 impl Link {
     async fn open(&self) -> &MemoryBackend {
         tokio::time::sleep(Duration::from_millis(1)).await;
         self.1.subscribe().wait_for(|open| *open).await.unwrap();
+        if let millis @ 1.. = self.2.load(Relaxed) {
+            tokio::time::sleep(Duration::from_millis(millis)).await;
+        }
         &self.0
     }
 }
@@ -118,7 +121,7 @@ impl Fleet {
     pub fn start(&mut self, number: u64, adjust: impl FnOnce(&mut NodeConfig)) -> Node {
         self.starts += 1;
         let (env, name) = (Env::seeded(self.starts), number.to_string());
-        let link = Arc::new(Link(self.store.clone(), watch::Sender::new(true)));
+        let link = Arc::new(Link(self.store.clone(), watch::Sender::new(true), 0.into()));
         let mut config = NodeConfig::new(name.clone(), String::new(), "test".into(), 256 << 20);
         adjust(&mut config);
         let calls = Arc::new(Counted(self.hub.network(&name), Default::default(), Default::default()));
@@ -133,7 +136,7 @@ impl Fleet {
         for Listed { key, .. } in self.store.list("", None).await.unwrap() {
             store.put(&key, self.store.get(&key, None).await.unwrap().body, Condition::Always).await.unwrap();
         }
-        let (env, link) = (Env::seeded(1000), Arc::new(Link(store, watch::Sender::new(true))));
+        let (env, link) = (Env::seeded(1000), Arc::new(Link(store, watch::Sender::new(true), 0.into())));
         let config = NodeConfig::new(number.to_string(), String::new(), "test".into(), 256 << 20);
         Node::start(&env, Bucket::new(&env, link), self.hub.network("elsewhere"), config)
     }
@@ -154,6 +157,10 @@ impl Fleet {
 
     pub fn set_store(&self, number: u64, open: bool) {
         self.processes[&number].link.1.send_replace(open);
+    }
+
+    pub fn slow_store(&self, number: u64, millis: u64) {
+        self.processes[&number].link.2.store(millis, Relaxed);
     }
 
     /// Cuts calls from each of `from` to each of `to`.
