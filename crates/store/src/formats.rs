@@ -21,7 +21,7 @@ use crate::disk::record::{self, Head};
 use crate::disk::replay::{Checkpoint, EntryHead};
 use crate::disk::stamp::Stamp;
 use crate::disk::{FileId, Position, sealed};
-use crate::group::recovery::Account;
+use crate::group::survey::Account;
 use crate::layout::{GroupId, Layout, Slot};
 use crate::peer::link;
 use crate::peer::message::{Ask, Health, Profile, Reply, Request, ToGroup};

@@ -98,7 +98,7 @@ pub async fn run(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
             |group: &Arc<Group>| group.storage.applied.lock().chunks.live_bytes().values().sum::<u64>();
         let ids =
             |is_one: fn(&Group) -> bool| groups.iter().filter(|it| is_one(it)).map(|it| it.id).collect();
-        let (whole, held_up) = (ids(Group::is_caught_up), ids(|group| group.trouble().is_some()));
+        let (whole, held_up) = (ids(Group::is_whole), ids(|group| group.trouble().is_some()));
         let used = groups.iter().map(live).sum();
         peers
             .report_profile(|it| (it.used, it.free, it.caught_up, it.held_up) = (used, free, whole, held_up));

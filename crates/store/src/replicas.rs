@@ -1,5 +1,5 @@
 //! The replicas that this process holds. They follow the roster: one is opened when the process is given a seat,
-//! and its files are deleted when the seat's next holder has copied them.
+//! and its files are deleted when the seat's next holder has copied them. Until then it stays open, as a witness.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -20,6 +20,7 @@ use crate::group::Group;
 use crate::group::storage::{Storage, blocking};
 use crate::layout::GroupId;
 use crate::peer::Peers;
+use crate::seating::Seating;
 
 const LOOK_WHILE_JOINING: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -28,6 +29,8 @@ pub struct Replicas {
     dir: PathBuf,
     peers: Arc<Peers>,
     open: RwLock<BTreeMap<GroupId, Arc<Group>>>,
+    /// The seating that was last acted on.
+    followed: Mutex<Seating>,
 }
 
 pub fn folder(dir: &Path, group: GroupId) -> PathBuf {
@@ -36,7 +39,8 @@ pub fn folder(dir: &Path, group: GroupId) -> PathBuf {
 
 impl Replicas {
     pub async fn open(dir: &Path, peers: &Arc<Peers>) -> anyhow::Result<Self> {
-        let replicas = Self { dir: dir.to_owned(), peers: peers.clone(), open: RwLock::default() };
+        let followed = Mutex::new(peers.roster().seating);
+        let replicas = Self { dir: dir.to_owned(), peers: peers.clone(), open: RwLock::default(), followed };
         replicas.report_held(peers.roster().seating.version).await?;
         replicas.follow_roster(&[]).await?;
         Ok(replicas)
@@ -110,9 +114,16 @@ impl Replicas {
                 tracing::warn!("cannot delete the files of group {id} yet: {error}");
             }
         }
-        for id in seats.into_iter().filter(|id| !running.contains(id) && self.get(*id).is_none()) {
+        let (before, Seating { version, change, .. }) =
+            (std::mem::replace(&mut *self.followed.lock(), roster.seating.clone()), &roster.seating);
+        let begun =
+            change.filter(|it| it.to == me && before.change.is_none() && before.version + 1 == *version);
+        let witnessed = change.filter(|it| it.from == me && self.get_even_former(it.group).is_none());
+        let missing = seats.into_iter().filter(|id| !running.contains(id) && self.get(*id).is_none());
+        for id in missing.chain(witnessed.map(|it| it.group)) {
             let (dir, peers) = (self.dir.clone(), self.peers.clone());
-            let group = blocking(move || Group::open(id, folder(&dir, id), &peers)).await?;
+            let seated_at = begun.filter(|it| it.group == id).map(|_| *version);
+            let group = blocking(move || Group::open(id, folder(&dir, id), &peers, seated_at)).await?;
             self.open.write().insert(id, group);
         }
         let is_known = self.peers.profile(me).is_some_and(|it| it.seating == roster.seating.version);

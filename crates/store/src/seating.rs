@@ -1,9 +1,9 @@
 //! Which processes hold each group, where that is not as the layout has it.
 //!
 //! A group has three *seats*. To keep its replicas in different zones, or to retire a process, one seat passes to
-//! another process. That is as safe as replacing a disk, and for the same reason: the newcomer starts empty, and
-//! has no say until both other replicas have answered its survey, which they do only once they have stopped
-//! listening to the seat's former holder.
+//! another process. The newcomer starts empty, and has no say until it has made a survey of the others. The former
+//! holder has no say any more, but is heard in every survey, and asked for what is missing, until the newcomer has
+//! everything. `group::survey` has the rules.
 //!
 //! Each change is an entry of the root group, and reaches the processes with the roster. One is under way at a time.
 

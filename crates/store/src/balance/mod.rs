@@ -2,6 +2,7 @@
 //! the root group does this, one step at a time. Two that both think they lead can only waste each other's work.
 
 mod plan;
+mod seats;
 pub mod sizes;
 mod transfer;
 
@@ -15,13 +16,11 @@ use windlass_blob::s3::directory;
 use self::plan::{Disk, Holding, Survey};
 use self::sizes::Sizes;
 use crate::beat::next_beat;
-use crate::command::{Command, Operation, Outcome, Refusal};
+use crate::command::{Command, Operation, Refusal};
 use crate::group::storage::blocking;
 use crate::layout::{GroupId, Slot};
 use crate::peer::message::{Ask, Reply};
-use crate::roster::Roster;
 use crate::router::Router;
-use crate::seating::Zones;
 use crate::state::State;
 use crate::state::routes::{Map, Part};
 
@@ -46,6 +45,7 @@ const REST_AFTER_SMALL_MOVE: Duration = Duration::from_secs(1);
 struct Balancer {
     router: Arc<Router>,
     count_at: Instant,
+    reseat_at: Instant,
     is_evening: bool,
     empty_since: BTreeMap<String, Instant>,
     failed: Vec<(Instant, Part)>,
@@ -55,6 +55,7 @@ pub async fn run(router: Arc<Router>) -> anyhow::Result<()> {
     let mut balancer = Balancer {
         router,
         count_at: Instant::now(),
+        reseat_at: Instant::now(),
         is_evening: false,
         empty_since: BTreeMap::new(),
         failed: Vec::new(),
@@ -115,43 +116,6 @@ impl Balancer {
         Ok(true)
     }
 
-    /// Ends the change of seats that is under way, or begins the next.
-    async fn reseat(&self) -> Result<bool, Refusal> {
-        let peers = &self.router.peers;
-        let roster = peers.roster();
-        let Roster { layout, seating, .. } = &roster;
-        let current =
-            |slot| peers.profile(slot).filter(|it| peers.is_up(slot) && it.seating == seating.version);
-        let zones = peers.zones();
-        let fit = |group: GroupId, from: Slot| -> Zones {
-            let is_fit = |slot: Slot| {
-                peers.is_ready(slot)
-                    && peers.can_lead(slot)
-                    && current(slot).is_some_and(|it| !it.held.contains(&group))
-            };
-            // The two replicas that stay must both be whole, since for a while they are the only ones.
-            let is_whole = |slot: &Slot| current(*slot).is_some_and(|it| it.caught_up.contains(&group));
-            let can_change = roster.replicas(group).iter().filter(|slot| **slot != from).all(is_whole);
-            zones.clone().into_iter().filter(|(slot, _)| can_change && is_fit(*slot)).collect()
-        };
-        let next = match seating.change {
-            Some(change) if current(change.to).is_some_and(|it| it.caught_up.contains(&change.group)) => {
-                Some(seating.then(|next| next.change = None))
-            }
-            _ => seating.next(layout, &zones, fit),
-        };
-        let Some(next) = next else { return Ok(false) };
-        if let Some(change) = next.change {
-            tracing::info!(group = %change.group, "process {} takes the place of process {}", change.to, change.from);
-        }
-        let seat = Operation::Write(Command::Seat(next.clone()).into());
-        let is_done = self.router.execute(GroupId::ROOT, seat).await? == Outcome::Done;
-        if is_done {
-            peers.follow_root(roster.level, &next);
-        }
-        Ok(is_done)
-    }
-
     /// The groups whose replicas are all ready and staying, and their disks.
     async fn survey(&self, map: Map) -> Survey {
         let (peers, roster) = (&self.router.peers, self.router.peers.roster());
@@ -177,11 +141,15 @@ impl Balancer {
 
     async fn sizes(&self, group: GroupId) -> Option<Sizes> {
         // A follower may not have heard of the last move yet.
-        let reply = match self.router.leader(group)? {
-            leader if leader == self.router.peers.me => self.router.groups.get(group)?.tell(Ask::Sizes).await,
-            leader => self.router.peers.ask(leader, group, Ask::Sizes).await?,
-        };
+        let reply = self.ask(self.router.leader(group)?, group, Ask::Sizes).await?;
         if let Reply::Sizes(sizes) = reply { Some(sizes) } else { None }
+    }
+
+    async fn ask(&self, slot: Slot, group: GroupId, ask: Ask) -> Option<Reply> {
+        match slot == self.router.peers.me {
+            true => Some(self.router.groups.get(group)?.tell(ask).await),
+            false => self.router.peers.ask(slot, group, ask).await,
+        }
     }
 
     async fn remove_empty(&mut self, survey: &Survey) -> Result<(), Refusal> {

@@ -46,7 +46,14 @@ fn why_not_ready(router: &Router) -> String {
         return format!("in {trouble}\n");
     }
     let absent = |group: Arc<Group>| {
-        group.replicas().iter().copied().filter(|slot| !peers.takes_part(*slot, group.id)).collect::<Vec<_>>()
+        let witness = peers.change_of(group.id).filter(|_| !group.is_caught_up()).map(|change| change.from);
+        group
+            .replicas()
+            .iter()
+            .copied()
+            .chain(witness)
+            .filter(|slot| !peers.takes_part(*slot, group.id))
+            .collect::<Vec<_>>()
     };
     let down: std::collections::BTreeSet<_> = router.groups.all().into_iter().flat_map(absent).collect();
     let down: Vec<String> = down.into_iter().filter_map(|slot| peers.address(slot)).collect();

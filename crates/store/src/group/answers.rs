@@ -11,8 +11,7 @@ use crate::state::State;
 impl Group {
     pub async fn answer(&self, message: ToGroup) -> Reply {
         let reply = match message {
-            // The answer promises that the former holder of the asker's seat is no longer listened to.
-            ToGroup::Survey => (self.has_current_seats() && self.is_seated()).then(|| self.standing()),
+            ToGroup::Survey => self.answers_surveys().then(|| self.standing()),
             ToGroup::Ask(ask) => Some(Box::pin(self.tell(ask)).await),
             ToGroup::Execute(operation) => {
                 Some(self.execute(operation).await.map_or_else(Reply::Refused, Reply::Outcome))

@@ -3,8 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
-use super::recovery::Account;
 use super::storage::{Storage, blocking};
+use super::survey::Account;
 use crate::body::Body;
 use crate::command::ChunkId;
 use crate::disk::extent::Extent;

@@ -4,7 +4,8 @@
 //! replica had there is one way back to a checkpoint, and each step may come from any disk. A replica that takes
 //! such a log is as safe as one that never lost it: the log is one that some replica had, and no older than its own.
 //!
-//! This runs before Raft starts, and only if no other replica has a whole log that is as long.
+//! This runs before Raft starts, and only if no other replica has a whole log that is as long. A log that only the
+//! witness of a change of seats has is taken over in the same way.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,12 +13,13 @@ use std::io;
 use futures::future::join_all;
 
 use super::Group;
-use super::recovery::Account;
 use super::storage::blocking;
+use super::survey::{Account, Survey};
 use crate::balance::sizes;
 use crate::body::Body;
 use crate::command::Proposal;
 use crate::disk::replay::EntryHead;
+use crate::layout::Slot;
 use crate::metrics::METRICS;
 use crate::peer::message::{Ask, Reply};
 use crate::raft::{Entry, LogId};
@@ -66,7 +68,25 @@ impl Remains {
 
 impl Group {
     /// Returns whether the replica can start.
-    pub(super) async fn mend(&self, others: &[Account]) -> io::Result<bool> {
+    pub(super) async fn mend(&self, survey: &Survey) -> io::Result<bool> {
+        let others: Vec<Account> = survey.accounts().chain(survey.witness).collect();
+        Ok(self.mend_own(&others).await? && self.copy_witness(survey).await?)
+    }
+
+    /// A witness cannot lead, so a log that no seat has must be fetched from it. Returns false if that failed.
+    async fn copy_witness(&self, survey: &Survey) -> io::Result<bool> {
+        let own = self.storage.account();
+        let is_needed = |it: &Account| survey.accounts().chain([own]).all(|seat| seat.last < it.last);
+        let Some(witness) = survey.witness.filter(is_needed) else { return Ok(true) };
+        let Some(remains) = self.gather_remains().await else { return Ok(false) };
+        let Some((state, entries)) = self.assemble(&remains, witness.committed, witness.last).await else {
+            return Ok(false);
+        };
+        tracing::info!(group = %self.id, "took the log up to entry {} from a former holder", witness.last.index);
+        self.storage.rebuild(state, entries).await.map(|()| true)
+    }
+
+    async fn mend_own(&self, others: &[Account]) -> io::Result<bool> {
         let own = self.storage.account();
         if own.had == own.last || others.iter().any(|other| other.last >= own.had) {
             return Ok(true);
@@ -103,12 +123,21 @@ impl Group {
         Ok(false)
     }
 
+    /// The other processes that have files of the group.
+    fn sources(&self) -> impl Iterator<Item = Slot> {
+        self.others().chain(self.peers.change_of(self.id).map(|change| change.from))
+    }
+
     /// `None` if a replica that could tell did not answer.
     async fn gather_remains(&self) -> Option<Remains> {
         let (mut state, mut heads) = self.storage.remains();
         let ask = |slot| self.peers.ask(slot, self.id, Ask::Remains);
-        for reply in join_all(self.others().filter(|slot| self.peers.takes_asks(*slot)).map(ask)).await {
-            let Some(Reply::Remains(theirs, more)) = reply else { return None };
+        for reply in join_all(self.sources().filter(|slot| self.peers.takes_asks(*slot)).map(ask)).await {
+            let (theirs, more) = match reply? {
+                Reply::Remains(theirs, more) => (theirs, more),
+                // It has no replica of the group.
+                _ => continue,
+            };
             heads.extend(more);
             if theirs.applied > state.applied {
                 state = *theirs;
@@ -140,11 +169,11 @@ impl Group {
         Some((state, entries))
     }
 
-    async fn find_body(&self, id: LogId) -> Option<Body> {
+    pub(super) async fn find_body(&self, id: LogId) -> Option<Body> {
         if let Some(body) = self.storage.body_of(id).await {
             return Some(body);
         }
-        for slot in self.others() {
+        for slot in self.sources() {
             if let Some(Reply::Chunk(Some(body))) = self.peers.ask(slot, self.id, Ask::Body(id)).await {
                 return Some(body);
             }

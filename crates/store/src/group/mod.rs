@@ -9,13 +9,14 @@ mod log;
 mod mending;
 #[cfg(test)]
 mod races;
-pub mod recovery;
+mod recovery;
 mod room;
 mod scrub;
 mod silence;
 mod space;
 pub mod storage;
 mod succession;
+pub mod survey;
 mod upkeep;
 
 use std::ops::Range;
@@ -42,6 +43,8 @@ pub struct Group {
     peers: Arc<Peers>,
     /// The holders of the seats as this replica has acted on them, which can lag the roster.
     replicas: Mutex<Arc<[Slot]>>,
+    /// The version of the seating in which the seat passed straight to this process, if that saw it happen.
+    seated_at: Option<u64>,
     has_recovered: AtomicBool,
     floor: Mutex<LogId>,
     /// Why recovery cannot end without an operator.
@@ -65,12 +68,18 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn open(id: GroupId, dir: PathBuf, peers: &Arc<Peers>) -> anyhow::Result<Arc<Self>> {
+    pub fn open(
+        id: GroupId,
+        dir: PathBuf,
+        peers: &Arc<Peers>,
+        seated_at: Option<u64>,
+    ) -> anyhow::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             id,
             storage: Storage::open(dir, peers.stamp(id), peers.has_joined(peers.me))?,
             peers: peers.clone(),
             replicas: Mutex::new(peers.replicas(id).into()),
+            seated_at,
             has_recovered: AtomicBool::new(false),
             floor: Mutex::new(ORIGIN),
             trouble: Mutex::default(),
@@ -157,6 +166,10 @@ impl Group {
         self.replicas.lock().clone()
     }
 
+    fn has_recovered(&self) -> bool {
+        self.has_recovered.load(Ordering::Relaxed)
+    }
+
     fn takes_part(&self) -> bool {
         self.storage.log.lock().takes_part
     }
@@ -182,6 +195,11 @@ impl Group {
         self.caught_up.load(Ordering::Relaxed)
     }
 
+    /// Whether it has caught up, and has every body now.
+    pub fn is_whole(&self) -> bool {
+        self.is_caught_up() && !self.lacks_obtainable_chunks()
+    }
+
     /// Whether, at the last try, no replica had this chunk intact.
     pub fn is_lost(&self, id: ChunkId) -> bool {
         self.storage.applied.lock().chunks.is_lost(id)
@@ -200,13 +218,20 @@ impl Group {
                 None => self.peers.fetch(self.id, id, range).await,
             }
         };
-        piece_together(range, read).await
+        let failure = match piece_together(range.clone(), read).await {
+            Err(failure) => failure,
+            bytes => return bytes,
+        };
+        // A replica that has not heard that the entry is committed, as a witness never will, has the body only in its log.
+        let entry = self.storage.applied.lock().state.entry_at(id.0).ok_or(failure)?;
+        let body = Box::pin(self.find_body(entry)).await.filter(|body| range.end <= body.data().len());
+        body.map(|body| body.data().slice(range)).ok_or(failure)
     }
 
     /// Leaves a checkpoint, so that the next start has little to replay. A replica that could not start leaves
     /// its files as they are.
     pub async fn close(&self) -> std::io::Result<()> {
-        if self.has_recovered.load(Ordering::Relaxed) {
+        if self.has_recovered() {
             self.storage.checkpoint(Vec::new()).await?;
             self.storage.advance_mark(true).await?;
         }

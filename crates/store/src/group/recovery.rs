@@ -13,84 +13,40 @@
 //! `--accept-loss`. And if every log that reached the floor is damaged, `mending` must put one together first.
 //!
 //! Replicas answer while they are recovering themselves, so three that lost power together all start.
+//! `survey` has the rules for a group in which a seat passes.
 
 use std::time::Duration;
 
 use anyhow::bail;
-use futures::future::try_join_all;
 
 use super::Group;
-use crate::codec::codec;
+use super::survey::{Account, Survey};
 use crate::layout::Slot;
-use crate::peer::message::{Ask, Reply, Request, ToGroup};
-use crate::raft::{LogId, ORIGIN, Vote};
+use crate::raft::{LogId, Vote};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 
 /// How often a replica that cannot start looks again. Each look may copy a whole state.
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
-/// What a replica says of its own disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Account {
-    pub vote: Vote,
-    /// The end of its log.
-    pub last: LogId,
-    /// The latest entry that it knows it had. This is past `last` if its log is damaged.
-    pub had: LogId,
-    /// The latest entry that it knows to be committed.
-    pub committed: LogId,
-    /// Whether it may have acknowledged entries past `had`.
-    pub forgetful: bool,
-}
-codec!(struct Account { vote, last, had, committed, forgetful });
-
-impl Account {
-    /// An empty replica is new only in the first process that ever filled its slot.
-    fn of(self, is_replacement: bool) -> Self {
-        Self { forgetful: self.forgetful || (is_replacement && self.had == ORIGIN), ..self }
-    }
-}
-
 impl Group {
-    fn own_account(&self) -> Account {
-        self.storage.account().of(self.peers.is_replacement(self.peers.me))
+    /// Whether this replica is one of a majority that has forgotten what it held. A newcomer has forgotten nothing while
+    /// the witness remembers for it.
+    fn most_have_forgotten(&self, survey: &Survey) -> bool {
+        let change = self.peers.change_of(self.id).filter(|_| survey.witness.is_some_and(|it| !it.forgetful));
+        let has_forgotten =
+            |(slot, account): &(Slot, Account)| account.forgetful && change.is_none_or(|it| it.to != *slot);
+        let forgetful = 1 + survey.others.iter().filter(|it| has_forgotten(it)).count();
+        has_forgotten(&(self.peers.me, self.own_account())) && 2 * forgetful > self.replicas().len()
     }
 
-    async fn account_of(&self, slot: Slot) -> Option<Account> {
-        let account = match self.peers.ask(slot, self.id, Ask::Account).await {
-            Some(Reply::Account(account)) => account,
-            _ if self.peers.takes_asks(slot) => return None,
-            // A binary of level 1 tells only where its log ends, and only a process that has joined.
-            _ if !self.peers.has_joined(slot) && self.peers.is_up(slot) => self.storage.blank_account(),
-            _ => match self.peers.call(slot, Request::Group(self.id, ToGroup::Survey)).await {
-                Ok(Reply::Standing { vote, last }) => {
-                    Account { vote, last, had: last, committed: ORIGIN, forgetful: false }
-                }
-                _ => return None,
-            },
-        };
-        Some(account.of(self.peers.is_replacement(slot)))
-    }
-
-    /// The accounts of the other replicas, if all of them answer, and have taken note of this process.
-    async fn survey(&self) -> Option<Vec<Account>> {
-        let ask = |slot| async move {
-            let is_known = self.peers.call(slot, Request::Group(self.id, ToGroup::Survey)).await;
-            let account = self.account_of(slot).await;
-            account.filter(|_| matches!(is_known, Ok(Reply::Standing { .. }))).ok_or(())
-        };
-        try_join_all(self.others().map(ask)).await.ok()
-    }
-
-    /// Whether this replica is one of a majority that has forgotten what it held, and was not told to go on.
-    fn must_wait(&self, others: &[Account]) -> bool {
-        let forgetful = 1 + others.iter().filter(|account| account.forgetful).count();
-        let waits = self.own_account().forgetful && 2 * forgetful > self.replicas().len();
-        if waits && !self.peers.accepts_loss {
+    /// Whether it is, and was not told to go on.
+    fn must_wait(&self, survey: &Survey) -> bool {
+        let waits = self.most_have_forgotten(survey) && !self.peers.accepts_loss;
+        if waits {
             self.hold_up("most replicas are empty or have lost the end of their log; put their disks back");
         }
-        waits && !self.peers.accepts_loss
+        waits
     }
 
     /// Whether a process on an empty folder may take over its slot. While it has not, the disk that it was meant
@@ -100,36 +56,36 @@ impl Group {
         let mut others = Vec::new();
         for slot in self.others().filter(|_| self.own_account().forgetful) {
             match self.account_of(slot).await {
-                Some(account) => others.push(account),
+                Some(account) => others.push((slot, account)),
                 None if self.peers.takes_asks(slot) => return false,
                 None => {}
             }
         }
-        !self.must_wait(&others)
+        !self.must_wait(&Survey { others, witness: self.witness_account().await })
     }
 
     pub(super) async fn recover(&self) -> anyhow::Result<()> {
         if self.own_account().forgetful {
             self.storage.change_mark(|mark| mark.forgetful = true).await?;
         }
-        let others = loop {
-            let Some(others) = self.survey().await else {
+        let survey = loop {
+            let Some(survey) = self.survey().await else {
                 tokio::time::sleep(ASK_EVERY).await;
                 continue;
             };
-            if !self.must_wait(&others) && self.mend(&others).await? {
-                break others;
+            if !self.must_wait(&survey) && self.mend(&survey).await? {
+                break survey;
             }
-            if let Some(trouble) = self.trouble().filter(|_| others.is_empty()) {
+            if let Some(trouble) = self.trouble().filter(|_| survey.others.is_empty()) {
                 bail!("there is no other replica, and in {trouble}");
             }
             tokio::time::sleep(RETRY_EVERY).await;
         };
         *self.trouble.lock() = None;
-        let accounts = [&others[..], &[self.own_account()]].concat();
-        let floor = self.floor_given(&others);
+        let floor = self.floor_given(&survey);
         *self.floor.lock() = floor;
-        let ballot = accounts.iter().map(|account| account.vote.leader_id).fold(floor.leader_id, Ord::max);
+        let accounts = survey.accounts().chain(survey.witness).chain([self.own_account()]);
+        let ballot = accounts.map(|account| account.vote.leader_id).fold(floor.leader_id, Ord::max);
         // Not committed: if that ballot made this replica the leader, it must not resume as one, since it
         // may have forgotten entries that it sent out.
         let voted = self.storage.log.lock().set_vote(Vote { leader_id: ballot, committed: false });
@@ -151,8 +107,8 @@ impl Group {
         self.trouble.lock().clone()
     }
 
-    fn floor_given(&self, others: &[Account]) -> LogId {
-        others.iter().map(|account| account.had).fold(self.storage.account().had, Ord::max)
+    fn floor_given(&self, survey: &Survey) -> LogId {
+        survey.latest().max(self.storage.account().had)
     }
 
     /// Whether a log that ends at `last` holds everything this replica may have acknowledged.
@@ -165,8 +121,8 @@ impl Group {
     pub(super) async fn reach_floor(&self) {
         while !self.reaches_floor(Some(self.storage.log.lock().last())) {
             tokio::time::sleep(ASK_EVERY).await;
-            if let Some(others) = self.survey().await.filter(|others| !self.must_wait(others)) {
-                let latest = self.floor_given(&others);
+            if let Some(survey) = self.survey().await.filter(|survey| !self.must_wait(survey)) {
+                let latest = self.floor_given(&survey);
                 let mut floor = self.floor.lock();
                 *floor = latest.min(*floor);
             }

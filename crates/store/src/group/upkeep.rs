@@ -87,7 +87,7 @@ impl Group {
     }
 
     /// A chunk that no replica has must not keep this one from ever being ready.
-    fn lacks_obtainable_chunks(&self) -> bool {
+    pub(super) fn lacks_obtainable_chunks(&self) -> bool {
         let chunks = &self.storage.applied.lock().chunks;
         chunks.wanted_count() > chunks.lost_count()
     }

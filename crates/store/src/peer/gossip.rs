@@ -117,6 +117,7 @@ impl Peers {
             pools: Mutex::default(),
             last_generation: 0.into(),
             newcomers: Mutex::default(),
+            first_seatings: Mutex::default(),
         }))
     }
 
@@ -208,6 +209,7 @@ impl Peers {
             generation == Generation(0) || generation == self.roster.lock().generation(slot),
             "it has been replaced"
         );
+        self.first_seatings.lock().entry(slot).or_insert(roster.seating.version);
         self.profiles.lock().extend(profile.map(|profile| (slot, profile)));
         match generation {
             Generation(0) => self.newcomers.lock().insert(slot),

@@ -5,7 +5,7 @@ use crate::body::Body;
 use crate::codec::codec;
 use crate::command::{ChunkId, Operation, Outcome, Refusal};
 use crate::disk::replay::EntryHead;
-use crate::group::recovery::Account;
+use crate::group::survey::Account;
 use crate::layout::{GroupId, Slot};
 use crate::raft::{Append, LogId, Vote, VoteRequest, VoteResponse};
 use crate::roster::Roster;

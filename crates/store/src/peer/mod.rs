@@ -28,6 +28,7 @@ use crate::command::{ChunkId, Operation};
 use crate::disk::stamp::Stamp;
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Roster};
+use crate::seating::Change;
 use crate::tls::Tls;
 
 /// Ends a call to a process that greets us but does not answer. One that falls silent is noticed sooner.
@@ -68,7 +69,7 @@ pub enum CallError {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unfetched {
-    /// Every other replica answered that it has no good copy.
+    /// Every other replica, and the former holder of a seat that is passing, answered that it has no good copy.
     Nowhere,
     Unreachable,
 }
@@ -101,6 +102,8 @@ pub struct Peers {
     last_generation: AtomicU32,
     /// The processes that had no generation at their latest greeting.
     newcomers: Mutex<HashSet<Slot>>,
+    /// The version of the seating in each process's first reply to a greeting of this one.
+    first_seatings: Mutex<HashMap<Slot, u64>>,
 }
 
 impl Peers {
@@ -110,6 +113,15 @@ impl Peers {
 
     pub fn replicas(&self, group: GroupId) -> Vec<Slot> {
         self.roster.lock().replicas(group)
+    }
+
+    /// The change of seats that is under way in `group`.
+    pub fn change_of(&self, group: GroupId) -> Option<Change> {
+        self.roster.lock().seating.change.filter(|change| change.group == group)
+    }
+
+    pub fn first_seating_of(&self, slot: Slot) -> Option<u64> {
+        self.first_seatings.lock().get(&slot).copied()
     }
 
     /// The store's level.
@@ -334,7 +346,6 @@ impl Peers {
             match self.call(slot, Request::Group(group, fetch)).await {
                 Ok(Reply::Chunk(Some(body))) => return Ok(body.data().clone()),
                 Ok(Reply::Chunk(None)) => {}
-                _ if Some(slot) == former => {}
                 _ => failure = Unfetched::Unreachable,
             }
         }
@@ -346,7 +357,7 @@ fn down(slot: Slot) -> io::Error {
     io::Error::other(format!("store process {slot} is down"))
 }
 
-/// Reads `range` of a chunk in one piece, or, if no replica has all of it intact, block by block.
+/// Reads `range` of a chunk in one piece, or, if no replica within reach has all of it intact, block by block.
 pub async fn piece_together<F>(
     range: Range<usize>,
     read: impl Fn(Range<usize>) -> F,
@@ -356,7 +367,7 @@ where
 {
     let blocks = range.start / BLOCK..range.end.div_ceil(BLOCK);
     match read(range.clone()).await {
-        Err(Unfetched::Nowhere) if blocks.len() > 1 => {}
+        Err(_) if blocks.len() > 1 => {}
         whole => return whole,
     }
     let mut bytes = Vec::with_capacity(range.len());

@@ -214,8 +214,13 @@ impl State {
 
     /// Whether this very entry, and not a rival at its index, is known to have gone into this state.
     pub fn includes(&self, id: LogId) -> bool {
-        id.index <= self.applied.index
-            && self.ballots.get_prev(&id.index).is_some_and(|(_, ballot)| *ballot == id.leader_id)
+        self.entry_at(id.index) == Some(id)
+    }
+
+    /// The entry that went into this state at `index`, unless that was too many leaders ago.
+    pub fn entry_at(&self, index: u64) -> Option<LogId> {
+        let (_, ballot) = self.ballots.get_prev(&index).filter(|_| index <= self.applied.index)?;
+        Some(LogId { leader_id: *ballot, index })
     }
 
     pub fn oldest_staged(&self) -> Option<ChunkId> {
