@@ -111,6 +111,15 @@ impl Layout {
         self.0.starts_with(&other.0) || other.0.starts_with(&self.0)
     }
 
+    /// Keeps only the rings of the first `processes` slots.
+    pub fn shorten_to(&mut self, processes: usize) {
+        let mut start = 0;
+        self.0.retain(|size| {
+            start += usize::from(*size);
+            start - usize::from(*size) < processes
+        });
+    }
+
     fn ring_of(&self, slot: u16) -> Option<Range<u16>> {
         let mut rings = self.0.iter().scan(0, |end, size| {
             *end += size;

@@ -89,10 +89,16 @@ async fn retire(router: &Router, slot: Slot) -> anyhow::Result<Option<Command>> 
         let each = slots.iter().map(|slot| zones.get(slot).cloned().flatten().ok_or(*slot));
         each.collect::<std::collections::BTreeSet<_>>().len().min(3)
     };
-    ensure!(
-        count_zones(&staying) == count_zones(&[&staying[..], &[slot]].concat()),
-        "that would leave fewer than three zones; add a process in the same zone first"
-    );
+    // A process that has not been heard since this one started may be in any zone.
+    let (known, unknown): (Vec<Slot>, Vec<Slot>) = staying.iter().partition(|it| zones.contains_key(it));
+    if count_zones(&known) < count_zones(&[&known[..], &[slot]].concat()) {
+        if let Some(absent) = unknown.first().or(Some(&slot).filter(|it| !zones.contains_key(it))) {
+            bail!(
+                "that may leave fewer than three zones, since the zone of process {absent} is unknown; start or replace it first"
+            );
+        }
+        bail!("that would leave fewer than three zones; add a process in the same zone first");
+    }
     Ok(Some(Command::Seat(seating.then(|next| next.leaving.push(slot)))))
 }
 

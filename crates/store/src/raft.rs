@@ -13,6 +13,17 @@ pub struct Ballot {
 }
 codec!(struct Ballot { term, node_id });
 
+impl Ballot {
+    /// Rises when a loss is accepted. The log's indexes are then used again, but under terms that no lost disk has seen.
+    pub fn era(self) -> u64 {
+        self.term >> u32::BITS
+    }
+
+    pub fn in_next_era(self) -> Self {
+        Self { term: (self.era() + 1) << u32::BITS, ..self }
+    }
+}
+
 /// The highest ballot that a replica has promised to follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Vote {

@@ -39,6 +39,12 @@ pub fn folder(dir: &Path, group: GroupId) -> PathBuf {
 
 impl Replicas {
     pub async fn open(dir: &Path, peers: &Arc<Peers>) -> anyhow::Result<Self> {
+        let (root, stamp) = (folder(dir, GroupId::ROOT), peers.stamp(GroupId::ROOT));
+        if !peers.has_joined(peers.me) && root.is_dir() {
+            // If every roster is lost, only the root group's log says who holds which group.
+            let state = blocking(move || Storage::committed_state(&root, stamp)).await?;
+            peers.follow_root(state.level, &state.seating);
+        }
         let followed = Mutex::new(peers.roster().seating);
         let replicas = Self { dir: dir.to_owned(), peers: peers.clone(), open: RwLock::default(), followed };
         replicas.report_held(peers.roster().seating.version).await?;

@@ -1,6 +1,6 @@
 //! Who the store's processes are. Each keeps a copy on disk, and they exchange copies all the time.
 //!
-//! A process that starts on an empty disk takes the next *generation* of its slot, and its neighbours
+//! A process that starts on an empty disk, or at a new address, takes a later *generation* of its slot, and its neighbours
 //! store that before they answer its recovery. From then on they ignore the generation before, so a
 //! machine that was given up for dead and then wakes cannot vote beside its replacement.
 
@@ -12,7 +12,7 @@ use crate::codec::{Codec, Encoder, Malformed, codec};
 use crate::layout::{GroupId, Layout, Slot};
 use crate::seating::Seating;
 
-/// Counts the disks that have filled a slot. Zero is a process that has not been given a number yet.
+/// Rises with each disk or address that fills a slot. Zero is a process that has not been given a number yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Generation(pub u32);
 codec!(struct Generation { 0 });
@@ -114,6 +114,14 @@ impl Roster {
             self.members.extend_from_slice(&other.members[self.members.len()..]);
         }
         Ok(())
+    }
+
+    /// Forgets the last rings while none of their processes has joined, but keeps the first `kept` processes. A ring is
+    /// there for good, and one that was only named in some `--peers` may never start.
+    pub fn drop_unstarted_rings(&mut self, kept: usize) {
+        let joined = self.members.iter().rposition(|it| it.generation > Generation(0)).map_or(0, |at| at + 1);
+        self.layout.shorten_to(kept.max(joined));
+        self.members.truncate(self.layout.slots().count());
     }
 
     pub fn check_level(&self) -> anyhow::Result<()> {

@@ -22,7 +22,7 @@ use crate::router::Router;
 use crate::state::State;
 
 /// A snapshot is dropped when it has not been read for this long. Until then deleted space stays in use.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Taking one more drops the one that was read least recently.
 const MAX_SNAPSHOTS: usize = 4;

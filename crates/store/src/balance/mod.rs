@@ -76,11 +76,17 @@ impl Balancer {
         let router = self.router.clone();
         let root = router.groups.get(GroupId::ROOT).filter(|root| root.leads() && router.peers.level() > 1);
         let Some(root) = root.filter(|_| !router.peers.is_stopping()) else { return Ok(false) };
-        let State { map, level, .. } = root.storage.applied.lock().state.clone();
+        let State { map, level, seating, .. } = root.storage.applied.lock().state.clone();
         if level < router.peers.level() {
             // The store was founded at this level. With that in the log, it outlives the loss of every roster.
             let raise = Operation::Write(Command::raise(router.peers.level()).into());
             return router.execute(GroupId::ROOT, raise).await.map(|_| true);
+        }
+        let founding = router.peers.roster().seating;
+        if seating.version < founding.version {
+            // The same goes for the seats that it was founded with.
+            let seat = Operation::Write(Command::Seat(founding).into());
+            return router.execute(GroupId::ROOT, seat).await.map(|_| true);
         }
         if self.reseat().await? {
             return Ok(true);

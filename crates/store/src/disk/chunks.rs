@@ -67,7 +67,7 @@ impl Chunks {
         }
     }
 
-    fn remove(&mut self, id: ChunkId) -> bool {
+    pub fn remove(&mut self, id: ChunkId) -> bool {
         self.lost.remove(&id);
         let wanted = self.wanted.remove(&id).is_some();
         let Some(extent) = self.extents.remove(&id) else { return wanted };

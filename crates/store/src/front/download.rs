@@ -60,12 +60,21 @@ pub fn pieces(object: &Object, range: &Range<u64>) -> Vec<(ChunkId, Range<usize>
 
 /// Damage is final, and so is told apart from an outage, and from an object that has just been replaced.
 async fn unreadable(router: &Router, key: &str, object: &Object, why: Unfetched) -> S3Error {
-    let is_there = async || look_up(router, key).await.ok().flatten().is_some_and(|(_, now)| now == *object);
-    if why == Unfetched::Nowhere && is_there().await {
-        let code = S3ErrorCode::Custom("ObjectDamaged".into());
-        let mut error = S3Error::with_message(code, format!("no replica has an intact copy of {key}"));
-        error.set_status_code(StatusCode::INTERNAL_SERVER_ERROR);
-        return error;
+    let in_snapshot = router.snapshots.open(key).map(|(_, inner)| inner);
+    if why == Unfetched::Nowhere
+        && let Ok(now) = router.look_up(in_snapshot.unwrap_or(key)).await
+    {
+        if now.is_some_and(|(_, now)| now == *object) {
+            let code = S3ErrorCode::Custom("ObjectDamaged".into());
+            let mut error = S3Error::with_message(code, format!("no replica has an intact copy of {key}"));
+            error.set_status_code(StatusCode::INTERNAL_SERVER_ERROR);
+            return error;
+        } else if in_snapshot.is_some() {
+            return s3_error!(
+                InvalidArgument,
+                "this snapshot has lapsed: the space of a deleted object has been freed"
+            );
+        }
     }
     s3_error!(ServiceUnavailable, "no replica within reach has an intact copy")
 }

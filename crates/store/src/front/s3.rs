@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use http::header::CONNECTION;
+use http::header::{CONNECTION, IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use s3s::dto::{
     DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETag,
@@ -111,6 +111,14 @@ impl Api {
     }
 }
 
+/// `null` is S3's name for the one version that an object has in a bucket without versions.
+fn check_version(version: &Option<String>) -> S3Result<()> {
+    match version.as_deref() {
+        None | Some("null") => Ok(()),
+        Some(_) => Err(s3_error!(NotImplemented, "objects have no versions")),
+    }
+}
+
 /// The answer to a get of something that is not stored.
 fn made_up(text: String) -> S3Response<GetObjectOutput> {
     S3Response::new(GetObjectOutput {
@@ -137,12 +145,22 @@ impl S3 for Api {
             let e_tag = Some(ETag::Strong("done".into()));
             return Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }));
         }
+        if request.input.write_offset_bytes.is_some() {
+            return Err(s3_error!(NotImplemented, "objects cannot be appended to"));
+        }
+        if [IF_MATCH, IF_NONE_MATCH]
+            .iter()
+            .any(|name| request.headers.get(name).is_some_and(HeaderValue::is_empty))
+        {
+            return Err(s3_error!(InvalidArgument, "a condition must not be empty"));
+        }
         let meta = self.uploads.put(&self.router, request.input).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: Some(etag(&meta)), ..Default::default() }))
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> S3Result<S3Response<GetObjectOutput>> {
         self.check_bucket(&request.input.bucket)?;
+        check_version(&request.input.version_id)?;
         if request.input.key == snapshot::TAKE {
             if !self.takes_snapshots {
                 return Err(s3_error!(NoSuchKey));
@@ -166,6 +184,7 @@ impl S3 for Api {
     ) -> S3Result<S3Response<HeadObjectOutput>> {
         let input = request.input;
         self.check_bucket(&input.bucket)?;
+        check_version(&input.version_id)?;
         let (_, object) =
             download::find(&self.router, &input.key, &input.if_match, &input.if_none_match).await?;
         Ok(S3Response::new(HeadObjectOutput {
@@ -196,7 +215,9 @@ impl S3 for Api {
         request: S3Request<DeleteObjectInput>,
     ) -> S3Result<S3Response<DeleteObjectOutput>> {
         self.check_bucket(&request.input.bucket)?;
-        if request.input.if_match.is_some() {
+        check_version(&request.input.version_id)?;
+        let DeleteObjectInput { if_match, if_match_size, if_match_last_modified_time, .. } = &request.input;
+        if if_match.is_some() || if_match_size.is_some() || if_match_last_modified_time.is_some() {
             return Err(s3_error!(NotImplemented, "deletes cannot be conditional"));
         }
         self.delete([&request.input.key].into_iter()).await?;
@@ -212,12 +233,16 @@ impl S3 for Api {
         if objects.len() > MAX_KEYS_PER_DELETE {
             return Err(s3_error!(MalformedXML, "one request deletes at most {MAX_KEYS_PER_DELETE} keys"));
         }
-        if objects.iter().any(|object| object.e_tag.is_some()) {
+        objects.iter().try_for_each(|object| check_version(&object.version_id))?;
+        if objects.iter().any(|it| it.e_tag.is_some() || it.size.is_some() || it.last_modified_time.is_some())
+        {
             return Err(s3_error!(NotImplemented, "deletes cannot be conditional"));
         }
         self.delete(objects.iter().map(|object| &object.key).collect::<Vec<_>>().into_iter()).await?;
-        let deleted =
-            objects.into_iter().map(|object| DeletedObject { key: Some(object.key), ..Default::default() });
+        let deleted = objects
+            .into_iter()
+            .filter(|it| listing::fits_xml(&it.key))
+            .map(|object| DeletedObject { key: Some(object.key), ..Default::default() });
         let deleted = (request.input.delete.quiet != Some(true)).then(|| deleted.collect());
         Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
     }

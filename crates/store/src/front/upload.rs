@@ -11,6 +11,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use windlass_blob::s3::CHECKSUM_METADATA;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
+use super::listing::fits_xml;
 use super::s3::parse_etag;
 use crate::body::{Body, MAX_BODY};
 use crate::command::{ChunkId, Command, Condition, Meta, Outcome, Proposal, Refusal};
@@ -93,6 +94,14 @@ impl Parts {
     }
 }
 
+/// One such key would fail every list that covers it, unless the client asks for encoded keys, which a backup does not.
+fn check_key(key: &str) -> S3Result<()> {
+    match fits_xml(key) {
+        true => Ok(()),
+        false => Err(s3_error!(InvalidArgument, "the key {key:?} has a character that XML cannot carry")),
+    }
+}
+
 fn condition(input: &PutObjectInput) -> S3Result<Condition> {
     match (&input.if_none_match, &input.if_match) {
         (None, None) => Ok(Condition::Always),
@@ -112,6 +121,7 @@ impl Uploads {
     }
 
     pub async fn put(&self, router: &Router, input: PutObjectInput) -> S3Result<Meta> {
+        check_key(&input.key)?;
         let condition = condition(&input)?;
         let size = input
             .content_length
@@ -146,6 +156,7 @@ pub async fn put_whole(
     body: Bytes,
 ) -> S3Result<Meta> {
     const { assert!(windlass_blob::s3::writes::wire::MAX_BODY_BYTES <= MAX_BODY) };
+    check_key(&key)?;
     let meta = describe(xxh3_128(&body), Some(claimed), body.len() as u64)?;
     let (body, group) = (Body::new(body), router.place(&key).await?);
     let command = Command::Put { key, condition, meta, parts: Vec::new() };

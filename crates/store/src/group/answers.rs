@@ -16,6 +16,7 @@ impl Group {
             ToGroup::Execute(operation) => {
                 Some(self.execute(operation).await.map_or_else(Reply::Refused, Reply::Outcome))
             }
+            ToGroup::Fetch { .. } if self.storage.is_of_an_earlier_era() => None,
             ToGroup::Fetch { chunk, start, end } => Some(Reply::Chunk(
                 self.storage.read(chunk, start as usize..end as usize).await.map(Body::new),
             )),
@@ -86,6 +87,7 @@ impl Group {
             if is_needed {
                 log.takes_part = false;
                 applied.replace_state(state);
+                self.storage.forget_recent_reads();
             }
             (log.end_of(id.index), is_needed)
         };

@@ -33,6 +33,8 @@ pub struct Log {
     pub entries: VecDeque<(Entry, Extent)>,
     /// Entries up to this index may be applied once they are on this disk.
     committed: u64,
+    /// A leader has contradicted a committed entry, so this disk is from before `--accept-loss`. Only a snapshot helps.
+    has_diverged: bool,
     /// False during recovery, while a seat passes and while a snapshot is stored. Nothing is then voted or taken.
     pub takes_part: bool,
     /// Present only while `vote` is this replica's own, and has won.
@@ -59,7 +61,17 @@ pub enum Rejected {
 impl Log {
     pub fn new(writer: LogWriter, vote: Vote, applied: LogId, entries: VecDeque<(Entry, Extent)>) -> Self {
         let (vote_end, committed) = (writer.tail(), applied.index);
-        Self { writer, vote, vote_end, purged: applied, entries, committed, takes_part: false, lead: None }
+        Self {
+            writer,
+            vote,
+            vote_end,
+            purged: applied,
+            entries,
+            committed,
+            has_diverged: false,
+            takes_part: false,
+            lead: None,
+        }
     }
 
     pub fn vote(&self) -> Vote {
@@ -83,9 +95,11 @@ impl Log {
         if index == self.purged.index { Some(self.purged) } else { Some(self.at(index)?.0.log_id) }
     }
 
-    /// Whether the log has this entry of a leader that it follows. Every such leader has what was committed here.
+    /// Whether the log has this entry of a leader that it follows. Every such leader has what was committed here,
+    /// unless a loss has been accepted since. Its entries from then on have later ballots than any here.
     pub fn has(&self, id: LogId) -> bool {
-        id.index <= self.purged.index || self.id_at(id.index) == Some(id)
+        let is_purged = id.index < self.purged.index && id < self.purged;
+        !self.has_diverged && (is_purged || self.id_at(id.index) == Some(id))
     }
 
     /// The position that must be durable before the vote, and the entries up to `index`, are.
@@ -142,13 +156,15 @@ impl Log {
     /// As a follower, takes a message, and returns the last entry in which the two logs now agree.
     pub fn accept(&mut self, request: Append) -> Result<Option<LogId>, Rejected> {
         self.follow(request.vote)?;
-        if let Some(previous) = request.previous.filter(|previous| !self.has(*previous)) {
+        let mut named = request.previous.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+        self.has_diverged |= named.any(|id| id.index <= self.committed && !self.has(id));
+        let previous = request.previous.unwrap_or(ORIGIN);
+        if !self.has(previous) {
             return Err(Rejected::Conflict(previous));
         }
         let matched = request.entries.last().map(|entry| entry.log_id).or(request.previous);
         for entry in request.entries {
             if !self.has(entry.log_id) {
-                assert!(entry.log_id.index > self.committed, "a committed entry is never replaced");
                 self.entries.truncate(self.count_before(entry.log_id.index));
                 self.append(entry);
             }
@@ -177,6 +193,7 @@ impl Log {
     /// Starts again from a state that holds all up to `applied`.
     pub fn restart_from(&mut self, applied: LogId) {
         (self.purged, self.committed, self.entries) = (applied, applied.index, VecDeque::new());
+        self.has_diverged = false;
     }
 
     /// Frees the memory of entries that have been applied. On disk they stay until a checkpoint has passed them.

@@ -207,8 +207,13 @@ impl Group {
 
     /// Reads part of a chunk from this replica, or failing that from the others.
     pub async fn read(&self, id: ChunkId, range: Range<usize>) -> Result<Bytes, Unfetched> {
+        if self.storage.is_of_an_earlier_era() {
+            let fetched = piece_together(range, |part| self.peers.fetch(self.id, id, part)).await;
+            return fetched.map_err(|_| Unfetched::Unreachable);
+        }
         let read = |range: Range<usize>| async move {
-            if self.peers.disk() != Disk::Well
+            // Until it has recovered, a replica does not know the era.
+            if (self.peers.disk() != Disk::Well || !self.has_recovered())
                 && let Ok(bytes) = self.peers.fetch(self.id, id, range.clone()).await
             {
                 return Ok(bytes);

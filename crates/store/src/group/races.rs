@@ -138,3 +138,21 @@ async fn no_two_replicas_apply_different_entries() {
     }
     assert!(entries > 10 * SEEDS && leaders > 4 * SEEDS, "only {entries} entries, of {leaders} leaders");
 }
+
+#[tokio::test]
+async fn a_log_from_before_an_accepted_loss_takes_nothing_but_a_snapshot() {
+    let old = Ballot { term: 5, node_id: Slot(1) };
+    let (vote, id) = (Vote { leader_id: old.in_next_era(), committed: true }, |leader_id, index| LogId {
+        leader_id,
+        index,
+    });
+    let (writer, _disk) = LogWriter::detached();
+    let mut log = Log::new(writer, Vote { leader_id: old, committed: true }, id(old, 50), Default::default());
+    let after = |previous| Append { vote, previous: Some(previous), committed: None, entries: Vec::new() };
+    let (shared, new) = (id(old, 3), id(vote.leader_id, 10));
+    assert_eq!(log.accept(after(shared)), Ok(Some(shared)));
+    assert_eq!(log.accept(after(new)), Err(Rejected::Conflict(new)));
+    assert_eq!(log.accept(after(shared)), Err(Rejected::Conflict(shared)));
+    assert!(log.skip_to(new));
+    assert_eq!(log.accept(after(new)), Ok(Some(new)));
+}

@@ -10,7 +10,7 @@
 //!   would vote had it copied that log, and the copy then comes by ordinary replication.
 //!
 //! The second argument fails when two replicas have forgotten, so those that know they have wait for
-//! `--accept-loss`. And if every log that reached the floor is damaged, `mending` must put one together first.
+//! `--accept-loss`, and then begin a new *era* of terms. And if every log that reached the floor is damaged, `mending` must put one together first.
 //!
 //! Replicas answer while they are recovering themselves, so three that lost power together all start.
 //! `survey` has the rules for a group in which a seat passes.
@@ -86,6 +86,7 @@ impl Group {
         *self.floor.lock() = floor;
         let accounts = survey.accounts().chain(survey.witness).chain([self.own_account()]);
         let ballot = accounts.map(|account| account.vote.leader_id).fold(floor.leader_id, Ord::max);
+        let ballot = if self.most_have_forgotten(&survey) { ballot.in_next_era() } else { ballot };
         // Not committed: if that ballot made this replica the leader, it must not resume as one, since it
         // may have forgotten entries that it sent out.
         let voted = self.storage.log.lock().set_vote(Vote { leader_id: ballot, committed: false });

@@ -22,7 +22,7 @@ use crate::command::ChunkId;
 use crate::disk::chunks::Chunks;
 use crate::disk::extent::Extent;
 use crate::disk::mark::Mark;
-use crate::disk::replay::{Checkpoint, replay};
+use crate::disk::replay::{Checkpoint, Replayed, replay};
 use crate::disk::stamp::Stamp;
 use crate::disk::writer::LogWriter;
 use crate::disk::{self, FileId, Position, holes, sealed};
@@ -112,6 +112,18 @@ impl Storage {
         }))
     }
 
+    /// The latest state that a replica's files show to be committed, without opening the replica.
+    pub fn committed_state(dir: &Path, stamp: Option<Stamp>) -> anyhow::Result<State> {
+        let mark = Mark::load(&Self::mark_path(dir), stamp)?.unwrap_or_default();
+        let Replayed { base: Checkpoint { mut state, .. }, entries, .. } = replay(dir, stamp, mark.synced)?;
+        let committed =
+            entries.iter().position(|(entry, _)| entry.log_id == mark.applied).map_or(0, |at| at + 1);
+        for (entry, _) in entries.range(..committed) {
+            state.apply(entry.log_id, entry.proposal.as_ref(), &mut Vec::new());
+        }
+        Ok(state)
+    }
+
     pub fn mark_path(dir: &Path) -> PathBuf {
         dir.with_extension("mark")
     }
@@ -181,6 +193,16 @@ impl Storage {
         if *self.synced.borrow() < position {
             self.synced.clone().wait_for(|synced| *synced >= position).await.expect("the writer is running");
         }
+    }
+
+    /// Whether a loss has been accepted since the state's last entry. Its chunks' names may then mean other bodies.
+    pub fn is_of_an_earlier_era(&self) -> bool {
+        let era = self.applied.lock().state.applied.leader_id.era();
+        era < self.vote().leader_id.era()
+    }
+
+    pub fn forget_recent_reads(&self) {
+        self.recent_reads.lock().clear();
     }
 
     /// Reads part of a chunk from this replica. Damage is noted for repair.
@@ -288,8 +310,14 @@ fn free(dir: &Path, checkpoint: &Checkpoint, files: &[FileId]) -> io::Result<()>
 }
 
 impl Applied {
-    /// Keeps the chunks that `state` refers to, and wants the rest of them.
+    /// Keeps the chunks that `state` refers to, and wants the rest of them. After `--accept-loss`, an index may have
+    /// named another chunk on this disk.
     pub fn replace_state(&mut self, state: State) {
+        let is_rival =
+            |id: &ChunkId| self.state.entry_at(id.0).zip(state.entry_at(id.0)).is_some_and(|(a, b)| a != b);
+        for id in self.chunks.extents().clone().keys().filter(|id| is_rival(id)) {
+            self.chunks.remove(*id);
+        }
         (self.chunks, self.state) = (Chunks::new(&state, &self.chunks), state);
     }
 

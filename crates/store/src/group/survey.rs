@@ -89,20 +89,23 @@ impl Group {
 
     /// What the others say, if enough of them answer, and have taken note of this process.
     pub(super) async fn survey(&self) -> Option<Survey> {
+        let answering = |slot| async move { self.standing_of(slot).await.map(|_| slot) };
+        let answering: Vec<Slot> =
+            join_all(self.others().map(answering)).await.into_iter().flatten().collect();
+        let change = self.peers.change_of(self.id);
+        if answering.len() < self.others().count() {
+            let other = *answering.first()?;
+            let witness = self.inherit(change?.from, other).await?;
+            let others = vec![(other, self.account_of(other).await?)];
+            return Some(Survey { others, witness: Some(witness) });
+        }
+        // One that comes back on an old disk has forgotten its promise. From this second round on, the other reminds it.
         let ask = |slot| async move {
             self.standing_of(slot).await?;
             Some((slot, self.account_of(slot).await?))
         };
-        let others: Vec<_> = join_all(self.others().map(ask)).await.into_iter().flatten().collect();
-        let hears_all = others.len() == self.others().count();
-        let Some(change) = self.peers.change_of(self.id) else {
-            return hears_all.then_some(Survey { others, witness: None });
-        };
-        if !hears_all {
-            let (other, _) = *others.first()?;
-            let witness = self.inherit(change.from, other).await?;
-            return Some(Survey { others, witness: Some(witness) });
-        }
+        let others = join_all(self.others().map(ask)).await.into_iter().collect::<Option<_>>()?;
+        let Some(change) = change else { return Some(Survey { others, witness: None }) };
         // Asked last: until the others had answered, it could still acknowledge entries with one of them.
         let survey = Survey { others, witness: self.witness_account().await };
         let own = [(self.peers.me, self.own_account())];

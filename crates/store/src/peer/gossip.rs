@@ -1,7 +1,7 @@
 //! Greetings: each process sends every other its roster and health a few times a second. A missed reply
 //! only decides how soon calls give up; no promise rests on it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use windlass_tls::Secrets;
 
 use super::joining::SHORTEST_SECRET;
 use super::message::{Health, Profile, Reply, Request};
-use super::{Disk, Own, Peers};
+use super::{Disk, Listed, Own, Peers};
 use crate::beat::next_beat;
 use crate::disk::sealed::{self, Loaded};
 use crate::disk::{report_damage, stamp};
@@ -84,9 +84,22 @@ impl Peers {
         };
         ensure!(slot == me, "{dir} holds the data of --index {slot}");
         roster.check_level()?;
-        // The flag wins over the disk, so that a whole store can move. If the flag is out of date for a
-        // slot, that process tells us its address when it greets us.
-        roster.members.iter_mut().zip(addresses).for_each(|(member, address)| member.address = address);
+        // At a new address this may be a copy of the disk, whose original can wake. So it joins as a replacement does.
+        let (mut last_generation, mut listed) = (0, HashMap::new());
+        if roster.members[me.index()].address != addresses[me.index()] {
+            if replicated {
+                last_generation = std::mem::take(&mut roster.members[me.index()].generation).0;
+            }
+            // A whole store may have moved, or been copied, and must not reach the processes at its old addresses.
+            roster.members.iter_mut().zip(addresses).for_each(|(member, address)| member.address = address);
+        } else {
+            let differing = roster
+                .layout
+                .slots()
+                .zip(addresses)
+                .filter(|(slot, it)| roster.members[slot.index()].address != *it);
+            listed.extend(differing.map(|(slot, address)| (slot, Listed { address, is_tried: false })));
+        }
         let profile = Profile {
             zone: args.zone.clone().filter(|zone| !zone.is_empty()),
             min_free: args.min_free.as_u64(),
@@ -115,7 +128,9 @@ impl Peers {
             news: watch::Sender::default(),
             leader_needed: watch::Sender::default(),
             pools: Mutex::default(),
-            last_generation: 0.into(),
+            last_generation: last_generation.into(),
+            listed: Mutex::new(listed),
+            snapshots: Mutex::default(),
             newcomers: Mutex::default(),
             first_seatings: Mutex::default(),
         }))
@@ -185,6 +200,9 @@ impl Peers {
             }
             *last_problem = problem;
         }
+        if let Some(listed) = self.listed.lock().get_mut(&slot).filter(|_| health.is_err()) {
+            listed.is_tried = !listed.is_tried;
+        }
         self.up.send_if_modified(|up| match health {
             Ok(health) => up.insert(slot, health) != Some(health),
             Err(_) => up.remove(&slot).is_some(),
@@ -209,6 +227,7 @@ impl Peers {
             generation == Generation(0) || generation == self.roster.lock().generation(slot),
             "it has been replaced"
         );
+        self.note_snapshots(slot, health);
         self.first_seatings.lock().entry(slot).or_insert(roster.seating.version);
         self.profiles.lock().extend(profile.map(|profile| (slot, profile)));
         match generation {
@@ -226,8 +245,12 @@ impl Peers {
         health: Health,
     ) -> Reply {
         // If the rosters disagree, the greeter finds that out from our reply and reports it.
-        if self.learn(from, generation, roster).is_ok() && self.health(from) != Some(health) {
-            self.news.send_replace(());
+        if self.learn(from, generation, roster).is_ok() {
+            // A retired process is not greeted, but can still hold a snapshot.
+            self.note_snapshots(from, health);
+            if self.health(from) != Some(health) {
+                self.news.send_replace(());
+            }
         }
         let (roster, own) = (self.roster(), *self.health.lock());
         if health.level == 1 {
@@ -256,11 +279,14 @@ impl Peers {
         let mut roster = self.roster.lock();
         let mut merged = roster.clone();
         merged.merge(theirs)?;
-        if let Some(sender) = theirs.members.get(from.index())
+        merged.drop_unstarted_rings(roster.members.len());
+        if let Some((sender, known)) =
+            theirs.members.get(from.index()).zip(merged.members.get_mut(from.index()))
             && from != self.me
-            && generation == merged.generation(from)
+            && generation == known.generation
         {
-            merged.members[from.index()].address.clone_from(&sender.address);
+            known.address.clone_from(&sender.address);
+            self.listed.lock().remove(&from);
         }
         let own = roster.generation(self.me);
         if own == Generation(0) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use windlass_blob::s3::Nameless;
 
@@ -12,6 +13,7 @@ use crate::disk::room;
 use crate::layout::{GroupId, Slot};
 use crate::metrics::METRICS;
 use crate::seating::Zones;
+use crate::snapshot;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disk {
@@ -202,7 +204,15 @@ impl Peers {
     /// Whether deleted chunks are to be kept for a snapshot. A backup fails rather than fill the disk.
     pub fn keep_deleted(&self) -> bool {
         let own = *self.health.lock();
-        !own.low_on_space
-            && (own.snapshot_open || self.up.borrow().values().any(|health| health.snapshot_open))
+        // A process that has fallen silent may wake, with its snapshot, until that would have lapsed.
+        let is_held = || self.snapshots.lock().values().any(|heard| heard.elapsed() < snapshot::IDLE_TIMEOUT);
+        !own.low_on_space && (own.snapshot_open || is_held())
+    }
+
+    pub(super) fn note_snapshots(&self, slot: Slot, health: Health) {
+        match health.snapshot_open {
+            true => self.snapshots.lock().insert(slot, Instant::now()),
+            false => self.snapshots.lock().remove(&slot),
+        };
     }
 }

@@ -16,6 +16,9 @@ pub const SHORTEST_SECRET: usize = 16;
 /// How long a process with a short secret listens for a store that already has that secret.
 const LISTEN_FOR_A_STORE: Duration = Duration::from_secs(3);
 
+/// A replacement goes up to this many generations on, at random, so that of two which start at once, one replaces the other.
+const LONGEST_STEP: u32 = 1 << 12;
+
 impl Peers {
     /// A process joins once all that share a group with it have answered. A new store is founded only when every
     /// process has answered, and none remembers one.
@@ -26,17 +29,19 @@ impl Peers {
                 roster.groups_on(self.me).into_iter().flat_map(|group| roster.replicas(group));
             return Ok(neighbours.all(|slot| self.is_up(slot)));
         }
-        let hears_all = roster.layout.slots().all(|slot| self.is_up(slot));
+        // An answer may have brought a seating since the roster was read.
+        let hears_all = roster.serving().all(|slot| self.is_up(slot)) && self.roster() == roster;
         let is_blank = roster.store.is_none() && self.profile(self.me).is_some_and(|it| it.held.is_empty());
         if let Some(flag) = self.short_secret.filter(|_| is_blank) {
             let is_new = roster.members.len() == 1 || self.started.elapsed() > LISTEN_FOR_A_STORE;
             ensure!(!is_new, "a new store needs a {flag} of at least {SHORTEST_SECRET} characters");
             return Ok(false);
         }
-        for slot in roster.layout.slots().filter(|_| hears_all && !self.accepts_loss) {
+        for slot in roster.serving().filter(|_| hears_all && !self.accepts_loss) {
             let held = self.profile(slot).unwrap_or_default().held;
             ensure!(
-                held.iter().all(|group| roster.replicas(*group).contains(&slot)),
+                held.iter().all(|group| roster.replicas(*group).contains(&slot)
+                    || roster.seating.former_holder(*group) == Some(slot)),
                 "no process has a roster, and process {slot} holds groups that --peers does not give it; \
                  correct --peers, restore a backup, or start with --accept-loss"
             );
@@ -48,8 +53,9 @@ impl Peers {
     pub fn join(&self, seen: &Roster) {
         let mut next = seen.clone();
         if seen.store.is_some() {
-            next.members[self.me.index()].generation =
-                Generation(self.last_generation.load(Ordering::Relaxed) + 1);
+            let last = self.last_generation.load(Ordering::Relaxed);
+            let step = if last == 0 { 1 } else { rand::random_range(1..=LONGEST_STEP) };
+            next.members[self.me.index()].generation = Generation(last + step);
         } else if self.me == Slot(0) {
             next.store = Some(rand::random());
             // One older binary, or data that one may have to read again, and the store starts at level 1.

@@ -74,6 +74,13 @@ pub enum Unfetched {
     Unreachable,
 }
 
+/// An address in `--peers` that differs from the stored one. Either may be out of date, so they are tried in turn.
+struct Listed {
+    address: String,
+    /// Whether it is this one's turn.
+    is_tried: bool,
+}
+
 pub struct Peers {
     pub me: Slot,
     /// `--accept-loss`.
@@ -98,6 +105,10 @@ pub struct Peers {
     /// Somebody is waiting for a leader. Every group looks at its own, since a process stops for all at once.
     pub leader_needed: watch::Sender<()>,
     pools: Mutex<HashMap<Slot, Pool>>,
+    /// Kept until that process has said where it is.
+    listed: Mutex<HashMap<Slot, Listed>>,
+    /// The processes that had a snapshot open when they were last heard, and when that was.
+    snapshots: Mutex<HashMap<Slot, Instant>>,
     /// While this process has no generation, the highest that others remember for its slot.
     last_generation: AtomicU32,
     /// The processes that had no generation at their latest greeting.
@@ -140,7 +151,8 @@ impl Peers {
     }
 
     pub fn address(&self, slot: Slot) -> Option<String> {
-        self.roster.lock().members.get(slot.index()).map(|member| member.address.clone())
+        let listed = self.listed.lock().get(&slot).filter(|it| it.is_tried).map(|it| it.address.clone());
+        listed.or_else(|| self.roster.lock().members.get(slot.index()).map(|member| member.address.clone()))
     }
 
     fn generation(&self) -> Generation {

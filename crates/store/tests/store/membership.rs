@@ -7,7 +7,7 @@ use nix::sys::signal::Signal;
 use windlass_blob::s3::S3;
 use windlass_blob::{Backend, BackendError, Condition};
 
-use crate::cluster::{Cluster, bucket_at, eventually};
+use crate::cluster::{Cluster, bucket_at, copy_folder, eventually};
 use crate::{check_samples, put_samples};
 
 #[tokio::test]
@@ -88,6 +88,38 @@ async fn a_dead_replica_is_replaced_at_a_new_address_and_cannot_come_back() {
     assert!(cluster.log(0).contains("another process has taken --index 0"));
     cluster.kill(2).await;
     check_samples(&cluster.bucket(), 0..40).await;
+}
+
+#[tokio::test]
+async fn a_copy_of_a_disk_at_a_new_address_replaces_its_original() {
+    let mut cluster = Cluster::running(3).await;
+    put_samples(&cluster.bucket(), 0..12).await;
+    cluster.stop(0).await;
+    let new = cluster.add(0);
+    copy_folder(&cluster.processes[0].dir, &cluster.processes[new].dir);
+    let before = cluster.peers.clone();
+    cluster.peers = before.replace(&cluster.address(0), &cluster.address(new));
+    cluster.start(new);
+    cluster.ready(new).await;
+    cluster.peers = before;
+    cluster.start(0);
+    assert!(!cluster.exited(0).await.success());
+    assert!(cluster.log(0).contains("another process has taken --index 0"));
+    check_samples(&bucket_at(&cluster.args([new])), 0..12).await;
+}
+
+#[tokio::test]
+async fn a_copy_of_a_whole_store_runs_at_new_addresses_and_leaves_the_original_alone() {
+    let (mut original, mut copy) = (Cluster::running(3).await, Cluster::new(3));
+    put_samples(&original.bucket(), 0..12).await;
+    original.kill_all().await;
+    (0..3).for_each(|at| copy_folder(&original.processes[at].dir, &copy.processes[at].dir));
+    original.start_all().await;
+    copy.start_all().await;
+    copy.bucket().put("catalog/copy", "x".into()).await.unwrap();
+    check_samples(&copy.bucket(), 0..12).await;
+    assert!(original.bucket().get("catalog/copy").await.unwrap().is_none());
+    original.kill_all().await;
 }
 
 #[tokio::test]

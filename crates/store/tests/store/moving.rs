@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use nix::sys::signal::Signal;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use windlass_blob::{Backend, Condition};
 use windlass_store::orders;
 
-use crate::cluster::{Cluster, bucket_at, eventually};
+use crate::cluster::{Cluster, bucket_at, copy_folder, eventually};
 use crate::linearizability::{Recording, setting};
 use crate::{check_samples, noise, put_samples};
 
@@ -171,6 +172,47 @@ async fn processes_are_retired_under_load_whether_alive_or_dead() {
     recording.check(&cluster).await;
     check_nested(&cluster).await;
     check_samples(&cluster.bucket(), 0..24).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_key_is_linearizable_while_seats_pass_and_disks_are_spoiled() {
+    let mut cluster = Cluster::new(5);
+    cluster.start_all().await;
+    put_nested(&cluster).await;
+    let directories = ["catalog/x", "wal/0", "wal/1", "shard/0/a"];
+    let recording = Recording::start(&cluster, directories, [0..1, 1..2, 2..3, 3..4, 4..5, 0..3, 0..5, 0..5]);
+    let mut random = SmallRng::seed_from_u64(setting("WINDLASS_STORE_SEED", 1));
+    let (mut staying, old) = (Vec::from_iter(0..5), cluster.root.path().join("old"));
+    let status = async |cluster: &Cluster| {
+        String::from_utf8(cluster.bucket().get(orders::STATUS).await.unwrap().unwrap().body.into()).unwrap()
+    };
+    while staying.len() > 3 {
+        let leaving = staying.swap_remove(random.random_range(0..staying.len()));
+        let mut is_retired = false;
+        while !is_retired {
+            let victim = staying[random.random_range(0..staying.len())];
+            let dir = cluster.processes[victim].dir.clone();
+            cluster.signal(victim, Signal::SIGSTOP);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            copy_folder(&dir, &old);
+            cluster.signal(victim, Signal::SIGCONT);
+            order(&cluster, &format!("{}{leaving}", orders::RETIRE)).await.unwrap();
+            let passes = async || {
+                let status = status(&cluster).await;
+                is_retired = orders::shows_retired(&status, leaving as u16);
+                is_retired || status.contains("is copying")
+            };
+            eventually("a seat passes", passes).await;
+            tokio::time::sleep(Duration::from_millis(random.random_range(0..100))).await;
+            cluster.kill(victim).await;
+            fs::remove_dir_all(&dir).unwrap();
+            if random.random() { fs::rename(&old, &dir) } else { fs::remove_dir_all(&old) }.unwrap();
+            cluster.start(victim);
+            cluster.ready(victim).await;
+        }
+    }
+    recording.check(&cluster).await;
+    check_nested(&cluster).await;
 }
 
 fn give_zones(cluster: &mut Cluster) {
