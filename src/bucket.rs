@@ -70,7 +70,7 @@ fn local_node(dir: &Path) -> Result<Process> {
 }
 
 /// The store that a local cluster's nodes are given.
-fn local_store(dir: &Path) -> Result<S3Args> {
+pub fn local_store(dir: &Path) -> Result<S3Args> {
     let node = local_node(dir)?;
     let flag = |name| node.flag(name).with_context(|| format!("{} has no {name}", node.name));
     let key = |name| node.env.get(name).with_context(|| format!("{} has no {name}", node.name));

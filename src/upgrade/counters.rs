@@ -19,22 +19,25 @@ const LONGEST_SECONDS: f64 = 32.768;
 pub struct Counters {
     totals: BTreeMap<String, f64>,
     at: Instant,
+    /// When it began, if it says.
+    started: Option<i64>,
 }
 
 impl Counters {
-    pub fn parse(metrics: &str) -> Self {
+    pub fn parse(metrics: &str, started: Option<i64>) -> Self {
         let wanted = metrics.lines().filter(|line| SERIES.iter().any(|series| line.starts_with(series)));
         let totals = wanted.filter_map(|line| {
             let (series, total) = line.rsplit_once(' ')?;
             Some((series.into(), total.parse().ok().filter(|it: &f64| it.is_finite())?))
         });
-        Self { totals: totals.collect(), at: Instant::now() }
+        Self { totals: totals.collect(), at: Instant::now(), started }
     }
 
     /// What happened after `earlier`, or `None` if that was another process.
     pub fn since(&self, earlier: &Self) -> Option<Figures> {
         let total = |of: &Self, series: &str| of.totals.get(series).copied().unwrap_or(0.0);
-        if earlier.totals.iter().any(|(series, then)| total(self, series) < *then) {
+        let is_another = self.started.zip(earlier.started).is_some_and(|(now, then)| now != then);
+        if is_another || earlier.totals.iter().any(|(series, then)| total(self, series) < *then) {
             return None;
         }
         let growth = |prefix: String| {
@@ -75,7 +78,7 @@ impl Counters {
 
 #[test]
 fn figures_are_the_growth_of_one_process() {
-    let counters = |scale: u32| {
+    let of_process = |scale: u32, started| {
         let lines = [
             ("http_requests_total{kind=\"query\",status=\"200\"}", 17),
             ("http_requests_total{kind=\"query\",status=\"400\"}", 1),
@@ -87,8 +90,11 @@ fn figures_are_the_growth_of_one_process() {
         ];
         Counters::parse(
             &lines.map(|(series, total)| format!("windlass_{series} {}\n", total * scale)).concat(),
+            Some(started),
         )
     };
+    let counters = |scale| of_process(scale, 7);
+    assert!(of_process(2, 8).since(&counters(1)).is_none());
     let Figures { queries, writes, cpu_seconds, .. } = counters(2).since(&counters(1)).unwrap();
     assert_eq!(
         (queries.requests, queries.refused, queries.failed, writes.requests, cpu_seconds),

@@ -90,6 +90,13 @@ impl Fleet {
             && client.send(client.request(Method::GET, "/ready").timeout(PATIENCE)).await.is_ok()
     }
 
+    /// When the node's process began, which tells it from any other. Release 0.3.0 does not say.
+    pub async fn start_of(&self, node: &NodeView) -> reqwest::Result<Option<i64>> {
+        let request = self.at(node).request(Method::GET, "/api/traffic").query(&[("since", u32::MAX)]);
+        let body = request.timeout(PATIENCE).send().await?.bytes().await?;
+        Ok(serde_json::from_slice::<serde_json::Value>(&body).ok().and_then(|it| it["started"].as_i64()))
+    }
+
     pub async fn unready(&self) -> Vec<&NodeView> {
         let ready = join_all(self.view.nodes.iter().map(|node| self.is_ready(node))).await;
         self.view.nodes.iter().zip(ready).filter(|(_, ready)| !ready).map(|(node, _)| node).collect()

@@ -1,24 +1,30 @@
-//! Restarting the processes of a cluster started with `up`, and remembering what they ran.
+//! Restarting the processes of a cluster started with `up`.
 
-use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
+use windlass_base::Env;
+use windlass_blob::Bucket;
+use windlass_blob::s3::S3;
 use windlass_local::{Cluster, Lifetime, Process, Role, http_client};
 use windlass_server::api::ClusterView;
+use windlass_store::orders;
 
+use super::binaries::Binaries;
 use super::levels::Levels;
 use super::restart::{POLL, Patience, Release};
+use crate::bucket::local_store;
 use crate::client::Client;
 
-/// In the cluster's folder: the binary that each process ran before the roll, and copies of those since replaced.
-const EARLIER: &str = "earlier";
-const LIST: &str = "binaries.json";
+/// How long the store is given to say which of its processes are retired.
+const STATUS_PATIENCE: Duration = Duration::from_secs(3);
 /// A release that is being turned back may hang, so it gets only this long to drain.
 const UNDO_DRAIN: Duration = Duration::from_secs(20);
 
@@ -26,75 +32,93 @@ pub struct Local {
     dir: PathBuf,
     cluster: Mutex<Cluster>,
     binary: Option<PathBuf>,
-    /// That binary's release.
-    pub version: Option<String>,
-    levels: Option<Levels>,
-    binaries: BTreeMap<String, Binaries>,
+    binaries: Mutex<Binaries>,
 }
 
-#[derive(serde::Serialize, serde::Deserialize)]
-struct Binaries {
-    /// Where the process's binary is installed.
-    path: PathBuf,
-    /// What it ran before the roll: the same, or a copy if another has been installed there.
-    earlier: PathBuf,
+/// What a binary's `--version` says after the program's name.
+fn version_of(binary: &Path) -> Result<String> {
+    let said = std::process::Command::new(binary).arg("--version").output();
+    let said = said.with_context(|| format!("cannot run {}", binary.display()))?.stdout;
+    let version = said.strip_prefix(b"windlass ");
+    let version = version.with_context(|| format!("{} is not a windlass binary", binary.display()))?;
+    Ok(String::from_utf8_lossy(version).into_owned())
+}
+
+/// Fails if a binary of this version cannot take the part of `process` at the `committed` levels.
+fn check_level(version: &str, process: &Process, committed: Levels) -> Result<()> {
+    let binding = match process.role {
+        Role::Node => Levels { store: 0, ..committed },
+        Role::Store => Levels { database: 0, ..committed },
+    };
+    Levels::of(version).map_or(Ok(()), |levels| levels.reach(binding))
 }
 
 impl Local {
     pub fn open(dir: &Path, binary: Option<&Path>) -> Result<Self> {
         let cluster =
             Cluster::read(dir).context("no cluster started with `up` was found: pass --dir, or --exec")?;
-        let binary = binary.map(std::path::absolute).transpose()?;
-        let (mut release, mut levels) = (None, None);
-        if let Some(binary) = &binary {
-            // Found out before any node is stopped.
-            let version = std::process::Command::new(binary).arg("--version").output();
-            let version = version.with_context(|| format!("cannot run {}", binary.display()))?.stdout;
-            let version = version.strip_prefix(b"windlass ");
-            let version =
-                version.with_context(|| format!("{} is not a windlass binary", binary.display()))?;
-            let version = String::from_utf8_lossy(version);
-            (release, levels) = (version.split_whitespace().next().map(String::from), Levels::of(&version));
-        }
-        let dir = std::path::absolute(dir)?;
-        let list = std::fs::read(dir.join(EARLIER).join(LIST)).ok();
-        let binaries = list.and_then(|list| serde_json::from_slice(&list).ok()).unwrap_or_default();
-        Ok(Self { dir, cluster: Mutex::new(cluster), binary, version: release, levels, binaries })
+        let (dir, binary) = (std::path::absolute(dir)?, binary.map(std::path::absolute).transpose()?);
+        Ok(Self { binaries: Mutex::new(Binaries::open(&dir)), dir, cluster: Mutex::new(cluster), binary })
     }
 
-    /// Notes what each process runs now, as what a bad verdict goes back to. One that the last roll left on trial
-    /// keeps its note.
-    pub fn note_binaries(&mut self, still_on_trial: &[String]) -> Result<()> {
-        let folder = self.dir.join(EARLIER);
-        std::fs::create_dir_all(&folder)?;
-        for process in &self.cluster.get_mut().processes {
-            let (runs, noted) = (PathBuf::from(&process.argv[0]), self.binaries.get(&process.name));
-            if noted.is_none() || !still_on_trial.contains(&process.name) {
-                let path = noted.filter(|_| runs.starts_with(&folder)).map_or(&runs, |it| &it.path).clone();
-                let earlier = copy_if_replaced(process, &folder)?.unwrap_or(runs);
-                self.binaries.insert(process.name.clone(), Binaries { path, earlier });
+    /// Fails if a level keeps out a binary that is to be run, and else notes what to turn back to.
+    /// Returns the release that the nodes will run, if that is one.
+    pub async fn prepare(&self, view: &ClusterView) -> Result<Option<String>> {
+        let committed = Levels { database: view.committed_level, store: self.store_level().await };
+        let processes = [self.all(Role::Node), self.serving_stores().await].concat();
+        let (mut versions, mut releases) = (BTreeMap::new(), BTreeSet::new());
+        for process in &processes {
+            let version = match versions.entry(self.binary_of(process, Release::New)) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(unknown) => {
+                    let version = version_of(unknown.key())?;
+                    unknown.insert(version)
+                }
+            };
+            check_level(version, process, committed)?;
+            if process.role == Role::Node {
+                releases.insert(Levels::of(version).and(version.split_whitespace().next().map(String::from)));
             }
         }
-        for file in std::fs::read_dir(&folder)? {
-            let path = file?.path();
-            if self.binaries.values().all(|it| it.earlier != path) {
-                std::fs::remove_file(path)?;
-            }
-        }
-        Ok(std::fs::write(folder.join(LIST), serde_json::to_vec_pretty(&self.binaries)?)?)
+        self.binaries.lock().note(&processes, |process, earlier| {
+            version_of(earlier).is_ok_and(|version| check_level(&version, process, committed).is_ok())
+        })?;
+        Ok(releases.pop_first().flatten().filter(|_| releases.is_empty()))
     }
 
-    /// Fails if the cluster's level, or its store's, keeps the binary out.
-    pub async fn check_levels(&self, view: &ClusterView) -> Result<()> {
-        let Some(levels) = self.levels else { return Ok(()) };
-        let store_level = async |store: &Process| {
+    async fn store_level(&self) -> u16 {
+        let level = async |store: &Process| {
             let metrics =
                 http_client().get(format!("{}/metrics", store.url)).send().await.ok()?.text().await.ok()?;
             let line = metrics.lines().find(|line| line.starts_with("windlass_store_committed_level"))?;
             line.rsplit(' ').next()?.parse().ok()
         };
-        let store = join_all(self.all(Role::Store).iter().map(store_level)).await.into_iter().flatten().max();
-        levels.reach(Levels { database: view.committed_level, store: store.unwrap_or(1) })
+        join_all(self.all(Role::Store).iter().map(level)).await.into_iter().flatten().max().unwrap_or(1)
+    }
+
+    fn binary_of(&self, process: &Process, release: Release) -> PathBuf {
+        match release {
+            Release::New => self.binary.clone().unwrap_or_else(|| self.binaries.lock().installed(process)),
+            Release::Earlier => self.binaries.lock().earlier(process),
+        }
+    }
+
+    /// The store's processes, but for those that it says are retired. They never get ready again.
+    async fn serving_stores(&self) -> Vec<Process> {
+        let mut stores = self.all(Role::Store);
+        let status = async {
+            let bucket = Bucket::new(&Env::system(), Arc::new(S3::new(&local_store(&self.dir).ok()?).ok()?));
+            timeout(STATUS_PATIENCE, bucket.get(orders::STATUS)).await.ok()?.ok()?
+        };
+        // No store retires its last three.
+        if stores.len() > 3
+            && let Some(status) = status.await
+        {
+            let status = String::from_utf8_lossy(&status.body);
+            let index = |store: &Process| store.flag("--index")?.parse().ok();
+            stores.retain(|store| !index(store).is_some_and(|index| orders::shows_retired(&status, index)));
+        }
+        stores
     }
 
     pub fn has_node_at(&self, url: &str) -> bool {
@@ -116,7 +140,7 @@ impl Local {
             println!("{}: was down, and is ready again", process.name);
             anyhow::Ok(())
         };
-        let (stores, nodes) = (self.all(Role::Store), self.all(Role::Node));
+        let (stores, nodes) = (self.serving_stores().await, self.all(Role::Node));
         join_all(stores.iter().filter(|it| is_down(it)).map(start))
             .await
             .into_iter()
@@ -129,9 +153,9 @@ impl Local {
         Ok(Client::local(&node.url, &self.cluster.lock().token))
     }
 
-    /// Restarts the store's processes in turn. If one fails, those that were restarted go back.
+    /// The last step: restarts the store's processes in turn. If one fails, those that were restarted go back.
     pub async fn restart_stores(&self, patience: Patience) -> Result<()> {
-        let stores = self.all(Role::Store);
+        let stores = self.serving_stores().await;
         let restart = async |store: &Process, release| {
             // Stopping a store process while another is behind would stop the store.
             for other in stores.iter().filter(|other| other.name != store.name) {
@@ -151,20 +175,14 @@ impl Local {
                 return Err(error);
             }
         }
-        Ok(())
+        self.binaries.lock().set_on_trial(|_| true, false)
     }
 
     /// Drains the process, starts it again and waits until it is ready.
     pub async fn restart(&self, name: &str, release: Release, patience: Patience) -> Result<()> {
         let process = self.cluster.lock().process(name)?.clone();
-        let (runs, noted) = (PathBuf::from(&process.argv[0]), self.binaries.get(name));
-        let binary = match release {
-            Release::New => self
-                .binary
-                .as_ref()
-                .or(noted.map(|it| &it.path).filter(|_| runs.starts_with(self.dir.join(EARLIER)))),
-            Release::Earlier => noted.map(|it| &it.earlier),
-        };
+        let binary = self.binary_of(&process, release);
+        self.binaries.lock().set_on_trial(|it| it == name, true)?;
         let drain = if release == Release::New { patience.whole } else { UNDO_DRAIN };
         if let Err(killed) = process.stop(drain).await {
             println!("{killed}");
@@ -172,7 +190,8 @@ impl Local {
                 sleep(POLL).await;
             }
         }
-        self.launch(name, binary.unwrap_or(&runs), patience.start).await
+        self.launch(name, &binary, patience.start).await?;
+        self.binaries.lock().set_on_trial(|it| it == name, release == Release::New)
     }
 
     async fn launch(&self, name: &str, binary: &Path, patience: Duration) -> Result<()> {
@@ -187,23 +206,4 @@ impl Local {
         }
         process.wait_ready(&http_client(), patience, || !matches!(child.try_wait(), Ok(None))).await
     }
-}
-
-/// If a new binary has been installed over the one that a process runs, saves the old one, which Linux still has.
-fn copy_if_replaced(process: &Process, folder: &Path) -> Result<Option<PathBuf>> {
-    let Some(running) = process.running_pid().map(|pid| PathBuf::from(format!("/proc/{pid}/exe"))) else {
-        return Ok(None);
-    };
-    let installed = std::fs::canonicalize(&process.argv[0]).unwrap_or_default();
-    let is_replaced = |link: PathBuf| link.as_os_str() == &*format!("{} (deleted)", installed.display());
-    if !std::fs::read_link(&running).is_ok_and(is_replaced) {
-        return Ok(None);
-    }
-    let file = std::fs::metadata(&running)?;
-    let copy = folder.join(format!("windlass-{}-{}", file.ino(), file.mtime()));
-    if !std::fs::metadata(&copy).is_ok_and(|copy| copy.len() == file.len()) {
-        std::fs::copy(&running, &copy)
-            .with_context(|| format!("cannot keep the earlier binary as {}", copy.display()))?;
-    }
-    Ok(Some(copy))
 }

@@ -1,5 +1,6 @@
 //! `windlass upgrade`.
 
+mod binaries;
 mod counters;
 mod fleet;
 mod ledger;
@@ -60,7 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
     let view = match args.command {
         Command::Roll(roll) => return roll::run(*roll, &args.connection).await,
         Command::Status { json: true } => {
-            println!("{:#}", open()?.get::<serde_json::Value>("/api/cluster").await?);
+            println!("{:#}", open()?.best_informed().await?.get::<serde_json::Value>("/api/cluster").await?);
             return Ok(());
         }
         Command::Status { json: false } => open()?.best_informed().await?.get("/api/cluster").await?,

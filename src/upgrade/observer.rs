@@ -8,24 +8,27 @@ use rand::seq::IndexedRandom;
 use reqwest::Method;
 use serde_json::Value;
 use tokio::time::sleep;
-use windlass_roll::{Figures, Latencies, Tally, Window};
+use windlass_roll::{Baseline, Figures, Latencies, Question, Tally, Window};
 use windlass_server::api::{ClusterView, NodeView};
 
 use super::counters::Counters;
 use super::fleet::Fleet;
-use super::questions::{self, PATIENCE, Question, Reply, counted, difference, timed};
+use super::questions::{self, PATIENCE, Reply, counted, difference, timed};
 use crate::client::Client;
 
 /// In each round one test request of each kind goes to a node on trial, and one to another. So the load that a roll
 /// adds does not grow with the cluster.
 const ROUNDS: u32 = 40;
 const MOST_DATABASES: usize = 8;
+/// The questions are stored with the figures, in a note of at most 64 KiB.
+const MOST_QUESTION_BYTES: usize = 24 << 10;
 /// The level of release 0.3.0.
 const LAST_TO_REFUSE_EMPTY_WRITES: u16 = 32;
 /// For how many windows after its shards have moved a [forgetful](Observer::forgetful) observer expects an answer to stay.
 const WINDOWS_AFTER_A_MOVE: u32 = 6;
 
 /// A question, with what was seen of it before the roll.
+#[derive(Default)]
 struct Known {
     question: Question,
     answer: Option<Value>,
@@ -38,6 +41,8 @@ struct Known {
 pub struct Observer {
     length: Duration,
     known: Vec<Known>,
+    /// Questions that were given up because the schema has changed.
+    outdated: Vec<Question>,
     /// The windows after a move at which a changed answer becomes the expected one.
     memory: u32,
     /// The URLs from which any answer has come, be it an error.
@@ -63,7 +68,14 @@ struct Round<'a> {
 
 impl Observer {
     pub fn new(length: Duration) -> Self {
-        Self { length, known: Vec::new(), memory: u32::MAX, heard: BTreeSet::new(), last: BTreeMap::new() }
+        Self {
+            length,
+            known: Vec::new(),
+            outdated: Vec::new(),
+            memory: u32::MAX,
+            heard: BTreeSet::new(),
+            last: BTreeMap::new(),
+        }
     }
 
     /// For a watch of hours or days, in which rows expire and people change them. A wrong owner shows as it takes over.
@@ -75,26 +87,28 @@ impl Observer {
         self.heard.contains(&node.url)
     }
 
-    /// Chooses the test queries. Up to half are about databases that have shards on the `first` nodes to restart.
-    pub async fn choose(&mut self, client: &Client, first: &[String]) {
-        let databases = questions::databases(client).await;
-        let (theirs, rest): (Vec<_>, Vec<_>) =
-            databases.iter().partition(|(_, owners)| owners.iter().any(|owner| first.contains(owner)));
-        let (early, late) = theirs.split_at(theirs.len().min(MOST_DATABASES / 2));
-        let chosen = early.iter().chain(&rest).chain(late).take(MOST_DATABASES);
-        let questions = join_all(chosen.map(|(database, _)| Question::about(client, database))).await;
-        let unseen = |question| Known {
-            question,
-            answer: None,
-            latencies: Latencies::default(),
-            owners: Vec::new(),
-            unmoved: 0,
-        };
-        self.known = questions.into_iter().flatten().map(unseen).collect();
+    /// Makes sure of test queries: those that `before` was measured with or, if none of them is left, new ones.
+    pub async fn prepare(&mut self, client: &Client, first: &[String], before: &mut Baseline) {
+        before.questions.retain(|question| !self.outdated.contains(question));
+        self.outdated.clear();
+        if before.questions.is_empty() {
+            let chosen = choose(client, first).await;
+            if !chosen.is_empty() {
+                before.ask(chosen);
+            }
+        }
+        if self.known.is_empty() {
+            self.known = before
+                .questions
+                .iter()
+                .cloned()
+                .map(|question| Known { question, ..Known::default() })
+                .collect();
+        }
     }
 
-    pub fn has_questions(&self) -> bool {
-        !self.known.is_empty()
+    pub fn has_given_up_questions(&self) -> bool {
+        !self.outdated.is_empty()
     }
 
     /// Notes the runs that have just been started on purpose, so that only later ones count as crashes.
@@ -129,34 +143,48 @@ impl Observer {
         let answered = visits.filter(|visit| visit.query.status.or(visit.ping.status).is_some());
         self.heard.extend(answered.map(|visit| visit.node.url.clone()));
 
-        let mut window = Window::default();
+        let outdated = self.find_outdated(&fleet.client, &rounds).await;
+        let (mut window, mut sent) = (Window::default(), BTreeMap::<_, Figures>::new());
         self.count(fleet, &mut window).await;
         for Round { question, other, trial, differing } in &rounds {
             window.differing.extend(differing.clone());
-            // A table that was dropped meanwhile is refused by all.
-            let is_gone = [other, trial].into_iter().flatten().all(|it| it.query.is_refusal());
-            for visit in [other, trial].into_iter().flatten().filter(|_| !is_gone) {
-                visit.add_to(window.nodes.entry(visit.node.name.clone()).or_default());
+            for visit in [other, trial].into_iter().flatten() {
+                visit.add_to(sent.entry(&visit.node.name).or_default());
+                if !outdated.contains(question) {
+                    visit.add_to(window.nodes.entry(visit.node.name.clone()).or_default());
+                }
             }
             if let Some(other) = other.as_ref().filter(|_| owned.contains(question)) {
                 window.owned[0].record(other.query.seconds);
                 window.owned[1].add(&self.known[*question].latencies);
             }
         }
-        for Figures { writes, queries, test_writes, test_queries, .. } in window.nodes.values_mut() {
-            writes.remove(test_writes);
-            queries.remove(test_queries);
+        for (name, Figures { test_writes, test_queries, .. }) in &sent {
+            if let Some(Figures { writes, queries, .. }) = window.nodes.get_mut(*name) {
+                writes.remove(test_writes);
+                queries.remove(test_queries);
+            }
         }
         // A node that was told to stop is not to blame for the requests that it then missed.
         window.nodes.retain(|name, _| fleet.member(name).is_some_and(|node| node.state == "active"));
         match trial.is_empty() {
             true => self.remember(&rounds),
             false => {
-                window.changed = self.changes(&rounds, &owned);
+                window.changed = self.changes(&fleet.client, &rounds, &owned).await;
                 self.learn(&rounds, &owned);
             }
         }
+        self.outdated.extend(outdated.into_iter().rev().map(|index| self.known.remove(index).question));
         window
+    }
+
+    /// The numbers of the questions that were refused for a good reason. Any other refusal may be the release's fault.
+    async fn find_outdated(&self, client: &Client, rounds: &[Round<'_>]) -> Vec<usize> {
+        let checks = self.known.iter().enumerate().map(async |(index, known)| {
+            let is_refused = replies(rounds, index).any(Reply::is_refusal);
+            (is_refused && questions::is_outdated(client, &known.question).await).then_some(index)
+        });
+        join_all(checks).await.into_iter().flatten().collect()
     }
 
     /// Adds what the nodes counted themselves, and which of them have gone or restarted.
@@ -194,11 +222,13 @@ impl Observer {
         let visit = async |node: &'a NodeView| {
             let client = fleet.at(node);
             let query = match question {
-                Some(question) => question.ask(&client).await,
+                Some(question) => questions::put(&client, question).await,
                 None => questions::list_databases(&client).await,
             };
             let written = question.filter(|_| node.level > LAST_TO_REFUSE_EMPTY_WRITES);
-            let write = OptionFuture::from(written.map(|question| question.write_nothing(&client)));
+            let write = OptionFuture::from(
+                written.map(|question| questions::write_nothing(&client, &question.database)),
+            );
             let (write, ping) = tokio::join!(write, timed(client.request(Method::GET, "/health")));
             Visit { node, query, write, ping }
         };
@@ -209,7 +239,7 @@ impl Observer {
             let usual = other.query.rows.as_ref()?;
             let [found, expected] = difference(trial.query.rows.as_ref()?, usual)?;
             // A write may have come between the two.
-            let again = question.ask(&fleet.at(other.node)).await.rows?;
+            let again = questions::put(&fleet.at(other.node), question).await.rows?;
             let (Question { database, sql, .. }, [tried, other]) =
                 (question, [trial, other].map(|it| &it.node.name));
             difference(usual, &again).is_none().then(|| {
@@ -259,22 +289,42 @@ impl Observer {
     }
 
     /// A wrong owner makes every node answer alike, so only the past can show it. People change old rows too, so it
-    /// counts only if no rows were added, and if most of the tables that the nodes on trial own are affected.
-    fn changes(&self, rounds: &[Round<'_>], owned: &[usize]) -> Vec<String> {
+    /// counts only if no rows were added or expired, and if most of the tables that the nodes on trial own are affected.
+    async fn changes(&self, client: &Client, rounds: &[Round<'_>], owned: &[usize]) -> Vec<String> {
         let mut tables = BTreeMap::new();
         for &index in owned {
-            let Known { question: Question { database, table, sql }, answer, .. } = &self.known[index];
+            let Known { question, answer, .. } = &self.known[index];
+            let Question { database, table, sql, .. } = question;
             let Some((then, now)) = answer.as_ref().zip(settled(replies(rounds, index))) else { continue };
             let Some((count_then, count_now)) = counted(then).zip(counted(now)) else { continue };
             let change = difference(now, then).filter(|_| count_now <= count_then).map(|[now, then]| {
                 format!("the answer was {then} before the roll and is now {now}, in database {database}, to: {sql}")
             });
+            if change.is_some() && questions::has_expired(client, question).await {
+                continue;
+            }
             // The first question about a table counts all of its rows in the span.
             tables.entry((database, table)).or_insert(change);
         }
         let changed: Vec<_> = tables.values().flatten().cloned().collect();
         if changed.len() * 2 > tables.len() { changed } else { Vec::new() }
     }
+}
+
+/// Up to half of the questions are about databases that have shards on the `first` nodes to restart.
+async fn choose(client: &Client, first: &[String]) -> Vec<Question> {
+    let databases = questions::databases(client).await;
+    let (theirs, rest): (Vec<_>, Vec<_>) =
+        databases.iter().partition(|(_, owners)| owners.iter().any(|owner| first.contains(owner)));
+    let (early, late) = theirs.split_at(theirs.len().min(MOST_DATABASES / 2));
+    let chosen = early.iter().chain(&rest).chain(late).take(MOST_DATABASES);
+    let questions = join_all(chosen.map(|(database, _)| questions::about(client, database))).await;
+    let mut bytes = 0;
+    let fits = |question: &Question| {
+        bytes += serde_json::to_vec(question).map_or(0, |json| json.len());
+        bytes <= MOST_QUESTION_BYTES
+    };
+    questions.into_iter().flatten().take_while(fits).collect()
 }
 
 impl Visit<'_> {
@@ -306,7 +356,8 @@ async fn read_counters(fleet: &Fleet, nodes: Vec<&NodeView>) -> BTreeMap<String,
     let read = async |node: &NodeView| {
         let client = fleet.at(node);
         let response = client.send(client.request(Method::GET, "/metrics").timeout(PATIENCE)).await.ok()?;
-        Some(Counters::parse(&response.text().await.ok()?))
+        let metrics = response.text().await.ok()?;
+        Some(Counters::parse(&metrics, fleet.start_of(node).await.ok().flatten()))
     };
     let counters = join_all(nodes.iter().map(|node| read(node))).await;
     nodes

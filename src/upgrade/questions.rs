@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use chrono::{NaiveDateTime, TimeDelta, Utc};
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::time::Instant;
+use windlass_roll::Question;
 
 use crate::client::Client;
 
@@ -18,18 +20,14 @@ const DATABASES: &str = "/api/v3/configure/database?format=json";
 /// How many databases are looked at to find those with shards on given nodes.
 const MOST_SEARCHED: usize = 256;
 const AT_ONCE: usize = 8;
-/// The queries cover this many seconds, which end this long before a table's newest row, where writes still arrive.
-const SPAN_SECONDS: u32 = 10;
-const SETTLED_SECONDS: u32 = 5;
+/// The queries cover this many seconds, which end at least this long before a table's newest row, where writes still arrive.
+const SPAN_SECONDS: i64 = 10;
+const SETTLED_SECONDS: i64 = 5;
 /// Floats are summed in another order by each node, so they may differ by this share of the largest in their row.
 const FLOAT_TOLERANCE: f64 = 1e-6;
 const MOST_QUOTED: usize = 200;
-
-pub struct Question {
-    pub database: String,
-    pub table: String,
-    pub sql: String,
-}
+/// The cluster's clock may be this far ahead of ours.
+const CLOCK_SLACK_SECONDS: i64 = 60;
 
 /// What came of one request.
 pub struct Reply {
@@ -90,76 +88,129 @@ pub async fn owners(client: &Client, database: &str) -> Vec<String> {
     column(&ask(client, database, "SELECT owner FROM system.shards").await, "owner")
 }
 
-impl Question {
-    /// Aggregates, groups and plain rows of one of the database's tables. None if it has no rows or cannot be read.
-    pub async fn about(client: &Client, database: &str) -> Vec<Self> {
-        let mut cheap = Vec::new();
-        for question in Self::compose(client, database).await.into_iter().flatten() {
-            // The first asking fills the caches.
-            if question.ask(client).await.rows.is_some()
-                && question.ask(client).await.seconds < CHEAP.as_secs_f64()
-            {
-                cheap.push(question);
-            }
+fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+fn stamp(time: NaiveDateTime) -> String {
+    time.format("'%Y-%m-%dT%H:%M:%S%.9fZ'").to_string()
+}
+
+/// The rest of a query of `information_schema` about one table.
+fn schema_of(view: &str, table: &str) -> String {
+    format!("FROM information_schema.{view} WHERE table_schema = 'iox' AND table_name = {}", literal(table))
+}
+
+/// Aggregates, groups and plain rows of one of the database's tables. None if it has no rows or cannot be read.
+pub async fn about(client: &Client, database: &str) -> Vec<Question> {
+    let mut cheap = Vec::new();
+    for question in compose(client, database).await.into_iter().flatten() {
+        // The first asking fills the caches.
+        if put(client, &question).await.rows.is_some()
+            && put(client, &question).await.seconds < CHEAP.as_secs_f64()
+        {
+            cheap.push(question);
         }
-        cheap
     }
+    cheap
+}
 
-    async fn compose(client: &Client, database: &str) -> Option<Vec<Self>> {
-        let pick = |mut names: Vec<String>| {
-            names.shuffle(&mut rand::rng());
-            names.pop()
-        };
-        let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
-        let tables = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'iox' LIMIT 1000";
-        let table = pick(column(&ask(client, database, tables).await, "table_name"))?;
-        let columns = async |kind: &str| {
-            let name = table.replace('\'', "''");
-            let filter = format!("table_schema = 'iox' AND table_name = '{name}' AND {kind}");
-            let sql = format!("SELECT column_name FROM information_schema.columns WHERE {filter} LIMIT 8");
-            pick(column(&ask(client, database, &sql).await, "column_name")).map(|name| quoted(&name))
-        };
-        let (field, mean) = match columns("column_kind = 'field' AND data_type = 'Float64'").await {
-            Some(field) => (field.clone(), format!(", avg({field}) AS mean")),
-            None => (columns("column_kind = 'field'").await?, String::new()),
-        };
-        let from = quoted(&table);
-        let bounds =
-            ask(client, database, &format!("SELECT min(time) AS first, max(time) AS last FROM {from}")).await;
-        let time =
-            |name| column(&bounds, name).pop()?.trim_end_matches('Z').parse::<chrono::NaiveDateTime>().ok();
-        let seconds = |count: u32| chrono::TimeDelta::seconds(count.into());
-        let end = (time("last")? - seconds(SETTLED_SECONDS)).max(time("first")?);
-        let [start, end] = [end - seconds(SPAN_SECONDS), end].map(|it| it.format("%Y-%m-%dT%H:%M:%S%.9fZ"));
-        let rows = format!("FROM {from} WHERE time >= '{start}' AND time <= '{end}'");
-        let aggregates = format!("count({field}) AS n, min({field}) AS least, max({field}) AS most{mean}");
-        let mut queries = vec![
-            format!("SELECT {aggregates} {rows}"),
-            format!(
-                "SELECT time, {field} {rows} AND {field} IS NOT NULL ORDER BY time DESC, {field} LIMIT 20"
-            ),
-        ];
-        if let Some(tag) = columns("column_kind = 'tag'").await {
-            queries.push(format!(
-                "SELECT {tag} AS \"group\", {aggregates} {rows} GROUP BY 1 ORDER BY 1 LIMIT 20"
-            ));
+async fn compose(client: &Client, database: &str) -> Option<Vec<Question>> {
+    let pick = |mut names: Vec<String>| {
+        names.shuffle(&mut rand::rng());
+        names.pop()
+    };
+    let tables = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'iox' LIMIT 1000";
+    let table = pick(column(&ask(client, database, tables).await, "table_name"))?;
+    let columns = async |kind: &str| {
+        let sql = format!("SELECT column_name {} AND {kind} LIMIT 8", schema_of("columns", &table));
+        pick(column(&ask(client, database, &sql).await, "column_name"))
+    };
+    let (name, is_float) = match columns("column_kind = 'field' AND data_type = 'Float64'").await {
+        Some(name) => (name, true),
+        None => (columns("column_kind = 'field'").await?, false),
+    };
+    let (from, field) = (quoted(&table), quoted(&name));
+    let end = end_of_span(client, database, &from, &field).await?;
+    let start = end - TimeDelta::seconds(SPAN_SECONDS);
+    let rows = format!("FROM {from} WHERE time >= {} AND time <= {}", stamp(start), stamp(end));
+    let mean = if is_float { format!(", avg({field}) AS mean") } else { String::new() };
+    let aggregates = format!("count({field}) AS n, min({field}) AS least, max({field}) AS most{mean}");
+    let question = |sql: String, tag: Option<String>| Question {
+        database: database.into(),
+        table: table.clone(),
+        columns: [name.clone()].into_iter().chain(tag).collect(),
+        from: start.and_utc().timestamp(),
+        sql,
+    };
+    let plain =
+        format!("SELECT time, {field} {rows} AND {field} IS NOT NULL ORDER BY time DESC, {field} LIMIT 20");
+    let mut questions = vec![question(format!("SELECT {aggregates} {rows}"), None), question(plain, None)];
+    if let Some(tag) = columns("column_kind = 'tag'").await {
+        let sql = format!(
+            "SELECT {} AS \"group\", {aggregates} {rows} GROUP BY 1 ORDER BY 1 LIMIT 20",
+            quoted(&tag)
+        );
+        questions.push(question(sql, Some(tag)));
+    }
+    Some(questions)
+}
+
+/// The time of the newest settled value of `field`. All releases agree on a span that holds none.
+async fn end_of_span(client: &Client, database: &str, from: &str, field: &str) -> Option<NaiveDateTime> {
+    let time = async |aggregate: &str, filter: &str| {
+        let reply =
+            ask(client, database, &format!("SELECT {aggregate}(time) AS t FROM {from} {filter}")).await;
+        column(&reply, "t").pop()?.trim_end_matches('Z').parse::<NaiveDateTime>().ok()
+    };
+    let settled = time("max", "").await? - TimeDelta::seconds(SETTLED_SECONDS);
+    let has_value = format!("WHERE {field} IS NOT NULL");
+    let older = format!("{has_value} AND time <= {}", stamp(settled));
+    // The search of the whole table is left to those that need it.
+    let near = format!("{older} AND time >= {}", stamp(settled - TimeDelta::seconds(SPAN_SECONDS)));
+    for (aggregate, filter) in [("max", near), ("max", older), ("min", has_value)] {
+        if let Some(time) = time(aggregate, &filter).await {
+            return Some(time);
         }
-        Some(
-            queries
-                .into_iter()
-                .map(|sql| Self { database: database.into(), table: table.clone(), sql })
-                .collect(),
-        )
     }
+    None
+}
 
-    pub async fn ask(&self, client: &Client) -> Reply {
-        ask(client, &self.database, &self.sql).await
-    }
+pub async fn put(client: &Client, question: &Question) -> Reply {
+    ask(client, &question.database, &question.sql).await
+}
 
-    /// A write of no lines, which stores nothing. Only InfluxDB 1's endpoint takes one for a success.
-    pub async fn write_nothing(&self, client: &Client) -> Reply {
-        timed(client.request(Method::POST, "/write").query(&[("db", &self.database)])).await
+/// A write of no lines, which stores nothing. Only InfluxDB 1's endpoint takes one for a success.
+pub async fn write_nothing(client: &Client, database: &str) -> Reply {
+    timed(client.request(Method::POST, "/write").query(&[("db", database)])).await
+}
+
+/// Whether the schema shows that something that the question names has been dropped or renamed.
+pub async fn is_outdated(client: &Client, Question { database, table, columns, .. }: &Question) -> bool {
+    let databases = list_databases(client).await;
+    if databases.rows.is_some() && !column(&databases, "iox::database").contains(database) {
+        return true;
     }
+    let names: Vec<_> = columns.iter().map(|name| literal(name)).collect();
+    let sql = format!(
+        "SELECT column_name {} AND column_name IN ({})",
+        schema_of("columns", table),
+        names.join(", ")
+    );
+    let found = ask(client, database, &sql).await;
+    found.rows.is_some() && column(&found, "column_name").len() < columns.len()
+}
+
+/// Whether the table's retention has reached the rows that the question covers.
+pub async fn has_expired(client: &Client, Question { database, table, from, .. }: &Question) -> bool {
+    let reply =
+        ask(client, database, &format!("SELECT retention_seconds {}", schema_of("tables", table))).await;
+    let kept = reply.rows.and_then(|rows| rows[0]["retention_seconds"].as_i64());
+    kept.is_some_and(|kept| from.saturating_add(kept) <= Utc::now().timestamp() + CLOCK_SLACK_SECONDS)
 }
 
 /// How many values an answer has counted. More than before means that late rows have arrived.

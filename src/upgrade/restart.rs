@@ -87,6 +87,9 @@ impl Restarter {
         // A command may return while the old run is still serving, so only a new join counts.
         let newest = fleet.view.nodes.iter().map(|node| node.incarnation).max().unwrap_or(0);
         let was_up: Vec<_> = names.iter().map(|name| fleet.member(name).is_some()).collect();
+        // A run that was evicted joins anew too.
+        let starts =
+            join_all(names.iter().map(async |name| fleet.start_of(fleet.member(name)?).await.ok()?)).await;
         let urls: Vec<_> = names.iter().map(|name| fleet.url_of(name).map(String::from)).collect();
         let orders = RefCell::new(BTreeMap::new());
         let ordering = join_all(names.iter().zip(&urls).map(async |(name, url)| {
@@ -102,8 +105,14 @@ impl Restarter {
                 let is_seen = fleet.look().await.is_ok();
                 for (index, name) in names.iter().enumerate() {
                     let Some(order) = ordered.get(name).filter(|_| fared[index].is_none()) else { continue };
-                    let member = fleet.member(name).filter(|_| is_seen);
-                    let old_run = member.filter(|node| node.incarnation <= newest);
+                    let mut member = fleet.member(name).filter(|_| is_seen);
+                    let mut old_run = member.filter(|node| node.incarnation <= newest);
+                    if let (None, Some(node), Some(start)) = (old_run, member, starts[index]) {
+                        match fleet.start_of(node).await {
+                            Ok(now) => old_run = member.filter(|_| now == Some(start)),
+                            Err(_) => member = None,
+                        }
+                    }
                     let is_ready =
                         async || member.is_some() && fleet.is_ready(member.expect("a member")).await;
                     let late = match old_run {

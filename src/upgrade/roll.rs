@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use windlass_roll::{Action, Node, Observation, Outcome, Phase, Plan, Roll, judge, step};
@@ -18,6 +18,9 @@ use crate::client::{Client, Connection};
 use crate::up::DEFAULT_DIR;
 
 const PATIENCE: Patience = Patience { whole: Duration::from_secs(300), start: Duration::from_secs(40) };
+/// A step may wait for the other nodes, for its command and for its own nodes before the roll is saved again.
+const WAITS_IN_A_STEP: u32 = 3;
+const SLACK_MINUTES: i64 = 3;
 const SHORTEST_WINDOW: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -92,7 +95,6 @@ struct Driver<'a> {
 pub async fn run(args: Args, connection: &Connection) -> Result<()> {
     ensure!(args.window >= SHORTEST_WINDOW, "--window must be at least {SHORTEST_WINDOW:?}");
     let patience = args.timeout.map_or(PATIENCE, |whole| Patience { whole, start: whole });
-    let mut wanted = args.to.clone();
     let (restarter, client) = match &args.exec {
         Some(exec) => {
             (Restarter::Commands { exec: exec.clone(), undo: args.undo_exec.clone() }, connection.open()?)
@@ -108,7 +110,6 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
                     args.dir.display()
                 );
             }
-            wanted = wanted.or(local.version.clone());
             (Restarter::Local(local), client)
         }
     };
@@ -130,13 +131,18 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
         observer,
         roll,
         ledger,
-        wanted,
+        wanted: args.to.clone(),
         cut_short,
         was_judged,
         obstacle,
     };
     driver.begin(stored).await?;
-    driver.drive().await.context("the roll has stopped; mend the cause and run it again with --resume")?;
+    let driven = tokio::select! {
+        driven = driver.drive() => driven,
+        _ = tokio::signal::ctrl_c() => Err(anyhow!("it was interrupted")),
+    };
+    driver.sign_off().await;
+    driven.context("the roll has stopped; mend the cause and run it again with --resume")?;
     driver.conclude().await
 }
 
@@ -168,9 +174,12 @@ impl Driver<'_> {
             "{} Turn it back with --resume, or overrule the verdict with `windlass upgrade resume roll`",
             unfinished.summary()
         );
-        if let Restarter::Local(local) = &mut self.restarter {
-            local.check_levels(&self.fleet.view).await?;
-            local.note_binaries(if resumes { &unfinished.on_trial } else { &[] })?;
+        // Whatever has become of a rejected binary, it must not keep the roll from turning back.
+        if let Restarter::Local(local) = &self.restarter
+            && !(resumes && unfinished.phase == Phase::Rejected)
+        {
+            let installed = local.prepare(&self.fleet.view).await?;
+            self.wanted = self.wanted.take().or(installed);
         }
         if resumes {
             println!("carrying on. {}", unfinished.summary());
@@ -188,7 +197,10 @@ impl Driver<'_> {
         if !args.no_judge {
             let canary = self.nodes().into_iter().filter(|it| !it.is_done).min_by_key(Node::turn);
             let first: Vec<_> = self.roll.on_trial.iter().cloned().chain(canary.map(|it| it.name)).collect();
-            self.observer.choose(&self.fleet.client, &first).await;
+            self.observer.prepare(&self.fleet.client, &first, &mut self.roll.before).await;
+            if self.roll.before.questions.is_empty() {
+                println!("no rows were found to ask about, so answers cannot be compared");
+            }
         }
         Ok(())
     }
@@ -246,6 +258,9 @@ impl Driver<'_> {
     /// A release that cannot even save the roll must still be judged and turned back. But it spreads only under the
     /// hold, and a pass is reported only once it is stored.
     async fn save(&mut self, is_needed: bool) -> Result<()> {
+        // Whole minutes, so that a long watch saves only now and then.
+        let minutes = (self.patience.whole * WAITS_IN_A_STEP + self.args.window).as_secs() as i64 / 60;
+        self.roll.expires_at = Some((chrono::Utc::now().timestamp() / 60 + minutes + SLACK_MINUTES) * 60);
         let deadline = Instant::now() + self.patience.start;
         while !self.ledger.save(&mut self.fleet, &self.roll).await? && is_needed {
             // Starting what is down may be the very cure.
@@ -264,9 +279,21 @@ impl Driver<'_> {
         Ok(())
     }
 
+    /// Has an unfinished roll shown as stopped. If that fails, it is shown so once it has expired.
+    async fn sign_off(&mut self) {
+        if matches!(self.roll.phase, Phase::Rolling | Phase::RollingBack) {
+            self.roll.expires_at = Some(0);
+            _ = self.fleet.look().await;
+            _ = self.ledger.save(&mut self.fleet, &self.roll).await;
+        }
+    }
+
     async fn watch(&mut self) -> Outcome {
         let on_trial = &self.roll.on_trial;
         let mut window = self.observer.watch(&mut self.fleet, |node| on_trial.contains(&node.name)).await;
+        if self.observer.has_given_up_questions() {
+            self.observer.prepare(&self.fleet.client, on_trial, &mut self.roll.before).await;
+        }
         // Whoever stopped a node on trial, it cannot pass while it is down.
         let is_lost = |name: &&String| self.fleet.member(name).is_none() && !window.crashed.contains(name);
         let lost: Vec<_> = on_trial.iter().filter(is_lost).cloned().collect();

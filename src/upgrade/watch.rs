@@ -10,7 +10,7 @@ use reqwest::Certificate;
 use tokio::time::{Instant, sleep};
 use windlass_catalog::{Catalog, Hold};
 use windlass_node::{Node, Session};
-use windlass_roll::{Baseline, Fault, Figures, Finding, Roll, Strikes, judge};
+use windlass_roll::{Baseline, Fault, Figures, Finding, Latencies, Roll, Strikes, judge};
 use windlass_server::api::NodeView;
 
 use super::fleet::Fleet;
@@ -72,11 +72,7 @@ async fn watch(session: &Session, mut fleet: Fleet) {
     let mut before = baseline_of_roll(&catalog);
     let (mut strikes, mut doubted_at) = (Strikes::default(), Instant::now());
     while is_judge(session) {
-        if !observer.has_questions() {
-            observer.choose(&fleet.client, &names(&fleet.view, is_new)).await;
-            // What stood in for the questions is no measure of them.
-            before.fleet.test_queries = Default::default();
-        }
+        observer.prepare(&fleet.client, &names(&fleet.view, is_new), &mut before).await;
         let mut window = observer.watch(&mut fleet, is_new).await;
         // Restarts cannot be told from those of the upgrade, and each begins the soak anew in any case.
         window.crashed.clear();
@@ -88,13 +84,19 @@ async fn watch(session: &Session, mut fleet: Fleet) {
             // A window that shows nothing of the release does not speak for it.
             doubted_at = Instant::now();
         }
-        let old =
-            Figures::sum(window.nodes.iter().filter(|(name, _)| !on_trial.contains(name)).map(|it| it.1));
-        if before.fleet.test_queries.requests == 0 && old.test_queries.requests > 0 {
-            before.fleet = old;
+        let old = window.nodes.iter().filter(|(name, _)| !on_trial.contains(name));
+        if before.fleet.test_queries.requests == 0
+            && Figures::sum(old.map(|it| it.1)).test_queries.requests > 0
+        {
+            before.measure(&window, &on_trial);
+        }
+        let catalog = session.log.current();
+        if catalog.hold_named(Hold::FIGURES).is_some() {
+            // A release may slow its own pings. They can spare it a hold, but not end one.
+            let tried = window.nodes.iter_mut().filter(|(name, _)| on_trial.contains(name));
+            tried.for_each(|(_, figures)| figures.pings = Latencies::default());
         }
         let proven = strikes.count(&judge(&window, &on_trial, &before));
-        let catalog = session.log.current();
         let change = match proven.iter().min_by_key(|finding| finding.fault != Fault::Answers) {
             Some(Finding { fault, evidence }) => {
                 doubted_at = Instant::now();

@@ -99,13 +99,10 @@ pub struct Figures {
     /// Clients' requests, as the nodes count them.
     pub writes: Tally,
     pub queries: Tally,
-    /// The judge's own requests, as it saw them. They mean something only to the process that chose them.
-    #[serde(skip)]
+    /// The judge's own requests, as it saw them. They mean something only beside the [`Baseline::questions`].
     pub test_writes: Tally,
-    #[serde(skip)]
     pub test_queries: Tally,
     /// Requests for `/health`, which show how slow the machines and the network are.
-    #[serde(skip)]
     pub pings: Latencies,
     pub cpu_seconds: f64,
     /// The time measured, summed over the nodes.
@@ -148,6 +145,41 @@ pub struct Baseline {
     pub fleet: Figures,
     /// Of the nodes that are now on trial, each just before its restart.
     pub own: Figures,
+    /// The test queries that the figures are of. Whoever judges by them must ask the same.
+    pub questions: Vec<Question>,
+    /// The parts of `fleet`. Those of a large cluster would not fit in the catalog.
+    #[serde(skip)]
+    pub nodes: BTreeMap<String, Figures>,
+}
+
+impl Baseline {
+    /// Takes the figures of the nodes in `window` that are not on trial.
+    pub fn measure(&mut self, window: &Window, on_trial: &[String]) {
+        self.nodes = window.nodes.clone();
+        self.nodes.retain(|name, _| !on_trial.contains(name));
+        self.fleet = Figures::sum(self.nodes.values());
+    }
+
+    /// Turns to other test queries, of which the earlier ones are no measure.
+    pub fn ask(&mut self, questions: Vec<Question>) {
+        self.questions = questions;
+        for figures in self.nodes.values_mut().chain([&mut self.fleet, &mut self.own]) {
+            figures.test_queries = Tally::default();
+        }
+    }
+}
+
+/// A test query.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Question {
+    pub database: String,
+    pub table: String,
+    /// The columns that it names.
+    pub columns: Vec<String>,
+    /// The time of the oldest row that it can find, in seconds since 1970.
+    pub from: i64,
+    pub sql: String,
 }
 
 /// A few seconds of the whole cluster.

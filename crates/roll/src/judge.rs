@@ -77,6 +77,9 @@ pub fn judge(window: &Window, on_trial: &[String], before: &Baseline) -> Vec<Fin
     let (tried, others): (Vec<_>, Vec<_>) =
         window.nodes.iter().partition(|(name, _)| on_trial.contains(name));
     let busiest_other = highest(others.iter().map(|(_, figures)| figures.cores()));
+    // Load is seldom even, so each part of the fleet may also be as it was itself.
+    let [trial_before, others_before] =
+        [&tried, &others].map(|nodes| Figures::sum(nodes.iter().filter_map(|node| before.nodes.get(node.0))));
     let [trial, others] = [tried, others].map(|nodes| Figures::sum(nodes.into_iter().map(|node| node.1)));
     let fleet = Figures::sum([&trial, &others]);
     let growth =
@@ -104,20 +107,24 @@ pub fn judge(window: &Window, on_trial: &[String], before: &Baseline) -> Vec<Fin
     find(Fault::Answers, window.changed.first().cloned());
     for Kind { name, of, latency, refusals } in KINDS {
         let [trial, others, own, past] = [&trial, &others, &before.own, &before.fleet].map(of);
+        let [trial_before, others_before] = [&trial_before, &others_before].map(of);
         let (here, there) = (format!("{name} at {who}"), format!("{name} at the other nodes"));
-        find(Fault::Errors, too_many(&here, "failed", |it| it.failed, trial, &[others, own], FAILED_SHARE));
+        let usual = [others, own, past, trial_before];
+        find(Fault::Errors, too_many(&here, "failed", |it| it.failed, trial, &usual, FAILED_SHARE));
+        find(Fault::Errors, too_many(&here, "were refused", |it| it.refused, trial, &usual, refusals));
         find(
             Fault::Errors,
-            too_many(&here, "were refused", |it| it.refused, trial, &[others, own], refusals),
+            too_many(&there, "failed", |it| it.failed, others, &[past, others_before], FAILED_SHARE),
         );
-        find(Fault::Errors, too_many(&there, "failed", |it| it.failed, others, &[past], FAILED_SHARE));
-        let usual = [(&others.latencies, 1.0), (&own.latencies, drift), (&past.latencies, drift)];
+        let [own, past, trial_before, others_before] =
+            [own, past, trial_before, others_before].map(|it| (&it.latencies, drift));
+        let usual = [(&others.latencies, 1.0), own, past, trial_before];
         // With no other node left, the past is all there is to go by.
         let limit = if others.requests == 0 { latency.slackened(FLEET_SLACK) } else { latency };
         find(Fault::Latency, too_slow(&here, &trial.latencies, &usual, limit));
         find(
             Fault::Latency,
-            too_slow(&there, &others.latencies, &[(&past.latencies, drift)], latency.slackened(FLEET_SLACK)),
+            too_slow(&there, &others.latencies, &[past, others_before], latency.slackened(FLEET_SLACK)),
         );
     }
     let [owned, owned_before] = &window.owned;

@@ -16,6 +16,8 @@ pub enum Phase {
     /// The verdict is bad, and the nodes on trial still run the release.
     Rejected,
     TurnedBack,
+    /// Only ever shown, for a roll that no command carries on. What is stored is the phase to resume.
+    Stopped,
     /// One that a later release has added.
     #[serde(other)]
     Unknown,
@@ -36,6 +38,8 @@ pub struct Roll {
     pub to: String,
     /// Whether the release has been set against one of the committed level. Only such a pass overrules the nodes' judge.
     pub was_compared: bool,
+    /// Unless it is saved again by this time, in seconds since 1970, its command has gone. Release 0.5.0 gives none.
+    pub expires_at: Option<i64>,
     /// How many nodes the cluster has.
     pub fleet: usize,
     /// The nodes that have been told to restart, in order. Those that were turned back are taken out.
@@ -73,6 +77,16 @@ impl Roll {
         is_open || ["", &self.target, &self.to].contains(&target)
     }
 
+    /// The roll as it is shown at `now`, in seconds since 1970.
+    pub fn as_of(mut self, now: i64) -> Self {
+        if matches!(self.phase, Phase::Rolling | Phase::RollingBack)
+            && self.expires_at.is_some_and(|at| at <= now)
+        {
+            self.phase = Phase::Stopped;
+        }
+        self
+    }
+
     /// The nodes that have come back since their restart.
     pub fn restarted(&self) -> usize {
         self.on_trial.len().saturating_sub(self.restarting.len())
@@ -94,6 +108,10 @@ impl Roll {
                 )
             }
             Phase::TurnedBack => format!("The last roll rejected {release}, and turned it back."),
+            Phase::Stopped => format!(
+                "A roll to {release} has stopped: {progress}. `windlass upgrade roll --resume` carries it on, and \
+                 `windlass upgrade resume roll` abandons it."
+            ),
             Phase::Unknown => "A later release has begun a roll.".into(),
         }
     }

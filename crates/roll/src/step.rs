@@ -226,8 +226,7 @@ fn weigh(roll: &mut Roll, plan: &Plan, window: Window) -> Vec<String> {
     let mut faults = Vec::new();
     roll.watched += 1;
     if roll.on_trial.is_empty() || roll.before.fleet.seconds == 0.0 {
-        let earlier = window.nodes.iter().filter(|(name, _)| !roll.on_trial.contains(name));
-        roll.before.fleet = Figures::sum(earlier.map(|(_, figures)| figures));
+        roll.before.measure(&window, &roll.on_trial);
     }
     if !roll.on_trial.is_empty() && judges(roll, plan) {
         let proven = roll.strikes.count(&judge(&window, &roll.on_trial, &roll.before));

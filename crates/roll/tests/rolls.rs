@@ -196,6 +196,23 @@ fn turning_back_starts_what_is_down_and_leaves_a_node_running() {
 }
 
 #[test]
+fn nodes_that_were_slow_and_failing_before_may_stay_so() {
+    let (roll, _) = run(12, &JUDGED, |_, _, window| set(window, Health(0.6, 20, 0.5), |name| name == "n0"));
+    assert_eq!(roll.phase, Phase::Passed, "{:?}", roll.evidence);
+}
+
+#[test]
+fn a_roll_that_is_not_saved_in_time_is_shown_as_stopped() {
+    let shown = |phase, now| {
+        let mut roll = stopped(phase, &[]);
+        roll.expires_at = Some(60);
+        roll.as_of(now).phase
+    };
+    assert_eq!([59, 60].map(|now| shown(Phase::Rolling, now)), [Phase::Rolling, Phase::Stopped]);
+    assert_eq!(shown(Phase::Passed, 60), Phase::Passed);
+}
+
+#[test]
 fn the_last_step_is_watched_for_the_whole_pause() {
     let (_, actions) = run(1, &Plan { pause: 7, judges: false, ..JUDGED }, |_, _, _| ());
     assert_eq!(actions.iter().filter(|it| **it == Action::Watch).count(), 7);
@@ -204,9 +221,11 @@ fn the_last_step_is_watched_for_the_whole_pause() {
 #[test]
 fn the_stored_form_is_pinned_and_may_grow() {
     let tally = r#"{"requests":2,"failed":1,"refused":0,"latencies":{"40":2.0}}"#;
-    let figures = format!(r#"{{"writes":{tally},"queries":{tally},"cpu_seconds":1.5,"seconds":4.0}}"#);
+    let figures = format!(
+        r#"{{"writes":{tally},"queries":{tally},"test_writes":{tally},"test_queries":{tally},"pings":{{"30":1.0}},"cpu_seconds":1.5,"seconds":4.0}}"#
+    );
     let text = format!(
-        r#"{{"driver":"d","phase":"rejected","target":"2","from":"1","to":"2","was_compared":true,"fleet":3,"on_trial":["a"],"restarting":[],"unproven":1,"bystanders":["b"],"before":{{"fleet":{figures},"own":{figures}}},"evidence":["e"]}}"#
+        r#"{{"driver":"d","phase":"rejected","target":"2","from":"1","to":"2","was_compared":true,"expires_at":60,"fleet":3,"on_trial":["a"],"restarting":[],"unproven":1,"bystanders":["b"],"before":{{"fleet":{figures},"own":{figures},"questions":[{{"database":"d","table":"t","columns":["v"],"from":5,"sql":"q"}}]}},"evidence":["e"]}}"#
     );
     assert_eq!(serde_json::to_string(&serde_json::from_str::<Roll>(&text).unwrap()).unwrap(), text);
     let earlier: Roll = serde_json::from_str(r#"{"took_hold":true}"#).unwrap();

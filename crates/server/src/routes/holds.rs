@@ -5,6 +5,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::Value;
 use windlass_catalog::{Catalog, Change, Hold, MAX_HOLDS, MAX_NAME_BYTES};
+use windlass_node::Session;
 use windlass_roll::{Phase, Roll};
 
 use super::input::{Document, Parameters};
@@ -149,8 +150,9 @@ pub(super) fn describe_holds(catalog: &Catalog) -> Vec<HoldView> {
     catalog.holds().map(view).collect()
 }
 
-pub(super) fn describe_roll(catalog: &Catalog) -> Option<RollView> {
-    let roll = stored_roll(catalog)?;
+pub(super) fn describe_roll(session: &Session, catalog: &Catalog) -> Option<RollView> {
+    let (then, wall_nanos) = session.log.members_changed_at();
+    let roll = stored_roll(catalog)?.as_of(wall_nanos / 1_000_000_000 + then.elapsed().as_secs() as i64);
     Some(RollView {
         phase: roll.phase,
         summary: roll.summary(),

@@ -106,7 +106,7 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
         blockers,
         unlocks: records::unlocked_between(committed, newest).map(|record| record.feature.into()).collect(),
         holds: holds::describe_holds(catalog),
-        roll: holds::describe_roll(catalog),
+        roll: holds::describe_roll(session, catalog),
     }
 }
 
