@@ -51,6 +51,8 @@ pub(crate) fn shared_state() -> SessionState {
     config.options_mut().execution.sort_spill_reservation_bytes = 0;
     // Scans cannot use such a filter, and a join that has one cannot be turned round.
     config.options_mut().optimizer.enable_join_dynamic_filter_pushdown = false;
+    // It makes a table of ten slots for each row of the limit, unclaimed and before it reads a row.
+    config.options_mut().optimizer.enable_topk_aggregation = false;
     let mut state = SessionStateBuilder::new()
         .with_config(config)
         .with_expr_planners(vec![Arc::new(mend::Operators)])
@@ -109,6 +111,7 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
     let queries_only =
         SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
     queries_only.verify_plan(&plan).map_err(|_| read_only())?;
+    guard::check_types(&plan)?;
     check_bucket_widths(&plan, constants)?;
 
     guard::claim_for_optimising(&plan)?;

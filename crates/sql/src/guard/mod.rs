@@ -5,6 +5,7 @@
 //! take from the query's quota:
 //!
 //! - [`planning`] stands before the planner and the optimiser.
+//! - [`types`] stands before whatever walks a type.
 //! - [`steps`] stands before every operator. It cuts batches until what the operator makes of one is small.
 //! - [`functions`] stands before every function that makes text or lists, since those can be nested.
 //! - [`joins`] stands inside the condition of a join, which can run for hours without a row to show.
@@ -16,6 +17,7 @@ mod needs;
 mod planning;
 mod size;
 mod steps;
+mod types;
 mod windows;
 
 pub(crate) use functions::guarded_functions;
@@ -23,6 +25,7 @@ pub(crate) use joins::guard_joins;
 pub(crate) use planning::{check_width, claim_for_optimising, claim_for_planning};
 pub(crate) use size::{bytes, bytes_at, widest};
 pub(crate) use steps::{batch_rows, guard_operators, without_guards};
+pub(crate) use types::{check_type_name, check_types};
 pub(crate) use windows::guard_windows;
 
 /// Sets `bytes` aside for the step that this thread is about to take.

@@ -5,6 +5,7 @@
 //! `parse` mends what can be told from the syntax alone.
 
 mod comparisons;
+mod correlated;
 mod integers;
 mod kernel;
 mod moving;
@@ -72,7 +73,9 @@ pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState) -> Result<Logical
     let retyped = each_node(coerce(plan.data)?, &|node| apply(node, RETYPING))?;
     let plan = if retyped.transformed { coerce(retyped.data)? } else { retyped.data };
     let mend = |node| {
-        apply(node, AFTER_COERCION)?.transform_data(|node| comparisons::keys(node, comparisons::is_interval))
+        apply(node, AFTER_COERCION)?
+            .transform_data(correlated::compare_columns)?
+            .transform_data(|node| comparisons::keys(node, comparisons::is_interval))
     };
     Ok(each_node(plan, &mend)?.data)
 }

@@ -3,6 +3,7 @@
 
 mod clauses;
 mod names;
+mod position;
 mod precedence;
 mod rewrite;
 mod show;
@@ -97,7 +98,8 @@ impl Tokens {
         Ok(statement)
     }
 
-    fn statement(self) -> Result<Statement> {
+    fn statement(mut self) -> Result<Statement> {
+        position::as_calls(&mut self.tokens)?;
         let parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING);
         let mut statements = parser.with_tokens_with_locations(self.tokens).parse_statements()?;
         match (statements.pop(), statements.is_empty()) {

@@ -8,24 +8,30 @@ use std::ops::ControlFlow;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, LimitClause,
-    Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut, visit_expressions,
+    ObjectName, Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut, visit_expressions,
 };
 
-use super::{clauses, names, precedence};
+use super::{clauses, last_part, names, precedence};
 use crate::functions::Course;
+use crate::guard::check_type_name;
 use crate::table::TIME;
 use crate::{Error, Result};
 
 /// How many nodes the rewriting of a statement may copy. Copies of copies would grow exponentially.
 const MAX_COPIED: usize = 50_000;
 
+/// The planner names a call by an alias after its arguments and their own names, which doubles at each level.
+const MAX_NESTED_ALIASES: usize = 4;
+
 pub(super) fn rewrite(statement: &mut Statement, functions: &SessionState) -> Result<()> {
-    statement.visit(&mut Rewriter { functions, copied: 0 }).break_value().map_or(Ok(()), Err)
+    statement.visit(&mut Rewriter { functions, copied: 0, aliases: 0 }).break_value().map_or(Ok(()), Err)
 }
 
 struct Rewriter<'a> {
     functions: &'a SessionState,
     copied: usize,
+    /// How many calls by an alias, such as `pow` for `power`, are around the expression in hand.
+    aliases: usize,
 }
 
 fn flow(outcome: Result<()>) -> ControlFlow<Error> {
@@ -54,10 +60,16 @@ impl VisitorMut for Rewriter<'_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(check_type_names(expr))?;
+        match self.alias_in(expr) {
+            Some((name, own)) if self.aliases == MAX_NESTED_ALIASES => *name = quoted(own).into(),
+            found => self.aliases += usize::from(found.is_some()),
+        }
         flow(clauses::of_expr(expr, self.functions).and_then(|()| precedence::regroup(expr)))
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.aliases -= usize::from(self.alias_in(expr).is_some());
         imply_time(expr);
         flow(self.compare_rows(expr))
     }
@@ -72,6 +84,26 @@ fn fetch_as_limit(query: &mut Query) -> Result<()> {
     };
     *limit = Some(fetch.quantity.unwrap_or_else(|| number(1)));
     Ok(())
+}
+
+fn check_type_names(expr: &Expr) -> Result<()> {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
+        return Ok(());
+    };
+    if !last_part(name)
+        .is_some_and(|name| ["arrow_cast", "arrow_try_cast"].contains(&&*name.to_ascii_lowercase()))
+    {
+        return Ok(());
+    }
+    let has_value_first = matches!(list.args.first(), Some(FunctionArg::Unnamed(_)));
+    let check = |expr: &Expr| match expr {
+        Expr::Value(value) => {
+            flow(value.value.clone().into_string().map_or(Ok(()), |name| check_type_name(&name)))
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    let mut names = list.args.iter().skip(has_value_first.into());
+    names.try_for_each(|name| visit_expressions(name, check)).break_value().map_or(Ok(()), Err)
 }
 
 /// `increase(kwh)` means `increase(kwh, time)`, and `integral(kw, interval '1 hour')` likewise.
@@ -95,6 +127,15 @@ fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
 }
 
 impl Rewriter<'_> {
+    /// The name in a call by an alias, and the function's own.
+    fn alias_in<'e>(&self, expr: &'e mut Expr) -> Option<(&'e mut ObjectName, String)> {
+        let Expr::Function(Function { name, .. }) = expr else { return None };
+        let called = last_part(name)?;
+        let own = self.functions.scalar_functions().get(&called).map(|it| it.name());
+        let own = own.or_else(|| self.functions.higher_order_functions().get(&called).map(|it| it.name()))?;
+        (own != called).then(|| (name, own.into()))
+    }
+
     /// `(a, b) > (x, y)` as `a >= x AND (a > x OR b > y)`, whose first half owners can apply.
     fn compare_rows(&mut self, expr: &mut Expr) -> Result<()> {
         use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};

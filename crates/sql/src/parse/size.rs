@@ -24,6 +24,8 @@ struct Level {
     inner: usize,
     /// The depth of the deepest item before the last comma.
     earlier: usize,
+    /// How many `<` of types, as in `STRUCT<a INT, b INT>`, are open. A comma there ends no expression.
+    angles: usize,
 }
 
 impl Level {
@@ -45,8 +47,11 @@ pub(super) fn check(tokens: &[TokenWithSpan]) -> Result<usize> {
         parent.inner = parent.inner.max(level.depth());
         parent
     };
+    let mut follows_type = false;
     for token in tokens {
         level.run += 1;
+        let is_type = matches!(&token.token, Token::Word(word) if [Keyword::STRUCT, Keyword::MAP, Keyword::ARRAY].contains(&word.keyword));
+        let opens_type = std::mem::replace(&mut follows_type, is_type);
         match &token.token {
             Token::LParen | Token::LBracket | Token::LBrace => outer.push(std::mem::take(&mut level)),
             Token::RParen | Token::RBracket | Token::RBrace => {
@@ -54,7 +59,10 @@ pub(super) fn check(tokens: &[TokenWithSpan]) -> Result<usize> {
                     level = close(level, parent);
                 }
             }
-            Token::Comma => level = Level { earlier: level.depth(), ..Level::default() },
+            Token::Lt if opens_type => level.angles += 1,
+            Token::Gt => level.angles = level.angles.saturating_sub(1),
+            Token::ShiftRight => level.angles = level.angles.saturating_sub(2),
+            Token::Comma if level.angles == 0 => level = Level { earlier: level.depth(), ..Level::default() },
             Token::Word(word) => {
                 use Keyword::{EXCEPT, INTERSECT, JOIN, MINUS, PIVOT, SELECT, UNION, UNPIVOT};
                 let starts_block = matches!(

@@ -209,3 +209,15 @@ async fn patterns_match_backslashes() {
         (r"SELECT v FROM t WHERE p ~* '^(AB|x)$'", "2.0"),
     ]).await;
 }
+
+#[tokio::test]
+async fn a_subquery_that_is_matched_by_a_cast_groups_by_the_cast() {
+    #[rustfmt::skip]
+    check("t kw=1.2 0\nt kw=1.4 1\nt kw=2.5 86400", &[
+        ("SELECT (SELECT count(*) FROM t b WHERE b.time::date = a.time::date) FROM t a ORDER BY time", "2 2 1"),
+        ("SELECT (SELECT max(kw) FROM t b WHERE a.kw::int = b.kw::int) FROM t a ORDER BY time", "1.4 1.4 2.5"),
+        ("SELECT count(*) FROM t a, LATERAL (SELECT DISTINCT 1 FROM t b WHERE b.time::date = a.time::date) x", "3"),
+        ("SELECT 1 FROM t a, LATERAL (SELECT DISTINCT kw > 0 FROM t b WHERE b.time < a.time) x", "!only by ="),
+        ("SELECT count(*) FROM t a WHERE EXISTS (SELECT DISTINCT kw FROM t b WHERE b.time < a.time)", "2"),
+    ]).await;
+}

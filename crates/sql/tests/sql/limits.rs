@@ -49,11 +49,19 @@ async fn oversized_queries_are_refused_by_name() {
     let database = Database::new(LINES);
     let doubling: String =
         (1..40).map(|n| format!(", c{n} AS (SELECT 1 FROM c{0} a, c{0} b)", n - 1)).collect();
+    let nesting: String = (1..=60).map(|n| format!(", c{n} AS (SELECT [x] AS x FROM c{})", n - 1)).collect();
     for (sql, cause) in [
         (format!("SELECT '{}'", "x".repeat(2 << 20)), "bytes long"),
         (format!("SELECT 1{}", ",1".repeat(60_000)), "tokens; the limit"),
         (format!("SELECT 1{}", "+1".repeat(20_000)), "tokens long"),
         (format!("SELECT {}1{}", "(".repeat(100), ")".repeat(100)), "levels deep"),
+        (format!("SELECT 1{}", ("+1".repeat(900) + "+NULL::STRUCT<a INT, b INT>").repeat(24)), "tokens long"),
+        (format!("SELECT CAST(NULL AS INT{})", "[]".repeat(1900)), "levels deep"),
+        (
+            format!("SELECT arrow_cast(NULL, '{}Int64{}')", "List(".repeat(150_000), ")".repeat(150_000)),
+            "levels deep",
+        ),
+        (format!("WITH c0 AS (SELECT 1 AS x){nesting} SELECT * FROM c60"), "levels deep"),
         (format!("SELECT 1, 2{}", " UNION SELECT 1, 2".repeat(5_000)), "set operations"),
         (format!("SELECT 1 FROM t{}", ", t".repeat(5_000)), "refers to tables"),
         (format!("WITH c0 AS (SELECT 1){doubling} SELECT * FROM c39"), "refers to tables"),
@@ -76,6 +84,12 @@ async fn the_largest_queries_that_are_admitted_work() {
         ["1.0"]
     );
     assert_eq!(database.rows(&format!("SELECT v{} AS x FROM t", "+1".repeat(90))).await, ["91.0"]);
+    for (open, close) in [("pow(", ", 1)"), ("position(", "::text, '1')"), ("position('1' IN ", "::text)")] {
+        let sql = format!("SELECT {}v{}::int AS x FROM t", open.repeat(40), close.repeat(40));
+        assert_eq!(database.rows(&sql).await, ["1"], "{open}");
+    }
+    let unlimited = "SELECT id, max(v + 1) FROM t GROUP BY id ORDER BY max(v + 1) DESC LIMIT 2147483647";
+    assert_eq!(database.rows(unlimited).await, ["a,2.0"]);
     assert_eq!(database.rows(&format!("SELECT 1{} AS x", "+1".repeat(1900))).await, ["1901"]);
     assert_eq!(
         database.rows(&format!("SELECT v FROM t{}", " UNION ALL SELECT v FROM t".repeat(200))).await.len(),
