@@ -1,32 +1,34 @@
 //! `windlass backup` and `windlass restore`.
 
+mod family;
 mod lines;
 mod one_database;
 mod sandbox;
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
-use windlass_backup::{Backup, BackupArgs, Contents, Copied, Place};
+use windlass_backup::{Backup, BackupArgs, Contents, Copied, Needs, Place};
 use windlass_base::{ClusterId, Env, Level, Reader};
 use windlass_blob::Bucket;
 use windlass_blob::s3::S3Args;
 use windlass_catalog::records::{ADD_COLUMNS, CREATE_TABLE, SEGMENT_STORE};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, RawRecord};
-use windlass_shard::audit;
+use windlass_shard::audit::{self, Kinship};
 
 use crate::bucket::{WhichBuckets, cluster_in};
 use crate::client::Connection;
 use crate::verify::backup::BackupBackend;
 
 const CONTENTS: Contents = Contents {
+    cluster_after: |last, bucket| Box::pin(cluster_after(last, bucket)),
     only_adds_schema,
     is_segment: audit::is_segment,
-    needed_segments: |backup| Box::pin(needed_segments(backup)),
+    fault_in: audit::fault_in,
+    needs: |backup| Box::pin(needs(backup)),
     pairing_of: |backup| Box::pin(pairing_of(backup)),
 };
 
@@ -49,8 +51,8 @@ pub struct RestoreArgs {
     /// Leave the bucket closed to nodes, so that a later restore has only to add what is new
     #[arg(long)]
     prepare: bool,
-    /// Bring only this database back, into a running cluster
-    #[arg(long, conflicts_with_all = ["prepare", "accept_loss"])]
+    /// Bring only this database back, with its retention policies, into a running cluster
+    #[arg(long, conflicts_with = "prepare")]
     db: Option<String>,
     /// The name of the new database [default: the one it had]
     #[arg(long = "as", value_name = "NAME", requires = "db")]
@@ -86,13 +88,33 @@ fn only_adds_schema(entry: Bytes) -> bool {
         .all(|record| record.is_ok_and(|record| [CREATE_TABLE, ADD_COLUMNS].contains(&record.id)))
 }
 
-async fn needed_segments(backup: Backup) -> Result<BTreeSet<String>> {
-    let env = Env::system();
-    Ok(audit::needed_segments(&env, &Bucket::new(&env, BackupBackend::of(backup))).await?)
+fn as_bucket(backup: Backup) -> Bucket {
+    Bucket::new(&Env::system(), BackupBackend::of(backup))
+}
+
+async fn cluster_after(last: Option<Backup>, bucket: Bucket) -> Result<ClusterId> {
+    let cluster =
+        audit::cluster_of(&bucket).await?.context("the bucket holds no cluster, so nothing is backed up")?;
+    let Some(last) = last else { return Ok(cluster) };
+    let why = match audit::kinship(&bucket, &as_bucket(last)).await? {
+        Kinship::Continues => return Ok(cluster),
+        Kinship::Behind => {
+            "the backup is newer than the bucket, which has been put back or has lost its last entries"
+        }
+        Kinship::Forked => "the backup is of another cluster, or of a history that a restore has left",
+        Kinship::Stranger => "the backup is of another cluster",
+    };
+    bail!("{why}; back up to a new place")
+}
+
+async fn needs(backup: Backup) -> Result<Needs> {
+    let audit::Needs { keys, faults, catalog_fault, unknown, has_members } =
+        audit::needs(&Env::system(), &as_bucket(backup)).await?;
+    Ok(Needs { keys, faults, catalog_fault, unknown, has_members })
 }
 
 async fn pairing_of(backup: Backup) -> Result<(ClusterId, Level)> {
-    let backup = Bucket::new(&Env::system(), BackupBackend::of(backup));
+    let backup = as_bucket(backup);
     let (cluster, level) = cluster_in(&backup).await?.context("the backup holds no cluster")?;
     let needed = SEGMENT_STORE.level();
     ensure!(
@@ -110,12 +132,18 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     // The cluster's store is needed only to find an s3:// backup beside it.
     let own = args.ends.bucket.main.store().unwrap_or_else(|_| S3Args::new(Vec::new(), "", ""));
     let (place, name) = (place(&args.ends.place, &own)?, args.new_name.unwrap_or_else(|| database.clone()));
-    one_database::restore(&place, &database, name, args.connection.open()?).await
+    family::restore(&place, &database, &name, args.connection.open()?, args.ends.accept_loss).await
 }
 
-fn report(Copied { objects, bytes, unchanged }: Copied) {
+fn report(Copied { objects, bytes, unchanged, rescued }: Copied) {
     let rest = if unchanged > 0 { format!("; {unchanged} were there already") } else { String::new() };
     println!("copied {objects} objects, {}{rest}", ByteSize(bytes));
+    if rescued > 0 {
+        eprintln!(
+            "warning: the bucket has lost or damaged {rescued} objects, of which the backup keeps its earlier copies; \
+             `windlass repair --backup` puts them back"
+        );
+    }
 }
 
 /// Reads the name of a backup that is kept beside the bucket `own`.

@@ -1,95 +1,57 @@
-//! `windlass restore --db`: one database of a backup, brought into a running cluster.
-//!
-//! Objects cannot simply be copied, since they hold IDs that the cluster has given to something else since. So a
-//! node runs on the backup, inside this process, and its rows are written to the cluster like any others.
+//! Writing one database that a node serves from a backup to a running cluster.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
-use windlass_backup::{Backup, Place};
-use windlass_base::{ColumnKind, Env};
-use windlass_blob::Bucket;
-use windlass_catalog::{Change, Database, Note, Rollup, RollupTerms, TableSchema};
-use windlass_node::{Node, NodeConfig, Session};
-use windlass_peer::MemoryHub;
-use windlass_sql::{Engine, Limits, Request};
+use windlass_base::{ColumnKind, TableId};
+use windlass_catalog::{Column, Database, Note, Rollup, RollupTerms, TableSchema};
+use windlass_node::Session;
+use windlass_sql::{Engine, Request};
 
-use super::lines;
-use super::sandbox::Sandbox;
+use super::lines::{self, Rows};
 use crate::admin::change;
 use crate::client::Client;
 use crate::client::write::{CHUNK_BYTES, Chunk, Load, Numbers, Step};
 
-const NODE_MEMORY: usize = 1 << 30;
-const QUERY_MEMORY: usize = 1 << 30;
-const LONGEST_TABLE: Duration = Duration::from_secs(30 * 24 * 3600);
-
 /// The node must first take the shards over, and replay their WAL.
-const SHARDS_PATIENCE: Duration = Duration::from_secs(60);
+pub const SHARDS_PATIENCE: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(200);
 
-/// A table is created with this many of its columns. The rest come with their values.
-const DECLARED_COLUMNS: usize = 10_000;
+/// A table is created with as many columns as take this much of the request, which may have 1 MiB.
+const DECLARED_BYTES: usize = 900 << 10;
+/// One write adds this many of the rest.
+const COLUMNS_PER_WRITE: usize = 5000;
 
-const CONFIGURE: &str = "/api/v3/configure";
+pub const CONFIGURE: &str = "/api/v3/configure";
 
-struct Copy {
-    session: Arc<Session>,
-    engine: Engine,
-    source: Arc<Database>,
-    client: Client,
-    name: String,
+pub struct Copy<'a> {
+    pub session: &'a Session,
+    pub engine: &'a Engine,
+    pub source: Arc<Database>,
+    pub client: &'a Client,
+    pub name: String,
 }
 
-pub async fn restore(place: &Place, database: &str, name: String, client: Client) -> Result<()> {
-    let (env, started) = (Env::system(), Instant::now());
-    let (session, source) = open(&env, Backup::open(place).await?, database).await?;
-    let engine = Engine::new(&env, Limits { time: LONGEST_TABLE, ..Limits::with_memory(QUERY_MEMORY) });
-    change(&client, Method::POST, &format!("{CONFIGURE}/database"), json!({"db": name}))
-        .await
-        .with_context(|| format!("cannot create {name}; --as gives the copy another name"))?;
-    let mut load = Load::new(client.clone());
-    let copy = Copy { session, engine, source, client, name };
-    let copied = copy.tables(&mut load).await.and_then(|()| load.finish(started.elapsed()));
-    env.cancel();
-    copied.with_context(|| format!("{} is incomplete; drop it before trying again", copy.name))
-}
-
-/// Starts a node on the backup, which serves only `database`.
-async fn open(env: &Env, backup: Backup, database: &str) -> Result<(Arc<Session>, Arc<Database>)> {
-    let bucket = Bucket::new(env, Arc::new(Sandbox::new(env, backup)));
-    let mut config =
-        NodeConfig::new("restore".into(), String::new(), env!("CARGO_PKG_VERSION").into(), NODE_MEMORY);
-    config.log.create = false;
-    let node = Node::start(env, bucket, MemoryHub::default().network("restore"), config);
-    let session = tokio::time::timeout(SHARDS_PATIENCE, node.joined()).await;
-    let session =
-        session.context("cannot read the backup's catalog; windlass verify says what is damaged")??;
-    let catalog = session.log.current();
-    let source =
-        catalog.database_named(database).with_context(|| format!("the backup has no database {database}"))?;
-    for other in catalog.databases().filter(|other| other.id != source.id) {
-        session.log.commit(Change::DropDatabase { database: other.id }).await?;
-    }
-    Ok((session.clone(), source.clone()))
-}
-
-impl Copy {
-    async fn tables(&self, load: &mut Load) -> Result<()> {
-        for (name, _) in self.session.log.tables(self.source.id).await?.iter() {
-            let table =
-                self.session.log.table(self.source.id, name).await?.context("a table has vanished")?;
-            self.table(&table, load).await.with_context(|| format!("cannot copy the table {name}"))?;
+impl Copy<'_> {
+    /// The database must exist, and be empty.
+    pub async fn fill(&self, load: &mut Load) -> Result<()> {
+        let tables = self.tables().await?;
+        for table in &tables {
+            self.table(table, load).await.with_context(|| format!("cannot copy the table {}", table.name))?;
         }
+        let names: HashMap<_, _> = tables.iter().map(|table| (table.id, &*table.name)).collect();
         for rollup in self.source.listed_rollups() {
             let name = &rollup.terms.name;
-            self.rollup(rollup).await.with_context(|| format!("cannot create the rollup {name}"))?;
+            self.rollup(rollup, &names).await.with_context(|| format!("cannot create the rollup {name}"))?;
         }
         // Last, so that no row is refused for having expired while it was on its way.
         match self.source.shown_retention() {
@@ -100,21 +62,73 @@ impl Copy {
         }
     }
 
-    /// The copy computes it anew from its rows.
-    async fn rollup(&self, rollup: &Rollup) -> Result<()> {
-        let (RollupTerms { name, every, retention, .. }, mut tables) = (&rollup.terms, Vec::new());
-        for &id in &rollup.terms.tables {
-            tables.extend(self.session.log.table_by_id(self.source.id, id).await?.map(|it| it.name.clone()));
+    /// Without those that were dropped.
+    async fn tables(&self) -> Result<Vec<Arc<TableSchema>>> {
+        let mut tables = Vec::new();
+        for (name, _) in self.session.log.tables(self.source.id).await?.iter() {
+            tables.push(self.session.log.table(self.source.id, name).await?.context("a table has vanished")?);
         }
+        Ok(tables)
+    }
+
+    /// What its rollups count of rows that have expired. No request can write that.
+    pub async fn only_in_rollups(&self, now: i64) -> Result<Vec<String>> {
+        let mut found = Vec::new();
+        for table in self.tables().await? {
+            let shown_from = self.source.shown_from(table.id, now);
+            for rollup in
+                self.source.listed_rollups().filter(|it| it.covers(table.id) && shown_from > i64::MIN)
+            {
+                let (from, until) =
+                    (rollup.kept_from(now), rollup.bucket_start(shown_from).saturating_add(rollup.width()));
+                let since = if from > i64::MIN {
+                    format!("time >= to_timestamp_nanos({from}) AND ")
+                } else {
+                    String::new()
+                };
+                let count = async |of: String| {
+                    self.count(format!(
+                        "SELECT count(*) FROM {of} WHERE {since}time < to_timestamp_nanos({until})"
+                    ))
+                    .await
+                };
+                let (name, raw) = (&rollup.terms.name, quoted(&table.name));
+                let expired = count(format!("{}.{raw}", quoted(name))).await? - count(raw).await?;
+                found.extend((expired > 0).then(|| {
+                    format!(
+                        "the figures of {expired} expired rows of {} in the rollup {name} of {}",
+                        table.name, self.source.name
+                    )
+                }));
+            }
+        }
+        Ok(found)
+    }
+
+    async fn count(&self, sql: String) -> Result<i64> {
+        let batches: Vec<RecordBatch> = patiently(async || {
+            Ok(self
+                .engine
+                .query(&self.session.reader, self.request(sql.clone()))
+                .await?
+                .batches
+                .try_collect()
+                .await?)
+        })
+        .await?;
+        Ok(batches.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>()).flatten().sum())
+    }
+
+    fn request(&self, sql: String) -> Request {
+        Request { database: self.source.name.to_string(), sql, params: Default::default() }
+    }
+
+    /// The copy computes it anew from its rows.
+    async fn rollup(&self, rollup: &Rollup, names: &HashMap<TableId, &str>) -> Result<()> {
+        let RollupTerms { name, every, retention, .. } = &rollup.terms;
+        let tables: Vec<_> = rollup.terms.tables.iter().filter_map(|id| names.get(id)).collect();
         if tables.is_empty() && !rollup.terms.tables.is_empty() {
             return Ok(());
-        }
-        let expiring = self.source.tables_with_rules().any(|(_, rules)| rules.retention.is_some());
-        if expiring || self.source.retention.is_some() || rollup.latest_closed() > i64::MIN {
-            eprintln!(
-                "warning: the copy's rollup {name} lacks the figures of rows that have expired; only a restore of the \
-                 whole cluster has those"
-            );
         }
         let (every, period) = (text_of(*every), retention.map(text_of));
         let keys = json!({"name": name, "every": every, "tables": tables, "retention_period": period});
@@ -123,25 +137,19 @@ impl Copy {
 
     async fn configure(&self, method: Method, what: &str, mut keys: Value) -> Result<()> {
         keys["db"] = self.name.as_str().into();
-        change(&self.client, method, &format!("{CONFIGURE}/{what}"), keys).await
+        change(self.client, method, &format!("{CONFIGURE}/{what}"), keys).await
     }
 
     async fn table(&self, table: &TableSchema, load: &mut Load) -> Result<()> {
-        ensure!(!table.name.starts_with(['#', '\t']), "no line can name it");
-        let declared = || table.columns().take(DECLARED_COLUMNS);
-        let tags: Vec<_> = declared().filter(|it| it.kind == ColumnKind::Tag).map(|it| it.name).collect();
-        let fields = declared().filter(|it| it.kind != ColumnKind::Tag);
-        let fields: Vec<_> = fields.map(|it| json!({"name": it.name, "type": type_name(it.kind)})).collect();
-        self.configure(Method::POST, "table", json!({"table": table.name, "tags": tags, "fields": fields}))
-            .await?;
-
+        self.declare(table).await?;
         let (steps, taken) = mpsc::channel(1);
-        let (read, loaded) = tokio::join!(self.read_patiently(table, steps), async {
-            load.file(&table.name, taken, &ProgressBar::hidden()).await
-        });
+        let (read, loaded) =
+            tokio::join!(async move { patiently(async || self.read(table, &steps).await).await }, async {
+                load.file(&table.name, taken, &ProgressBar::hidden()).await
+            });
         loaded.and(read)?;
 
-        for column in declared().map(Some).chain([None]) {
+        for column in table.columns().map(Some).chain([None]) {
             let [description, unit] =
                 [Note::Description, Note::Unit].map(|note| table.note(note, column.map(|it| it.id)));
             if description.or(unit).is_some() {
@@ -151,36 +159,54 @@ impl Copy {
                 self.configure(Method::PUT, "description", keys).await?;
             }
         }
-        let period = self.source.shown_retention_of(table.id);
-        if period != self.source.shown_retention() {
-            let period = text_of(period.unwrap_or(Duration::MAX));
-            self.configure(Method::PUT, "table", json!({"table": table.name, "retention_period": period}))
-                .await?;
+        // Also where it equals the database's, which may change.
+        let own = self
+            .source
+            .shortening(Some(table.id))
+            .map_or(self.source.rules(table.id).retention, |it| it.retention);
+        match own.map(text_of) {
+            Some(period) => {
+                self.configure(Method::PUT, "table", json!({"table": table.name, "retention_period": period}))
+                    .await
+            }
+            None => Ok(()),
         }
-        Ok(())
     }
 
-    /// Starting again is harmless, since a row that is written twice is saved once.
-    async fn read_patiently(&self, table: &TableSchema, steps: mpsc::Sender<Result<Step>>) -> Result<()> {
-        let began = Instant::now();
-        loop {
-            match self.read(table, &steps).await {
-                Err(error)
-                    if began.elapsed() < SHARDS_PATIENCE
-                        && matches!(error.downcast_ref(), Some(windlass_sql::Error::Unavailable(_))) => {}
-                read => return read,
-            }
-            tokio::time::sleep(PAUSE).await;
+    /// Creates the table with all its columns, including those that have no value.
+    async fn declare(&self, table: &TableSchema) -> Result<()> {
+        let (columns, mut bytes): (Vec<Column>, _) = (table.columns().collect(), 0);
+        let field = |it: &Column| json!({"name": it.name, "type": type_name(it.kind)});
+        let fits = |column: &&Column| {
+            bytes += field(column).to_string().len() + 1;
+            bytes <= DECLARED_BYTES
+        };
+        let (declared, rest) = columns.split_at(columns.iter().take_while(fits).count());
+        let (tags, fields): (Vec<&Column>, Vec<_>) =
+            declared.iter().partition(|it| it.kind == ColumnKind::Tag);
+        let (tags, fields) =
+            (Vec::from_iter(tags.iter().map(|it| it.name)), Vec::from_iter(fields.into_iter().map(field)));
+        self.configure(Method::POST, "table", json!({"table": table.name, "tags": tags, "fields": fields}))
+            .await?;
+        if rest.is_empty() {
+            return Ok(());
         }
+        // Only a line can add a column to a table. Those rows are deleted before the real ones come.
+        let any_field = columns.iter().find(|it| it.kind != ColumnKind::Tag).context("it has only tags")?;
+        for columns in rest.chunks(COLUMNS_PER_WRITE) {
+            self.client.write_all(&self.name, lines::declaring(table, columns, any_field).into()).await?;
+        }
+        let (start, stop) = ("1970-01-01T00:00:00Z", "1970-01-01T00:00:01Z");
+        let keys = json!({"db": self.name, "table": table.name, "start": start, "stop": stop});
+        change(self.client, Method::POST, "/api/v3/delete", keys).await
     }
 
     async fn read(&self, table: &TableSchema, steps: &mpsc::Sender<Result<Step>>) -> Result<()> {
-        let sql = format!("SELECT * FROM \"{}\"", table.name.replace('"', "\"\""));
-        let request = Request { database: self.source.name.to_string(), sql, params: Default::default() };
+        let request = self.request(format!("SELECT * FROM {}", quoted(&table.name)));
         let mut batches = self.engine.query(&self.session.reader, request).await?.batches;
-        let (mut text, mut first_line, mut count) = (String::new(), 1, 0);
+        let (mut text, mut first_line, mut count) = (lines::START.to_owned(), 0, 0);
         let mut send = async |text: &mut String, count: &mut u64| {
-            let (text, lines) = (std::mem::take(text).into(), std::mem::take(count));
+            let (text, lines) = (std::mem::replace(text, lines::START.into()).into(), std::mem::take(count));
             let chunk = Chunk {
                 may_overtake: false,
                 database: self.name.clone(),
@@ -193,18 +219,37 @@ impl Copy {
             steps.send(Ok(Step::Write(chunk))).await.ok().context("the load has stopped")
         };
         while let Some(batch) = batches.try_next().await? {
-            // Rows can be of any size, so a request is measured after about a thousand values at a time.
-            let step = (1000 / batch.num_columns()).max(1);
-            for start in (0..batch.num_rows()).step_by(step) {
-                count +=
-                    lines::append(&mut text, table, &batch.slice(start, step.min(batch.num_rows() - start)));
+            ensure!(batch.num_rows() == 0 || !table.name.starts_with(['#', '\t']), "no line can name it");
+            let rows = Rows::new(table, &batch);
+            for row in 0..batch.num_rows() {
+                count += rows.append(&mut text, row);
                 if text.len() >= CHUNK_BYTES {
                     send(&mut text, &mut count).await?;
                 }
+                // The node that is being read runs on this thread.
+                tokio::task::consume_budget().await;
             }
         }
         if count > 0 { send(&mut text, &mut count).await } else { Ok(()) }
     }
+}
+
+/// Starting again is harmless, since a row that is written twice is saved once.
+async fn patiently<T>(read: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match read().await {
+            Err(error)
+                if began.elapsed() < SHARDS_PATIENCE
+                    && matches!(error.downcast_ref(), Some(windlass_sql::Error::Unavailable(_))) => {}
+            read => return read,
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 fn text_of(period: Duration) -> String {

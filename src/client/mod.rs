@@ -195,6 +195,18 @@ impl Client {
             .timeout(ANSWER_TIMEOUT)
     }
 
+    /// A name, as InfluxQL takes it.
+    pub fn quoted(name: &str) -> String {
+        format!("\"{}\"", name.replace('\\', "\\\\").replace('"', "\\\""))
+    }
+
+    /// Sends a statement of InfluxQL that gives no rows.
+    pub async fn carry_out(&self, statement: &str) -> Result<()> {
+        let answer: serde_json::Value =
+            self.json(self.request(Method::POST, "/query").form(&[("q", statement)])).await?;
+        answer["results"][0]["error"].as_str().map_or(Ok(()), |error| Err(anyhow::anyhow!("{error}")))
+    }
+
     /// One attempt to write lines that are all well formed.
     pub async fn write_all(&self, database: &str, lines: Bytes) -> Result<()> {
         self.send(self.write_request(database, lines)).await.map(drop)

@@ -28,6 +28,10 @@ impl BackupBackend {
         Arc::new(Self { backup, read: Mutex::default() })
     }
 
+    pub fn backup(&self) -> &Backup {
+        &self.backup
+    }
+
     /// Reads what has not been read yet, and returns all that does not match the backup's index.
     pub async fn failures(&self) -> BTreeMap<String, String> {
         let unread: Vec<_> = self.backup.keys().filter(|key| !self.read.lock().contains_key(*key)).collect();
@@ -46,8 +50,12 @@ fn read_only() -> BackendError {
 impl Backend for BackupBackend {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError> {
         self.backup.size_of(key).ok_or(BackendError::NotFound)?;
-        let body = self.backup.read(key).await;
-        self.read.lock().insert(key.into(), body.as_ref().err().map(|error| format!("{error:#}")));
+        // An outage says nothing of whether there is a copy. The backup's own store has been asked patiently.
+        let body =
+            self.backup.try_read(key).await.map_err(|error| BackendError::Refused(format!("{error:#}")));
+        let flat = body.clone().map_err(|error| error.to_string()).flatten();
+        self.read.lock().insert(key.into(), flat.err());
+        let body = body?;
         let body = body.map_err(|_| BackendError::NotFound)?;
         let within = |at: u64| body.len().min(at as usize);
         let body = range.map_or(body.clone(), |range| body.slice(within(range.start)..within(range.end)));

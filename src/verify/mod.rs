@@ -68,14 +68,22 @@ pub async fn verify(Args { backup, common }: Args) -> Result<()> {
     let report = audit::verify(&env, &Bucket::new(&env, backup.clone()), Depth::Contents).await;
     let failures = backup.failures().await;
     failures.values().for_each(|why| println!("{why}"));
+    let found = report.iter().flat_map(|report| &report.findings).map(|finding| &finding.damage.key);
+    let mut suspects = failures.keys().chain(found).peekable();
+    let advice = match suspects.peek().is_some() {
+        true if backup.backup().suspect(suspects).await.is_ok() => {
+            "the next `windlass backup` into it copies those objects anew"
+        }
+        _ => "take a new one in another place",
+    };
     let report = report?;
     print_report(&report);
-    ensure!(report.is_sound() && failures.is_empty(), "the backup is damaged; take a new one");
+    ensure!(report.is_sound() && failures.is_empty(), "the backup is damaged; {advice}");
     println!("the backup is sound");
     Ok(())
 }
 
-pub async fn repair(RepairArgs { backup, accept_loss, common }: RepairArgs) -> Result<()> {
+pub async fn repair(RepairArgs { backup, mut accept_loss, common }: RepairArgs) -> Result<()> {
     let (env, store) = (Env::system(), common.bucket.main.store()?);
     let backup = match backup {
         Some(place) => Some(Bucket::new(&env, BackupBackend::open(&place, &store).await?)),
@@ -89,6 +97,7 @@ pub async fn repair(RepairArgs { backup, accept_loss, common }: RepairArgs) -> R
         print_outcome(pairer.mend(accept_loss).await?.ok_or(mismatch)?, None, &Outcome::Derived);
         pairing::attach(&bucket).await?;
         // It may be the wrong bucket, and the right one's segments must not be given up unseen.
+        accept_loss = false;
         if let Some(store) = bucket.segments().store() {
             ensure!(
                 store.has_any(pairing::SEGMENTS).await?,
@@ -135,6 +144,7 @@ fn print_outcome(key: &str, finding: Option<&Finding>, outcome: &Outcome) {
     let (done, lost, doubts) = match outcome {
         Outcome::FromBackup => return println!("{key}: taken from the backup"),
         Outcome::Derived => return println!("{key}: rebuilt, with nothing lost"),
+        Outcome::Unknown(why) => return println!("{key}: left as it is, since {why}"),
         Outcome::GivenUp(doubts) if doubts.is_empty() => ("given up", "lost", doubts),
         Outcome::GivenUp(doubts) => ("rebuilt as well as it can be", "affects", doubts),
         Outcome::Left(doubts) if doubts.is_empty() => ("has no copy", "--accept-loss would lose", doubts),

@@ -1,5 +1,6 @@
-//! Bringing one database of a backup into a running cluster.
+//! Bringing one database of a backup into a running cluster, and moving a cluster to another store.
 
+use crate::repairing::windlass;
 use crate::support::Fixture;
 
 #[tokio::test]
@@ -43,4 +44,63 @@ n" -5"#;
     let listed = cluster.get(0, "/api/v3/configure/database").await.json();
     let periods: Vec<_> = listed.as_array().unwrap().iter().map(|row| &row["retention_period"]).collect();
     assert!(periods[0] == periods[2] && periods[0] != periods[1], "{listed}");
+}
+
+#[tokio::test]
+async fn a_copy_has_the_policies_and_every_column_of_a_table_too_wide_for_one_request() {
+    let cluster = Fixture::start(1, &["--grace", "0s"]).await;
+    let influxql = async |statement: &str| {
+        cluster.post(0, &format!("/query?q={}", statement.replace(' ', "+")), "").await.expect(200).text
+    };
+    influxql("CREATE DATABASE plant WITH NAME long").await;
+    influxql("CREATE RETENTION POLICY short ON plant DURATION 9000w REPLICATION 1").await;
+    cluster.write(0, "plant/long", "t v=1 1").await.expect(204);
+    let name = |n: usize| format!("{n:0>1000}");
+    for n in 0..12 {
+        let fields = Vec::from_iter((n * 100..n * 100 + 100).map(|n| format!("{}=1i", name(n))));
+        cluster.write(0, "plant/short", format!("wide,tag{n}=a {} {n}", fields.join(","))).await.expect(204);
+    }
+    cluster.typed("delete --db plant/short wide --start 1970-01-01T00:00:00.000000011Z").await.ok();
+    let dir = cluster.dir().display().to_string();
+    let saved = format!("{dir}/saved");
+    cluster.command(&["backup", &saved, "--dir", &dir], b"").await.ok();
+    cluster.command(&["restore", &saved, "--db", "plant", "--as", "copy"], b"").await.ok();
+
+    let contents = async |database: &str| {
+        let sql =
+            async |policy, sql| cluster.sql(0, &format!("{database}/{policy}"), sql).await.expect(200).text;
+        let columns = "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'wide' ORDER BY 1";
+        [
+            influxql(&format!("SHOW RETENTION POLICIES ON {database}")).await,
+            sql("long", "SELECT * FROM t").await,
+            sql("short", "SELECT * FROM wide ORDER BY time").await,
+            sql("short", columns).await,
+        ]
+    };
+    let original = contents("plant").await;
+    assert!(original[3].contains(&name(1199)) && original == contents("copy").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_is_refused_while_a_node_runs_and_goes_through_after_a_crash() {
+    let (old, mut new) = tokio::join!(Fixture::start(1, &[]), Fixture::start(1, &[]));
+    for process in new.processes().iter().rev() {
+        new.kill(&process.name).await.unwrap();
+    }
+    new.start_empty_store().await;
+    let place = old.dir().join("move").display().to_string();
+    old.write(0, "plant", "t v=1 1").await.expect(204);
+    windlass(&old, &["backup", &place]).await.ok();
+    windlass(&new, &["restore", &place, "--prepare"]).await.ok();
+    old.write(0, "plant", "t v=1 2").await.expect(204);
+    windlass(&old, &["backup", &place]).await.ok();
+    old.write(0, "plant", "t v=1 3").await.expect(204);
+    old.kill("node1").await.unwrap();
+    assert!(windlass(&new, &["restore", &place]).await.failed().contains("still running"));
+
+    windlass(&old, &["backup", &place]).await.ok();
+    windlass(&new, &["restore", &place]).await.ok();
+    new.wipe("node1").unwrap();
+    new.launch("node1").await.unwrap();
+    assert_eq!(new.count(0, "plant", "t").await, 3);
 }

@@ -7,6 +7,7 @@ mod buckets;
 mod cases;
 mod commands;
 mod connections;
+mod damage_at_random;
 mod editing;
 mod erasing;
 mod http;

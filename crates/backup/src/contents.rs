@@ -1,55 +1,163 @@
-//! Checking a backup against what its own manifests need, before it replaces the last one. A bucket that has lost a
-//! segment must not take the backup's copy with it.
+//! Checking a new backup against what a cluster would need of it, before it replaces the last one. A bucket that has
+//! lost an object must not take the backup's copy with it, so a copy goes only once it is known not to be needed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use windlass_base::{ClusterId, Level};
+use windlass_blob::s3::CATALOG;
+use windlass_blob::{Bucket, OUTDATED};
 
-use crate::Backup;
-use crate::index::Index;
-use crate::take::{CATALOG_LOG, Run};
+use crate::index::{Entry, Index};
+use crate::look::WAL;
+use crate::place::Files;
+use crate::take::Run;
+use crate::{Backup, OBJECTS, read_copy};
 
 type Later<T> = LocalBoxFuture<'static, Result<T>>;
+
+/// An index has a gap of this name if its catalog does not pass a check.
+pub(crate) const WHOLE_CATALOG: &str = "catalog";
+const CHECKPOINT_ROOT: &str = "catalog/checkpoint/root";
 
 /// What only the database can tell about its objects.
 #[derive(Clone, Copy)]
 pub struct Contents {
+    /// The cluster in a bucket. It fails if there is none, or if its history does not go on from the last backup's.
+    pub cluster_after: fn(Option<Backup>, Bucket) -> Later<ClusterId>,
     /// Whether an entry of the catalog's log does nothing but add tables and columns.
     pub only_adds_schema: fn(Bytes) -> bool,
     pub is_segment: fn(&str) -> bool,
-    /// The keys of the segments that the manifests need. It fails if the catalog or one of those cannot be read.
-    pub needed_segments: fn(Backup) -> Later<BTreeSet<String>>,
+    /// What an object's own checksums say against it.
+    pub fault_in: fn(ClusterId, &str, &Bytes) -> Option<String>,
+    pub needs: fn(Backup) -> Later<Needs>,
     /// The cluster, and the level of its pairing. It fails if that cluster can have no segment store.
     pub pairing_of: fn(Backup) -> Later<(ClusterId, Level)>,
 }
 
+/// What a cluster would need of a backup.
+#[derive(Default)]
+pub struct Needs {
+    /// Of segments and WAL objects.
+    pub keys: BTreeSet<String>,
+    /// The objects that it would not find, or not be able to use, each with what is wrong.
+    pub faults: BTreeMap<String, String>,
+    pub catalog_fault: Option<String>,
+    /// The folders in which more may be needed than `keys` says.
+    pub unknown: BTreeSet<String>,
+    pub has_members: bool,
+}
+
+/// A new backup that has been checked.
+pub(crate) struct Candidate {
+    pub index: Index,
+    /// Why each of its gaps is one.
+    pub gaps: BTreeMap<String, String>,
+    pub has_members: bool,
+}
+
+fn is_manifest(key: &str) -> bool {
+    key.ends_with("/manifest")
+}
+
+/// Whether an earlier copy of an object of the catalog is as good as a new one.
+fn lasts_in_catalog(key: &str) -> bool {
+    key.starts_with(CATALOG) && key != CHECKPOINT_ROOT
+}
+
 impl Run {
-    /// Adds to `index` the segments that it needs and lacks, and returns those of which no copy is held.
-    pub(crate) async fn add_needed(&mut self, index: &mut Index) -> BTreeSet<String> {
-        let mut missed = BTreeSet::new();
-        if !index.0.keys().any(|key| key.starts_with(CATALOG_LOG)) {
-            return missed;
+    /// Fills what `index` lacks from the copies that are held, and records the rest as gaps.
+    pub(crate) async fn complete(&mut self, mut index: Index) -> Result<Candidate> {
+        let is_segment = self.contents.is_segment;
+        let holds_rows = |key: &str| is_segment(key) || key.starts_with(WAL);
+        for (key, entry) in
+            index.0.iter_mut().filter(|(key, it)| it.is_none() && (holds_rows(key) || lasts_in_catalog(key)))
+        {
+            *entry = self.held.get(key);
         }
-        // A volume lists further segments, so every segment that is held must be readable.
-        let view = Index(
-            self.held
-                .0
-                .clone()
-                .into_iter()
-                .filter(|(key, _)| (self.contents.is_segment)(key))
-                .chain(index.0.clone())
-                .collect(),
-        );
-        let needed = (self.contents.needed_segments)(Backup { files: self.files.clone(), index: view }).await;
-        self.fault = needed.as_ref().err().map(|error| format!("{error:#}"));
-        for key in needed.unwrap_or_default() {
-            if index.0.entry(key.clone()).or_insert(self.held.get(&key)).is_none() {
-                missed.insert(key);
+        // A WAL object that only an unfinished run has copied may be of a history that was then abandoned.
+        let is_spare = |key: &str| is_segment(key) || key.starts_with(WAL) && self.last.get(key).is_some();
+        let mut doubtful: BTreeSet<String> =
+            self.failures.keys().filter(|key| holds_rows(key)).cloned().collect();
+        for (key, entry) in self.held.0.iter().filter(|(key, _)| is_spare(key)) {
+            if !index.0.contains_key(key) {
+                index.0.insert(key.clone(), *entry);
+                doubtful.insert(key.clone());
             }
         }
-        missed
+        let mut needs = (self.contents.needs)(self.view(&index)).await?;
+        if needs.catalog_fault.is_some() {
+            for (key, entry) in self.last.0.iter().filter(|(key, _)| lasts_in_catalog(key)) {
+                if index.get(key).map(|it| it.sum) != entry.map(|it| it.sum)
+                    && self.is_intact(&self.last, key).await?
+                {
+                    index.0.insert(key.clone(), *entry);
+                }
+            }
+            needs = (self.contents.needs)(self.view(&index)).await?;
+        }
+        let Needs { keys, mut faults, catalog_fault, unknown, has_members } = needs;
+        let may_be_needed =
+            |key: &String| keys.contains(key) || unknown.iter().any(|folder| key.starts_with(folder));
+        index.0.retain(|key, _| !doubtful.contains(key) || may_be_needed(key));
+        // Of these the bucket has no copy, so nothing else would notice that the backup's has rotted.
+        for key in doubtful.iter().filter(|key| keys.contains(*key) && !self.listed.contains(*key)) {
+            if !self.is_intact(&index, key).await? {
+                faults
+                    .entry(key.clone())
+                    .or_insert(format!("{key} is missing, and the backup's copy is damaged"));
+            }
+        }
+
+        faults.extend(catalog_fault.map(|why| (WHOLE_CATALOG.into(), format!("the catalog: {why}"))));
+        for key in faults.keys() {
+            let entry = index.0.entry(key.clone()).or_default();
+            *entry = entry.map(|it| Entry { is_damaged: true, ..it });
+        }
+        let why = |key: &String| self.failures.get(key).or(faults.get(key)).cloned();
+        let gaps = index.gaps().map(|key| (key.clone(), why(key).unwrap_or(format!("{key} is damaged"))));
+        Ok(Candidate { gaps: gaps.collect(), index, has_members })
+    }
+
+    /// Keeps the last copy of each manifest that is lost. A restore must not take it for the newest, but a repair learns
+    /// from it which segments there were.
+    pub(crate) async fn keep_outdated(&self, index: &mut Index) -> Result<()> {
+        for key in Vec::from_iter(index.gaps().filter(|key| is_manifest(key)).cloned()) {
+            let kept = format!("{OUTDATED}{key}");
+            if let Some(entry) = self.last.get(&kept) {
+                index.0.insert(kept, Some(entry));
+            } else if self.is_intact(&self.last, &key).await? {
+                let body = self.view(&self.last).read(&key).await?;
+                self.files.write(&format!("{OBJECTS}{kept}"), body).await?;
+                index.0.insert(kept, self.last.get(&key));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn view(&self, index: &Index) -> Backup {
+        Backup { files: self.files.clone(), index: index.clone() }
+    }
+
+    async fn is_intact(&self, index: &Index, key: &str) -> Result<bool> {
+        self.contents.is_intact(self.cluster, &self.files, key, index.get(key)).await
+    }
+}
+
+impl Contents {
+    /// Whether the copy that `entry` describes is in place, and passes its own checksums.
+    pub(crate) async fn is_intact(
+        &self,
+        cluster: ClusterId,
+        files: &Files,
+        key: &str,
+        entry: Option<Entry>,
+    ) -> Result<bool> {
+        let Some(entry) = entry.filter(|it| !it.is_damaged) else { return Ok(false) };
+        Ok(read_copy(files, key, entry)
+            .await?
+            .is_ok_and(|body| (self.fault_in)(cluster, key, &body).is_none()))
     }
 }

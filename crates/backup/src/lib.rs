@@ -6,12 +6,15 @@
 //! | `index2` | The [`Index`] of the last finished backup. Replacing it is what finishes the next |
 //! | `index` | The same for release 0.3.0 and earlier, whose restores read nothing else |
 //! | `index2.partial` | What an unfinished backup has copied so far |
+//! | `index2.suspects` | The keys whose copies a check has found damaged, and which the next run takes anew |
 //! | `incoming/KEY` | A newer form of an object that the last finished backup still needs |
 
 mod contents;
+mod fetch;
 mod index;
 mod look;
 mod place;
+mod rest;
 mod restore;
 mod source;
 mod take;
@@ -25,11 +28,11 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use windlass_base::Env;
 use windlass_blob::s3::{S3, S3Args, SegmentStoreArgs};
-use windlass_blob::{Bucket, RESTORED_KEY, StoreError, pairing};
+use windlass_blob::{Bucket, OUTDATED, RESTORE_MARKER, RESTORED_KEY, StoreError, pairing};
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::contents::Contents;
-use self::index::Index;
+pub use self::contents::{Contents, Needs};
+use self::index::{Entry, Index};
 use self::place::Files;
 pub use self::place::Place;
 pub use self::restore::restore;
@@ -38,6 +41,7 @@ pub use self::take::backup;
 const INDEX: &str = "index2";
 const OLD_INDEX: &str = "index";
 const PARTIAL_INDEX: &str = "index2.partial";
+const SUSPECTS: &str = "index2.suspects";
 const OBJECTS: &str = "objects/";
 const INCOMING: &str = "incoming/";
 
@@ -68,6 +72,8 @@ pub struct Copied {
     pub bytes: u64,
     /// Objects that were there already.
     pub unchanged: usize,
+    /// Objects that the bucket has lost or damaged, and of which the backup keeps its earlier copies.
+    pub rescued: usize,
 }
 
 /// A finished backup, to read from.
@@ -95,20 +101,36 @@ impl Backup {
         self.index.0.get(key).map(|entry| entry.map_or(0, |entry| entry.size))
     }
 
-    /// An object, checked against the index.
+    /// An intact object, checked against the index.
     pub async fn read(&self, key: &str) -> Result<Bytes> {
-        let entry = self.index.0.get(key).with_context(|| format!("{key} is not in the backup"))?;
-        let sum = entry.with_context(|| format!("{key} could not be read when the backup was taken"))?.sum;
-        let mut problem = "missing from";
-        for folder in [OBJECTS, INCOMING] {
-            match self.files.read(&format!("{folder}{key}")).await? {
-                Some(body) if xxh3_128(&body) == sum => return Ok(body),
-                Some(_) => problem = "damaged in",
-                None => {}
-            }
-        }
-        bail!("{key} is {problem} the backup")
+        self.try_read(key).await?.map_err(anyhow::Error::msg)
     }
+
+    /// The same. The inner error says that the backup has no such copy, and the outer that it cannot be asked just now.
+    pub async fn try_read(&self, key: &str) -> Result<Result<Bytes, String>> {
+        match self.index.0.get(key) {
+            None => Ok(Err(format!("{key} is not in the backup"))),
+            Some(Some(entry)) if !entry.is_damaged => read_copy(&self.files, key, *entry).await,
+            Some(_) => Ok(Err(format!("{key} was missing or damaged when the backup was taken"))),
+        }
+    }
+
+    /// Has the next run copy these objects anew.
+    pub async fn suspect(&self, keys: impl Iterator<Item = &String>) -> Result<()> {
+        self.files.write(SUSPECTS, String::from_iter(keys.map(|key| format!("{key}\n"))).into()).await
+    }
+}
+
+async fn read_copy(files: &Files, key: &str, entry: Entry) -> Result<Result<Bytes, String>> {
+    let mut problem = "missing from";
+    for folder in [OBJECTS, INCOMING] {
+        match files.read(&format!("{folder}{key}")).await? {
+            Some(body) if xxh3_128(&body) == entry.sum => return Ok(Ok(body)),
+            Some(_) => problem = "damaged in",
+            None => {}
+        }
+    }
+    Ok(Err(format!("{key} is {problem} the backup")))
 }
 
 async fn finished_index(files: &Files) -> Result<Option<Index>> {
@@ -132,10 +154,13 @@ fn connect(args: &S3Args) -> Result<Bucket, StoreError> {
     Ok(Bucket::new(&Env::system(), Arc::new(S3::new(args)?)))
 }
 
-/// Keys that are about the bucket, and are no part of the cluster's data. A starting node leaves trials even in an
-/// emptied bucket that it then refuses, which must still count as empty.
+/// Keys that are about a bucket or a backup, and are no part of the cluster's data. A starting node leaves trials even in
+/// an emptied bucket that it then refuses, which must still count as empty. Consoles make keys for folders.
 fn is_left_out(key: &str) -> bool {
-    key.starts_with("cluster/trial-") || pairing::is_own(key) || [pairing::MARK, RESTORED_KEY].contains(&key)
+    ["cluster/trial-", OUTDATED].iter().any(|start| key.starts_with(start))
+        || key.ends_with('/')
+        || pairing::is_own(key)
+        || [pairing::MARK, RESTORE_MARKER, RESTORED_KEY, rest::STILL_RUNNING].contains(&key)
 }
 
 /// The reasons why objects could not be copied, as the lines of an error.

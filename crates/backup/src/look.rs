@@ -23,7 +23,7 @@ use crate::source::{Listing, Source};
 use crate::take::{CATALOG_LOG, Run};
 
 const SHARDS: &str = "shard/";
-const WAL: &str = "wal/";
+pub(crate) const WAL: &str = "wal/";
 const STREAMS: &str = "wal/s";
 
 /// How often in one look a database that keeps changing is listed and copied.

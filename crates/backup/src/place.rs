@@ -99,6 +99,25 @@ impl Files {
         })
     }
 
+    /// The places that have this one among their files under `directory`, by the names alone.
+    pub fn enclosing(&self, directory: &str) -> Vec<Self> {
+        match self {
+            Self::Folder(folder) => {
+                let real = folder
+                    .ancestors()
+                    .find_map(|it| Some(it.canonicalize().ok()?.join(folder.strip_prefix(it).ok()?)));
+                let path = real.unwrap_or_else(|| folder.clone());
+                let within = path.ancestors().filter(|it| it.ends_with(directory));
+                within.filter_map(Path::parent).map(|it| Self::Folder(it.to_owned())).collect()
+            }
+            Self::Bucket(bucket, prefix) => {
+                let starts = prefix.match_indices(directory).map(|(at, _)| &prefix[..at]);
+                let starts = starts.filter(|start| start.is_empty() || start.ends_with('/'));
+                starts.map(|start| Self::Bucket(bucket.clone(), start.into())).collect()
+            }
+        }
+    }
+
     /// Creates the folder, and keeps other backups out of it until the result is dropped.
     pub fn lock(&self) -> Result<Option<FolderLock>> {
         let Self::Folder(folder) = self else { return Ok(None) };

@@ -1,8 +1,7 @@
 //! Filling a bucket from a backup.
 //!
-//! [`RESTORE_MARKER`] is put first and deleted last, and no node starts while it is there. So a bucket that
-//! holds it has never been served, and a later run may change anything in it. Its body is the index of what
-//! has been put so far.
+//! [`RESTORE_MARKER`] is put first and deleted last, and no node starts while it is there. Its body is the index of what
+//! has been put so far, with a gap for each key that is about to be. A later run changes those keys, and no others.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -11,41 +10,90 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::Env;
 use windlass_blob::pairing::{self, Pairer};
-use windlass_blob::s3::Unreadable;
-use windlass_blob::{Bucket, Created, Listed, RESTORE_MARKER, RESTORED_KEY, StoreError, Swapped};
+use windlass_blob::s3::{CATALOG, Unreadable};
+use windlass_blob::{
+    Bucket, Created, Listed, RESTORE_MARKER, RESTORED_KEY, StoreError, Swapped, Version, is_being_restored,
+};
 
 use crate::index::{Entry, Index, stamp};
+use crate::rest::STILL_RUNNING;
+use crate::source::is_hint;
 use crate::{
     Backup, BackupArgs, CONCURRENT_COPIES, Copied, NOTE_PROGRESS_EVERY, connect, describe_failures,
-    is_left_out,
+    is_left_out, read_copy,
 };
+
+/// In the marker, a key that begins with this is the restore's name, which all its runs share. It has the checksum of the
+/// index that the last run went by.
+const NAME: &str = "restore-";
+/// The marker of a prepared bucket has the same checksum under this key.
+const PREPARED: &str = "prepared";
 
 /// Makes an empty bucket, or one that an earlier restore left unfinished, equal to the backup. With `prepare` it
 /// is left unfinished, so that a later run has only to add what a later backup adds.
 pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
-    let (backup, bucket) = (
+    let (mut backup, bucket) = (
         Backup::open(&args.place).await?,
         args.segment_store.add_to(connect(&args.store)?, Unreadable::Error)?,
     );
-    pairing::attach(&bucket).await?;
-    let mut pairer = None;
-    if bucket.segments().has_store() {
-        let (cluster, level) = (args.contents.pairing_of)(backup.clone()).await?;
-        pairer
-            .insert(Pairer { env: Env::system(), bucket: bucket.clone(), cluster, level })
-            .admit(false)
-            .await?;
+    ensure!(backup.keys().any(|key| key.starts_with(CATALOG)), "the backup holds no cluster");
+    let (own, was_running) =
+        (Entry::of(&backup.index.encode(), &Version("".into())), backup.index.get(STILL_RUNNING).is_some());
+    backup.index.0.retain(|key, _| !is_left_out(key));
+    let marker = bucket.get(RESTORE_MARKER).await?.map(|it| Index::decode(&it.body).unwrap_or_default());
+    let named = marker.iter().flat_map(|it| &it.0).find(|(key, _)| key.starts_with(NAME));
+    if let Some((_, finished)) = named
+        && !is_being_restored(&bucket).await?
+    {
+        // Older releases take it at its word.
+        bucket.delete(RESTORE_MARKER).await?;
+        ensure!(
+            *finished == Some(own) && !prepare,
+            "the bucket is not empty: an earlier restore into it has finished"
+        );
+        return Ok(Copied { unchanged: backup.index.0.len(), ..Copied::default() });
     }
+    let name = named.map_or_else(|| format!("{NAME}{:016x}", Env::system().random()), |(key, _)| key.clone());
+    let prepared_from = marker.as_ref().and_then(|it| it.get(PREPARED));
+    ensure!(
+        prepare || !was_running || prepared_from.is_none_or(|it| it == own),
+        "a node was still running when this backup was taken, so the new store would lack what it has acknowledged \
+         since; stop every node, back up again, and then run this. If the old cluster is lost, and this backup is all \
+         that is left, restore it with --prepare first"
+    );
+    let pairer = pairer_for(args, &backup, &bucket).await?;
     let mut present = contents(&bucket).await?;
-    let mut done = match bucket.get(RESTORE_MARKER).await? {
-        Some(marker) => Index::decode(&marker.body).unwrap_or_default(),
+    let note = |done: &Index| {
+        let planned = backup.keys().map(|key| (key.to_owned(), done.get(key)));
+        let prepared = (prepare || prepared_from.is_some()).then(|| PREPARED.to_owned());
+        Index(planned.chain(prepared.into_iter().chain([name.clone()]).map(|key| (key, Some(own)))).collect())
+            .encode()
+    };
+    let mut done = match marker {
+        Some(done) => {
+            if let Some(stranger) = present
+                .keys()
+                .find(|key| !is_hint(key) && !done.0.contains_key(*key) && !backup.index.0.contains_key(*key))
+            {
+                bail!(
+                    "the bucket holds {stranger}, which no restore has put there. If a cluster has run on it, the \
+                     restore had finished: delete the object {RESTORE_MARKER}"
+                );
+            }
+            done
+        }
         None => {
             let done = recognise(&bucket, &backup, &present).await?;
             // Nothing to do, and a cluster that runs on it must not meet the marker.
-            if done.0.len() == backup.index.0.len() && !prepare {
+            if done.0.len() == backup.index.0.len() {
+                ensure!(!prepare, "the bucket is not empty: it holds this backup, and is open to nodes");
+                ensure!(
+                    backup.index.gaps().next().is_none(),
+                    "the bucket holds this backup, with its damaged objects"
+                );
                 return Ok(Copied { unchanged: done.0.len(), ..Copied::default() });
             }
-            bucket.put(RESTORE_MARKER, done.encode()).await?;
+            bucket.put(RESTORE_MARKER, note(&done)).await?;
             // A node may have founded a cluster before the marker could stop it.
             if contents(&bucket).await? != present {
                 bucket.delete(RESTORE_MARKER).await?;
@@ -66,6 +114,7 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     let stale: Vec<String> =
         present.extract_if(.., |key, _| backup.index.get(key).is_none()).map(|it| it.0).collect();
     delete(&bucket, &stale).await?;
+    bucket.put(RESTORE_MARKER, note(&done)).await?;
 
     let (mut copied, mut failures) =
         (Copied { unchanged: done.0.len(), ..Copied::default() }, BTreeMap::new());
@@ -84,19 +133,22 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
             Err(reason) => drop(failures.insert(key.to_owned(), reason)),
         }
         if noted.elapsed() >= NOTE_PROGRESS_EVERY {
-            bucket.put(RESTORE_MARKER, done.encode()).await?;
+            bucket.put(RESTORE_MARKER, note(&done)).await?;
             noted = Instant::now();
         }
     }
 
+    let not_put: Vec<String> = failures.keys().filter(|key| present.contains_key(*key)).cloned().collect();
+    for key in backup.index.gaps() {
+        failures.entry(key.clone()).or_insert(format!("{key} was damaged when the backup was taken"));
+    }
     let stays_unfinished = prepare || (!failures.is_empty() && !args.accept_loss);
     if stays_unfinished {
-        bucket.put(RESTORE_MARKER, done.encode()).await?;
+        bucket.put(RESTORE_MARKER, note(&done)).await?;
     } else {
         // An older form of a lost object would be taken for the right one.
-        delete(&bucket, &Vec::from_iter(failures.keys().filter(|key| present.contains_key(*key)).cloned()))
-            .await?;
-        bucket.put(RESTORED_KEY, format!("{:016x}", Env::system().random()).into()).await?;
+        delete(&bucket, &not_put).await?;
+        bucket.put(RESTORED_KEY, name.clone().into()).await?;
         bucket.delete(RESTORE_MARKER).await?;
     }
     let outcome = if stays_unfinished {
@@ -109,6 +161,23 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     Ok(copied)
 }
 
+/// Checks the segment store, if one is given.
+async fn pairer_for(args: &BackupArgs, backup: &Backup, bucket: &Bucket) -> Result<Option<Pairer>> {
+    let Some(store) = bucket.segments().given_store() else {
+        return Ok(pairing::attach(bucket).await.map(|()| None)?);
+    };
+    let (cluster, level) = (args.contents.pairing_of)(backup.clone()).await?;
+    let pairer = Pairer { env: Env::system(), bucket: bucket.clone(), cluster, level };
+    pairer.admit(false).await?;
+    pairing::attach(bucket).await?;
+    if !bucket.segments().are_tiered()
+        && let Some(stranger) = store.list("", None).await?.iter().find(|it| !is_left_out(&it.key))
+    {
+        bail!("the segment store holds {}; give --segment-store an empty bucket", stranger.key);
+    }
+    Ok(Some(pairer))
+}
+
 async fn delete(bucket: &Bucket, keys: &[String]) -> Result<()> {
     bucket.segments().delete_all(keys).await?;
     Ok(bucket.segments().catch_up().await?)
@@ -117,10 +186,7 @@ async fn delete(bucket: &Bucket, keys: &[String]) -> Result<()> {
 /// What both tiers hold.
 async fn contents(bucket: &Bucket) -> Result<BTreeMap<String, Listed>> {
     let listed = bucket.segments().list("").await?.into_iter();
-    Ok(listed
-        .filter(|it| !is_left_out(&it.key) && it.key != RESTORE_MARKER)
-        .map(|it| (it.key.clone(), it))
-        .collect())
+    Ok(listed.filter(|it| !is_left_out(&it.key)).map(|it| (it.key.clone(), it)).collect())
 }
 
 /// Checks that a bucket with no marker holds nothing but objects of this backup, and returns their index.
@@ -146,8 +212,14 @@ async fn carry(
     key: &str,
     old: Option<&Listed>,
 ) -> Result<Result<Entry, String>> {
-    let body = match backup.read(key).await {
-        Ok(body) => body,
+    // A damaged copy is put too, so that a repair can keep its intact parts.
+    let read = match backup.index.get(key) {
+        Some(entry) => read_copy(&backup.files, key, entry).await,
+        None => backup.try_read(key).await,
+    };
+    let body = match read {
+        Ok(Ok(body)) => body,
+        Ok(Err(why)) => return Ok(Err(why)),
         Err(error) if matches!(error.downcast_ref(), Some(StoreError::Unavailable(_))) => return Err(error),
         Err(error) => return Ok(Err(format!("{error:#}"))),
     };

@@ -16,8 +16,11 @@ use crate::{BackupArgs, is_left_out};
 /// How long one endpoint is asked for a snapshot before the next is.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3);
 
+/// A snapshot lapses once it has not been used for a minute.
+const TOUCH_EVERY: Duration = Duration::from_secs(10);
+
 /// Heartbeats and the like, of which any version will do.
-const HINTS: &str = "cluster/";
+pub const HINTS: &str = "cluster/";
 
 pub type Listing = BTreeMap<String, Listed>;
 
@@ -48,6 +51,10 @@ impl Source {
 
     pub fn segment_store(&self) -> Option<&Bucket> {
         self.whole.segments().store()
+    }
+
+    pub fn main_bucket(&self) -> &Bucket {
+        &self.whole
     }
 
     /// Fails if segments have begun to leave the bucket since it was opened.
@@ -107,6 +114,21 @@ impl Source {
         };
         let named = listed.into_iter().map(|it| (it.key[self.root.len()..].to_owned(), it));
         Ok(named.filter(|(key, _)| !is_left_out(key)).collect())
+    }
+
+    /// Does `work`, during which a snapshot does not lapse.
+    pub async fn kept_during<T>(&self, work: impl Future<Output = T>) -> T {
+        let touch = async {
+            loop {
+                tokio::time::sleep(TOUCH_EVERY).await;
+                _ = self.list(HINTS).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = work => done,
+            never = touch => never,
+        }
     }
 
     /// Gives the snapshot's space back. It would lapse in a minute anyway.

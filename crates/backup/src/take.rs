@@ -1,89 +1,119 @@
 //! Taking a backup, or bringing one up to date. The last finished one stays whole until the next is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use windlass_blob::{Listed, RESTORE_MARKER};
+use windlass_base::ClusterId;
+use windlass_blob::pairing::MARK;
+use windlass_blob::s3::CATALOG;
+use windlass_blob::{Listed, StoreError, Version, is_being_restored};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::contents::{Candidate, WHOLE_CATALOG};
+use crate::fetch::{Fetched, Fetcher};
 use crate::index::{Entry, Index, stamp};
-use crate::place::{Files, can_name_a_file};
+use crate::place::Files;
+use crate::rest::STILL_RUNNING;
 use crate::source::{Listing, Source, is_hint};
 use crate::{
-    BackupArgs, CONCURRENT_COPIES, Contents, Copied, INCOMING, INDEX, NOTE_PROGRESS_EVERY, OBJECTS,
-    OLD_INDEX, PARTIAL_INDEX, describe_failures, finished_index,
+    Backup, BackupArgs, CONCURRENT_COPIES, Contents, Copied, INCOMING, INDEX, NOTE_PROGRESS_EVERY, OBJECTS,
+    OLD_INDEX, PARTIAL_INDEX, SUSPECTS, describe_failures, finished_index,
 };
 
 /// A bucket with no snapshots is looked at this many times, this far apart.
 const MAX_ROUNDS: usize = 300;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 
-/// An entry of this log never changes, so two buckets that differ in one are of different histories.
 pub(crate) const CATALOG_LOG: &str = "catalog/log/";
+const FIRST_ENTRY: &str = "catalog/log/00000000000000000001";
 
 pub(crate) struct Run {
     pub contents: Contents,
+    pub cluster: ClusterId,
     pub files: Files,
     /// The last finished backup, or nothing.
-    last: Index,
-    /// The newest copy of each object that is in place.
+    pub last: Index,
+    /// The best copy of each object that is in place: the newest intact one, if there is any.
     pub held: Index,
-    /// Why objects cannot be read.
+    /// The keys whose held copies are to be taken anew.
+    suspects: BTreeSet<String>,
+    /// The keys that the bucket has listed during this run, and those of them that have been read.
+    pub listed: BTreeSet<String>,
+    fetched: BTreeSet<String>,
+    /// Why the bucket's objects cannot be used.
     pub failures: BTreeMap<String, String>,
-    /// What is wrong with the catalog or a manifest.
-    pub fault: Option<String>,
     copied: Copied,
 }
 
-enum Fetched {
-    Saved(Entry),
-    Gone,
-    Bad(String),
-}
-
-/// Copies what the backup lacks of the bucket, while the cluster runs, and then drops what the bucket no longer
-/// has. The result holds every point that was acknowledged before it began.
+/// Copies what the backup lacks of the bucket, while the cluster runs, and then drops what the cluster no longer
+/// needs. The result holds every point that was acknowledged before it began.
 pub async fn backup(args: &BackupArgs) -> Result<Copied> {
-    let files = Files::new(&args.place)?;
+    let (files, live) = (Files::new(&args.place)?, Source::open(args).await?);
+    check_place(&files, &live).await?;
+    ensure!(!is_being_restored(live.main_bucket()).await?, "the bucket holds an unfinished restore");
     let _lock = files.lock()?;
-    let mut run = Run::resume(files, args).await?;
-    let live = Source::open(args).await?;
-    let index = match live.segment_store() {
-        Some(far) => run.catch_up_both(args, &live, far).await,
-        None => {
-            let source = live.snapshot(&args.store).await?;
-            let index = run.catch_up_one(&source).await;
-            source.release().await;
-            live.check_untiered().await.and(index)
-        }
-    };
+    let mut run = Run::resume(files, args, &live).await?;
+    let taken = run.take(args, &live).await;
     let noted = run.note_progress().await;
-    let index = index?;
+    let Candidate { mut index, gaps, has_members } = taken?;
     noted?;
 
-    let lacking = index.0.iter().filter(|(_, entry)| entry.is_none()).map(|(key, _)| key);
-    let why = |key: &String| run.failures.get(key).cloned().unwrap_or(format!("{key}: it is missing"));
-    run.failures = lacking.map(|key| (key.clone(), why(key))).collect();
-    if run.failures.is_empty() {
-        run.failures.extend(run.fault.take().map(|fault| (String::new(), fault)));
-    }
-    let is_last_whole = !run.last.0.is_empty() && run.last.0.values().all(Option::is_some);
-    if !run.failures.is_empty() && is_last_whole && !args.accept_loss {
+    let old_gaps: BTreeSet<&String> = run.last.gaps().collect();
+    if gaps.keys().any(|key| !old_gaps.contains(key)) && !run.last.0.is_empty() && !args.accept_loss {
         bail!(
-            "{}The rest is copied, but the last whole backup stays in force. Repair the bucket and run this again, \
+            "{}The rest is copied, but the last {}backup stays in force. Repair the bucket and run this again, \
              back up to a new place, or give --accept-loss",
-            describe_failures(&run.failures)
+            describe_failures(&gaps),
+            if old_gaps.is_empty() { "whole " } else { "" }
         );
     }
+    let is_rescued = |key: &&String| run.failures.contains_key(*key) || !run.listed.contains(*key);
+    let (rescued, unchanged) =
+        (index.0.keys().filter(is_rescued).count(), index.0.len().saturating_sub(run.copied.objects));
+    run.keep_outdated(&mut index).await?;
+    if run.is_left_behind(&live, has_members).await? {
+        run.files.write(&format!("{OBJECTS}{STILL_RUNNING}"), Bytes::new()).await?;
+        index.0.insert(STILL_RUNNING.into(), Some(Entry::of(&[], &Version("".into()))));
+    }
     run.finish(&index).await?;
-    ensure!(run.failures.is_empty(), "{}The backup holds all the rest", describe_failures(&run.failures));
-    Ok(Copied { unchanged: index.0.len().saturating_sub(run.copied.objects), ..run.copied })
+    ensure!(gaps.is_empty(), "{}The backup holds all the rest", describe_failures(&gaps));
+    Ok(Copied { unchanged, rescued, ..run.copied })
+}
+
+/// Refuses a place whose files the cluster, or another backup, would take for its own.
+async fn check_place(files: &Files, live: &Source) -> Result<()> {
+    for outer in [OBJECTS, INCOMING].into_iter().flat_map(|directory| files.enclosing(directory)) {
+        for index in [INDEX, OLD_INDEX, PARTIAL_INDEX] {
+            // A place that may not be read is no backup that could be brought up to date from here.
+            let is_backup = outer.read(index).await.is_ok_and(|it| it.is_some());
+            ensure!(!is_backup, "a backup cannot be kept among the objects of another");
+        }
+    }
+    // A bucket has many addresses, so it is known by what it holds.
+    let Files::Bucket(place, _) = files else { return Ok(()) };
+    let own = [
+        (Some(live.main_bucket()), FIRST_ENTRY, "own bucket"),
+        (live.segment_store(), MARK, "segment store"),
+    ];
+    for (bucket, key, name) in own.into_iter().filter_map(|(bucket, key, name)| Some((bucket?, key, name))) {
+        let found = match place.get(key).await {
+            // The keys may be for the prefix alone.
+            Err(StoreError::Refused(_)) => None,
+            found => found?,
+        };
+        if let Some(found) = found {
+            let is_same = bucket.get(key).await?.is_some_and(|own| own.body == found.body);
+            ensure!(!is_same, "a backup cannot be kept in the cluster's {name}");
+        }
+    }
+    Ok(())
 }
 
 impl Run {
-    async fn resume(files: Files, args: &BackupArgs) -> Result<Self> {
+    async fn resume(files: Files, args: &BackupArgs, live: &Source) -> Result<Self> {
         let (last, partial) = (finished_index(&files).await?, files.read(PARTIAL_INDEX).await?);
         ensure!(
             last.is_some() || partial.is_some() || files.is_empty().await?,
@@ -91,43 +121,67 @@ impl Run {
             args.place
         );
         files.make_private();
+        let earlier = last.clone().map(|index| Backup { files: files.clone(), index });
+        let cluster = (args.contents.cluster_after)(earlier, live.main_bucket().clone()).await?;
         let partial = partial.and_then(|text| Index::decode(&text).ok()).unwrap_or_default();
+        let suspects = files.read(SUSPECTS).await?.unwrap_or_default();
         let mut run = Self {
             contents: args.contents,
+            cluster,
             files,
             last: last.unwrap_or_default(),
             held: Index::default(),
+            suspects: String::from_utf8_lossy(&suspects).lines().map(String::from).collect(),
+            listed: BTreeSet::new(),
+            fetched: BTreeSet::new(),
             failures: BTreeMap::new(),
-            fault: None,
             copied: Copied::default(),
         };
         // Whatever is in `incoming/` may belong to the last backup, if that was cut off as it tidied up.
         run.settle_incoming(&run.last).await?;
         let sizes = run.files.list(OBJECTS).await?;
         let noted = partial.0.into_iter().filter(|(key, _)| run.last.get(key).is_none());
-        let is_there =
-            |(key, entry): &(String, Option<Entry>)| entry.map(|it| it.size) == sizes.get(key).copied();
-        run.held = Index(run.last.0.clone().into_iter().chain(noted).filter(is_there).collect());
+        let in_place = |(key, entry): (String, Option<Entry>)| {
+            let (entry, size) = (entry?, *sizes.get(&key)?);
+            // The index of release 0.3.0 has neither sizes nor stamps.
+            (entry.size == size || entry.stamp == 0).then_some((key, Some(Entry { size, ..entry })))
+        };
+        run.held = Index(run.last.0.clone().into_iter().chain(noted).filter_map(in_place).collect());
         run.note_progress().await?;
         Ok(run)
+    }
+
+    /// A gap may be the fault of a copy that was believed unread, so those are taken anew before it counts.
+    async fn take(&mut self, args: &BackupArgs, live: &Source) -> Result<Candidate> {
+        let candidate = self.take_once(args, live).await?;
+        let is_suspect = |key: &&String| {
+            let is_blamed = candidate.gaps.contains_key(*key)
+                || key.starts_with(CATALOG) && candidate.gaps.contains_key(WHOLE_CATALOG);
+            is_blamed && self.listed.contains(*key) && !self.fetched.contains(*key)
+        };
+        self.suspects = self.held.0.keys().filter(is_suspect).cloned().collect();
+        if self.suspects.is_empty() { Ok(candidate) } else { self.take_once(args, live).await }
+    }
+
+    async fn take_once(&mut self, args: &BackupArgs, live: &Source) -> Result<Candidate> {
+        if let Some(far) = live.segment_store() {
+            return self.catch_up_both(args, live, far).await;
+        }
+        let source = live.snapshot(&args.store).await?;
+        let index = source.kept_during(self.catch_up(&source)).await;
+        source.release().await;
+        live.check_untiered().await?;
+        self.complete(index?).await
     }
 
     async fn note_progress(&self) -> Result<()> {
         self.files.commit(PARTIAL_INDEX, self.held.encode()).await
     }
 
-    /// [`Self::catch_up`], where `source` lists the segments too.
-    pub(crate) async fn catch_up_one(&mut self, source: &Source) -> Result<Index> {
-        let mut index = self.catch_up(source).await?;
-        self.add_needed(&mut index).await;
-        Ok(index)
-    }
-
     /// Copies until one whole state of the bucket is held, and returns its index.
     pub(crate) async fn catch_up(&mut self, source: &Source) -> Result<Index> {
         for _ in 0..MAX_ROUNDS {
             let listing = source.list("").await?;
-            ensure!(!listing.contains_key(RESTORE_MARKER), "the bucket holds an unfinished restore");
             let has_log = |key: &String| key.starts_with(CATALOG_LOG);
             ensure!(
                 listing.keys().any(has_log) || !self.last.0.keys().any(has_log),
@@ -150,7 +204,8 @@ impl Run {
 
     /// Whether this very version of an object is held, or has been found unreadable.
     pub(crate) fn has_dealt_with(&self, key: &str, listed: &Listed) -> bool {
-        self.held.get(key).is_some_and(|it| it.stamp == stamp(&listed.version))
+        let is_current = |it: Entry| it.stamp == stamp(&listed.version) && !it.is_damaged;
+        self.held.get(key).is_some_and(is_current) && !self.suspects.contains(key)
             || self.failures.contains_key(key)
     }
 
@@ -161,41 +216,46 @@ impl Run {
 
     /// Copies what is new in `listing`, and returns its index unless an object changed or went meanwhile.
     pub(crate) async fn copy(&mut self, source: &Source, listing: &Listing) -> Result<Option<Index>> {
-        // The catalog comes first, since it shows whether this is the cluster that the backup is of.
-        let (log, rest): (Vec<_>, Vec<_>) = (listing.keys())
-            .filter(|key| !self.has_dealt_with(key, &listing[*key]))
-            .partition(|key| key.starts_with(CATALOG_LOG));
-        let (files, last, mut noted) = (&self.files, &self.last, Instant::now());
-        let mut gone_hints = Vec::new();
-        for keys in [log, rest] {
-            let fetch = async |key| (key, fetch(source, files, last, key).await);
-            let mut fetches = stream::iter(keys.into_iter().map(String::as_str))
-                .map(fetch)
-                .buffer_unordered(CONCURRENT_COPIES);
-            while let Some((key, fetched)) = fetches.next().await {
-                match fetched? {
-                    Fetched::Saved(entry) => {
-                        self.held.0.insert(key.to_owned(), Some(entry));
-                        self.copied.objects += 1;
-                        self.copied.bytes += entry.size;
-                    }
-                    Fetched::Gone => gone_hints.extend(is_hint(key).then_some(key)),
-                    Fetched::Bad(reason) => {
-                        self.held.0.remove(key);
-                        self.failures.insert(key.to_owned(), format!("{key}: {reason}"));
-                    }
+        self.listed.extend(listing.keys().cloned());
+        let keys = listing.iter().filter(|(key, listed)| !self.has_dealt_with(key, listed));
+        let keys: Vec<_> = keys.map(|(key, _)| (key.as_str(), self.held.get(key))).collect();
+        let fetcher = Fetcher {
+            source,
+            files: &self.files,
+            last: &self.last,
+            contents: self.contents,
+            cluster: self.cluster,
+        };
+        let fetch = async |(key, held)| (key, fetcher.fetch(key, held).await);
+        let mut fetches = stream::iter(keys).map(fetch).buffer_unordered(CONCURRENT_COPIES);
+        let (mut gone_hints, mut noted) = (Vec::new(), Instant::now());
+        while let Some((key, fetched)) = fetches.next().await {
+            match fetched? {
+                Fetched::Saved(entry) => {
+                    self.held.0.insert(key.to_owned(), Some(entry));
+                    self.copied.objects += 1;
+                    self.copied.bytes += entry.size;
                 }
-                if noted.elapsed() >= NOTE_PROGRESS_EVERY {
-                    files.commit(PARTIAL_INDEX, self.held.encode()).await?;
-                    noted = Instant::now();
+                Fetched::Gone => gone_hints.extend(is_hint(key).then_some(key)),
+                Fetched::Bad(reason, best) => {
+                    self.held.0.remove(key);
+                    self.held.0.extend(best.map(|best| (key.to_owned(), Some(best))));
+                    self.failures.insert(key.to_owned(), format!("{key}: {reason}"));
                 }
+            }
+            self.suspects.remove(key);
+            self.fetched.insert(key.to_owned());
+            if noted.elapsed() >= NOTE_PROGRESS_EVERY {
+                self.files.commit(PARTIAL_INDEX, self.held.encode()).await?;
+                noted = Instant::now();
             }
         }
         let line = |key: &String| match self.held.get(key) {
+            _ if self.failures.contains_key(key) => Some((key.clone(), None)),
             Some(entry) if is_hint(key) || entry.stamp == stamp(&listing[key].version) => {
                 Some((key.clone(), Some(entry)))
             }
-            _ => self.failures.contains_key(key).then(|| (key.clone(), None)),
+            _ => None,
         };
         let wanted = listing.keys().filter(|key| !gone_hints.contains(&key.as_str()));
         Ok(wanted.map(line).collect::<Option<_>>().map(Index))
@@ -210,7 +270,7 @@ impl Run {
         if let Some(text) = index.encode_old() {
             self.files.commit(OLD_INDEX, text).await?;
         }
-        self.files.remove([PARTIAL_INDEX.to_owned()]).await
+        self.files.remove([SUSPECTS, PARTIAL_INDEX].map(String::from)).await
     }
 
     /// Moves the files of `incoming/` that the finished `index` names to their places, and drops the others.
@@ -230,30 +290,4 @@ impl Run {
         self.note_progress().await?;
         self.files.remove(incoming.iter().map(|key| format!("{INCOMING}{key}"))).await
     }
-}
-
-async fn fetch(source: &Source, files: &Files, last: &Index, key: &str) -> Result<Fetched> {
-    if !can_name_a_file(key) {
-        return Ok(Fetched::Bad("it cannot be the name of a file".into()));
-    }
-    let object = match source.get(key).await {
-        Ok(Some(object)) => object,
-        Ok(None) => return Ok(Fetched::Gone),
-        Err(error) if source.answers().await => return Ok(Fetched::Bad(error.to_string())),
-        Err(error) => return Err(error.into()),
-    };
-    let entry = Entry::of(&object.body, &object.version);
-    let before = last.get(key);
-    ensure!(
-        !key.starts_with(CATALOG_LOG) || before.is_none_or(|before| before.sum == entry.sum),
-        "the backup is of another cluster, or the bucket's {key} is damaged; back up to a new place"
-    );
-    if before.is_some_and(|before| before.sum == entry.sum)
-        && files.read(&format!("{OBJECTS}{key}")).await?.is_some_and(|held| held == object.body)
-    {
-        return Ok(Fetched::Saved(entry));
-    }
-    let folder = if before.is_some() { INCOMING } else { OBJECTS };
-    files.write(&format!("{folder}{key}"), object.body).await?;
-    Ok(Fetched::Saved(entry))
 }

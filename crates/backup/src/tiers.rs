@@ -8,6 +8,7 @@ use windlass_blob::pairing::SEGMENTS;
 use windlass_blob::{Bucket, Listed};
 
 use crate::BackupArgs;
+use crate::contents::Candidate;
 use crate::index::Index;
 use crate::source::{Listing, Source};
 use crate::take::Run;
@@ -27,20 +28,22 @@ impl Run {
         args: &BackupArgs,
         live: &Source,
         far: &Bucket,
-    ) -> Result<Index> {
+    ) -> Result<Candidate> {
         self.copy(live, &by_key(far.list(SEGMENTS, None).await?)).await?;
         let mut missed_before = BTreeSet::new();
         for _ in 0..MAX_SNAPSHOTS {
             let source = live.snapshot(&args.store).await?;
             if !source.is_snapshot() {
-                return self.catch_up_one(live).await;
+                let index = self.catch_up(live).await?;
+                return self.complete(index).await;
             }
-            let tried = self.try_snapshot(&source, far).await;
+            let tried = source.kept_during(self.try_snapshot(&source, far)).await;
             source.release().await;
-            let (index, missed) = tried?;
+            let candidate = self.complete(tried?).await?;
+            let missed: BTreeSet<String> = candidate.gaps.keys().cloned().collect();
             // One that was gone before this snapshot was taken is lost, and waiting will not bring it.
             if missed.is_subset(&missed_before) {
-                return Ok(index);
+                return Ok(candidate);
             }
             missed_before = missed;
         }
@@ -49,19 +52,8 @@ impl Run {
         )
     }
 
-    /// The index of a snapshot and its segments, and those of them that could not be had.
-    async fn try_snapshot(&mut self, source: &Source, far: &Bucket) -> Result<(Index, BTreeSet<String>)> {
-        let segments = by_key(far.list(SEGMENTS, None).await?);
-        self.copy(source, &segments).await?;
-        let mut index = self.catch_up(source).await?;
-        let missed = self.add_needed(&mut index).await;
-        if self.fault.is_some() {
-            // Any segment may then be what a repair will need.
-            for (key, entry) in segments.into_keys().filter_map(|key| self.held.get(&key).map(|it| (key, it)))
-            {
-                index.0.entry(key).or_insert(Some(entry));
-            }
-        }
-        Ok((index, missed))
+    async fn try_snapshot(&mut self, source: &Source, far: &Bucket) -> Result<Index> {
+        self.copy(source, &by_key(far.list(SEGMENTS, None).await?)).await?;
+        self.catch_up(source).await
     }
 }

@@ -7,6 +7,7 @@ mod backend;
 mod bucket;
 mod kind;
 mod memory;
+mod restoring;
 pub mod s3;
 mod throttle;
 mod tiers;
@@ -16,12 +17,8 @@ pub use backend::{Backend, BackendError, Condition, Listed, Object, Page, Versio
 pub use bucket::{Bucket, Created, StoreError, Swapped};
 pub use kind::StoreKind;
 pub use memory::{MemoryBackend, listed_in};
+pub use restoring::{RESTORE_MARKER, RESTORED_KEY, is_being_restored};
 pub use tiers::{Segments, pairing};
 
-/// A restore puts this key first and deletes it last. It sorts after every entry of the catalog's log, so no
-/// node of any release starts on a bucket that holds it.
-pub const RESTORE_MARKER: &str = "catalog/log/restoring";
-
-/// A restore leaves a new random body here as it opens the bucket, to show that the bucket went back on purpose.
-/// No backup holds it.
-pub const RESTORED_KEY: &str = "cluster/restored";
+/// A backup has under this, and then its key, the last copy that it took of a manifest which the bucket has lost.
+pub const OUTDATED: &str = "outdated/";

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use windlass_base::{ClusterId, Level, Sequence};
-use windlass_blob::{Bucket, Object, RESTORE_MARKER, Version};
+use windlass_blob::{Bucket, Object, RESTORE_MARKER, Version, is_being_restored};
 use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
 use windlass_catalog::{Entry, ReplayError};
 
@@ -137,7 +137,11 @@ pub async fn replay_whole(
 
 /// The log's last key, if it lies past this entry's.
 pub(crate) async fn last_key_after(bucket: &Bucket, entry: Sequence) -> Result<Option<String>, LogError> {
-    Ok(bucket.list(LOG_DIRECTORY, Some(&entry_key(entry))).await?.pop().map(|listed| listed.key))
+    let mut keys = bucket.list(LOG_DIRECTORY, Some(&entry_key(entry))).await?.into_iter().map(|it| it.key);
+    Ok(match keys.next_back() {
+        Some(last) if last == RESTORE_MARKER && !is_being_restored(bucket).await? => keys.next_back(),
+        last => last,
+    })
 }
 
 pub(crate) fn hole(missing: Sequence, later: &str) -> Halt {

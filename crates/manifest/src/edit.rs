@@ -25,11 +25,12 @@ pub enum Edit {
     /// Puts `outputs` in the place of `inputs[anchor]`, and removes all of `inputs`, which are in order. The
     /// outputs get the mark that all inputs have.
     Replace { inputs: Vec<Part>, anchor: usize, outputs: Vec<Part> },
-    /// Adds segments of rollups, and gives raw parts the marks that they have in `rolled`.
-    RollUp { rolled: Vec<Part>, parts: Vec<Part> },
+    /// Adds segments of rollups, and gives raw parts the marks that they have in `rolled`. They were computed from
+    /// `inputs`, with the marks that those have there.
+    RollUp { inputs: Vec<Part>, rolled: Vec<Part>, parts: Vec<Part> },
 }
 
-/// An edit names a part that the manifest does not list.
+/// An edit names a part that the manifest does not list, or not as the edit knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outdated;
 
@@ -57,9 +58,17 @@ impl Manifest {
                 self.append(parts);
             }
             Edit::Replace { inputs, anchor, outputs } => self.replace(inputs, *anchor, outputs)?,
-            Edit::RollUp { rolled, parts } => {
-                let marks: HashMap<_, _> =
-                    rolled.iter().map(|it| ((it.file(), it.visible.start), it.rolled)).collect();
+            Edit::RollUp { inputs, rolled, parts } => {
+                let marks_of = |parts: &[Part]| -> HashMap<_, _> {
+                    parts.iter().map(|it| ((it.file(), it.visible.start), it.rolled)).collect()
+                };
+                let (listed, marks) = (marks_of(&self.parts), marks_of(rolled));
+                // A repair has unlisted an input or cleared its mark, unless a put whose reply was lost has set it.
+                let is_as_read =
+                    |(id, mark)| listed.get(&id).is_some_and(|it| *it == mark || Some(it) == marks.get(&id));
+                if !marks_of(inputs).into_iter().all(is_as_read) {
+                    return Err(Outdated);
+                }
                 for part in &mut self.parts {
                     part.rolled =
                         marks.get(&(part.file(), part.visible.start)).copied().unwrap_or(part.rolled);

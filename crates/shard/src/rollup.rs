@@ -15,6 +15,7 @@ use windlass_scan::TimeRange;
 use windlass_segment::Rolled;
 
 use crate::cache::StoredSegment;
+use crate::error::Fenced;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::{Error, compact, sweep};
@@ -162,8 +163,13 @@ async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<bool, Error
         sweep::delete_segments(owner, tenure.shard.database, parts.iter().map(Part::file)).await;
         return Err(compact::explain(&raw, error).await);
     }
-    let is_fenced = tenure.commit(owner, Edit::RollUp { rolled, parts }, |_| {}).await.is_err();
-    Ok(is_fenced || before == wanted)
+    let inputs = raw.iter().map(|segment| segment.part.clone()).collect();
+    match tenure.commit(owner, Edit::RollUp { inputs, rolled, parts }, |_| {}).await {
+        Ok(true) => Ok(before == wanted),
+        // A repair came first. The next step must begin from what that has left.
+        Ok(false) => Ok(tenure.commit(owner, Edit::Touch, |_| {}).await.is_err()),
+        Err(Fenced) => Ok(true),
+    }
 }
 
 /// The last entry that created a rollup or deleted rows.

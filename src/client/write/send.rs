@@ -138,11 +138,8 @@ impl Load {
     }
 
     async fn create_database(&self, name: &str, policy: &str) -> Result<()> {
-        let quoted = |name: &str| format!("\"{}\"", name.replace('\\', "\\\\").replace('"', "\\\""));
-        let statement = format!("CREATE DATABASE {} WITH NAME {}", quoted(name), quoted(policy));
-        let request = self.client.request(Method::POST, "/query").form(&[("q", statement)]);
-        let answer: Value = self.client.json(request).await?;
-        answer["results"][0]["error"].as_str().map_or(Ok(()), |error| bail!("{error}"))
+        let [name, policy] = [name, policy].map(Client::quoted);
+        self.client.carry_out(&format!("CREATE DATABASE {name} WITH NAME {policy}")).await
     }
 
     fn report(&mut self, name: &str, chunk: &Chunk, refusal: &Value) {

@@ -43,12 +43,20 @@ pub(crate) struct SegmentStore {
     /// For messages.
     place: String,
     standing: Mutex<Standing>,
+    /// The ID of the mark that it last showed as the chosen one.
+    proven: Mutex<Option<u64>>,
     postponed_deletes: Mutex<Vec<String>>,
 }
 
 impl SegmentStore {
     pub fn new(bucket: Bucket, place: String) -> Self {
-        Self { bucket, place, standing: Mutex::new(Standing::Unused), postponed_deletes: Mutex::default() }
+        Self {
+            bucket,
+            place,
+            standing: Mutex::new(Standing::Unused),
+            proven: Mutex::default(),
+            postponed_deletes: Mutex::default(),
+        }
     }
 
     fn reach(&self, standing: Standing) {
@@ -140,15 +148,25 @@ impl<'a> Segments<'a> {
         if !self.are_tiered() {
             return self.main.put(key, body).await;
         }
-        self.ask(|store| store.put(key, body)).await?;
+        self.put_far(key, body).await?;
         self.main.delete(key).await
+    }
+
+    /// Fails unless the segment store is still the cluster's once it has the segment. One that was given up for lost
+    /// may come back.
+    async fn put_far(self, key: &str, body: Bytes) -> Result<(), StoreError> {
+        self.ask(|store| store.put(key, body)).await?;
+        match self.store {
+            Some(store) => store.confirm(self.main).await,
+            None => Ok(()),
+        }
     }
 
     /// Puts a new segment in the segment store, and returns false if that did not take it promptly.
     pub async fn offer(self, key: &str, body: Bytes) -> bool {
         let patience = AWAY_AFTER + Duration::from_secs_f64(body.len() as f64 / SLOWEST_BYTES_PER_SECOND);
-        let put = self.ask(|store| store.put(key, body));
-        self.are_tiered() && !self.is_away() && matches!(timeout(patience, put).await, Ok(Ok(Some(()))))
+        let put = self.put_far(key, body);
+        self.are_tiered() && !self.is_away() && matches!(timeout(patience, put).await, Ok(Ok(())))
     }
 
     fn is_away(self) -> bool {
@@ -184,6 +202,11 @@ impl<'a> Segments<'a> {
     /// How long this process has been asking the segment store without getting any answer.
     pub fn silence(self) -> Duration {
         self.store.map_or(Duration::ZERO, |store| store.bucket.silence())
+    }
+
+    /// The bucket that this process was given as a segment store, whatever it holds.
+    pub fn given_store(self) -> Option<&'a Bucket> {
+        self.store.map(|store| &store.bucket)
     }
 
     /// The segment store by itself, if the cluster's segments are there.

@@ -5,11 +5,12 @@
 //! | [`PAIRING`], in the main bucket | A random ID, the members' offers, and the segment store once it is chosen |
 //! | [`GUARD`], in the main bucket | Nothing. Older releases cannot back this key up, and so fail |
 //! | [`MARK`], in the segment store | The pairing's ID, and a random one of its own |
+//! | [`MARK`], in the main bucket | The same two of the chosen store, by which a repair knows it if the pairing is lost |
 //!
 //! A member that was given a segment store marks it, and offers the mark's ID. When a catalog that was read after
 //! the pairing has no member but those that offered one ID, a compare-and-set makes the choice, for good. A node
 //! that joins meanwhile changes the pairing before it serves, so either that compare-and-set fails or the node
-//! learns of it. A backup holds none of the three, so a restored copy never shares the original's segment store.
+//! learns of it. A backup holds none of these, so a restored copy never shares the original's segment store.
 
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use tokio::time::timeout;
 use windlass_base::{ClusterId, DecodeError, Env, Incarnation, Level, Reader, Seal, Writer};
 
 use super::{SegmentStore, Standing};
-use crate::{Bucket, Created, StoreError, Swapped, Version};
+use crate::{Bucket, Created, Object, StoreError, Swapped, Version};
 
 pub const PAIRING: &str = "cluster/segment-store";
 pub const GUARD: &str = "cluster/the segments are in a second bucket\nback up with 0.5.0 or later";
@@ -27,6 +28,7 @@ pub const MARK: &str = "segment-store";
 
 const PAIRING_MAGIC: [u8; 4] = *b"WLSP";
 const MARK_MAGIC: [u8; 4] = *b"WLSM";
+const COPY_OF_MARK_MAGIC: [u8; 4] = *b"WLSC";
 
 /// A bucket that has either folder is, or was, some cluster's.
 const USED_FOLDERS: [&str; 2] = ["catalog/", SEGMENTS];
@@ -109,27 +111,46 @@ fn mismatch<T>(why: String) -> Result<T, PairingError> {
     Err(PairingError::Mismatch(why))
 }
 
+fn decode(object: Object) -> Option<(Pairing, Version)> {
+    Some((Pairing::decode(Seal::inspect(PAIRING_MAGIC, &object.body).ok()?.1).ok()?, object.version))
+}
+
 async fn read(bucket: &Bucket) -> Result<Option<(Pairing, Version)>, PairingError> {
     let (guard, mut found) = try_join(bucket.get(GUARD), bucket.get(PAIRING)).await?;
     if guard.is_some() && found.is_none() {
         // Both may have been put between the two answers.
         found = bucket.get(PAIRING).await?;
     }
-    let decode = |body: &[u8]| Pairing::decode(Seal::inspect(PAIRING_MAGIC, body).ok()?.1).ok();
     match found {
         None if guard.is_none() => Ok(None),
-        Some(object) if let Some(pairing) = decode(&object.body) => Ok(Some((pairing, object.version))),
-        _ => mismatch(format!("{PAIRING}, which names the segment store, is missing or damaged; {MEND}")),
+        Some(object) if let Some(read) = decode(object.clone()) => Ok(Some(read)),
+        _ => lacks_the_pairing(),
     }
+}
+
+fn lacks_the_pairing<T>() -> Result<T, PairingError> {
+    mismatch(format!("{PAIRING}, which names the segment store, is missing or damaged; {MEND}"))
+}
+
+async fn read_mark(bucket: &Bucket, magic: [u8; 4]) -> Result<Option<(ClusterId, Mark)>, StoreError> {
+    Ok(bucket.get(MARK).await?.and_then(|object| {
+        let (seal, body) = Seal::inspect(magic, &object.body).ok()?;
+        Some((seal.cluster, Mark::decode(body).ok()?))
+    }))
 }
 
 impl SegmentStore {
     async fn mark(&self) -> Result<Option<(ClusterId, Mark)>, StoreError> {
-        let object = self.bucket.get(MARK).await.map_err(|error| self.blame(error))?;
-        Ok(object.and_then(|object| {
-            let (seal, body) = Seal::inspect(MARK_MAGIC, &object.body).ok()?;
-            Some((seal.cluster, Mark::decode(body).ok()?))
-        }))
+        read_mark(&self.bucket, MARK_MAGIC).await.map_err(|error| self.blame(error))
+    }
+
+    /// Fails if a repair has chosen another bucket. A pairing that is lost does not stop a running node.
+    pub(super) async fn confirm(&self, main: &Bucket) -> Result<(), StoreError> {
+        let Some((pairing, _)) = main.get(PAIRING).await?.and_then(decode) else { return Ok(()) };
+        if pairing.chosen.as_ref().is_none_or(|(id, _)| Some(*id) == *self.proven.lock()) {
+            return Ok(());
+        }
+        self.check(Some(&pairing)).await.map(drop).map_err(|error| StoreError::Unavailable(error.to_string()))
     }
 
     async fn has_any(&self, folder: &str) -> Result<bool, StoreError> {
@@ -146,6 +167,7 @@ impl SegmentStore {
         // After the listing, since the mark comes before any segment.
         match (self.mark().await?.map(|(_, mark)| mark), chosen) {
             (Some(mark), Some((id, _))) if mark.id == *id => {
+                *self.proven.lock() = Some(mark.id);
                 self.reach(Standing::InUse);
                 Ok(Some(mark))
             }
@@ -174,7 +196,20 @@ fn lacks_the_setting<T>(place: &str) -> Result<T, PairingError> {
 
 /// For a command that is no member: lets `bucket` reach the cluster's segments, or says why it cannot.
 pub async fn attach(bucket: &Bucket) -> Result<(), PairingError> {
-    let Some((pairing, _)) = read(bucket).await? else { return Ok(()) };
+    let Some((pairing, _)) = read(bucket).await? else {
+        // The guard may have been lost together with the pairing.
+        let is_paired = match bucket.segments().store {
+            _ if read_mark(bucket, COPY_OF_MARK_MAGIC).await?.is_some() => true,
+            Some(store) => store.mark().await?.is_some() && store.has_any(SEGMENTS).await?,
+            None => false,
+        };
+        return match is_paired {
+            // It may have been made since it was looked for.
+            true if read(bucket).await?.is_some() => Box::pin(attach(bucket)).await,
+            true => lacks_the_pairing(),
+            false => Ok(()),
+        };
+    };
     match (bucket.segments().store, &pairing.chosen) {
         (_, None) => Ok(()),
         (None, Some((_, place))) => lacks_the_setting(place),
@@ -298,7 +333,10 @@ impl Pairer {
     ) -> Result<(), StoreError> {
         self.bucket.put(GUARD, Bytes::new()).await?;
         let chosen = Some((mark.id, store.place.clone()));
-        self.write(Pairing { id: mark.pairing, chosen, ..Pairing::default() }, base).await.map(drop)
+        if self.write(Pairing { id: mark.pairing, chosen, ..Pairing::default() }, base).await? {
+            self.bucket.put(MARK, self.seal(COPY_OF_MARK_MAGIC, |out| mark.encode(out))).await?;
+        }
+        Ok(())
     }
 
     /// Pairs a main bucket on which no node can start with its segment store, which must be empty or already its own.
@@ -310,13 +348,26 @@ impl Pairer {
     /// segments is marked only if `accept_loss`, since it is more likely the wrong one.
     pub async fn mend(&self, accept_loss: bool) -> Result<Option<&'static str>, PairingError> {
         let Some(store) = self.bucket.segments().store else { return Ok(None) };
+        let base = self.bucket.get(PAIRING).await?.map(|object| object.version);
         match (read(&self.bucket).await, store.mark().await?) {
-            (Err(PairingError::Mismatch(_)), Some((cluster, mark))) if cluster == self.cluster => {
-                let base = self.bucket.get(PAIRING).await?.map(|object| object.version);
+            (Err(PairingError::Store(error)), _) => Err(error.into()),
+            (found @ (Err(_) | Ok(None)), Some((cluster, mark))) if cluster == self.cluster => {
+                // A restored copy has the ID of the cluster that it is a copy of.
+                let is_ours = match read_mark(&self.bucket, COPY_OF_MARK_MAGIC).await? {
+                    Some((_, own)) => own.pairing == mark.pairing,
+                    None => found.is_err() || !self.has_segments().await?,
+                };
+                if !is_ours {
+                    return mismatch(format!(
+                        "{} may be the segment store of a cluster that this one is a copy of, or the other way round; \
+                         check --segment-store",
+                        store.place
+                    ));
+                }
                 self.choose(store, mark, base.as_ref()).await?;
                 Ok(Some(PAIRING))
             }
-            (Ok(Some((Pairing { id: pairing, chosen: Some((id, _)), .. }, _))), None) => {
+            (Ok(Some((Pairing { id: pairing, chosen: Some(_), .. }, _))), None) => {
                 if store.has_any(USED_FOLDERS[0]).await? || !(accept_loss || store.has_any(SEGMENTS).await?) {
                     return mismatch(format!(
                         "{} is not marked as this cluster's segment store, and holds no segments or is a main \
@@ -324,11 +375,23 @@ impl Pairer {
                         store.place
                     ));
                 }
-                store.bucket.put(MARK, self.seal(MARK_MAGIC, |out| Mark { pairing, id }.encode(out))).await?;
+                // With a new ID, the bucket that had the mark no longer passes for the segment store.
+                let mark = Mark { pairing, id: self.env.random() };
+                self.choose(store, mark, base.as_ref()).await?;
+                store.bucket.put(MARK, self.seal(MARK_MAGIC, |out| mark.encode(out))).await?;
                 Ok(Some(MARK))
+            }
+            // Back to a bucket that was replaced by mistake.
+            (Ok(Some((pairing, _))), Some((_, mark))) if accept_loss && mark.pairing == pairing.id => {
+                self.choose(store, mark, base.as_ref()).await?;
+                Ok(Some(PAIRING))
             }
             _ => Ok(None),
         }
+    }
+
+    async fn has_segments(&self) -> Result<bool, StoreError> {
+        Ok(self.bucket.list(SEGMENTS, None).await?.iter().any(|it| !it.key.ends_with("/manifest")))
     }
 }
 

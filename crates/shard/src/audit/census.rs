@@ -1,13 +1,15 @@
 //! The catalog and every shard's manifest, which together say which objects must exist.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use windlass_base::{DatabaseId, Env, ShardId, TableId};
-use windlass_blob::Bucket;
+use windlass_blob::pairing::{self, PairingError};
+use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::{Catalog, Manifested, PartState, SUPPORTED_LEVEL, Shard};
-use windlass_log::stored::{read_entries, read_root};
+use windlass_log::stored::{read_entries, read_root, replay_whole};
 use windlass_log::{Halt, LogError};
 use windlass_manifest::{Inheritance, Manifest};
 
@@ -28,6 +30,11 @@ pub(super) struct Census {
     pub bucket: Bucket,
     pub catalog: Catalog,
     pub catalog_fault: Option<String>,
+    /// Whether the log has entries past a hole, so that `catalog` does not say what the objects hold.
+    pub is_behind: bool,
+    /// The segments that have been read and found intact, which a later check passes over.
+    pub intact: Mutex<BTreeSet<String>>,
+    was_tiered: bool,
     /// As of the census's first catalog. `None` if that was damaged.
     tables: Option<BTreeMap<DatabaseId, Vec<Table>>>,
     contents: Vec<Contents>,
@@ -53,7 +60,18 @@ impl Census {
             Err(error) => return Err(error.into()),
         };
         let (env, bucket) = (env.clone(), bucket.clone());
-        let mut census = Self { env, bucket, catalog, catalog_fault, tables, contents: Vec::new() };
+        let (was_tiered, intact, contents) = (bucket.segments().are_tiered(), Mutex::default(), Vec::new());
+        let mut census = Self {
+            env,
+            bucket,
+            catalog,
+            catalog_fault,
+            is_behind: false,
+            intact,
+            was_tiered,
+            tables,
+            contents,
+        };
         census.refresh().await?;
         Ok(census)
     }
@@ -66,10 +84,29 @@ impl Census {
             self.catalog = applied.map_err(|error| LogError::from(Halt::from(error)))?;
         }
         drop(entries);
+        let end = self.catalog.sequence();
+        self.is_behind = match replay_whole(&self.bucket, end, async { Ok(end) }).await {
+            Err(LogError::Halted(Halt::Damaged(why))) => {
+                self.catalog_fault.get_or_insert(why);
+                true
+            }
+            whole => whole.map(|()| false)?,
+        };
         let known = self.catalog.manifested();
         let reads: Vec<_> = self.catalog.shards().map(|shard| self.read(shard.clone(), &known)).collect();
         self.contents = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await?;
         Ok(())
+    }
+
+    /// Fails if segments have begun to leave the main bucket, since those that were not found may only have moved.
+    pub async fn check_pairing(&self) -> Result<(), Error> {
+        let why = match pairing::attach(&self.bucket).await {
+            Err(PairingError::Store(error)) => return Err(error.into()),
+            Err(PairingError::Mismatch(why)) => why,
+            Ok(()) if self.bucket.segments().are_tiered() == self.was_tiered => return Ok(()),
+            Ok(()) => "the cluster has just begun to use its segment store; run this again".into(),
+        };
+        Err(StoreError::Unavailable(why).into())
     }
 
     async fn read(&self, shard: Arc<Shard>, known: &Manifested) -> Result<Contents, Error> {

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use windlass_base::{DatabaseId, Incarnation, ShardId};
+use windlass_base::{DatabaseId, Incarnation, Sequence, ShardId};
 use windlass_batch::{Batch, BatchId};
 use windlass_manifest::{Slot, Unflushed};
 
 use super::census::{Census, READS_AT_ONCE};
+use super::reading::Read;
 use super::{Finding, Object, Report, add_rows};
 use crate::layout::wal_key;
 use crate::wal::Survey;
@@ -44,17 +45,22 @@ async fn check_wal(
     let end = logs.iter().map(|(_, log)| until(log)).max().unwrap_or(from);
     let slots = (first.0.0..end.0).map(Slot).filter(|&slot| readers(slot).next().is_some());
     let get =
-        |slot| async move { Ok::<_, Error>((slot, census.bucket.get(&wal_key(incarnation, slot)).await?)) };
+        |slot| async move { Ok::<_, Error>((slot, census.read_object(&wal_key(incarnation, slot)).await?)) };
     let (mut objects, mut is_kept) = (stream::iter(slots).map(get).buffered(READS_AT_ONCE), false);
     while let Some((slot, object)) = objects.try_next().await? {
         let (id, key) =
             (Identity { cluster: census.catalog.cluster(), incarnation, slot }, wal_key(incarnation, slot));
         let (mut damage, mut hit) = (Damage::missing(&key), Vec::new());
+        let object = match object {
+            Read::Gone => None,
+            Read::Withheld(why) => Some((Err(why.to_string()), Bytes::new())),
+            Read::Found(body) => Some((format::decode_index(id, &body).map_err(|it| it.to_string()), body)),
+        };
         report.wal_objects += usize::from(object.is_some());
-        match object.map(|object| (format::decode_index(id, &object.body), object.body)) {
+        match object {
             None => hit.extend(readers(slot).filter(|(_, log)| is_kept && has_landed(slot, until(log)))),
             Some((Err(error), _)) => {
-                (damage, hit) = (Damage::unreadable(key, error), readers(slot).collect())
+                (damage, hit) = (Damage::unreadable(&key, error), readers(slot).collect())
             }
             Some((Ok(index), body)) => {
                 for reader @ (_, log) in readers(slot) {
@@ -68,6 +74,9 @@ async fn check_wal(
                 }
             }
         }
+        if is_kept || !hit.is_empty() {
+            report.needed.insert(key);
+        }
         if !hit.is_empty() {
             let mut holds = Vec::new();
             hit.iter().for_each(|&&(shard, _)| add_rows(&mut holds, census.rows_of(shard)));
@@ -79,6 +88,11 @@ async fn check_wal(
 
 pub(super) fn is_sound(id: Identity, object: &Bytes) -> bool {
     format::decode_index(id, object).is_ok_and(|index| index.iter().all(|entry| entry.rows(object).is_ok()))
+}
+
+/// The newest catalog under which any of its batches was resolved.
+pub(super) fn stamp(id: Identity, object: &Bytes) -> Sequence {
+    format::decode_index(id, object).iter().flatten().map(|entry| entry.stamp).max().unwrap_or_default()
 }
 
 /// A WAL object with those batches of `damaged` that are intact.

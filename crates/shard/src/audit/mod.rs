@@ -5,13 +5,18 @@
 //! compare-and-set, and its owner takes the change up.
 
 mod census;
+mod copies;
+mod give_up;
+mod history;
 mod logs;
+mod needs;
+mod reading;
 mod rebuild;
 mod repair;
 mod segments;
 mod slots;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 use windlass_base::{DatabaseId, Env, ShardId, TableId};
@@ -21,6 +26,8 @@ use windlass_scan::TimeRange;
 use windlass_stream::slot::SlotId;
 
 use self::census::Census;
+pub use self::history::{Kinship, cluster_of, kinship};
+pub use self::needs::{Needs, fault_in, needs};
 pub use self::repair::{Outcome, Repair};
 use crate::wal::format::Identity;
 use crate::{Damage, Error};
@@ -56,6 +63,8 @@ pub struct Report {
     pub wal_objects: usize,
     /// In key order.
     pub findings: Vec<Finding>,
+    /// The keys of the segments and WAL objects that are needed.
+    needed: BTreeSet<String>,
 }
 
 /// An object that is needed, and is missing or damaged.
@@ -97,15 +106,6 @@ pub async fn verify(env: &Env, bucket: &Bucket, depth: Depth) -> Result<Report, 
     Ok(verify_with(&mut Census::take(env, bucket).await?, depth).await?)
 }
 
-/// The keys of the segments that the bucket's shards read. It fails if the catalog or a manifest is damaged.
-pub async fn needed_segments(env: &Env, bucket: &Bucket) -> Result<BTreeSet<String>, Unfinished> {
-    let census = Census::take(env, bucket).await?;
-    match census.catalog_fault.clone().or(census.unknown().next().map(|(_, damage)| damage.to_string())) {
-        Some(why) => Err(Unfinished(why)),
-        None => Ok(segments::needed(&census).await?.into_values().flat_map(BTreeMap::into_keys).collect()),
-    }
-}
-
 /// Whether `key` names a segment.
 pub fn is_segment(key: &str) -> bool {
     crate::layout::database_of(key).is_some() && windlass_manifest::FileId::parse(key).is_some()
@@ -131,6 +131,7 @@ async fn check(census: &Census, depth: Depth, only: Option<&BTreeSet<String>>) -
     logs::check(census, &mut report).await?;
     slots::check(census, only, &mut report).await?;
     segments::check(census, depth, only, &mut report).await?;
+    census.check_pairing().await?;
     Ok(report)
 }
 

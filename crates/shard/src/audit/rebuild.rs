@@ -1,82 +1,93 @@
 //! Making a lost manifest anew from the objects that it listed.
 //!
 //! A segment's key gives its rank, and its bytes give nearly all of its summary. What they do not give is filled in so
-//! that no row is lost, and each way in which an answer could then differ is a *doubt*.
+//! that no row is lost, and each way in which an answer could then differ is a *doubt*. There is always one, since
+//! nothing but the manifest said how many segments there were.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-use windlass_base::{Epoch, Sequence, ShardId};
+use windlass_base::{Epoch, Sequence, ShardId, TableId};
 use windlass_catalog::{Shard, ShardRange};
 use windlass_manifest::{FileId, Manifest, Part, Rank, Unflushed};
 use windlass_segment::{SegmentFormat, Summary, inspect};
 
 use super::census::Census;
+use super::copies::Copies;
 use crate::Error;
 use crate::claim::upgrade;
 use crate::layout::{WAL_ROOT, parse_wal_key, shard_directory};
 use crate::wal::format::{self, Identity};
 
+const MAY_LACK: &str = "segments that were lost together with it cannot be noticed, so rows may be missing";
+const MAY_SHOW_DELETED: &str = "rows that were deleted may show again, and would have to be deleted again";
+const MAY_SHOW_OVERWRITTEN: &str =
+    "the order of some segments is guessed, so a value that was overwritten may show again";
+
 pub(super) struct Rebuilt {
     pub manifest: Manifest,
     pub doubts: Vec<String>,
+    /// The segments that it lists and only the backup has, by their keys there and in the bucket.
+    pub fetches: Vec<(String, String)>,
 }
 
-/// `older` is a copy of the manifest from a backup, which knows the order and the stamps of the parts that it lists.
-pub(super) async fn rebuild(census: &Census, shard: &Shard, older: Option<Bytes>) -> Result<Rebuilt, Error> {
-    let cluster = census.catalog.cluster();
-    let older = older.and_then(|object| Manifest::decode(cluster, shard.id, &object).ok());
-    let known = census.volumes(shard.database).flatten(older.map(|it| it.parts).unwrap_or_default()).await?;
-    let place = |part: &Part| known.iter().position(|it| it.file() == part.file());
-    let (mut doubts, mut parts) = (Vec::new(), Vec::new());
+/// A backup's manifest knows the order and the stamps of the parts that it lists, and names those that are gone.
+pub(super) async fn rebuild(
+    census: &Census,
+    shard: &Shard,
+    copies: Option<&Copies<'_>>,
+) -> Result<Rebuilt, Error> {
     let lineage = [&shard.ancestors[..], &[shard.id]].concat();
-    for &writer in &lineage {
-        for listed in census.bucket.segments().list(&shard_directory(shard.database, writer)).await? {
-            let Some(file) = FileId::parse(&listed.key) else { continue };
-            let Some(object) = census.bucket.segments().get(&listed.key).await? else { continue };
-            let summary = known.iter().find(|it| it.file() == file).map(|it| it.summary.clone());
-            let inspected = census.env.compute(move || inspect(&object.body, cluster, file.segment)).await;
-            match summary.map_or(
-                inspected.map(|it| Summary { stamp: Sequence(file.epoch.0), rollup: file.rollup, ..it }),
-                Ok,
-            ) {
-                Ok(summary) if summary.is_volume() => {}
-                Ok(summary) => {
-                    parts.push((Part::new(writer, file.epoch, file.rank, summary), object.modified))
-                }
-                Err(error) => doubts.push(format!("{} is left out, since {error}", listed.key)),
+    let mut known = match copies {
+        Some(copies) => copies.parts_of(census, shard).await?,
+        None => Vec::new(),
+    };
+    known.retain(|part| part.volume.is_none());
+    let (mut found, mut doubts) = find_parts(census, shard, &known).await?;
+    let mut fetches = Vec::new();
+    if let Some(copies) = copies.filter(|it| it.is_of_same_history()) {
+        let stored: BTreeSet<_> = found.iter().map(|(part, _)| part.file()).collect();
+        let listed: BTreeSet<_> = known.iter().map(Part::file).collect();
+        let newer: Vec<_> =
+            found.iter().map(|it| it.0.clone()).filter(|it| !listed.contains(&it.file())).collect();
+        for part in known.iter_mut().filter(|part| !stored.contains(&part.file())) {
+            let from = part.file().key(shard.database);
+            if !copies.has(&from).await? {
+                doubts.push(format!("{from} is left out, since neither the bucket nor the backup has it"));
+                continue;
             }
+            // It was more likely merged than lost, and must then lie below the merge, which may have a lower rank.
+            let merges = newer.iter().filter(|it| may_share_rows(&it.summary, &part.summary));
+            let ranks = merges.filter(|it| it.summary.time.covers(part.summary.time)).map(|it| it.rank);
+            part.rank = ranks.fold(part.rank, Rank::min);
+            fetches.push((from, part.file().key(shard.database)));
+            found.push((Part { rolled: None, ..part.clone() }, i64::MIN));
         }
     }
-    parts.retain(|(part, _)| part.may_reach(shard.range));
-    let mut written = BTreeMap::new();
-    parts.iter().for_each(|(part, at)| _ = written.entry(part.summary.id.set).or_insert(*at));
-    let mut parts: Vec<_> = parts.into_iter().map(|(part, _)| part).collect();
-    parts.sort_by_cached_key(|it| {
-        (it.rank, place(it).unwrap_or(usize::MAX), it.epoch, written[&it.summary.id.set], it.summary.id)
-    });
-
-    let is_unordered =
-        |a: &Part, b: &Part| may_share_rows(&a.summary, &b.summary) && place(a).and(place(b)).is_none();
-    let mut ties = parts.chunk_by(|a, b| a.rank == b.rank);
-    if ties.any(|tied| {
-        tied.iter().enumerate().any(|(index, a)| tied[..index].iter().any(|b| is_unordered(a, b)))
-    }) {
-        doubts.push(
-            "the order of some segments is guessed, so a value that was overwritten may show again".into(),
-        );
+    if !fetches.is_empty() {
+        doubts.push(format!(
+            "{} segments come from the backup, so a row that was deleted or overwritten since may show again",
+            fetches.len()
+        ));
     }
-    if erased_since(census, shard, &mut parts, |part| place(part).is_some()) {
-        doubts.push("rows that were deleted may show again, and would have to be deleted again".into());
-    }
+    let parts = put_in_order(census, shard, found, &known, &mut doubts);
     let logs = find_logs(census, &lineage).await?;
     let newest = parts.iter().map(|part| part.epoch).max();
-    let is_streamed = census.catalog.route(shard).is_some() && newest.is_some();
-    if logs.iter().any(|log| is_streamed || Some(log.epoch) < newest) {
+    let route = census.catalog.route(shard);
+    let is_streamed = route.is_some() && newest.is_some();
+    if logs.iter().any(|log| is_streamed || Some(log.epoch) < newest)
+        || route.is_some_and(|it| !it.earlier.is_empty())
+    {
         doubts.push(
             "a WAL is replayed that may have been flushed, so a value that was overwritten may show again"
                 .into(),
         );
+    }
+    // Its stream is replayed from the floor, and a deletion that has been retired no longer covers those slots.
+    let mut rules = census.catalog.database(shard.database).into_iter().flat_map(|it| it.tables_with_rules());
+    let has_erased =
+        rules.any(|(table, it)| it.invalidated > Sequence(0) && shard.range.hashes_of(table).is_some());
+    if route.is_some() && has_erased && !doubts.iter().any(|it| it == MAY_SHOW_DELETED) {
+        doubts.push(MAY_SHOW_DELETED.into());
     }
     let mut manifest =
         Manifest { claimed: logs.last().map(|log| log.epoch), logs, parts, ..Manifest::empty(shard.id) };
@@ -85,26 +96,91 @@ pub(super) async fn rebuild(census: &Census, shard: &Shard, older: Option<Bytes>
     {
         manifest.range = Some(shard.range);
     }
-    Ok(Rebuilt { manifest, doubts })
+    Ok(Rebuilt { manifest, doubts, fetches })
 }
 
-/// The segments that a lost volume may have listed, in order. `listed` are the other parts of its manifest.
+/// The segments in the folders of a shard and its ancestors, each with when it was stored, and the doubts so far.
+async fn find_parts(
+    census: &Census,
+    shard: &Shard,
+    known: &[Part],
+) -> Result<(Vec<(Part, i64)>, Vec<String>), Error> {
+    let (cluster, mut parts, mut doubts) = (census.catalog.cluster(), Vec::new(), vec![MAY_LACK.to_owned()]);
+    for &writer in shard.ancestors.iter().chain([&shard.id]) {
+        for listed in census.bucket.segments().list(&shard_directory(shard.database, writer)).await? {
+            let Some(file) = FileId::parse(&listed.key) else { continue };
+            // If it is damaged, that is found once it is listed.
+            if known.iter().any(|it| it.file() == file) {
+                let listings = known.iter().filter(|it| it.file() == file);
+                parts.extend(listings.map(|it| (Part { rolled: None, ..it.clone() }, i64::MIN)));
+                continue;
+            }
+            let Some(object) = census.bucket.segments().get(&listed.key).await? else { continue };
+            match census.env.compute(move || inspect(&object.body, cluster, file.segment)).await {
+                Ok(summary) if summary.is_volume() => {}
+                Ok(summary) => {
+                    let summary = Summary { stamp: Sequence(file.epoch.0), rollup: file.rollup, ..summary };
+                    parts.push((Part::new(writer, file.epoch, file.rank, summary), object.modified))
+                }
+                Err(error) => doubts.push(format!("{} is left out, since {error}", listed.key)),
+            }
+        }
+    }
+    Ok((parts, doubts))
+}
+
+/// Gives the parts their order and their stamps.
+fn put_in_order(
+    census: &Census,
+    shard: &Shard,
+    mut parts: Vec<(Part, i64)>,
+    known: &[Part],
+    doubts: &mut Vec<String>,
+) -> Vec<Part> {
+    let place = |part: &Part| known.iter().position(|it| it.file() == part.file());
+    parts.retain(|(part, _)| part.may_reach(shard.range));
+    let mut written = BTreeMap::new();
+    parts.iter().for_each(|(part, at)| _ = written.entry(part.summary.id.set).or_insert(*at));
+    let mut parts: Vec<_> = parts.into_iter().map(|(part, _)| part).collect();
+    parts.sort_by_cached_key(|it| {
+        (it.rank, place(it).unwrap_or(usize::MAX), it.epoch, written[&it.summary.id.set], it.summary.id)
+    });
+
+    // A merge may take the rank of its first input, and so lie below a later one that is still stored.
+    let may_be_merge_of = |a: &Part, b: &Part| a.epoch > b.epoch && a.summary.time.covers(b.summary.time);
+    let is_unordered = |a: &Part, b: &Part| {
+        (a.rank == b.rank || may_be_merge_of(a, b))
+            && may_share_rows(&a.summary, &b.summary)
+            && place(a).and(place(b)).is_none()
+    };
+    if parts.iter().enumerate().any(|(index, b)| parts[..index].iter().any(|a| is_unordered(a, b))) {
+        doubts.push(MAY_SHOW_OVERWRITTEN.into());
+    }
+    if erased_since(census, shard, &mut parts, |part| place(part).is_some()) {
+        doubts.push(MAY_SHOW_DELETED.into());
+    }
+    parts
+}
+
+/// The segments that a lost volume may have listed, in order, and the doubts. `listed` are the other parts of its
+/// manifest.
 pub(super) async fn contents(
     census: &Census,
     shard: &Shard,
     volume: &Part,
     listed: &[Part],
-) -> Result<Vec<Part>, Error> {
+) -> Result<(Vec<Part>, Vec<String>), Error> {
     let listed: BTreeSet<_> = listed.iter().map(Part::file).collect();
-    let mut parts = rebuild(census, shard, None).await?.manifest.parts;
-    parts.retain(|part| {
+    let (mut parts, mut doubts) = find_parts(census, shard, &[]).await?;
+    parts.retain(|(part, _)| {
         !listed.contains(&part.file())
             && part.rank <= volume.rank
             && part.summary.rollup == volume.summary.rollup
             && volume.summary.time.covers(part.summary.time)
             && volume.writers().any(|writer| writer == part.shard)
     });
-    Ok(parts.into_iter().map(|part| Part { visible: volume.visible, ..part }).collect())
+    let parts = put_in_order(census, shard, parts, &[], &mut doubts);
+    Ok((parts.into_iter().map(|part| Part { visible: volume.visible, ..part }).collect(), doubts))
 }
 
 fn may_share_rows(a: &Summary, b: &Summary) -> bool {
@@ -121,16 +197,20 @@ fn erased_since(
     has_stamp: impl Fn(&Part) -> bool,
 ) -> bool {
     let Some(database) = census.catalog.database(shard.database) else { return false };
+    let last_erasure = |table| {
+        let deletes = database.rules(table).deletes.iter().map(|it| it.sequence);
+        deletes.chain(database.expiries(table).map(|expiry| expiry.0)).max()
+    };
     let mut is_in_doubt = false;
     for part in parts {
-        let changed = database.tables_with_rules().filter(|(table, _)| part.summary.tables.contains(table));
-        let mut changed = changed.filter(|(_, rules)| rules.invalidated > part.summary.stamp).peekable();
+        let (stamp, tables) = (part.summary.stamp, part.summary.tables.clone());
         // This shard may have rewritten an inherited segment, which is kept only for another.
-        is_in_doubt |= part.shard != shard.id && changed.peek().is_some();
-        let expiries = database.expiries(*part.summary.tables.start()).map(|expiry| expiry.0);
-        let mut deletions =
-            changed.flat_map(|(_, rules)| rules.deletes.iter().map(|it| it.sequence)).chain(expiries);
-        if !has_stamp(part) && deletions.any(|sequence| sequence > part.summary.stamp) {
+        is_in_doubt |= part.shard != shard.id
+            && database
+                .tables_with_rules()
+                .any(|(table, it)| tables.contains(&table) && it.invalidated > stamp);
+        let mut tables = (tables.start().0..=tables.end().0).map(TableId);
+        if !has_stamp(part) && tables.any(|table| last_erasure(table) > Some(stamp)) {
             (part.summary.stamp, is_in_doubt) = (census.catalog.sequence(), true);
         }
     }
@@ -138,7 +218,7 @@ fn erased_since(
 }
 
 /// The tenures of these shards that have batches in some owner's WAL, by rising epoch.
-async fn find_logs(census: &Census, lineage: &[ShardId]) -> Result<Vec<Unflushed>, Error> {
+pub(super) async fn find_logs(census: &Census, lineage: &[ShardId]) -> Result<Vec<Unflushed>, Error> {
     let mut logs = BTreeMap::<(Epoch, ShardId), Unflushed>::new();
     for listed in census.bucket.list(WAL_ROOT, None).await? {
         let Some((incarnation, slot)) = parse_wal_key(&listed.key) else { continue };

@@ -1,26 +1,24 @@
-//! Mending what a check has found: from a backup, by deriving it, or as a last resort by giving it up.
+//! Mending what a check has found: from another copy, by deriving it, or as a last resort by giving it up.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use windlass_base::{Env, Seal};
+use windlass_base::{Env, ShardId};
 use windlass_blob::Bucket;
-use windlass_log::stored::{DIRECTORY, ROOT_KEY};
-use windlass_log::{Halt, LogError};
+use windlass_manifest::Manifest;
 
 use super::census::Census;
-use super::rebuild::{Rebuilt, rebuild};
-use super::{Depth, Finding, Object, Report, Unfinished, logs, segments, slots, verify_with};
+use super::copies::Copies;
+use super::reading::{Read, folder_of};
+use super::rebuild::{self, Rebuilt};
+use super::{Depth, Finding, Object, Report, Unfinished, give_up, logs, segments, slots, verify_with};
 use crate::Error;
 use crate::layout::manifest_key;
-
-/// A manifest that is back may show that a segment is lost too, so the bucket is checked again, this often at most.
-const MAX_ROUNDS: usize = 3;
 
 pub struct Repair<'a> {
     pub env: &'a Env,
     pub bucket: &'a Bucket,
-    /// A backup of the same cluster.
+    /// A backup of the same cluster. It must fail, and not say that an object is missing, if it cannot be read.
     pub backup: Option<&'a Bucket>,
     pub depth: Depth,
     /// Whether to give up on rows that have no copy, and to store a manifest in spite of doubts.
@@ -32,147 +30,162 @@ pub enum Outcome {
     FromBackup,
     /// It was made anew from other objects, and nothing is lost.
     Derived,
-    /// The finding's rows are gone, unless it is of a manifest. That was made anew, and these say what may differ.
+    /// The finding's rows are gone, unless it is of a manifest or a volume. That was made anew, and these say what may
+    /// differ.
     GivenUp(Vec<String>),
     /// The same would have to be accepted.
     Left(Vec<String>),
+    /// It is not known what it would cost, for this reason, so not even `accept_loss` gives it up.
+    Unknown(String),
 }
 
 impl Repair<'_> {
-    /// Calls `tell` with each object that it has dealt with, and a finding unless it is the catalog's. Returns what is
-    /// still wrong.
+    /// Calls `tell` with each object that it has dealt with, and a finding unless it is the catalog's. Returns what a
+    /// check after the last change has found.
     pub async fn run(
         &self,
         mut tell: impl FnMut(&str, Option<&Finding>, &Outcome),
     ) -> Result<Report, Unfinished> {
-        for key in self.mend_catalog().await? {
-            tell(&key, None, &Outcome::FromBackup);
-        }
-        let (mut census, mut left) = (Census::take(self.env, self.bucket).await?, BTreeSet::new());
-        let mut report = verify_with(&mut census, self.depth).await?;
-        for _ in 0..MAX_ROUNDS {
-            let (mut mended, mut has_new_manifest) = (BTreeSet::new(), false);
-            for finding in
-                report.findings.iter().filter(|it| !left.contains(&it.damage.key)).collect::<Vec<_>>()
-            {
-                let outcome = self.mend(&mut census, finding).await?;
-                tell(&finding.damage.key, Some(finding), &outcome);
-                let is_left = matches!(outcome, Outcome::Left(_));
-                if is_left { &mut left } else { &mut mended }.insert(finding.damage.key.clone());
-                has_new_manifest |= !is_left && matches!(finding.object, Object::Manifest(_));
+        let mut copies = None;
+        if let Some(backup) = self.backup {
+            for key in Copies::open(self.bucket, backup).await?.mend_catalog(self.bucket).await? {
+                tell(&key, None, &Outcome::FromBackup);
             }
-            report.findings.retain(|finding| !mended.contains(&finding.damage.key));
-            if !has_new_manifest {
-                break;
+            copies = Some(Copies::open(self.bucket, backup).await?);
+        }
+        let (mut census, mut tried) = (Census::take(self.env, self.bucket).await?, BTreeSet::new());
+        // A manifest or a volume that is back names further objects, which may be lost too.
+        loop {
+            let (report, mut has_changed) = (verify_with(&mut census, self.depth).await?, false);
+            for finding in &report.findings {
+                // Several shards may wait for one parent's manifest.
+                let shard = if let Object::Manifest(shard) = finding.object { Some(shard) } else { None };
+                if tried.insert((finding.damage.key.clone(), shard)) {
+                    let outcome = self.mend(&mut census, copies.as_ref(), finding).await?;
+                    tell(&finding.damage.key, Some(finding), &outcome);
+                    has_changed |= !matches!(outcome, Outcome::Left(_) | Outcome::Unknown(_));
+                }
+            }
+            if !has_changed {
+                return Ok(report);
             }
             census.refresh().await?;
-            report = verify_with(&mut census, self.depth).await?;
         }
-        Ok(report)
     }
 
-    async fn mend(&self, census: &mut Census, finding: &Finding) -> Result<Outcome, Error> {
+    async fn mend(
+        &self,
+        census: &mut Census,
+        copies: Option<&Copies<'_>>,
+        finding: &Finding,
+    ) -> Result<Outcome, Error> {
         let key = &finding.damage.key;
-        let sound_copy = match (self.copy_of(key).await?, &finding.object) {
-            (Some(copy), Object::Segment(_, part)) => {
-                segments::fault_of(census, part, copy.clone()).await.is_none().then_some(copy)
-            }
-            (Some(copy), Object::Wal(id)) => logs::is_sound(*id, &copy).then_some(copy),
-            (Some(copy), Object::Slot(id)) => slots::read(census, *id, &copy).is_ok().then_some(copy),
-            _ => None,
-        };
-        if let Some(copy) = sound_copy {
+        if let Some(copy) = in_other_tier(census, finding).await? {
+            self.bucket.segments().put(key, copy).await?;
+            return Ok(Outcome::Derived);
+        }
+        if let Some(copies) = copies
+            && let Some(copy) = copies.of(census, finding).await?
+        {
             match finding.object {
                 Object::Segment(..) => self.bucket.segments().put(key, copy).await?,
                 _ => self.bucket.put(key, copy).await?,
             }
             return Ok(Outcome::FromBackup);
         }
-        let found = match finding.object {
-            Object::Segment(..) => None,
-            _ => self.bucket.get(key).await?,
-        };
-        let outcome = |is_lossless, doubts| match (is_lossless, self.accept_loss) {
-            (true, _) => Outcome::Derived,
-            (false, true) => Outcome::GivenUp(doubts),
-            (false, false) => Outcome::Left(doubts),
-        };
-        if let Object::Manifest(id) = finding.object {
-            let Some(shard) = census.catalog.shard(id) else {
-                return Ok(Outcome::Left(vec!["its shard has just changed".into()]));
-            };
-            let own_key = manifest_key(shard.database, id);
-            let Rebuilt { manifest, doubts } = rebuild(census, shard, self.copy_of(&own_key).await?).await?;
-            let outcome = outcome(doubts.is_empty(), doubts);
-            let base = found.filter(|_| *key == own_key).map(|object| object.version);
-            if !matches!(outcome, Outcome::Left(_)) {
-                // If a rival comes first, it is an owner that has the manifest in memory.
-                census.manifests(shard.database).write(base.as_ref(), manifest).await?;
-            }
-            return Ok(outcome);
+        if census.is_behind {
+            return Ok(Outcome::Unknown("the catalog cannot be read to its end".into()));
         }
-        let (outcome, damaged) =
-            (outcome(finding.holds.is_empty(), Vec::new()), found.map(|object| object.body));
+        let damaged = match census.read_object(key).await? {
+            Read::Found(body) => Some(body),
+            Read::Gone => None,
+            Read::Withheld(why) => {
+                return Ok(Outcome::Unknown(format!("{why}; if that is for good, delete the object")));
+            }
+        };
+        let outcome = self.outcome(finding.holds.is_empty(), Vec::new());
         match &finding.object {
+            Object::Manifest(shard) => return self.mend_manifest(census, copies, *shard).await,
+            Object::Segment(database, volume) if volume.volume.is_some() => {
+                let doubts = give_up::doubts_without(census, *database, volume).await?;
+                let outcome = self.outcome(doubts.is_empty(), doubts);
+                if !matches!(outcome, Outcome::Left(_)) {
+                    give_up::unlist(census, *database, volume, None).await?;
+                }
+                return Ok(outcome);
+            }
             _ if matches!(outcome, Outcome::Left(_)) => {}
-            Object::Segment(database, part) => segments::give_up(census, *database, part).await?,
+            Object::Segment(database, part) => give_up::unlist(census, *database, part, damaged).await?,
             Object::Wal(id) => self.bucket.put(key, logs::salvage(*id, damaged.as_ref())).await?,
             Object::Slot(id) => self.bucket.put(key, slots::salvage(census, *id, damaged).await?.0).await?,
             Object::Seal => {
                 self.bucket.put(key, windlass_stream::slot::seal(census.catalog.cluster())).await?
             }
-            Object::Manifest(_) => {}
         }
         Ok(outcome)
     }
 
-    async fn copy_of(&self, key: &str) -> Result<Option<Bytes>, Error> {
-        let Some(backup) = self.backup else { return Ok(None) };
-        Ok(backup.get(key).await?.map(|object| object.body))
+    fn outcome(&self, is_lossless: bool, doubts: Vec<String>) -> Outcome {
+        match (is_lossless, self.accept_loss) {
+            (true, _) => Outcome::Derived,
+            (false, true) => Outcome::GivenUp(doubts),
+            (false, false) => Outcome::Left(doubts),
+        }
     }
 
-    /// Puts back the catalog's entries and packs, which never change, for as long as its check fails for want of one.
-    async fn mend_catalog(&self) -> Result<Vec<String>, Error> {
-        let mut mended = Vec::new();
-        let Some(backup) = self.backup else { return Ok(mended) };
-        let copies: Vec<_> = backup.list(DIRECTORY, None).await?.into_iter().map(|it| it.key).collect();
-        while let Err(LogError::Halted(Halt::Damaged(why) | Halt::WrongBucket(why))) =
-            windlass_log::audit(self.bucket).await
-        {
-            let present: BTreeSet<_> =
-                self.bucket.list(DIRECTORY, None).await?.into_iter().map(|it| it.key).collect();
-            if !self.is_same_cluster(&present, &copies).await? {
-                break;
-            }
-            // An entry past the end of the log would be of another history, as after a restore of an older backup.
-            let is_hole =
-                |key: &&String| !present.contains(*key) && present.last().is_some_and(|last| *key < last);
-            let wanted = copies
-                .iter()
-                .filter(|key| *key != ROOT_KEY && (why.contains(&format!("{key}:")) || is_hole(key)));
-            let before = mended.len();
-            for key in wanted.filter(|key| !mended.contains(*key)).collect::<Vec<_>>() {
-                if let Some(copy) = self.copy_of(key).await? {
-                    self.bucket.put(key, copy).await?;
-                    mended.push(key.clone());
+    async fn mend_manifest(
+        &self,
+        census: &Census,
+        copies: Option<&Copies<'_>>,
+        id: ShardId,
+    ) -> Result<Outcome, Error> {
+        let Some(shard) = census.catalog.shard(id) else {
+            return Ok(Outcome::Unknown("its shard has just changed".into()));
+        };
+        let found = self.bucket.get(&manifest_key(shard.database, id)).await?;
+        let decode = |body: &Bytes| Manifest::decode(census.catalog.cluster(), id, body);
+        if found.as_ref().is_some_and(|it| decode(&it.body).is_ok()) {
+            // Its owner has written it again from memory.
+            return Ok(Outcome::Derived);
+        }
+        let current = match copies {
+            Some(copies) => copies.current_manifest(census, shard).await?,
+            None => None,
+        };
+        let (manifest, outcome) = match current {
+            // With the lowest counter, it yields to what a running owner has in memory.
+            Some(copy) => (Manifest { counter: 0, ..copy }, Outcome::FromBackup),
+            None => {
+                let Rebuilt { mut manifest, doubts, fetches } =
+                    rebuild::rebuild(census, shard, copies).await?;
+                if !self.accept_loss {
+                    return Ok(Outcome::Left(doubts));
                 }
+                for (from, to) in fetches {
+                    if let Some(copy) = copies.expect("only a backup names them").get(&from).await? {
+                        self.bucket.segments().put(&to, copy).await?;
+                    }
+                }
+                give_up::void_rollups(census, shard, &mut manifest, None).await?;
+                (manifest, Outcome::GivenUp(doubts))
             }
-            if mended.len() == before {
-                break;
-            }
-        }
-        Ok(mended)
+        };
+        census.check_pairing().await?;
+        // If a rival comes first, it is an owner that has the manifest in memory.
+        census.manifests(shard.database).write(found.map(|it| it.version).as_ref(), manifest).await?;
+        Ok(outcome)
     }
+}
 
-    /// Goes by the headers of the catalog's objects that both have.
-    async fn is_same_cluster(&self, present: &BTreeSet<String>, copies: &[String]) -> Result<bool, Error> {
-        let cluster_of = |object: &[u8]| Some(Seal::inspect(*object.first_chunk()?, object).ok()?.0.cluster);
-        for key in copies.iter().rev().filter(|key| present.contains(*key)) {
-            let own = self.bucket.get(key).await?.and_then(|object| cluster_of(&object.body));
-            if let Some((own, other)) = own.zip(self.copy_of(key).await?.and_then(|copy| cluster_of(&copy))) {
-                return Ok(own == other);
-            }
-        }
-        Ok(false)
+/// An intact copy in the segment store, of a segment that is damaged in the main bucket.
+async fn in_other_tier(census: &Census, finding: &Finding) -> Result<Option<Bytes>, Error> {
+    let key = &finding.damage.key;
+    let (Object::Segment(_, part), Some(store)) = (&finding.object, census.bucket.segments().store()) else {
+        return Ok(None);
+    };
+    if census.bucket.list(folder_of(key), None).await?.iter().all(|it| it.key != *key) {
+        return Ok(None);
     }
+    let Some(copy) = store.get(key).await? else { return Ok(None) };
+    Ok(segments::fault_of(census, part, copy.body.clone()).await.is_none().then_some(copy.body))
 }

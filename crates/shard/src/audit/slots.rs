@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use windlass_base::{StreamId, StreamPosition};
+use windlass_base::{ClusterId, StreamId, StreamPosition};
 use windlass_catalog::{Shard, ShardRange, Stream};
 use windlass_stream::history::Holes;
 use windlass_stream::slot::{self, Head, SlotId, SlotIndex};
 
 use super::census::{Census, READS_AT_ONCE};
+use super::reading::Read;
 use super::{Finding, Object, Report, Rows, add_rows};
 use crate::stream::Places;
 use crate::{Damage, Error};
@@ -26,6 +27,7 @@ pub(super) async fn check(
     for stream in census.catalog.streams() {
         let ids = stream.kept(known_end(census, stream).await?).map(|slot| SlotId::of(stream, slot));
         let ids = ids.filter(|id| only.is_none_or(|only| only.contains(&id.key())));
+        let ids = ids.inspect(|id| _ = report.needed.insert(id.key()));
         let checks: Vec<_> = ids.map(|id| check_slot(census, id, only.is_some())).collect();
         report.wal_objects += checks.len();
         let findings: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
@@ -33,6 +35,7 @@ pub(super) async fn check(
         for pair in stream.generations.windows(2).filter(|pair| pair[1].follows_seal) {
             let key =
                 SlotId { stream: stream.id, generation: pair[0].number, slot: pair[1].first_slot }.key();
+            report.needed.insert(key.clone());
             let damage = match census.bucket.get(&key).await? {
                 None => Damage::missing(key),
                 Some(seal) if seal.body == slot::seal(census.catalog.cluster()) => continue,
@@ -44,7 +47,7 @@ pub(super) async fn check(
     Ok(())
 }
 
-/// Every slot before this must exist: those that a later one says have settled, and those that follow with no gap.
+/// Every slot before this must exist: those that a later one or a manifest says have settled, and those that follow with no gap.
 async fn known_end(census: &Census, stream: &Stream) -> Result<u64, Error> {
     let open = stream.current();
     let listed = census.bucket.list(&slot::directory(stream.id), None).await?;
@@ -52,6 +55,8 @@ async fn known_end(census: &Census, stream: &Stream) -> Result<u64, Error> {
         listed.iter().filter(|it| it.size != slot::SEAL_BYTES).filter_map(|it| SlotId::parse(&it.key));
     let slots: Vec<_> = slots.filter(|id| id.generation == open.number).collect();
     let mut end = open.first_slot.max(stream.trimmed_to());
+    let places = census.sound().flat_map(|(_, manifest)| &manifest.streamed).map(|(_, place)| place);
+    end = places.filter(|place| place.stream == stream.id).fold(end, |end, place| end.max(place.slot));
     for id in slots.iter().rev().take(LAST_HEADS) {
         let head = id.read_head(&census.bucket, census.catalog.cluster()).await?;
         end = end.max(head.map_or(0, |head| head.own.settled));
@@ -61,17 +66,20 @@ async fn known_end(census: &Census, stream: &Stream) -> Result<u64, Error> {
 
 /// Slots are trimmed all the time, so what one held is worked out only when it has failed twice.
 async fn check_slot(census: &Census, id: SlotId, is_suspect: bool) -> Result<Option<Finding>, Error> {
-    let body = census.bucket.get(&id.key()).await?.map(|object| object.body);
-    let Err(damage) = body.as_ref().ok_or(slot::Damage::Missing).and_then(|body| read(census, id, body))
-    else {
-        return Ok(None);
+    let (damage, body) = match census.read_object(&id.key()).await? {
+        Read::Gone => (Damage::missing(id.key()), None),
+        Read::Withheld(why) => (Damage::unreadable(id.key(), why), None),
+        Read::Found(body) => match read(census.catalog.cluster(), id, &body) {
+            Err(damage) => (Damage::of_slot(id.key(), damage), Some(body)),
+            Ok(()) => return Ok(None),
+        },
     };
     let holds = if is_suspect { salvage(census, id, body).await?.1 } else { Vec::new() };
-    Ok(Some(Finding { damage: Damage::of_slot(id.key(), damage), holds, object: Object::Slot(id) }))
+    Ok(Some(Finding { damage, holds, object: Object::Slot(id) }))
 }
 
-pub(super) fn read(census: &Census, id: SlotId, object: &Bytes) -> Result<(), slot::Damage> {
-    let head = Head::decode(census.catalog.cluster(), id, object)?;
+pub(super) fn read(cluster: ClusterId, id: SlotId, object: &Bytes) -> Result<(), slot::Damage> {
+    let head = Head::decode(cluster, id, object)?;
     head.own.places().try_for_each(|(part, place)| part.rows_in(object, place).map(drop))
 }
 

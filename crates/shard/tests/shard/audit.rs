@@ -240,3 +240,30 @@ async fn a_busy_cluster_is_never_taken_for_a_damaged_one() {
         () = check => {}
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_folder_comes_back_from_a_backup_and_is_in_doubt_once_rows_have_followed() {
+    for has_later_rows in [false, true] {
+        let cluster = Cluster::streamed(Config::default()).await;
+        let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+        let table = cluster.table("db", &a).await;
+        cluster.write(table, &fleet(1, 1)).await;
+        a.shards.flush_all().await;
+        pass(120).await;
+        let backup = cluster.back_up().await;
+        if has_later_rows {
+            cluster.write(table, &fleet(2, 2)).await;
+            a.shards.flush_all().await;
+            pass(120).await;
+        }
+        cluster.kill(&a).await;
+        let backup = if has_later_rows { backup } else { cluster.back_up().await };
+        cluster.store.delete_many(&cluster.keys("shard/").await).await.unwrap();
+
+        assert!(matches!(cluster.repair(None, false).await.0[..], [Outcome::Left(_)]));
+        assert_eq!(cluster.repair(Some(&backup), false).await.1.is_sound(), !has_later_rows);
+        assert!(cluster.repair(Some(&backup), true).await.1.is_sound());
+        cluster.hand(table, &b).await;
+        assert_eq!(cluster.read(table).await, fleet(1, 1));
+    }
+}

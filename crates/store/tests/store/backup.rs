@@ -7,6 +7,7 @@ use std::path::Path;
 
 use tokio::net::{TcpListener, TcpStream};
 use windlass_backup::{Backup, BackupArgs, Contents, Place, backup, restore};
+use windlass_base::ClusterId;
 use windlass_blob::s3::S3Args;
 use windlass_blob::{Bucket, RESTORE_MARKER, RESTORED_KEY};
 
@@ -16,11 +17,24 @@ use crate::{check_samples, put_samples};
 
 /// Of a bucket with no segment store.
 const CONTENTS: Contents = Contents {
+    cluster_after: |last, bucket| Box::pin(cluster_after(last, bucket)),
     only_adds_schema: |entry| entry == "a column",
     is_segment: |_| false,
-    needed_segments: |_| Box::pin(async { Ok(Default::default()) }),
+    fault_in: |_, _, _| None,
+    needs: |_| Box::pin(async { Ok(Default::default()) }),
     pairing_of: |_| unreachable!(),
 };
+
+/// The entries here are noise, so two histories are one unless they differ in an entry that both have.
+async fn cluster_after(last: Option<Backup>, bucket: Bucket) -> anyhow::Result<ClusterId> {
+    for last in last.iter() {
+        for key in last.keys().filter(|key| key.starts_with("catalog/log/")) {
+            let (own, copy) = (bucket.get(key).await?, last.read(key).await?);
+            anyhow::ensure!(own.is_none_or(|own| own.body == copy), "the backup is of another cluster");
+        }
+    }
+    Ok(ClusterId(1))
+}
 
 fn ends(folder: &Path, store: S3Args) -> BackupArgs {
     let (place, segment_store) = (Place::Folder(folder.to_owned()), Default::default());

@@ -1,0 +1,20 @@
+//! The objects by which a restore keeps nodes off a bucket until it has finished.
+
+use crate::{Bucket, StoreError};
+
+/// A restore puts this key first and deletes it last. It sorts after every entry of the catalog's log, so no
+/// node of any release starts on a bucket that holds it. Its text has a line that ends in the restore's random name.
+pub const RESTORE_MARKER: &str = "catalog/log/restoring";
+
+/// A restore leaves its name here as it opens the bucket, to show that the bucket went back on purpose. No backup holds it.
+pub const RESTORED_KEY: &str = "cluster/restored";
+
+/// Whether a restore has begun and not finished. A put of the marker that was held up may land after its restore has
+/// deleted it, and means nothing then.
+pub async fn is_being_restored(bucket: &Bucket) -> Result<bool, StoreError> {
+    let Some(marker) = bucket.get(RESTORE_MARKER).await? else { return Ok(false) };
+    let Some(finished) = bucket.get(RESTORED_KEY).await?.filter(|it| !it.body.is_empty()) else {
+        return Ok(true);
+    };
+    Ok(!marker.body.split(|&byte| byte == b'\n').any(|line| line.ends_with(&finished.body)))
+}

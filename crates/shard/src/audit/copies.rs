@@ -1,0 +1,203 @@
+//! What a repair may take from a backup.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use windlass_base::{Sequence, ShardId};
+use windlass_blob::{Bucket, OUTDATED};
+use windlass_catalog::{Entry, Shard};
+use windlass_log::stored::{DIRECTORY, PACK_DIRECTORY, ROOT_KEY, entry_key};
+use windlass_log::{Halt, LogError};
+use windlass_manifest::{FileId, Inheritance, Manifest, Part, Rank};
+use windlass_stream::slot::Head;
+
+use super::census::Census;
+use super::history::{self, Kinship, sequence_in, vouches_for};
+use super::rebuild::find_logs;
+use super::{Finding, Object, Unfinished, logs, segments, slots};
+use crate::Error;
+use crate::layout::{manifest_key, shard_directory};
+use crate::volume::Volumes;
+
+pub(super) struct Copies<'a> {
+    backup: &'a Bucket,
+    kinship: Kinship,
+    /// The backup's last entry.
+    newest: Option<Entry>,
+}
+
+impl<'a> Copies<'a> {
+    pub async fn open(bucket: &Bucket, backup: &'a Bucket) -> Result<Self, Unfinished> {
+        match history::kinship(bucket, backup).await? {
+            Kinship::Stranger => Err(Unfinished("the backup is not of the cluster in this bucket".into())),
+            kinship => Ok(Self { backup, kinship, newest: history::newest(backup).await? }),
+        }
+    }
+
+    pub async fn get(&self, key: &str) -> Result<Option<Bytes>, Error> {
+        Ok(self.backup.get(key).await?.map(|object| object.body))
+    }
+
+    pub async fn has(&self, key: &str) -> Result<bool, Error> {
+        Ok(self.backup.get_range(key, 0..1).await?.is_some())
+    }
+
+    /// A copy that is intact, and is the very object that the bucket had.
+    pub async fn of(&self, census: &Census, finding: &Finding) -> Result<Option<Bytes>, Error> {
+        let (key, cluster) = (&finding.damage.key, census.catalog.cluster());
+        let Some(copy) = self.get(key).await? else { return Ok(None) };
+        let is_right = match &finding.object {
+            // Its key has a random part.
+            Object::Segment(_, part) => segments::fault_of(census, part, copy.clone()).await.is_none(),
+            Object::Wal(id) => {
+                logs::is_sound(*id, &copy) && self.shares(census, logs::stamp(*id, &copy)).await?
+            }
+            Object::Slot(id) => match slots::read(cluster, *id, &copy).and(Head::decode(cluster, *id, &copy))
+            {
+                Ok(head) => self.shares(census, head.own.stamp).await?,
+                Err(_) => false,
+            },
+            // That of a shard which was split or merged never changes again.
+            Object::Manifest(heir) => census.catalog.shard(*heir).is_some_and(|heir| {
+                let mut parents =
+                    heir.ancestors.iter().filter(|&&id| manifest_key(heir.database, id) == *key);
+                self.kinship != Kinship::Forked
+                    && parents.any(|&id| Manifest::decode(cluster, id, &copy).is_ok_and(|it| it.sealed))
+            }),
+            Object::Seal => false,
+        };
+        Ok(is_right.then_some(copy))
+    }
+
+    /// Whether what the backup has of the time of entry `stamp` is of the bucket's history.
+    async fn shares(&self, census: &Census, stamp: Sequence) -> Result<bool, Error> {
+        Ok(self.kinship != Kinship::Forked
+            || vouches_for(&census.bucket, self.backup, stamp).await? == Some(true))
+    }
+
+    async fn manifest(&self, census: &Census, key: &str, of: ShardId) -> Result<Option<Manifest>, Error> {
+        Ok(self.get(key).await?.and_then(|copy| Manifest::decode(census.catalog.cluster(), of, &copy).ok()))
+    }
+
+    /// The segments that a shard, or those that it comes from, had at the time of the backup, in order.
+    pub async fn parts_of(&self, census: &Census, shard: &Shard) -> Result<Vec<Part>, Error> {
+        let mut inheritance = Inheritance::new(shard.id, shard.range);
+        for &id in [shard.id].iter().chain(shard.ancestors.iter().rev()) {
+            let key = manifest_key(shard.database, id);
+            for key in [key.clone(), format!("{OUTDATED}{key}")] {
+                let copy = self.manifest(census, &key, id).await?;
+                // One that was claimed after the histories parted may list rows that this one never had.
+                if let Some(copy) = copy.filter(|_| !inheritance.is_complete())
+                    && self.shares(census, Sequence(copy.claimed.unwrap_or_default().0)).await?
+                {
+                    inheritance.offer(&copy);
+                }
+            }
+        }
+        let parts = inheritance.finish().map(|it| it.parts).unwrap_or_default();
+        let in_backup = Volumes { bucket: self.backup, ..census.volumes(shard.database) };
+        census.volumes(shard.database).flatten(in_backup.flatten(parts).await?).await
+    }
+
+    /// Whether the segments that the backup has and the bucket lacks are rows of the bucket's history.
+    pub fn is_of_same_history(&self) -> bool {
+        self.kinship != Kinship::Forked
+    }
+
+    /// The backup's copy of a shard's manifest, unless anything shows that the shard may have changed since.
+    pub async fn current_manifest(&self, census: &Census, shard: &Shard) -> Result<Option<Manifest>, Error> {
+        let copy = self.manifest(census, &manifest_key(shard.database, shard.id), shard.id).await?;
+        let newest = self.newest.as_ref().filter(|_| self.kinship == Kinship::Continues);
+        let Some(((copy, newest), database)) = copy.zip(newest).zip(census.catalog.database(shard.database))
+        else {
+            return Ok(None);
+        };
+        // A deletion may have been carried out and retired, or raw rows handed over to a rollup.
+        let is_erased =
+            |table| database.rules(table).invalidated.max(database.sealed_at(table)) > newest.sequence;
+        let tables = census.tables_of(shard.database);
+        if tables.is_none_or(|tables| tables.iter().any(|table| is_erased(table.0))) {
+            return Ok(None);
+        }
+        if find_logs(census, &[shard.id]).await?.iter().any(|log| Some(log.epoch) > copy.claimed) {
+            return Ok(None);
+        }
+        let (mut listed, mut stored) = (BTreeSet::new(), BTreeSet::new());
+        let in_backup = Volumes { bucket: self.backup, ..census.volumes(shard.database) };
+        in_backup
+            .walk(copy.parts.clone(), &mut |part, _| {
+                listed.extend(part.may_reach(shard.range).then(|| part.file()))
+            })
+            .await?;
+        for &writer in shard.ancestors.iter().chain([&shard.id]) {
+            let objects = census.bucket.segments().list(&shard_directory(shard.database, writer)).await?;
+            stored.extend(objects.iter().filter_map(|it| FileId::parse(&it.key)));
+        }
+        let highest = listed.iter().map(|it| it.rank).max();
+        for file in stored.difference(&listed).filter(|file| file.shard == shard.id) {
+            // What a fenced owner or a merge had left behind, and not a flush that was under way.
+            let was_garbage =
+                Some(file.epoch) < copy.claimed || file.rank > Rank::NONE && Some(file.rank) <= highest;
+            if !was_garbage || !self.has(&file.key(shard.database)).await? {
+                return Ok(None);
+            }
+        }
+        // Where segments are gone, later ones may be gone with them. Their rows are still in the stream only if its
+        // floor has not moved, which takes an entry.
+        let is_replayable = newest.sequence == census.catalog.sequence()
+            && census.catalog.route(shard).is_some()
+            && copy.logs.is_empty();
+        Ok((is_replayable || listed.is_subset(&stored) && !listed.is_empty()).then_some(copy))
+    }
+
+    /// Puts back the catalog's entries and packs, which never change, for as long as its check fails for want of one.
+    pub async fn mend_catalog(&self, bucket: &Bucket) -> Result<Vec<String>, Error> {
+        let mut mended = Vec::new();
+        let copies: Vec<_> = self.backup.list(DIRECTORY, None).await?.into_iter().map(|it| it.key).collect();
+        while let Err(LogError::Halted(Halt::Damaged(why) | Halt::WrongBucket(why))) =
+            windlass_log::audit(bucket).await
+        {
+            let present: BTreeSet<_> =
+                bucket.list(DIRECTORY, None).await?.into_iter().map(|it| it.key).collect();
+            // An entry past the end of the log would be of another history, as after a restore of an older backup.
+            let is_hole =
+                |key: &str| !present.contains(key) && present.last().is_some_and(|last| key < last.as_str());
+            // An entry that does not continue the log may be right, and the one before it wrong.
+            let precedes_fork = |key: &str| {
+                sequence_in(key).is_some_and(|it| {
+                    key == entry_key(it) && why.contains(&format!("entry {} does not", it.next()))
+                })
+            };
+            let is_wanted =
+                |key: &str| why.contains(&format!("{key}:")) || is_hole(key) || precedes_fork(key);
+            let before = mended.len();
+            for key in copies.iter().filter(|key| *key != ROOT_KEY && is_wanted(key)) {
+                if !mended.contains(key)
+                    && self.fits(bucket, key).await?
+                    && let Some(copy) = self.get(key).await?
+                    && self
+                        .newest
+                        .as_ref()
+                        .is_some_and(|it| super::fault_in(it.cluster, key, &copy).is_none())
+                {
+                    bucket.put(key, copy).await?;
+                    mended.push(key.clone());
+                }
+            }
+            if mended.len() == before {
+                break;
+            }
+        }
+        Ok(mended)
+    }
+
+    async fn fits(&self, bucket: &Bucket, key: &str) -> Result<bool, Error> {
+        let Some(first) = sequence_in(key).filter(|_| !key.starts_with(PACK_DIRECTORY)) else {
+            return Ok(true);
+        };
+        let is_pack = key != entry_key(first);
+        let vouched = vouches_for(bucket, self.backup, first).await?;
+        // Of a pack, only the first entry has been asked about.
+        Ok(vouched.unwrap_or(self.is_of_same_history()) && (!is_pack || self.is_of_same_history()))
+    }
+}

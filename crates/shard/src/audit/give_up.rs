@@ -1,0 +1,173 @@
+//! Taking what is lost of a segment or a volume out of the manifests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use windlass_base::{DatabaseId, Sequence, ShardId, TableId};
+use windlass_catalog::Shard;
+use windlass_manifest::{Edit, Manifest, Part};
+use windlass_scan::TimeRange;
+use windlass_segment::{Built, Delete, Engine, Erase, Keep};
+
+use super::census::Census;
+use super::{rebuild, segments};
+use crate::Error;
+use crate::volume::Met;
+
+/// The manifests that list `lost`, each with a shard that depends on it.
+async fn holders(
+    census: &Census,
+    database: DatabaseId,
+    lost: &Part,
+) -> Result<BTreeMap<ShardId, Arc<Shard>>, Error> {
+    let mut holders = BTreeMap::new();
+    for (shard, manifest) in
+        census.sound().filter(|(shard, _)| shard.database == database).collect::<Vec<_>>()
+    {
+        let mut is_listed = false;
+        let mut note = |part: Part, _: Met| is_listed |= part.file() == lost.file();
+        census.volumes(database).walk(manifest.parts.clone(), &mut note).await?;
+        holders.extend(is_listed.then(|| (manifest.shard, shard.clone())));
+    }
+    Ok(holders)
+}
+
+/// How answers may differ once a volume is unlisted. In no way, if its listing can still be read.
+pub(super) async fn doubts_without(
+    census: &Census,
+    database: DatabaseId,
+    volume: &Part,
+) -> Result<Vec<String>, Error> {
+    let mut doubts = BTreeSet::new();
+    for (holder, shard) in holders(census, database, volume).await? {
+        let Some(stored) = census.manifests(database).read(holder).await? else { continue };
+        let parts = census.volumes(database).flatten(stored.manifest.parts).await?;
+        for part in parts.iter().filter(|part| part.file() == volume.file()) {
+            doubts.extend(rebuild::contents(census, &shard, part, &parts).await?.1);
+        }
+    }
+    Ok(doubts.into_iter().collect())
+}
+
+/// Has every manifest list, in place of a segment, a copy of those tables that are intact in `damaged`, and in place
+/// of a volume the segments that it may have listed.
+pub(super) async fn unlist(
+    census: &mut Census,
+    database: DatabaseId,
+    lost: &Part,
+    damaged: Option<Bytes>,
+) -> Result<(), Error> {
+    let tables = segments::tables_in(census, lost, damaged.as_ref()).unwrap_or_default();
+    let intact: Arc<BTreeSet<_>> =
+        Arc::new(tables.iter().filter(|table| table.2).map(|table| table.0).collect());
+    loop {
+        let holders = holders(census, database, lost).await?;
+        if holders.is_empty() {
+            return Ok(());
+        }
+        for (holder, shard) in holders {
+            let Some(stored) = census.manifests(database).read(holder).await? else { continue };
+            // Its owner makes the volumes anew.
+            let parts = census.volumes(database).flatten(stored.manifest.parts.clone()).await?;
+            let mut next = Manifest { parts: parts.clone(), ..stored.manifest.clone() };
+            next.forget_marks();
+            for part in next.parts.clone().iter().filter(|part| part.file() == lost.file()) {
+                let outputs = match damaged.clone().filter(|_| !intact.is_empty()) {
+                    _ if part.volume.is_some() => rebuild::contents(census, &shard, part, &parts).await?.0,
+                    Some(bytes) => {
+                        let (intact, visible) = (intact.clone(), part.visible);
+                        let keep = move |table| visible.hashes_of(table).filter(|_| intact.contains(&table));
+                        rewrite(census, database, &next, &engine(census), (part, bytes), Arc::new(keep))
+                            .await?
+                    }
+                    None => Vec::new(),
+                };
+                replace(&mut next, part, outputs);
+                if part.summary.rollup.is_none() {
+                    let rows = (part.summary.tables.clone(), part.summary.time);
+                    void_rollups(census, &shard, &mut next, Some(rows)).await?;
+                }
+            }
+            census.check_pairing().await?;
+            census.manifests(database).write(Some(&stored.version), next).await?;
+        }
+        census.refresh().await?;
+    }
+}
+
+/// Takes out of a manifest's rollups the buckets that may count `lost` rows, or with `None` any. A bucket is computed
+/// again only if it still has a raw row, so the others would stay as they are. Those whose raw rows have been let go
+/// are final, and are kept. The manifest must have no marks.
+pub(super) async fn void_rollups(
+    census: &Census,
+    shard: &Shard,
+    manifest: &mut Manifest,
+    lost: Option<(RangeInclusive<TableId>, TimeRange)>,
+) -> Result<(), Error> {
+    let Some(database) = census.catalog.database(shard.database) else { return Ok(()) };
+    let (tables, time) = lost.unwrap_or((TableId(0)..=TableId(u32::MAX), TimeRange::ALL));
+    for part in manifest.parts.clone().iter().filter(|part| part.volume.is_none()) {
+        let Some(rollup) = part.summary.rollup.and_then(|id| database.rollup(id)).cloned() else { continue };
+        let end = rollup.bucket_start(time.max).saturating_add(rollup.width() - 1);
+        let buckets = TimeRange { min: rollup.bucket_start(time.min), max: end.max(time.max) };
+        if !buckets.overlaps(part.summary.time) {
+            continue;
+        }
+        // One that is lost or damaged is a finding of its own.
+        let Some(object) = census.bucket.segments().get(&part.file().key(shard.database)).await? else {
+            continue;
+        };
+        if segments::fault_of(census, part, object.body.clone()).await.is_some() {
+            continue;
+        }
+        let (Erase { sequence, of_table }, tables) =
+            (crate::erase::erasures(&census.catalog, shard.database, i64::MIN), tables.clone());
+        let of_table = move |table| {
+            let mut erasures = of_table(table);
+            let time = TimeRange { min: buckets.min.max(rollup.follows_from(table)), ..buckets };
+            let void = Delete { sequence: Sequence(u64::MAX), time, tags: Vec::new() };
+            erasures.deletes.extend((tables.contains(&table) && !time.is_empty()).then_some(void));
+            erasures
+        };
+        let (engine, visible) =
+            (engine(census).erasing(Erase { sequence, of_table: Arc::new(of_table) }), part.visible);
+        let keep = Arc::new(move |table| visible.hashes_of(table));
+        let outputs = rewrite(census, shard.database, manifest, &engine, (part, object.body), keep).await?;
+        replace(manifest, part, outputs);
+    }
+    Ok(())
+}
+
+fn engine(census: &Census) -> Engine {
+    Engine::new(census.env.clone(), census.catalog.cluster(), 0)
+        .writing(crate::compact::format(&census.catalog))
+}
+
+/// Stores what `engine` keeps of a part, for `holder` to list.
+async fn rewrite(
+    census: &Census,
+    database: DatabaseId,
+    holder: &Manifest,
+    engine: &Engine,
+    (part, bytes): (&Part, Bytes),
+    keep: Keep,
+) -> Result<Vec<Part>, Error> {
+    let mut copy = engine.compact(vec![Built { bytes, summary: part.summary.clone() }.into()], keep);
+    let mut outputs = Vec::new();
+    while let Some(Built { bytes, summary }) = copy.next().await? {
+        // Under the epoch of the claim, no sweep takes it for garbage before a newer claim has come.
+        let output = Part::new(holder.shard, holder.claimed.unwrap_or(part.epoch), part.rank, summary);
+        census.bucket.segments().put(&output.file().key(database), bytes).await?;
+        outputs.push(output);
+    }
+    outputs.sort_by_key(|part| part.summary.id);
+    Ok(outputs)
+}
+
+fn replace(manifest: &mut Manifest, part: &Part, outputs: Vec<Part>) {
+    manifest
+        .apply(&Edit::Replace { inputs: vec![part.clone()], anchor: 0, outputs })
+        .expect("it lists the part");
+}

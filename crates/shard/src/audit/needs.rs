@@ -1,0 +1,83 @@
+//! What a backup must know of the objects that it copies: whether each is intact, and which a cluster needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use windlass_base::{ClusterId, Env, Seal, ShardId};
+use windlass_blob::Bucket;
+use windlass_log::stored::{DIRECTORY, PACK_DIRECTORY};
+use windlass_log::{Halt, LogError};
+use windlass_manifest::{FileId, Manifest};
+use windlass_stream::slot::{self, SlotId};
+
+use super::census::Census;
+use super::{Depth, Object, Unfinished, check, is_segment, logs, slots};
+use crate::Error;
+use crate::layout::{WAL_ROOT, database_directory, database_of, parse_wal_key};
+use crate::wal::format::Identity;
+
+#[derive(Debug, Default)]
+pub struct Needs {
+    /// The segments and WAL objects that a cluster would read.
+    pub keys: BTreeSet<String>,
+    /// The objects that it would not find, or not be able to use, each with what is wrong.
+    pub faults: BTreeMap<String, String>,
+    pub catalog_fault: Option<String>,
+    /// The folders in which more may be needed than `keys` says, since an object that would tell is lost.
+    pub unknown: BTreeSet<String>,
+    pub has_members: bool,
+}
+
+/// For a bucket that does not change. Segments are taken to be intact if they have their sizes.
+pub async fn needs(env: &Env, bucket: &Bucket) -> Result<Needs, Unfinished> {
+    let unknown =
+        |why: String| Needs { catalog_fault: Some(why), unknown: [String::new()].into(), ..Needs::default() };
+    let census = match Census::take(env, bucket).await {
+        Err(Error::Log(LogError::Halted(why @ (Halt::Damaged(_) | Halt::WrongBucket(_))))) => {
+            return Ok(unknown(why.to_string()));
+        }
+        census => census?,
+    };
+    let report = check(&census, Depth::Listings, None).await?;
+    let mut needs = report.catalog_fault.map(unknown).unwrap_or_default();
+    (needs.keys, needs.has_members) = (report.needed, census.catalog.members().next().is_some());
+    for finding in report.findings {
+        let lists_others = match &finding.object {
+            Object::Manifest(_) => {
+                needs.unknown.insert(WAL_ROOT.into());
+                true
+            }
+            Object::Segment(_, part) => part.volume.is_some(),
+            _ => false,
+        };
+        needs
+            .unknown
+            .extend(database_of(&finding.damage.key).filter(|_| lists_others).map(database_directory));
+        needs.faults.insert(finding.damage.key.clone(), finding.to_string());
+    }
+    Ok(needs)
+}
+
+/// What an object's own checksums say against it. The packs of a checkpoint have theirs in its root, and so pass.
+pub fn fault_in(cluster: ClusterId, key: &str, object: &Bytes) -> Option<String> {
+    if let Some(file) = FileId::parse(key).filter(|_| is_segment(key)) {
+        windlass_segment::inspect(object, cluster, file.segment).err().map(|it| it.to_string())
+    } else if let Some(shard) = shard_of_manifest(key) {
+        Manifest::decode(cluster, shard, object).err().map(|it| it.to_string())
+    } else if let Some(id) = SlotId::parse(key).filter(|_| *object != slot::seal(cluster)) {
+        slots::read(cluster, id, object).err().map(|it| it.to_string())
+    } else if let Some((incarnation, slot)) = parse_wal_key(key) {
+        (!logs::is_sound(Identity { cluster, incarnation, slot }, object))
+            .then(|| "a checksum does not match".into())
+    } else if key.starts_with(DIRECTORY) && !key.starts_with(PACK_DIRECTORY) {
+        let magic = object.first_chunk();
+        Seal::inspect(magic.copied().unwrap_or_default(), object).err().map(|it| it.to_string())
+    } else {
+        None
+    }
+}
+
+fn shard_of_manifest(key: &str) -> Option<ShardId> {
+    database_of(key)?;
+    key.strip_suffix("/manifest")?.rsplit_once('/')?.1.parse().ok().map(ShardId)
+}

@@ -1,0 +1,74 @@
+//! Objects are lost or damaged at random, and then the tools run in a random order.
+
+use windlass_base::Env;
+use windlass_harness::Options;
+
+use crate::repairing::{bucket_of, windlass};
+use crate::support::{BINARY, Fixture};
+
+const DATABASES: [&str; 2] = ["a", "b"];
+const ROUNDS: u64 = 12;
+
+/// The first backup has every object, so no row may be lost, and no repair may need consent.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_order_of_backups_and_repairs_loses_a_row_that_some_copy_had() {
+    let mut cluster = Fixture::on(None, Options { nodes: 1, ..Options::new(BINARY) }).await;
+    let (chance, backup) = (Env::seeded(28), cluster.dir().join("backup").display().to_string());
+    for time in 0..3 {
+        for database in DATABASES {
+            cluster.write(0, database, format!("t v=1 {time}")).await.expect(204);
+        }
+        cluster.post(0, "/api/node/flush", "").await.expect(200);
+    }
+    cluster.drain("node1").await.unwrap();
+    windlass(&cluster, &["backup", &backup]).await.ok();
+    let bucket = bucket_of(&cluster);
+    let mut keys = Vec::from_iter(bucket.list("shard/", None).await.unwrap().into_iter().map(|it| it.key));
+    // Without its first entry a bucket names no cluster, and without its last it is taken to have been put back.
+    let entries = bucket.list("catalog/log/", None).await.unwrap();
+    keys.extend(entries[1..entries.len() - 1].iter().take(4).map(|it| it.key.clone()));
+
+    for round in 0..ROUNDS {
+        let mut hit = Vec::new();
+        for _ in 0..=round % 2 {
+            let key = &keys[chance.random() as usize % keys.len()];
+            match bucket.get(key).await.unwrap().filter(|_| chance.random() % 2 == 0) {
+                Some(object) => {
+                    let mut body = object.body.to_vec();
+                    let at = chance.random() as usize % body.len();
+                    body[at] ^= 1;
+                    bucket.put(key, body.into()).await.unwrap();
+                }
+                None => bucket.delete(key).await.unwrap(),
+            }
+            hit.push(key);
+        }
+        assert!(!windlass(&cluster, &["verify"]).await.succeeded, "{hit:?}");
+        for _ in 0..3 {
+            let commands = [&["backup", &backup][..], &["repair"], &["repair", "--quick"]];
+            let words = commands[chance.random() as usize % commands.len()];
+            let ran = windlass(&cluster, words).await;
+            assert!(!ran.stdout.contains("nothing lost"), "{hit:?}: {ran:?}");
+            assert!(words != ["repair"] || !ran.succeeded, "{hit:?}: {ran:?}");
+            windlass(&cluster, &["verify", "--backup", &backup]).await.ok();
+        }
+        let repaired = windlass(&cluster, &["repair", "--backup", &backup]).await;
+        assert!(repaired.succeeded, "{hit:?}: {repaired:?}");
+        windlass(&cluster, &["verify"]).await.ok();
+    }
+
+    for is_restored in [false, true] {
+        if is_restored {
+            for process in cluster.processes().iter().rev() {
+                cluster.kill(&process.name).await.unwrap();
+            }
+            cluster.start_empty_store().await;
+            windlass(&cluster, &["restore", &backup]).await.ok();
+        }
+        cluster.wipe("node1").unwrap();
+        cluster.launch("node1").await.unwrap();
+        for database in DATABASES {
+            assert_eq!(cluster.count(0, database, "t").await, 3);
+        }
+    }
+}
