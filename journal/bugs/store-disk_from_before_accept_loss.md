@@ -16,7 +16,7 @@ serves no chunk, and until it has recovered it reads from the others first. Lead
 second could jump from a state that the first and the good disk had already left behind, and so undo acknowledged puts. Raising a vote is
 always safe.
 
-**Limits.** A loss that 0.5.0 or earlier accepted began no era. Going on without single records does not cut the history, so an intact
+**Limits.** A loss that 0.5.0 or earlier accepted began no era. Going on without single records begins one, but uses no index again, so an intact
 disk that turns up afterwards is not noticed.
 
 **Tests.** The script, and `a_log_from_before_an_accepted_loss_takes_nothing_but_a_snapshot` in `crates/store/src/group/races.rs`.

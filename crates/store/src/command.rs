@@ -210,6 +210,22 @@ impl Operation {
         !matches!(proposal.command.unrouted().1, Command::Put { .. } | Command::Delete { .. })
     }
 
+    /// Whether it reads or changes the root group's map of directories.
+    pub fn uses_map(&self) -> bool {
+        match self {
+            Self::Write(Proposal { command, .. }) => {
+                matches!(command, Command::Place { .. } | Command::Map(_)) && command.raises_to().is_none()
+            }
+            Self::Read(query) => {
+                matches!(
+                    query,
+                    Query::Directory { .. } | Query::Groups | Query::Route { .. } | Query::Everywhere
+                )
+            }
+            _ => false,
+        }
+    }
+
     /// The same operation, saying which version of the map sent it.
     pub fn routed(self, version: u64) -> Self {
         match self {

@@ -19,8 +19,9 @@ impl Ballot {
         self.term >> u32::BITS
     }
 
-    pub fn in_next_era(self) -> Self {
-        Self { term: (self.era() + 1) << u32::BITS, ..self }
+    /// In an era after both its own and `known`.
+    pub fn in_era_after(self, known: u64) -> Self {
+        Self { term: (self.era().max(known) + 1) << u32::BITS, ..self }
     }
 }
 

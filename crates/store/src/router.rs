@@ -25,8 +25,8 @@ pub struct Router {
     pub peers: Arc<Peers>,
     pub groups: Replicas,
     pub snapshots: Snapshots,
-    /// By directory.
-    pub(crate) routes: Mutex<HashMap<String, Arc<Route>>>,
+    /// By directory, each with the [era](Peers::era) in which it was asked for.
+    pub(crate) routes: Mutex<HashMap<String, (u64, Arc<Route>)>>,
     pub(crate) root_route: Arc<Route>,
     /// Guesses for the groups that this process has no leader for first hand.
     leaders: Mutex<HashMap<GroupId, Slot>>,
@@ -141,7 +141,7 @@ impl Router {
         let caught_up = self.peers.health(self.peers.me).is_some_and(|health| health.caught_up);
         is_well
             && caught_up
-            && self.groups.all().iter().all(|group| self.peers.has_majority(group.id))
+            && self.groups.all().iter().all(|group| self.peers.has_majority(group.id) && !group.doubts_map())
             && !self.peers.is_retired(self.peers.me)
     }
 }

@@ -40,7 +40,8 @@ impl Router {
         if key.starts_with(ROOT_PREFIX) {
             return Some(self.root_route.clone());
         }
-        self.routes.lock().get(directory(key)).cloned()
+        let (era, route) = self.routes.lock().get(directory(key)).cloned()?;
+        (era == self.peers.era()).then_some(route)
     }
 
     /// The group of a key and of its neighbours, if they share one and that is known without asking.
@@ -54,7 +55,7 @@ impl Router {
         if let Some(route) = self.cached_route(key) {
             return Ok(Some(route));
         }
-        let directory = directory(key).to_owned();
+        let (directory, era) = (directory(key).to_owned(), self.peers.era());
         let query = match self.peers.level() {
             1 => Query::Directory { directory: directory.clone() },
             _ => Query::Route { directory: directory.clone() },
@@ -69,7 +70,7 @@ impl Router {
         if routes.len() >= MAX_CACHED_ROUTES {
             routes.clear();
         }
-        routes.insert(directory, route.clone());
+        routes.insert(directory, (era, route.clone()));
         Ok(Some(route))
     }
 

@@ -19,7 +19,7 @@ pub type Zones = BTreeMap<Slot, Option<String>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Seating {
-    /// Counts the changes.
+    /// Counts the changes. Its upper half is the root group's latest era.
     pub version: u64,
     pub moved: OrdMap<GroupId, Vec<Slot>>,
     pub change: Option<Change>,
@@ -38,6 +38,20 @@ pub struct Change {
 codec!(struct Change { group, from, to });
 
 impl Seating {
+    pub fn era(&self) -> u64 {
+        self.version >> u32::BITS
+    }
+
+    /// Tells every process that the root group has lost entries, so that it forgets its routes.
+    pub fn first_version_of(era: u64) -> u64 {
+        era << u32::BITS
+    }
+
+    /// Says that the map has been made again since.
+    pub fn first_sound_version_of(era: u64) -> u64 {
+        Self::first_version_of(era) | 1 << (u32::BITS - 1)
+    }
+
     /// A group's replicas, its usual leader first. Empty if the group is not in this layout.
     pub fn replicas(&self, layout: &Layout, group: GroupId) -> Vec<Slot> {
         self.moved.get(&group).cloned().unwrap_or_else(|| layout.replicas(group))

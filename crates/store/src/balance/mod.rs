@@ -2,6 +2,7 @@
 //! the root group does this, one step at a time. Two that both think they lead can only waste each other's work.
 
 mod plan;
+mod remap;
 mod seats;
 pub mod sizes;
 mod transfer;
@@ -90,6 +91,9 @@ impl Balancer {
         }
         if self.reseat().await? {
             return Ok(true);
+        }
+        if root.doubts_map() {
+            return self.remap(&root).await;
         }
         if let Some(moving) = &map.moving {
             return transfer::conclude(&router, moving.id, false).await.map(|_| true);

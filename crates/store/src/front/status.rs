@@ -45,6 +45,9 @@ fn why_not_ready(router: &Router) -> String {
     if let Some(trouble) = router.groups.all().iter().find_map(|group| group.trouble()) {
         return format!("in {trouble}\n");
     }
+    if router.groups.all().iter().any(|group| group.doubts_map()) {
+        return "making the map of directories again, for which every group must be running\n".into();
+    }
     let absent = |group: Arc<Group>| {
         let witness = peers.change_of(group.id).filter(|_| !group.is_caught_up()).map(|change| change.from);
         group

@@ -11,7 +11,7 @@ use windlass_blob::s3::lookup::wire::{Role, Standing};
 
 use super::Group;
 use crate::command::{Operation, Outcome, Proposal, Query, Refusal};
-use crate::layout::Slot;
+use crate::layout::{GroupId, Slot};
 use crate::metrics::METRICS;
 use crate::peer::message::{Reply, Request, ToGroup};
 use crate::raft::Ballot;
@@ -43,6 +43,7 @@ pub struct Round {
 impl Group {
     pub async fn execute(&self, operation: Operation) -> Result<Outcome, Refusal> {
         match operation {
+            _ if operation.uses_map() && self.doubts_map() => Err(Refusal::NoMajority),
             Operation::Write(proposal) => self.write(proposal).await,
             Operation::Read(query) => self.query(&query).await,
             Operation::Pause => self.pause().await,
@@ -55,6 +56,11 @@ impl Group {
                 Ok(paused.map_or(Outcome::Missing, |paused| Outcome::State(paused.state.into())))
             }
         }
+    }
+
+    /// Whether this is the root group, and `balance::remap` has work to do.
+    pub fn doubts_map(&self) -> bool {
+        self.id == GroupId::ROOT && self.peers.level() > 1 && self.storage.applied.lock().state.doubts_map()
     }
 
     async fn pause(&self) -> Result<Outcome, Refusal> {
@@ -83,7 +89,7 @@ impl Group {
         self.storage.log.lock().ballot()
     }
 
-    async fn write(&self, proposal: Proposal) -> Result<Outcome, Refusal> {
+    pub async fn write(&self, proposal: Proposal) -> Result<Outcome, Refusal> {
         let _writing = self.writing.read().await;
         self.leading()?;
         let replicas = self.replicas();
@@ -94,7 +100,7 @@ impl Group {
             METRICS.full_refusals.inc();
             return Err(Refusal::Full);
         }
-        let (began, proposed) = (Instant::now(), self.storage.log.lock().propose(Some(proposal)));
+        let (began, proposed) = (Instant::now(), self.storage.propose(proposal));
         let outcome = proposed.ok_or(Refusal::NotLeader(None))?;
         self.feeds.note_proposal(replicas.len() == 1);
         let overdue = async {

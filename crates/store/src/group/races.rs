@@ -142,7 +142,7 @@ async fn no_two_replicas_apply_different_entries() {
 #[tokio::test]
 async fn a_log_from_before_an_accepted_loss_takes_nothing_but_a_snapshot() {
     let old = Ballot { term: 5, node_id: Slot(1) };
-    let (vote, id) = (Vote { leader_id: old.in_next_era(), committed: true }, |leader_id, index| LogId {
+    let (vote, id) = (Vote { leader_id: old.in_era_after(0), committed: true }, |leader_id, index| LogId {
         leader_id,
         index,
     });

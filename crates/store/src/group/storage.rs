@@ -14,11 +14,11 @@ use std::time::Instant;
 use anyhow::Context;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use super::damage::Leftovers;
 use super::log::Log;
-use crate::command::ChunkId;
+use crate::command::{ChunkId, Outcome, Proposal};
 use crate::disk::chunks::Chunks;
 use crate::disk::extent::Extent;
 use crate::disk::mark::Mark;
@@ -169,6 +169,15 @@ impl Storage {
                 *self.apply_waits_since.lock() = None;
             }
         }
+    }
+
+    /// As the leader, adds an entry. The channel closes if the lead ends before it has been applied.
+    pub fn propose(&self, mut proposal: Proposal) -> Option<oneshot::Receiver<Outcome>> {
+        let (applied, mut log) = (self.applied.lock(), self.log.lock());
+        let pending = log.entries.range(log.count_before(applied.state.applied.index + 1)..);
+        applied.state.settle(pending.map(|(entry, _)| entry), &mut proposal.command);
+        drop(applied);
+        log.propose(Some(proposal))
     }
 
     /// Ends the current log file early, so that its space can come back even if nothing more is written.

@@ -131,6 +131,11 @@ impl Peers {
         self.roster.lock().seating.change.filter(|change| change.group == group)
     }
 
+    /// The latest era of the root group that this process has heard of.
+    pub fn era(&self) -> u64 {
+        self.roster.lock().seating.era()
+    }
+
     pub fn first_seating_of(&self, slot: Slot) -> Option<u64> {
         self.first_seatings.lock().get(&slot).copied()
     }

@@ -17,6 +17,13 @@ pub struct Ticket {
 }
 codec!(struct Ticket { id, step });
 
+impl Ticket {
+    /// The next one. It is below those of any later move, since a move takes several entries.
+    pub fn next(self) -> Self {
+        self.step.checked_add(1).map_or(Self { id: self.id + 1, step: 0 }, |step| Self { step, ..self })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GateStep {
     /// Takes copies of a part's objects, and shows them to no client.
@@ -35,10 +42,10 @@ codec!(enum GateStep { 1 => Hide(part), 2 => Freeze(part), 3 => Open, 4 => Drop 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Gate {
     /// The version of the map at which keys last left this group. An older route may be wrong.
-    fence: u64,
-    ticket: Ticket,
-    hidden: Option<Part>,
-    frozen: Option<Part>,
+    pub fence: u64,
+    pub ticket: Ticket,
+    pub hidden: Option<Part>,
+    pub frozen: Option<Part>,
 }
 codec!(struct Gate { fence, ticket, hidden, frozen });
 

@@ -2,6 +2,7 @@
 //!
 //! This is a pure state machine. Its maps are persistent, so a snapshot is a constant-time clone.
 
+mod conditions;
 mod encoding;
 pub mod gate;
 #[cfg(test)]
@@ -143,13 +144,7 @@ impl State {
 
     fn put(&mut self, key: &str, condition: Condition, object: Object, freed: &mut Vec<ChunkId>) -> Outcome {
         let whole = object.chunks.iter().map(|chunk| u64::from(chunk.len)).sum::<u64>() == object.meta.size;
-        let outcome = match (condition, self.objects.get(key)) {
-            _ if !whole => Outcome::Expired,
-            (Condition::Present | Condition::Matches(_), None) => Outcome::Missing,
-            (Condition::Absent, Some(_)) => Outcome::ConditionFailed,
-            (Condition::Matches(etag), Some(old)) if old.meta.etag != etag => Outcome::ConditionFailed,
-            _ => Outcome::Done,
-        };
+        let outcome = if whole { self.judge(key, condition) } else { Outcome::Expired };
         let dropped = match outcome {
             Outcome::Done => self.objects.insert(key.to_owned(), object),
             _ => Some(object),
@@ -221,6 +216,12 @@ impl State {
     pub fn entry_at(&self, index: u64) -> Option<LogId> {
         let (_, ballot) = self.ballots.get_prev(&index).filter(|_| index <= self.applied.index)?;
         Some(LogId { leader_id: *ballot, index })
+    }
+
+    /// For the root group: whether a loss has been accepted since the map was last made to follow the keys.
+    pub fn doubts_map(&self) -> bool {
+        let era = self.applied.leader_id.era();
+        era > 0 && self.seating.version < Seating::first_sound_version_of(era)
     }
 
     pub fn oldest_staged(&self) -> Option<ChunkId> {

@@ -86,6 +86,42 @@ async fn one_directory_spreads_over_all_disks_and_moves_to_new_ones() {
 }
 
 #[tokio::test]
+async fn keys_that_moved_are_found_after_the_root_group_has_lost_the_moves() {
+    let mut cluster = Cluster::running(3).await;
+    put_nested(&cluster).await;
+    cluster.at_rest().await;
+    cluster.stop(2).await;
+    let old = cluster.root.path().join("old");
+    copy_folder(&cluster.processes[2].dir, &old);
+    cluster.add_ring(3);
+    cluster.start_all().await;
+    eventually("keys have moved", async || cluster.metric(0, "objects").await < NESTED_OBJECTS as f64).await;
+    let bucket = cluster.bucket();
+    for (key, _) in (0..NESTED_OBJECTS).map(nested) {
+        bucket.put(&key, "new".into()).await.unwrap();
+    }
+    let moved = NESTED_OBJECTS - cluster.metric(0, "objects").await as u64;
+    for at in 0..3 {
+        cluster.kill(at).await;
+        fs::remove_dir_all(&cluster.processes[at].dir).unwrap();
+        cluster.processes[at].flags = vec!["--accept-loss".into()];
+    }
+    fs::rename(old, &cluster.processes[2].dir).unwrap();
+    cluster.start_all().await;
+
+    let (listed, mut new) = (bucket.list("data/", None).await.unwrap(), 0);
+    assert_eq!(listed.len() as u64, NESTED_OBJECTS);
+    for (key, body) in (0..NESTED_OBJECTS).map(nested) {
+        let found = bucket.get(&key).await.unwrap().unwrap().body;
+        assert!(found == body || found == "new", "{key}");
+        new += u64::from(found == "new");
+        bucket.delete(&key).await.unwrap();
+    }
+    assert!(moved > 0 && new >= moved, "{new} of the {moved} keys on intact disks have their last value");
+    assert_eq!(bucket.list("data/", None).await.unwrap().len(), 0);
+}
+
+#[tokio::test]
 async fn growing_a_full_store_lets_its_old_directories_take_puts() {
     let mut cluster = Cluster::running(3).await;
     put_nested(&cluster).await;
