@@ -31,12 +31,9 @@ impl Identity {
     pub fn recall(given: Option<ClusterId>, dir: Option<&Path>) -> Self {
         let file = dir.map(|dir| dir.join("cluster-id"));
         let Some(path) = file.as_deref().filter(|_| given.is_none()) else {
-            return Self {
-                expected: given,
-                may_found: true,
-                advice: "check --store and --cluster-id".into(),
-                file,
-            };
+            let noted = file.iter().map(|file| format!(", which counts in place of {}", file.display()));
+            let advice = format!("check --store and --cluster-id{}", noted.collect::<String>());
+            return Self { expected: given, may_found: true, advice, file };
         };
         let remembered = read(path).inspect_err(|error| {
             tracing::warn!(%error, file = %path.display(), "this node no longer knows its cluster, and will join the one in its bucket");

@@ -3,10 +3,12 @@
 mod args;
 mod identity;
 mod known_schemas;
+mod last_entry;
 mod memory;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,11 +73,15 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));
     let identity = Identity::recall(args.cluster_id, args.dir.as_deref());
     (config.log.cluster, config.log.create) = (identity.expected, identity.may_found);
+    config.log.bookmark = args.dir.as_deref().and_then(last_entry::recall);
     let known = KnownSchemas::new(args.dir.as_deref());
     config.familiar = known.take();
     config.cluster.oldest_level = windlass_cluster::OLDEST_RELEASE.1;
     args.tuning.apply(&mut config);
     let node = Node::start(&env, bucket, network.clone(), config);
+    if let Some(dir) = &args.dir {
+        env.spawn(last_entry::keep(node.clone(), dir.clone()));
+    }
     let trusted = [&args.tls.tls_cert, &args.tls.peer_ca].into_iter().flatten().cloned().collect();
     // While a token is being replaced, every node knows the last one.
     let token = args.token.last().cloned().unwrap_or_default();
@@ -110,14 +116,20 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     tokio::select! {
         () = server.run(listener, stop) => Ok(()),
         () = hurry => Ok(()),
-        error = watch(&node, &identity) => Err(error),
+        error = watch(&node, &identity, args.dir.as_deref()) => Err(error),
     }
 }
 
 /// Notes the cluster once the node has joined it, and returns why the node cannot go on.
-async fn watch(node: &Node, identity: &Identity) -> anyhow::Error {
+async fn watch(node: &Node, identity: &Identity, dir: Option<&Path>) -> anyhow::Error {
     match (node.joined().await, identity.expected) {
         (Ok(session), _) => identity.remember(session.log.current().cluster()),
+        (Err(fatal), _) if let Some(dir) = dir.filter(|_| fatal.0.contains(windlass_log::WENT_BACK)) => {
+            return anyhow::anyhow!(
+                "{fatal}; bring the newer state back, or delete {} to do without all that was written since",
+                last_entry::file(dir).display()
+            );
+        }
         (Err(fatal), Some(cluster)) if fatal.0.contains(&cluster.to_string()) => {
             return anyhow::anyhow!("{fatal}; {}", identity.advice);
         }

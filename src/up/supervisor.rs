@@ -4,10 +4,13 @@ use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 use windlass_local::{Cluster, Lifetime, Process, Role, Signal, http_client};
+
+use crate::client::Client;
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
 /// For each role. A node that cannot flush in this time is killed, and its WAL is replayed at the next start.
@@ -47,7 +50,18 @@ impl Supervisor {
                 exit = self.next_exit() => bail!("{}", exit?),
             }
         }
-        Ok(())
+        self.note_cluster_id().await
+    }
+
+    /// A node that is restarted from cluster.json then founds no second cluster, even if every folder is empty.
+    async fn note_cluster_id(&mut self) -> Result<()> {
+        let node = self.cluster.with_role(Role::Node).next().context("the cluster has no node")?;
+        let view: Value = Client::local(&node.url, &self.cluster.token).get("/api/cluster").await?;
+        let id = view["cluster_id"].as_str().context("a node does not name its cluster")?;
+        for node in self.cluster.processes.iter_mut().filter(|process| process.role == Role::Node) {
+            node.env.insert("WINDLASS_CLUSTER_ID".into(), id.into());
+        }
+        self.cluster.write(&self.dir)
     }
 
     /// Says so whenever a process ends. It is not restarted.

@@ -3,6 +3,8 @@
 use windlass_base::{ClusterId, Level};
 use windlass_catalog::{Limits, SUPPORTED_LEVEL};
 
+use crate::Bookmark;
+
 /// Settings for [`crate::Log::open`].
 #[derive(Clone, Debug)]
 pub struct LogConfig {
@@ -12,6 +14,8 @@ pub struct LogConfig {
     pub cluster: Option<ClusterId>,
     /// Whether to found a cluster in an empty bucket. Never done if `cluster` is set.
     pub create: bool,
+    /// An entry that the log must have, unless its bucket has been restored since.
+    pub bookmark: Option<Bookmark>,
     pub limits: Limits,
     /// Memory for table schemas.
     pub cache_bytes: usize,
@@ -32,6 +36,7 @@ impl Default for LogConfig {
             level: SUPPORTED_LEVEL,
             cluster: None,
             create: true,
+            bookmark: None,
             limits: Limits::default(),
             cache_bytes: 256 << 20,
             checkpoint_entries: 128,

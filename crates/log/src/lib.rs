@@ -21,6 +21,7 @@
 
 mod audit;
 mod blocks;
+mod bookmark;
 mod chain;
 mod checkpoint;
 mod config;
@@ -45,6 +46,7 @@ mod tail;
 mod wish;
 
 pub use audit::{Audit, audit};
+pub use bookmark::{Bookmark, WENT_BACK};
 pub use config::LogConfig;
 pub use error::{CommitError, Halt, LogError};
 pub use handle::Log;

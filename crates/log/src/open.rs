@@ -48,7 +48,12 @@ pub(crate) async fn open(
             (replica.chain.current(), replica.chain.copy_of(replica.chain.sequence()).is_some());
         let reached = Some((catalog.sequence(), anchored));
         match outcome {
-            Ok(()) if anchored => return Ok(replica),
+            Ok(()) if anchored => {
+                if let Some(bookmark) = &replica.config.bookmark {
+                    bookmark.check(&replica).await?;
+                }
+                return Ok(replica);
+            }
             Ok(()) if asked_at == reached => {
                 let why = format!("it has a checkpoint of entry {}, but not that entry", catalog.sequence());
                 return Err(Halt::WrongBucket(why).into());

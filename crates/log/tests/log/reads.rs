@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use windlass_base::{ClusterId, Sequence};
-use windlass_blob::Backend;
+use windlass_blob::{Backend, RESTORED_KEY};
 use windlass_log::stored::entry_key;
-use windlass_log::{CommitError, Halt, LogConfig, LogError};
+use windlass_log::{Bookmark, CommitError, Halt, LogConfig, LogError};
 
 use crate::fixture::{Cluster, GET, column};
 
@@ -140,4 +140,24 @@ async fn a_node_that_knows_its_cluster_refuses_any_other_bucket() {
     assert!(cluster.store.keys("").await.is_empty());
     cluster.start(1).await;
     assert!(is_wrong_bucket(cluster.open("a", expecting).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_went_back_behind_a_bookmark_is_refused_unless_it_was_restored() {
+    let cluster = Cluster::new(LogConfig::default());
+    let node = cluster.join("n").await;
+    let earlier = cluster.store.objects_of("").await;
+    node.commit(column("t", "c")).await.unwrap();
+    let noted = Bookmark::new(&cluster.bucket(), &node).await.unwrap().encode();
+    let config = LogConfig { bookmark: Bookmark::decode(&noted), ..LogConfig::default() };
+    node.env.cancel();
+    cluster.open("n", config.clone()).await.unwrap().env.cancel();
+
+    cluster.store.replace_all(earlier).await;
+    assert!(is_wrong_bucket(cluster.open("n", config.clone()).await));
+    // A node with no memory has made the log as long again.
+    cluster.join("n").await.commit(column("t", "other")).await.unwrap();
+    assert!(is_wrong_bucket(cluster.open("m", config.clone()).await));
+    cluster.bucket().put(RESTORED_KEY, "mark".into()).await.unwrap();
+    assert!(cluster.open("m", config).await.is_ok());
 }
