@@ -43,7 +43,14 @@ async fn measure(name: &str, requests: Vec<Request>) {
     let log = Log::open(&env, bucket.clone(), network.clone(), LogConfig::default()).await.unwrap();
     log.join("node", "", "").await.unwrap();
     let neighbours = Neighbours {
-        streams: Streams::start(&env, bucket, network.clone(), log.clone(), Default::default()),
+        streams: Streams::start(
+            &env,
+            bucket,
+            network.clone(),
+            log.clone(),
+            Default::default(),
+            Arc::new(|_| Box::pin(async { 0 })),
+        ),
         time: Arc::new(|| Box::pin(async { Ok(0) })),
         inquest: Arc::new(|_, _| Box::pin(async { None })),
     };

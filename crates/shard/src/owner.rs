@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 use windlass_base::{Budget, ClusterId, DatabaseId, Env, HashSet, Incarnation};
 use windlass_batch::Verdict;
 use windlass_blob::Bucket;
@@ -48,6 +48,8 @@ pub(crate) struct Owner {
     pub scans: Scans,
     /// Some shard's load has risen steeply.
     pub surged: Notify,
+    /// Sent when a shard is found damaged.
+    pub set_aside: watch::Sender<()>,
     pub turns: Turns,
     pub tenures: RwLock<Tenures>,
 }
@@ -65,11 +67,12 @@ impl Owner {
         let cluster = log.current().cluster();
         let mut streams = config.streams.clone();
         streams.trim_interval = streams.trim_interval.min(config.flush_interval / 2);
+        let flushed = crate::stream::flushed_by_manifests(&bucket, &log);
         Self {
             env: env.clone(),
             cluster,
             me: log.incarnation(),
-            streams: Streams::start(env, bucket.clone(), network.clone(), log.clone(), streams),
+            streams: Streams::start(env, bucket.clone(), network.clone(), log.clone(), streams, flushed),
             reader: Reader::new(env, network, log.clone()),
             clock: Clock::start(env, bucket.clone(), log.clone()),
             engine: Engine::new(env.clone(), cluster, config.index_cache_bytes)
@@ -81,6 +84,7 @@ impl Owner {
             wal: OwnWal::new(&config),
             scans: Scans::new(&config),
             surged: Notify::new(),
+            set_aside: watch::Sender::new(()),
             turns: Turns {
                 claims: Semaphore::new(CLAIMS_AT_ONCE),
                 flushes: Semaphore::new(FLUSHES_AT_ONCE),

@@ -113,7 +113,7 @@ async fn claim(owner: Arc<Owner>, tenure: Arc<Tenure>, wals: Arc<Survey>) -> Res
                     tenure.end();
                     return Err(Fenced);
                 }
-                tenure.damaged(damage);
+                tenure.damaged(&owner, damage);
             }
         }
         sleep(owner.env.jitter(LOOK_AGAIN)).await;
@@ -148,7 +148,7 @@ async fn recover(owner: Arc<Owner>, group: Vec<Claimed>, wals: Arc<Survey>) {
                 serve(&owner, Recovered { tenure: heir.tenure, replay_size });
                 continue;
             };
-            heir.tenure.damaged(damage);
+            heir.tenure.damaged(&owner, damage);
             heirs.push(heir);
             sizes.push(replay_size);
         }

@@ -167,7 +167,7 @@ impl Tenure {
     }
 
     /// Stops taking writes, until [`Self::mended`].
-    pub fn damaged(&self, damage: Damage) {
+    pub fn damaged(&self, owner: &Owner, damage: Damage) {
         self.phase.send_if_modified(|phase| {
             *phase == Phase::Replaying && {
                 *phase = Phase::Claiming;
@@ -176,6 +176,7 @@ impl Tenure {
         });
         if self.damage.send_replace(Some(damage.clone())).as_ref() != Some(&damage) {
             tracing::error!(shard = %self.shard.id, "a shard cannot be served: {}", damage.with_advice());
+            owner.set_aside.send_replace(());
         }
     }
 
@@ -356,6 +357,8 @@ impl Tenure {
             let mut next = stored.manifest.clone();
             upgrade(&mut next, &self.shard, &owner.log.current());
             if next.apply(&edit).is_err() {
+                // A repair may have replaced the manifest from which the edit was planned.
+                self.contents.lock().show(owner, &self.shard, &stored.manifest);
                 return Ok(false);
             }
             if next == stored.manifest {

@@ -102,6 +102,7 @@ impl Streams {
     /// sequence that shows the verdict's cause.
     ///
     /// If that generation ends first, the same message goes to the next writer, which only looks whether it was saved.
+    /// Once the call is dropped, the batch may still be saved, but never over a write that is sent afterwards.
     pub async fn append(
         &self,
         catalog: &Catalog,
@@ -113,6 +114,7 @@ impl Streams {
         let Some(first) = catalog.stream(stream) else {
             return (Verdict::Refused(Cause::Moved), catalog.sequence());
         };
+        let _wait = node.awaited.enter(sender.id.0);
         let (parts, text) = match batch.content {
             Content::Rows(parts) => (pack(catalog, parts), None),
             Content::Text(text) => (Vec::new(), Some(text)),

@@ -17,6 +17,7 @@
 //!
 //! This crate knows rows only as bytes with a place in a range. `models/stream.pml` checks its protocol.
 
+mod awaited;
 mod client;
 mod config;
 mod division;
@@ -45,6 +46,7 @@ pub use pace::{Pace, Pacing};
 pub use push::Push;
 pub use read::{Fetched, Piece, Run, Setback, within};
 pub use streams::Streams;
+pub use succession::Flushed;
 pub use window::Turn;
 pub use witness::newest_stamp;
 pub use writer::{Parsed, Parser};

@@ -45,6 +45,9 @@ pub enum Ask<'a> {
     Indexes,
     /// Like [`Self::Append`], with a text for the writer's [`crate::Parser`] in place of parts. From `PEER_V3` on.
     Text { append: Append<'a>, text: &'a [u8] },
+    /// From a writer to a receiver, about batches that may have come too late. Answered with [`Reply::Awaited`], or
+    /// with no bytes by a release before 0.6.0.
+    Awaited { receiver: Incarnation, ids: Vec<u64> },
 }
 
 /// Rows of one database, saved all together or not at all.
@@ -54,7 +57,7 @@ pub struct Append<'a> {
     pub id: u64,
     /// The receiver has finished with every batch of a lower ID and will not send it again.
     pub low_water: u64,
-    /// The batch is in no slot before this.
+    /// The batch is in no slot before this, and neither is any write that was sent after its client stopped waiting.
     pub not_before: u64,
     /// How long the client has already waited. The writer lingers that much less.
     pub waited: Duration,
@@ -99,6 +102,8 @@ pub enum Reply<'a> {
     Alive { load_percent: u64 },
     /// Any of them, each an encoded [`crate::slot::SlotIndex`].
     Indexes(Vec<&'a [u8]>),
+    /// Those of the batches whose clients still wait.
+    Awaited(Vec<u64>),
     /// There is no answer here, and the catalog at this sequence may say why.
     Elsewhere(Sequence),
 }
@@ -147,6 +152,7 @@ wire_enum!(Ask<'a> {
     6 => Forward { request },
     20 => Indexes,
     21 => Text { append, text },
+    22 => Awaited { receiver, ids },
 });
 wire_enum!(Reply<'a> {
     1 => Judged { verdict, sequence, settled, congested },
@@ -155,6 +161,7 @@ wire_enum!(Reply<'a> {
     4 => Alive { load_percent },
     5 => Elsewhere(sequence),
     20 => Indexes(indexes),
+    21 => Awaited(ids),
 });
 
 /// Encodes a message that holds about `payload` bytes of rows, without growing its buffer.

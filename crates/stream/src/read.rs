@@ -170,7 +170,8 @@ impl Streams {
     /// Reads one part of a slot from the store.
     async fn get(&self, id: SlotId, offset: u64, part: Part) -> Result<Packed, Setback> {
         let node = &*self.0;
-        let bytes = id.read(&node.bucket, offset..offset + u64::from(part.length)).await.map_err(passing)?;
+        let place = offset..offset + u64::from(part.length);
+        let bytes = id.read(&node.bucket, place.clone()).await.map_err(passing)?;
         let damage = match bytes.ok_or(Damage::Missing).and_then(|bytes| part.rows(bytes)) {
             Ok(rows) => return Ok(rows),
             Err(damage) => damage,
@@ -179,7 +180,12 @@ impl Streams {
         if catalog.stream(id.stream).is_none_or(|stream| stream.is_trimmed(id.slot)) {
             return Err(passing("its stream has been trimmed"));
         }
-        if let Some(object) = node.bucket.get(&id.key()).await.map_err(passing)?
+        let object = node.bucket.get(&id.key()).await.map_err(passing)?;
+        // Only a whole object comes with the store's checksum, so the range may have been spoiled on its way.
+        if let Some(Ok(rows)) = object.as_ref().map(|object| part.rows_in(&object.body, place)) {
+            return Ok(rows);
+        }
+        if let Some(object) = object
             && let Ok(Head { salvaged: true, own, .. }) = Head::decode(catalog.cluster(), id, &object.body)
         {
             let kept =

@@ -132,6 +132,10 @@ impl SlotId {
         self.slot % SUMMARY_SLOTS == SUMMARY_SLOTS - 1
     }
 
+    pub(crate) async fn is_stored(self, bucket: &Bucket) -> Result<bool, StoreError> {
+        Ok(self.read(bucket, 0..1).await?.is_some())
+    }
+
     /// Reads the slot's head, and no more of it than that takes.
     pub async fn read_head(
         self,
@@ -145,7 +149,14 @@ impl SlotId {
         {
             start = self.read(bucket, 0..length as u64).await?;
         }
-        Ok(start.ok_or(Damage::Missing).and_then(|start| Head::decode(cluster, self, &start)))
+        let decode = |bytes: Option<Bytes>| Head::decode(cluster, self, &bytes.ok_or(Damage::Missing)?);
+        match decode(start) {
+            // Only a whole object comes with the store's checksum, so the range may have been spoiled on its way.
+            Err(Damage::Seal(_) | Damage::Decode(_)) => {
+                Ok(decode(bucket.get(&self.key()).await?.map(|it| it.body)))
+            }
+            head => Ok(head),
+        }
     }
 
     /// Reads a range. A store refuses one that begins past the end, as in a slot that was cut short.

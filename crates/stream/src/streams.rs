@@ -13,12 +13,13 @@ use windlass_catalog::wire::Wire;
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
 
+use crate::awaited::Awaited;
 use crate::config::AFTERLIFE;
 use crate::link::Links;
 use crate::message::{Append, Ask, Reply, Request, bytes_of};
 use crate::succession::succeed_departed;
 use crate::writer::Writer;
-use crate::{Config, Parser, plan};
+use crate::{Config, Flushed, Parser, plan};
 
 /// How one incarnation writes to streams and reads from them. Clones share everything.
 #[derive(Clone)]
@@ -33,6 +34,8 @@ pub(crate) struct Node {
     pub config: Config,
     pub me: Incarnation,
     pub links: Links,
+    pub awaited: Awaited,
+    pub flushed: Flushed,
     pub parser: OnceLock<Parser>,
     /// The catalog that each owner needed for the last scan that this node pushed it rows for.
     pub told: Mutex<BTreeMap<Incarnation, Sequence>>,
@@ -77,11 +80,20 @@ struct State {
 
 impl Streams {
     /// Writes whatever streams the log gives its incarnation, until `env` is cancelled. The log must have joined.
-    pub fn start(env: &Env, bucket: Bucket, network: Arc<dyn Network>, log: Log, config: Config) -> Self {
+    pub fn start(
+        env: &Env,
+        bucket: Bucket,
+        network: Arc<dyn Network>,
+        log: Log,
+        config: Config,
+        flushed: Flushed,
+    ) -> Self {
         let node = Arc::new(Node {
             env: env.clone(),
             me: log.incarnation(),
             links: Links::default(),
+            awaited: Awaited::default(),
+            flushed,
             parser: OnceLock::new(),
             told: Mutex::default(),
             metrics: Metrics::new(env),
@@ -190,6 +202,7 @@ impl Writers {
             Ask::Due { owner, report } => self.find(id, sequence).await?.due(owner, report).await?,
             Ask::Ping => Reply::Alive { load_percent: self.find(id, sequence).await?.load_percent() },
             Ask::Indexes => return self.state.lock().writers.get(&id).map(|writer| writer.indexes()),
+            Ask::Awaited { receiver, ids } => node.awaited_of(receiver, ids),
             Ask::Appeal { settled } => {
                 node.log.catch_up(sequence).await.ok()?;
                 node.hear_appeal(id, settled).await

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, try_join_all};
 use tokio::time::{sleep, timeout};
 use windlass_base::{StreamId, obeys};
 use windlass_blob::{Created, StoreError};
@@ -12,12 +13,18 @@ use crate::division::{BATCH_BYTES, Division};
 use crate::history;
 use crate::slot::{self, SEAL_BYTES, SUMMARY_SLOTS, SlotId, directory};
 use crate::streams::Node;
+use crate::writer::MAX_IN_FLIGHT;
 
 /// How long each possible successor of a departed writer leaves to those before it.
 const TURN: Duration = Duration::from_millis(400);
 const MAX_TURNS: usize = 8;
 /// How many of the last slots are asked which had settled, if they are damaged themselves.
 pub(crate) const HEADS_TRIED: usize = 4;
+/// How many of the last slots in a listing are looked for. A slot that never landed is among the last that were in flight.
+const LAST_LISTED: usize = MAX_IN_FLIGHT + 1;
+
+/// Finds the furthest slot of a stream before which a shard's manifest says that it has all its rows.
+pub type Flushed = Arc<dyn Fn(StreamId) -> BoxFuture<'static, u64> + Send + Sync>;
 
 pub(crate) fn is_open(catalog: &Catalog, (stream, generation): (StreamId, u64)) -> bool {
     catalog.stream(stream).is_some_and(|stream| stream.current().number == generation)
@@ -92,14 +99,28 @@ async fn seal(node: &Node, catalog: &Catalog, stream: &Stream, settled: u64) -> 
     let id = |slot| SlotId { stream: stream.id, generation: generation.number, slot };
     let mut next = settled.max(stream.trimmed_to()).max(generation.first_slot);
     let before = next.checked_sub(1).map(|before| id(before).key());
-    let listed = node.bucket.list(&directory(stream.id), before.as_deref()).await?;
+    // If the last slots are lost, their numbers must not be used again: an owner that has flushed them would pass over
+    // the new ones. That takes a get for each shard, and is spared where the writer was heard until a moment ago.
+    let flushed = async {
+        let was_heard = settled > generation.first_slot && !catalog.has_departed(generation.writer);
+        if was_heard { 0 } else { (node.flushed)(stream.id).await }
+    };
+    let folder = directory(stream.id);
+    let (listed, flushed) = futures::join!(node.bucket.list(&folder, before.as_deref()), flushed);
+    let listed = listed?;
     let listed = listed.iter().filter_map(|it| Some((SlotId::parse(&it.key)?, it.size == SEAL_BYTES)));
-    let slots: Vec<_> = listed
+    let mut slots: Vec<_> = listed
         .filter(|&(it, is_seal)| it.generation == generation.number && !is_seal)
         .map(|it| it.0.slot)
         .collect();
+    // A listing has no checksum. A slot that it leaves out defeats the seal's put, but one that it invents would be
+    // stepped over, and then count as lost.
+    slots.sort_unstable();
+    let last = slots.split_off(slots.len().saturating_sub(LAST_LISTED));
+    let are_stored = try_join_all(last.iter().map(|&slot| id(slot).is_stored(&node.bucket))).await?;
+    slots.extend(last.into_iter().zip(are_stored).filter_map(|(slot, is_stored)| is_stored.then_some(slot)));
     let first_hole = |from| (from..).find(|slot| slots.binary_search(slot).is_err()).expect("the list ends");
-    next = first_hole(next);
+    next = first_hole(next.max(flushed));
     // A slot that the store has lost looks like a hole, and a seal there would cut off all that came after it.
     let beyond = slots.iter().rev().take_while(|&&slot| slot > next && obeys("A lost slot is no end"));
     for &slot in beyond.take(HEADS_TRIED).collect::<Vec<_>>() {

@@ -81,6 +81,15 @@ fn a_flipped_bit_spoils_the_head_or_one_part() {
 }
 
 #[test]
+fn the_question_to_a_receiver_keeps_its_bytes() {
+    assert_eq!(
+        hex::encode(Ask::Awaited { receiver: Incarnation(1), ids: vec![2, 3] }.encode()),
+        "1601020203"
+    );
+    assert_eq!(hex::encode(Reply::Awaited(vec![3]).encode()), "150103");
+}
+
+#[test]
 fn messages_keep_their_bytes() {
     let (database, stamp, sequence) = (PART.database, Sequence(20), Sequence(21));
     let append = Append {

@@ -70,6 +70,7 @@ impl Sim {
     pub fn start_at(&self, id: NodeId, level: Level) {
         self.kill(id);
         tracing::info!(target: "sim", "starting node {id} at level {level}");
+        self.history.lock().owners_wals |= level < records::STREAM_V1.level();
         let mut config = self.config.lock().clone();
         (config.name, config.version, config.log.level) = (Self::name(id), format!("level-{level}"), level);
         let process = Process::new(&self.world, id);

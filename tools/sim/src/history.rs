@@ -119,6 +119,8 @@ pub struct History {
     pub times: Vec<i64>,
     /// Whether any clock has been wrong.
     pub wrong_clocks: bool,
+    /// Whether owners may have logged writes in WALs of their own, which take a late one as if it were new.
+    pub owners_wals: bool,
 }
 
 impl History {

@@ -34,7 +34,7 @@ pub(crate) async fn attend_streams(owner: Arc<Owner>) {
 async fn attend(owner: Arc<Owner>, id: StreamId) {
     let (mut topology, mut as_of, mut shards) = (owner.log.subscribe_topology(), Sequence(0), Vec::new());
     let (mut generation, mut reported, mut report_due) = (0, HashMap::default(), Instant::now());
-    let mut halted = Vec::new();
+    let (mut halted, mut set_aside) = (Vec::new(), owner.set_aside.subscribe());
     loop {
         topology.mark_unchanged();
         let catalog = owner.log.current();
@@ -70,7 +70,16 @@ async fn attend(owner: Arc<Owner>, id: StreamId) {
             halted = tenures().filter(|it| it.damage().is_some()).map(|it| it.shard.id).collect();
         }
         let report = Report { flushed: flushed.clone(), halted: halted.clone() };
-        let Some(due) = owner.streams.due(&catalog, stream, report).await else { continue };
+        let due = tokio::select! {
+            biased;
+            // The writer holds a question for seconds, and would acknowledge rows meanwhile that nobody can read.
+            _ = set_aside.changed() => {
+                report_due = Instant::now();
+                None
+            }
+            due = owner.streams.due(&catalog, stream, report) => due,
+        };
+        let Some(due) = due else { continue };
         reported.extend(flushed);
         // By the newest list, since the question may have been asked before some were assigned.
         let find = |shard| owner.tenure_of(shard);

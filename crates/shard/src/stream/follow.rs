@@ -81,7 +81,7 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
             Ok(_) => tenure.follower.poked.notified().await,
             Err(Stuck::Moved) => return,
             Err(Stuck::Damaged(damage)) => {
-                tenure.damaged(damage);
+                tenure.damaged(&owner, damage);
                 sleep(owner.env.jitter(LOOK_AGAIN)).await;
             }
         }
@@ -141,8 +141,11 @@ pub(crate) async fn catch_up_from(
                 }
                 Err(Setback::Passing(_)) => sleep(owner.env.jitter(RETRY_PAUSE)).await,
                 Err(Setback::Damaged { key, damage }) => {
+                    // Before a query says so, since the writer is to refuse this shard's writes from then on.
+                    let damage = Damage::of_slot(key, damage);
+                    tenure.damaged(owner, damage.clone());
                     follower.poked.notify_one();
-                    return Err(Stuck::Damaged(Damage::of_slot(key, damage)));
+                    return Err(Stuck::Damaged(damage));
                 }
             }
         }

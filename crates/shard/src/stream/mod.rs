@@ -5,11 +5,13 @@
 //! and a merge all just go on from the places in the manifest.
 
 mod attend;
+mod flushed;
 mod follow;
 mod places;
 pub(crate) mod poison;
 mod switch;
 
 pub(crate) use attend::attend_streams;
+pub(crate) use flushed::flushed_by_manifests;
 pub(crate) use follow::{Follower, Goal, Stuck, catch_up, catch_up_from, run};
 pub(crate) use places::Places;

@@ -122,7 +122,7 @@ fn set_aside(owner: &Owner, tenure: &Tenure, contents: &mut Contents, at: Stream
         Some(stream) => SlotId::of(stream, at.slot.max(stream.floor)).key(),
         None => manifest_key(tenure.shard.database, tenure.shard.id),
     };
-    tenure.damaged(contents.poison.get_or_insert(Damage { key, fault: Fault::Poison(how) }).clone());
+    tenure.damaged(owner, contents.poison.get_or_insert(Damage { key, fault: Fault::Poison(how) }).clone());
 }
 
 fn message(panic: &(dyn Any + Send)) -> String {

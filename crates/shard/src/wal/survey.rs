@@ -1,7 +1,9 @@
 //! Listings of earlier owners' WALs, shared by the shards of one takeover.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use windlass_base::{HashMap, Incarnation};
@@ -43,15 +45,24 @@ impl Survey {
         }
     }
 
+    /// A listing has no checksum, and a slot that it misses near the end would pass for one that never landed. So there
+    /// are two, and the store is asked for each slot on which they differ.
     async fn list(&self, incarnation: Incarnation, from: Slot) -> Result<Listing, StoreError> {
-        let before = wal_key(incarnation, Slot(from.0.saturating_sub(1)));
-        let listed = self.bucket.list(&wal_directory(incarnation), Some(&before)).await?;
-        Ok(Listing {
-            from,
-            slots: listed
-                .iter()
-                .filter_map(|listed| Some((parse_wal_key(&listed.key)?.1, listed.size)))
-                .collect(),
-        })
+        let (folder, before) =
+            (wal_directory(incarnation), wal_key(incarnation, Slot(from.0.saturating_sub(1))));
+        let list = || async {
+            let listed = self.bucket.list(&folder, Some(&before)).await?;
+            let slots = listed.iter().filter_map(|it| Some((parse_wal_key(&it.key)?.1, it.size)));
+            Ok::<BTreeSet<_>, StoreError>(slots.collect())
+        };
+        let (first, second) = futures::try_join!(list(), list())?;
+        let get = |&(slot, _): &(Slot, u64)| async move {
+            let object = self.bucket.get(&wal_key(incarnation, slot)).await?;
+            Ok::<_, StoreError>(object.map(|object| (slot, object.body.len() as u64)))
+        };
+        let found = try_join_all(first.symmetric_difference(&second).map(get)).await?;
+        let mut slots = &first & &second;
+        slots.extend(found.into_iter().flatten());
+        Ok(Listing { from, slots: slots.into_iter().collect() })
     }
 }

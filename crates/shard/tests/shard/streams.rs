@@ -1,13 +1,17 @@
 //! Writes through streams: failover, trimming, dividing, the switch from an owner's WAL, and lost slots.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use windlass_base::{ColumnId, ColumnKind, Level};
 use windlass_batch::{Cause, Verdict};
 use windlass_blob::Backend;
+use windlass_catalog::wire::Wire;
 use windlass_catalog::{Change, RowFilter, SUPPORTED_LEVEL};
+use windlass_peer::Service;
 use windlass_shard::Config;
+use windlass_stream::message::{Append, Ask, Reply, Request};
 use windlass_stream::slot::SlotId;
 
 use crate::harness::{Cluster, Node, Point, Table, fleet, pass, settle};
@@ -119,7 +123,7 @@ async fn a_shard_without_an_owner_holds_the_floor() {
     cluster.kill(&a).await;
     cluster.write(other, &rows(1..2)).await;
     pass(600).await;
-    assert_eq!(cluster.keys("wal/").await.len(), 2);
+    assert_eq!(cluster.keys("wal/").await.len(), 3, "its slot, the next, and the blank one that names that");
     cluster.hand(table, &c).await;
     pass(120).await;
     assert_eq!((cluster.keys("wal/").await.len(), cluster.read(table).await), (0, rows(0..1)));
@@ -238,4 +242,97 @@ async fn a_lost_slot_is_no_end_and_stops_only_the_shards_that_it_held() {
         cluster.write(table, &rows(99..100)).await;
         assert_eq!(cluster.read(table).await, [rows(lost..lost + 1), rows(99..100)].concat());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_nobody_waits_for_undoes_no_later_write_or_deletion() {
+    for (deletes, is_awaited) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (cluster, [_a, b, c], table) = trio(Config::default()).await;
+        cluster.write(table, &[(1, 0, 0)]).await;
+        // What `c` would send now, and what it will say when it is asked.
+        let catalog = c.log.current();
+        let (stream, range) = (catalog.streams().next().unwrap().id, cluster.shard(table).range);
+        let late = cluster.batch(table, &cluster.shard(table), &[(1, 0, 1)]);
+        let append = Append {
+            receiver: c.id(),
+            id: late.id.0,
+            low_water: 0,
+            not_before: 1,
+            waited: Duration::ZERO,
+            database: table.database,
+            stamp: catalog.sequence(),
+            parts: vec![(range, late.rows.as_bytes())],
+        };
+        let generation = catalog.stream(stream).unwrap().current().number;
+        let request = Request { stream, generation, sequence: catalog.sequence(), ask: Ask::Append(append) };
+        let ids = Vec::from_iter(is_awaited.then_some(late.id.0));
+        let answer = move |_| std::future::ready(Reply::Awaited(ids.clone()).encode().into());
+        c.network.serve(&c.env, Service::Stream, Arc::new(answer));
+
+        if deletes {
+            let rows = RowFilter { first: 0, last: 0, tags: vec![] };
+            cluster
+                .commit(Change::DeleteRows { database: table.database, table: table.id, rows, nonce: 1 })
+                .await;
+        } else {
+            cluster.write(table, &[(1, 0, 2)]).await;
+        }
+        let shown = cluster.read(table).await;
+        c.network.call(b.network.address(), Service::Stream, request.encode().into()).await.unwrap();
+        assert_eq!(cluster.read(table).await, if is_awaited { vec![(1, 0, 1)] } else { shown });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn racing_overwrites_of_one_point_are_all_saved_at_once() {
+    let (cluster, _nodes, table) = trio(Config::default()).await;
+    for race in Vec::from_iter((0..200).map(|reading| cluster.append(table, &[(1, 0, reading)]))) {
+        assert_eq!(race.await.unwrap(), Verdict::Saved);
+    }
+}
+
+/// Ends every node of a trio, and gives a table to a new one.
+async fn start_cold(cluster: &Cluster, nodes: &[Node; 3], table: Table) -> [Node; 2] {
+    nodes.iter().for_each(|node| node.env.cancel());
+    let heirs = [cluster.node("d").await, cluster.node("e").await];
+    cluster.commit_all(nodes.iter().map(|node| Change::Evict { member: node.id() }).collect()).await;
+    cluster.hand(table, &heirs[0]).await;
+    heirs
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_numbers_of_lost_slots_that_were_flushed_are_not_used_again() {
+    let (cluster, nodes, table) = trio(Config::default()).await;
+    cluster.write_singly(table, &rows(0..10)).await;
+    nodes[0].shards.flush_all().await;
+    for key in &cluster.keys("wal/").await[5..] {
+        cluster.store.delete(key).await.unwrap();
+    }
+    let _heirs = start_cold(&cluster, &nodes, table).await;
+    cluster.write_singly(table, &rows(10..20)).await;
+    assert_eq!(cluster.read(table).await, rows(0..20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_an_idle_streams_last_rows_is_noticed() {
+    let (cluster, nodes, table) = trio(Config::default()).await;
+    cluster.write_singly(table, &rows(0..10)).await;
+    let last = cluster.keys("wal/").await.pop().unwrap();
+    pass(6).await;
+    cluster.store.delete(&last).await.unwrap();
+    let _heirs = start_cold(&cluster, &nodes, table).await;
+    assert!(cluster.try_read(table).await.unwrap().unwrap_err().to_string().contains(&last));
+    assert_eq!(cluster.append(table, &rows(10..11)).await.unwrap(), Verdict::Refused(Cause::Damaged));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_whose_slots_vanish_under_their_writer_are_flushed() {
+    let (cluster, nodes, table) = trio(Config::default()).await;
+    cluster.write_singly(table, &rows(0..10)).await;
+    for key in &cluster.keys("wal/").await[5..] {
+        cluster.store.delete(key).await.unwrap();
+    }
+    pass(9).await;
+    let _heirs = start_cold(&cluster, &nodes, table).await;
+    assert_eq!(cluster.read(table).await, rows(0..10));
 }

@@ -15,12 +15,13 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
-use windlass_base::{insist, obeys};
+use windlass_base::{Sequence, insist, obeys};
 use windlass_batch::{BatchId, Cause, Packed, Verdict};
 use windlass_blob::Created;
 use windlass_catalog::ShardRange;
 
 use super::cut::{Cutter, Slot};
+use super::late::{Written, fingerprints};
 use super::queue::{Queue, Waiting};
 use super::{Retirement, Writer};
 use crate::config::{
@@ -35,13 +36,18 @@ use crate::{Hedge, Pace, Pacing};
 const MAX_SLOT_BYTES: usize = 4 << 20;
 /// How many slots, and bytes, may be between their read and their verdicts. A small write waits behind them, and
 /// during an outage they are the only writes whose fate is unknown.
-const MAX_IN_FLIGHT: usize = 8;
+pub(crate) const MAX_IN_FLIGHT: usize = 8;
 const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
 /// What a waiting batch takes besides its rows.
 const BATCH_OVERHEAD_BYTES: usize = 256;
 /// With more streams than this, each gathers its batches for longer.
 const UNHURRIED_STREAMS: f64 = 4.0;
 const COPY_AFTER: Duration = Duration::from_millis(100);
+/// After this long without a slot, a blank one names the last, whose loss would otherwise pass for the stream's end.
+const BLANK_AFTER: Duration = Duration::from_secs(5);
+/// A writer remembers one to two points for so many bytes of its cache, which takes about an eighth as much again.
+const CACHE_BYTES_PER_POINT: usize = 512;
+const MIN_POINTS: usize = 4096;
 const CONGESTED_AFTER: Duration = Duration::from_millis(30);
 
 pub(super) struct Intake {
@@ -89,7 +95,7 @@ impl Writer {
             .ok()?;
         let (judge, verdict) = self.sight(&append)?;
         if let Some(judge) = judge {
-            self.enqueue(&append, parts, judge);
+            self.enqueue(&append, append.stamp, parts, judge);
         }
         verdict.await.ok()
     }
@@ -108,14 +114,16 @@ impl Writer {
         }
     }
 
+    /// Every ID in `parts` is live at `stamp`.
     pub(super) fn enqueue(
         &self,
         append: &Append<'_>,
+        stamp: Sequence,
         parts: Vec<(ShardRange, Packed)>,
         judge: VerdictSender,
     ) {
-        let Append { receiver, id, database, stamp, .. } = *append;
-        let arrived = Instant::now();
+        let Append { receiver, id, database, not_before, stamp: awaited_at, .. } = *append;
+        let (arrived, points) = (Instant::now(), fingerprints(&parts));
         let mut intake = self.intake.lock();
         let budget = &self.node.queued;
         // Capped, so that a batch larger than the whole bound can still be saved.
@@ -137,7 +145,11 @@ impl Writer {
                     id,
                     database,
                     stamp,
+                    not_before,
+                    awaited_at,
                     parts,
+                    points,
+                    shares_point: false,
                     judge,
                     memory,
                     arrived,
@@ -199,6 +211,8 @@ impl Writer {
             (Cutter::default(), FuturesOrdered::new(), FuturesOrdered::new());
         // When each read and put in flight began, and its bytes. The puts come first.
         let mut in_flight = VecDeque::<(Instant, usize)>::new();
+        let mut written = Written::new((node.config.cache_bytes / CACHE_BYTES_PER_POINT).max(MIN_POINTS));
+        let mut blank_due = None;
         loop {
             pace.is_billed = node.bucket.kind().is_billed();
             let now = Instant::now();
@@ -225,11 +239,18 @@ impl Writer {
                         late.into_iter().for_each(|batch| self.refuse(batch.judge, cause));
                         continue;
                     }
-                    let batches = intake.queue.take(now, MAX_SLOT_BYTES);
+                    let mut batches = intake.queue.take(now, MAX_SLOT_BYTES);
+                    for batch in &mut batches {
+                        let points = std::mem::take(&mut batch.points);
+                        batch.shares_point = written.enter(&points, batch.not_before, intake.next_slot);
+                    }
                     pace.pacing = self.pacing();
                     pace.began(now);
                     in_flight.push_back((now, batches.iter().map(|batch| batch.memory.bytes()).sum()));
-                    reads.push_back(async move { (self.read_tail().await, batches) });
+                    reads.push_back(async move {
+                        let has_read = self.read_tail().await;
+                        (has_read, if has_read { self.refuse_abandoned(batches).await } else { batches })
+                    });
                     continue;
                 }
                 wake
@@ -245,7 +266,8 @@ impl Writer {
                     let (began, _) = in_flight.pop_front().expect("its put was in flight");
                     node.metrics.put_seconds.observe(began.elapsed().as_secs_f64());
                     let alone = in_flight.is_empty() && self.intake.lock().queue.backlog().is_none();
-                    pace.settled(slot.judges.len(), alone);
+                    pace.settled(slot.judges.len(), alone && !slot.judges.is_empty());
+                    blank_due = (!slot.judges.is_empty()).then(|| Instant::now() + BLANK_AFTER);
                     self.settle(slot.index, &slot.plain_bytes, slot.object);
                     slot.judges.into_iter().for_each(|judge| _ = judge.send(Verdict::Saved));
                 }
@@ -255,6 +277,13 @@ impl Writer {
                 },
                 () = self.stirred.notified() => {}
                 () = sleep_until(wake.unwrap_or(now)), if wake.is_some() => {}
+                () = sleep_until(blank_due.unwrap_or(now)), if blank_due.is_some() && in_flight.is_empty() => {
+                    blank_due = None;
+                    if let Some(slot) = cutter.cut_blank(self) {
+                        in_flight.push_back((Instant::now(), 0));
+                        puts.push_back(self.put(&hedge, slot));
+                    }
+                }
             }
         }
     }

@@ -9,6 +9,7 @@ use windlass_catalog::records::SLOT_V2;
 use windlass_catalog::{Catalog, ShardRange};
 
 use super::Writer;
+use super::late::is_overtaken_by_deletion;
 use super::queue::Waiting;
 use crate::ledger::VerdictSender;
 use crate::slot::{Head, Part, SUMMARY_SLOTS, SlotIndex, Trail};
@@ -53,8 +54,23 @@ impl Cutter {
         let slot = intake.next_slot;
         intake.next_slot += 1;
         drop(intake);
+        Some(self.lay_out(writer, &catalog, slot, passed))
+    }
 
-        // None of these was acknowledged before another was sent, so any order among them is right.
+    /// A slot that only says that all before it have settled. `None` if those are trimmed, and need no witness.
+    pub fn cut_blank(&mut self, writer: &Writer) -> Option<Slot> {
+        let mut intake = writer.intake.lock();
+        let (catalog, slot) = (writer.node.log.current(), intake.next_slot);
+        catalog
+            .stream(writer.stream.id)
+            .filter(|stream| stream.floor < slot && writer.is_open_in(&catalog))?;
+        intake.next_slot += 1;
+        drop(intake);
+        Some(self.lay_out(writer, &catalog, slot, Vec::new()))
+    }
+
+    fn lay_out(&mut self, writer: &Writer, catalog: &Catalog, slot: u64, passed: Vec<Waiting>) -> Slot {
+        // The batches of a range stay in the order in which they were found not to be late.
         let mut ranges = BTreeMap::<_, Vec<&Packed>>::new();
         for batch in &passed {
             for (range, rows) in &batch.parts {
@@ -88,7 +104,7 @@ impl Cutter {
             head.encode(catalog.cluster(), ranges.into_values().flatten().map(|it| &it.as_bytes()[..]));
         self.recent.push(head.own.clone());
         let (judges, _memory) = passed.into_iter().map(|batch| (batch.judge, batch.memory)).unzip();
-        Some(Slot { index: head.own, object, plain_bytes, judges, _memory })
+        Slot { index: head.own, object, plain_bytes, judges, _memory }
     }
 
     /// Returns the trail as it was before this slot.
@@ -111,7 +127,8 @@ impl Cutter {
     }
 }
 
-/// Why a batch may not be saved under a catalog. A row deletion is no reason: the slot's stamp is above it.
+/// Why a batch may not be saved under a catalog. A deletion that its client outwaited is no reason: the slot's stamp is
+/// above it.
 fn objection(writer: &Writer, catalog: &Catalog, batch: &Waiting) -> Option<Cause> {
     let is_mine =
         |&(range, _): &(ShardRange, Packed)| catalog.is_routed_to(batch.database, range, writer.stream.id);
@@ -124,6 +141,7 @@ fn objection(writer: &Writer, catalog: &Catalog, batch: &Waiting) -> Option<Caus
     } else if !writer.is_open_in(catalog)
         || obeys("A writer refuses a departed receiver's batch") && catalog.has_departed(batch.receiver)
         || !batch.parts.iter().all(is_mine)
+        || is_overtaken_by_deletion(catalog, batch)
     {
         Some(Cause::Moved)
     } else {

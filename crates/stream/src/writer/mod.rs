@@ -5,6 +5,7 @@ mod balance;
 mod cut;
 mod feed;
 mod inherit;
+mod late;
 mod queue;
 mod text;
 mod trim;
@@ -18,6 +19,7 @@ use tokio::time::sleep;
 use windlass_base::{Env, Incarnation, StreamId};
 use windlass_catalog::{Catalog, Change, Generation, Handoff, Stream};
 
+pub(crate) use self::append::MAX_IN_FLIGHT;
 use self::append::{Intake, Stop};
 use self::feed::Feed;
 use self::inherit::{Inheritance, Latest};

@@ -19,7 +19,14 @@ pub(super) struct Waiting {
     pub id: u64,
     pub database: DatabaseId,
     pub stamp: Sequence,
+    /// A slot and a catalog that were reached while its client still waited.
+    pub not_before: u64,
+    pub awaited_at: Sequence,
     pub parts: Vec<(ShardRange, Packed)>,
+    /// The fingerprints of its rows, until it has its place.
+    pub points: Vec<u64>,
+    /// Whether one of those may have been written from `not_before` on.
+    pub shares_point: bool,
     pub judge: VerdictSender,
     pub memory: Reservation,
     pub arrived: Instant,

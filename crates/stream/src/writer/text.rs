@@ -36,7 +36,7 @@ impl Writer {
             return verdict.await.ok();
         };
         let parts = pack(&self.node.log.current(), parts.iter().map(|(range, rows)| (*range, rows)));
-        self.enqueue(&Append { stamp, ..append }, parts, judge);
+        self.enqueue(&append, stamp, parts, judge);
         let verdict = verdict.await.ok()?;
         if verdict == Verdict::Saved {
             on_saved();

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use windlass_base::obeys;
+use windlass_base::{HashSet, obeys};
 use windlass_catalog::records::FREE_SLOTS;
 use windlass_catalog::{Catalog, Change, Stream};
 
@@ -41,11 +41,16 @@ impl Writer {
         let (node, (stream, generation)) = (&*self.node, self.id());
         // The last writer may have failed between raising the floor and deleting.
         let (mut deleted, mut patrol_due) = (self.stream.clone(), Instant::now());
+        let (mut checked, mut lost_before) = (self.generation.first_slot, 0);
         loop {
             sleep(self.env.jitter(node.config.trim_interval)).await;
             self.forget_departed_receivers();
             let Some(holes) = self.inherited(|it| it.holes.clone()).await else { return };
-            let (needed, catalog) = self.needed(&holes);
+            if let Some(lost) = self.last_lost(&mut checked).await.filter(|lost| lost.slot >= lost_before) {
+                tracing::error!(key = lost.key(), "the store has lost a slot; its rows are being flushed");
+                lost_before = lost.slot + 1;
+            }
+            let (needed, catalog) = self.needed(&holes, lost_before);
             let Some(known) = catalog.stream(stream) else { return };
             let (floor, runs) = (needed.floor(), needed.runs_to_free(known));
             let raise = (floor > known.floor).then_some(Change::RaiseFloor { stream, generation, floor });
@@ -79,8 +84,25 @@ impl Writer {
         }
     }
 
-    /// What may not be trimmed now. Has the shards flushed that hold too much.
-    fn needed(&self, holes: &Holes) -> (Needed, Arc<Catalog>) {
+    /// The last slot from `checked` on that has settled and is not in the bucket, as when that was put back by some
+    /// seconds. Its rows are then only in memory.
+    async fn last_lost(&self, checked: &mut u64) -> Option<SlotId> {
+        let (stream, settled) = (self.node.log.current().stream(self.stream.id)?.clone(), self.settled());
+        let id = |slot| SlotId::of(&self.stream, slot);
+        let wanted: Vec<_> = (*checked..settled).filter(|&slot| !stream.is_trimmed(slot)).map(id).collect();
+        let before = wanted.first()?.slot.checked_sub(1).map(|slot| id(slot).key());
+        let listed = self.node.bucket.list(&directory(stream.id), before.as_deref()).await.ok()?;
+        let listed: HashSet<_> = listed.into_iter().map(|it| it.key).collect();
+        *checked = settled - 1;
+        let lost = wanted.into_iter().rfind(|id| !listed.contains(&id.key()))?;
+        // A listing has no checksum, and a successor may have trimmed it.
+        let is_lost = lost.is_stored(&self.node.bucket).await == Ok(false)
+            && self.is_open_in(&*self.node.log.fresh().await.ok()?);
+        is_lost.then_some(lost)
+    }
+
+    /// What may not be trimmed now. Has the shards flushed that hold too much, or a slot before `lost_before`.
+    fn needed(&self, holes: &Holes, lost_before: u64) -> (Needed, Arc<Catalog>) {
         let feed = &mut *self.feed.lock();
         // Taken under the lock, so that it knows every shard that a settled slot has rows for.
         let (catalog, stream) = (self.node.log.current(), self.stream.id);
@@ -102,8 +124,10 @@ impl Writer {
                 true => needed.stuck.extend(slots().flatten()),
                 false => needed.from = needed.from.min(held),
             }
-            if let Some(owner) =
-                shard.owner.filter(|_| held < overdue_before).and_then(|it| feed.owners.get_mut(&it))
+            if let Some(owner) = shard
+                .owner
+                .filter(|_| held < overdue_before.max(lost_before))
+                .and_then(|it| feed.owners.get_mut(&it))
                 && !owner.overdue.contains(&shard.id)
             {
                 owner.overdue.push(shard.id);

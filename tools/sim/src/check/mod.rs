@@ -37,7 +37,10 @@ pub fn check(history: &History) -> Vec<String> {
                 Some(Outcome::Unavailable(_)) => Fate::NotSaved,
                 Some(Outcome::Unknown(_)) | None => Fate::Unknown,
             };
-            tables.entry(line.table).or_default().sent.push(Sent { line, span: write.span, fate });
+            let is_ranked = fate == Fate::Saved
+                || matches!(write.outcome, Some(Outcome::Unknown(_))) && !history.owners_wals;
+            let ranked = if is_ranked { write.span.end } else { NEVER };
+            tables.entry(line.table).or_default().sent.push(Sent { line, span: write.span, fate, ranked });
         }
     }
     for read in &history.reads {
@@ -74,6 +77,8 @@ struct Sent<'a> {
     line: &'a Line,
     span: Span,
     fate: Fate,
+    /// Whatever is sent after this comes after it: its 204, or its 504.
+    ranked: Tick,
 }
 
 /// What happened to one table name.
@@ -92,7 +97,7 @@ impl Sent<'_> {
     /// Whether `later` must win over this where they overlap.
     fn precedes(&self, later: &Self) -> bool {
         let same_request = self.span.start == later.span.start;
-        self.acknowledged() < later.span.start || (same_request && self.line.id < later.line.id)
+        self.ranked < later.span.start || (same_request && self.line.id < later.line.id)
     }
 }
 
@@ -109,10 +114,10 @@ impl Facts<'_> {
         self.removals.iter().copied().filter(move |it| it.span.start < time && it.span.end > start)
     }
 
-    /// The removals that began after `sent` was acknowledged, and were acknowledged by `time`.
+    /// The removals that began after `sent` was answered, and were acknowledged by `time`.
     fn surely_between(&self, sent: &Sent<'_>, time: Tick) -> impl Iterator<Item = &Removal> {
-        let acknowledged = sent.acknowledged();
-        self.removals.iter().copied().filter(move |it| acknowledged < it.span.start && it.span.end < time)
+        let ranked = sent.ranked;
+        self.removals.iter().copied().filter(move |it| ranked < it.span.start && it.span.end < time)
     }
 }
 

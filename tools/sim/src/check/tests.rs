@@ -111,8 +111,17 @@ fn false_statuses_are_caught() {
 }
 
 #[test]
+fn a_write_that_wins_after_its_504_is_caught_unless_owners_have_wals() {
+    let late = |script: Script| script.write(&["a"], 504).write(&["a"], 204).read(&[("a", 1)]);
+    late(Script::default()).breaks("P6");
+    let mut on_wals = Script::default();
+    on_wals.0.owners_wals = true;
+    late(on_wals).passes();
+}
+
+#[test]
 fn what_the_promises_leave_open_passes() {
-    Script::default().write(&["a"], 504).write(&["a"], 204).read(&[("a", 2)]).read(&[("a", 1)]).passes();
+    Script::default().write(&["a"], 504).read(&[]).read(&[("a", 1)]).passes();
     saved(&["a"]).drop_table(false).read(&[("a", 1)]).read(&[]).passes();
     saved(&["a"]).write(&["ai"], 400).drop_table(true).write(&["ai"], 204).read(&[("a", 3)]).passes();
 }

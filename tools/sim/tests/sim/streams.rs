@@ -132,6 +132,7 @@ fn a_lost_or_garbled_slot_is_damage_and_no_end() {
 }
 
 /// The writer cannot commit a floor. If it deleted all the same, the next sealer would end the stream too early.
+/// Its two slots with rows stay, and the blank one after them.
 #[test]
 fn slots_are_deleted_only_below_the_committed_floor() {
     play(async |sim| {
@@ -142,7 +143,7 @@ fn slots_are_deleted_only_below_the_committed_floor() {
             .map(|(step, target)| it.world.trap(WRITER, Before, step, target).failing());
         it.flush(A).await;
         sleep(Duration::from_secs(30)).await;
-        assert_eq!(it.slots().await.len(), if it.stream().floor == 0 { 2 } else { 0 });
+        assert_eq!(it.slots().await.len(), if it.stream().floor == 0 { 3 } else { 0 });
     });
 }
 
@@ -453,6 +454,25 @@ fn a_referred_write_outlives_its_writer() {
             drop(put);
             settle().await;
             assert_eq!(it.ask(ADMIN).await.unwrap(), Some(2));
+        });
+    }
+}
+
+/// Every copy of a batch is held until its client has had 504, and has overwritten or deleted its point.
+#[test]
+fn a_batch_that_arrives_after_its_504_undoes_nothing() {
+    for deletes in [false, true] {
+        play(async |sim| {
+            let it = Stage::streaming(sim).await;
+            let copies = it.world.trap(RECEIVER, Before, STREAM, "");
+            assert!(matches!(it.send(RECEIVER, 0).await.unwrap(), Some(Outcome::Unknown(_))));
+            match deletes {
+                true => assert!(it.remove(ADMIN, TABLE, Target::Rows { series: None, times: 0..=0 }).await),
+                false => it.save(B, 0).await,
+            }
+            drop(copies);
+            settle().await;
+            it.look().await;
         });
     }
 }

@@ -1,0 +1,142 @@
+//! Keeping a batch whose client has given up from undoing what came after.
+//!
+//! Writes rank by their arrival here. A batch may be held up on its way until its client has had 504, or has gone, and
+//! has overwritten or deleted its points through another node. No clock can tell that, and word from the receiver would
+//! be held up too. But the batch names a slot and a catalog that its receiver knew while the client still waited, and
+//! whatever was sent afterwards lies past those.
+//!
+//! So a batch is *contested* if one of its points has been written from that slot on, or something in its database has
+//! been erased since that catalog. It keeps its place while its receiver is asked whether the client still waits. If so,
+//! all that lies before it was sent during that wait, and any order is right. If not, it is refused.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use futures::future::join_all;
+use windlass_base::{HashMap, HashSet, Hasher, TableId, obeys};
+use windlass_batch::{Cause, Packed, Row, SeriesKey};
+use windlass_catalog::{Catalog, RowDelete, ShardRange};
+
+use super::Writer;
+use super::queue::Waiting;
+
+/// The points that lately got their places. Two with one fingerprint only cost a question.
+pub(super) struct Written {
+    newer: Points,
+    older: Points,
+    /// How many points each of those holds.
+    capacity: usize,
+    /// The last slot of a point that is in neither.
+    forgotten: Option<u64>,
+}
+
+/// Fingerprints, each with the slot that was next to be cut when it last came.
+#[derive(Default)]
+struct Points {
+    slots: HashMap<u64, u64>,
+    last: Option<u64>,
+}
+
+/// One for each row, of its table, series and time.
+pub(super) fn fingerprints(parts: &[(ShardRange, Packed)]) -> Vec<u64> {
+    let mut points = Vec::new();
+    for (_, rows) in parts {
+        let mut cursor = rows.cursor();
+        while let Some((row, _)) = cursor.next_row() {
+            points.push(Hasher::default().hash_one((row.table(), row.key(), row.time())));
+        }
+    }
+    points
+}
+
+impl Points {
+    fn has_any(&self, points: &[u64], from: u64) -> bool {
+        self.last >= Some(from)
+            && points.iter().any(|it| self.slots.get(it).is_some_and(|&slot| slot >= from))
+    }
+}
+
+impl Written {
+    pub fn new(capacity: usize) -> Self {
+        Self { newer: Points::default(), older: Points::default(), capacity, forgotten: None }
+    }
+
+    /// Notes the points of the next batch in order, which is bound for `slot` or a later one. Returns whether one of them
+    /// may have come before, since `not_before` was the first unsettled slot.
+    pub fn enter(&mut self, points: &[u64], not_before: u64, slot: u64) -> bool {
+        let is_contested = self.forgotten >= Some(not_before)
+            || [&self.newer, &self.older].iter().any(|known| known.has_any(points, not_before));
+        for &point in points {
+            if self.newer.slots.len() >= self.capacity {
+                std::mem::swap(&mut self.newer, &mut self.older);
+                self.forgotten = self.newer.last;
+                self.newer.slots.clear();
+            }
+            self.newer.slots.insert(point, slot);
+            self.newer.last = Some(slot);
+        }
+        is_contested
+    }
+}
+
+impl Writer {
+    /// Refuses the contested batches that nobody waits for, and returns the others in their order.
+    pub(super) async fn refuse_abandoned(&self, batches: Vec<Waiting>) -> Vec<Waiting> {
+        let catalog = self.node.log.current();
+        let is_contested = |batch: &Waiting| {
+            (batch.shares_point || catalog.invalidated_since(batch.database, batch.awaited_at))
+                && obeys("A contested batch is saved only while its client waits")
+        };
+        let mut contested = BTreeMap::<_, Vec<_>>::new();
+        for batch in batches.iter().filter(|batch| is_contested(batch)) {
+            contested.entry(batch.receiver).or_default().push(batch.id);
+        }
+        let ask = |(receiver, ids)| {
+            let ids = self.node.ask_awaited(&catalog, self.id(), receiver, ids);
+            async move { ids.await.into_iter().map(move |id| (receiver, id)) }
+        };
+        let awaited: HashSet<_> =
+            join_all(contested.into_iter().map(ask)).await.into_iter().flatten().collect();
+        let mut passed = Vec::with_capacity(batches.len());
+        for batch in batches {
+            match is_contested(&batch) && !awaited.contains(&(batch.receiver, batch.id)) {
+                true => self.refuse(batch.judge, Cause::Moved),
+                false => passed.push(Waiting { awaited_at: catalog.sequence(), ..batch }),
+            }
+        }
+        passed
+    }
+}
+
+/// Whether one of a batch's rows has been deleted since its client was last known to wait.
+pub(super) fn is_overtaken_by_deletion(catalog: &Catalog, batch: &Waiting) -> bool {
+    let Some(database) = catalog.database(batch.database).filter(|it| it.invalidated > batch.awaited_at)
+    else {
+        return false;
+    };
+    let mut later: (Option<TableId>, &[RowDelete]) = (None, &[]);
+    let mut is_deleted = |row: Row<'_>| {
+        if later.0 != Some(row.table()) {
+            later = (Some(row.table()), database.rules(row.table()).deletes_after(batch.awaited_at));
+        }
+        later.1.iter().any(|delete| delete.rows.matches(row.time(), |tag| SeriesKey::tag(row.key(), tag)))
+    };
+    batch.parts.iter().any(|(_, rows)| rows.any(&mut is_deleted))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_point_is_contested_from_its_slot_on_and_any_point_once_that_slot_is_forgotten() {
+        let mut written = Written::new(2);
+        assert!(!written.enter(&[1, 1], 0, 5), "its own lines are no rivals");
+        assert!(!written.enter(&[2], 0, 5));
+        assert!(written.enter(&[1], 5, 6));
+        assert!(!written.enter(&[2], 6, 7));
+        assert!(!written.enter(&[3], 0, 8));
+        assert!(written.enter(&[4], 5, 9));
+        assert!(!written.enter(&[5], 6, 9));
+    }
+}
