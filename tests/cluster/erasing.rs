@@ -30,7 +30,7 @@ async fn a_slip_in_a_condition_erases_nothing() {
         ("FROM t WHERE 'time' > '2025-03-02T00:00:00Z'", "must name time or a tag"),
         ("FROM t WHERE id = 'a' OR 'id' != 'b'", "must name time or a tag"),
         ("FROM t WHERE time > 1d - now()", "only a duration"),
-        ("FROM t WHERE time < '2025-03-02' + '2025-03-01'", "only a duration"),
+        ("FROM t WHERE time < '2025-03-02' + now()", "only a duration"),
         ("WHERE id != 'a'", "rows of other without the tag id"),
     ] {
         let error = error_of(&cluster, &format!("DELETE {condition}")).await.unwrap_or_default();

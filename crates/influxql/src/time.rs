@@ -29,6 +29,13 @@ pub(crate) struct Condition {
     pub rest: Option<Expr>,
 }
 
+impl Condition {
+    /// Two ranges that are open at opposite ends span all time, and still leave some out.
+    fn names_time(&self) -> bool {
+        self.range != TimeRange::ALL || self.rest.as_ref().and_then(times_in).is_some()
+    }
+}
+
 impl Clock {
     pub fn condition(self, expr: Option<&Expr>) -> Result<Condition> {
         let plain = |rest| Ok(Condition { range: TimeRange::ALL, rest });
@@ -97,12 +104,8 @@ pub(crate) fn not_a_test() -> windlass_sql::Error {
 /// As in InfluxDB 1, a range in one arm of an `OR` limits the whole statement: dashboards rely on that when they
 /// append one without brackets. Different ranges in both arms, which it would intersect, each keep to their arm.
 fn join(left: Condition, joint: Operator, right: Condition) -> Condition {
-    let both = |left: Option<Expr>, joint, right: Option<Expr>| match (left, right) {
-        (Some(left), Some(right)) => Some(Expr::Binary(left.into(), joint, right.into())),
-        (left, right) => left.or(right),
-    };
     let ranges = [left.range, right.range];
-    if joint == Operator::And || ranges.contains(&TimeRange::ALL) {
+    if joint == Operator::And || !left.names_time() || !right.names_time() {
         return Condition {
             range: left.range.intersect(right.range),
             rest: both(left.rest, joint, right.rest),
@@ -113,6 +116,25 @@ fn join(left: Condition, joint: Operator, right: Condition) -> Condition {
         false => both(Some(Expr::During(side.range.min, side.range.max)), Operator::And, side.rest),
     };
     Condition { range: left.range.union(right.range), rest: both(arm(left), joint, arm(right)) }
+}
+
+pub(crate) fn both(left: Option<Expr>, joint: Operator, right: Option<Expr>) -> Option<Expr> {
+    match (left, right) {
+        (Some(left), Some(right)) => Some(Expr::Binary(left.into(), joint, right.into())),
+        (left, right) => left.or(right),
+    }
+}
+
+/// A test of time alone that every row passes which passes `rest`, if that rules any time out.
+pub(crate) fn times_in(rest: &Expr) -> Option<Expr> {
+    match rest {
+        Expr::During(..) => Some(rest.clone()),
+        Expr::Binary(left, Operator::And, right) => both(times_in(left), Operator::And, times_in(right)),
+        Expr::Binary(left, Operator::Or, right) => {
+            both(Some(times_in(left)?), Operator::Or, Some(times_in(right)?))
+        }
+        _ => None,
+    }
 }
 
 /// The first and last instant at which clocks show `local`, or the one at which they jump past it.

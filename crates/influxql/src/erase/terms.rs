@@ -61,7 +61,7 @@ pub(super) fn tag_tests(condition: &Expr) -> Result<Vec<TagTest<'_>>> {
     Ok(vec![TagTest { term: condition, tags }])
 }
 
-/// Both `'2025-03-02' + '2025-03-01'` and `1d - now()` have a sum in nanoseconds, which nobody means.
+/// Both `'2025-03-02' + now()` and `1d - now()` have a sum in nanoseconds, which nobody means.
 fn check_bound(bound: &Expr) -> Result<()> {
     let Expr::Binary(left, operator, right) = bound else { return Ok(()) };
     let is_moment =

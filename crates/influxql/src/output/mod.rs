@@ -38,12 +38,18 @@ pub(crate) struct Column {
     pub kind: Option<ColumnKind>,
     /// `top` or `bottom` gives one point for each of its values, so `INTO` keeps it as a tag.
     pub is_ranked_by: bool,
+    /// It shows the tag of its own name.
+    pub is_own_tag: bool,
 }
 
 impl Layout {
     pub fn untimed(columns: &[(&str, ColumnKind)]) -> Self {
-        let column =
-            |&(name, kind): &(&str, _)| Column { name: text(name), kind: Some(kind), is_ranked_by: false };
+        let column = |&(name, kind): &(&str, _)| Column {
+            name: text(name),
+            kind: Some(kind),
+            is_ranked_by: false,
+            is_own_tag: false,
+        };
         Self { columns: columns.iter().map(column).collect(), ..Self::default() }
     }
 

@@ -10,7 +10,7 @@ use arrow::datatypes::{ArrowPrimitiveType, Field, Float64Type, Int64Type, Schema
 use windlass_base::ColumnKind;
 use windlass_sql::Result;
 
-use super::{Encoder, Layout, Series};
+use super::{Column, Encoder, Layout, Series};
 use crate::invalid;
 use crate::value::Value;
 
@@ -22,6 +22,8 @@ pub(crate) struct Batches {
     layout: Layout,
     /// The positions of the tags that are not also among the columns.
     tags: Vec<usize>,
+    /// For each of the layout's columns, the tag of the series that it shows. An empty bucket has that too.
+    shown_tags: Vec<Option<usize>>,
     times: Vec<i64>,
     /// Each column but the times, with its name and kind.
     columns: Vec<(String, ColumnKind, Vec<Value>)>,
@@ -30,17 +32,30 @@ pub(crate) struct Batches {
 
 impl Batches {
     pub fn new(layout: Layout) -> Self {
-        let is_column =
-            |index: &usize| layout.columns.iter().any(|column| column.name == layout.tags[*index]);
-        let tags: Vec<_> = (0..layout.tags.len()).filter(|index| !is_column(index)).collect();
-        let keys = [MEASUREMENT].into_iter().chain(tags.iter().map(|&index| layout.tags[index].as_str()));
+        let tag_in =
+            |column: &Column| layout.tags.binary_search(&column.name).ok().filter(|_| column.is_own_tag);
+        let shown_tags: Vec<_> = layout.columns.iter().map(tag_in).collect();
+        let tags: Vec<_> =
+            (0..layout.tags.len()).filter(|&index| !shown_tags.contains(&Some(index))).collect();
+        let is_taken = |name: &str| layout.columns.iter().any(|it| *it.name == name);
+        let free_name = |tag: &str| {
+            let numbered = (1..).map(|number| format!("{tag}_{number}"));
+            let mut names = numbered.filter(|name| !layout.tags.iter().any(|tag| **tag == *name));
+            if is_taken(tag) {
+                names.find(|name| !is_taken(name)).expect("there are always more")
+            } else {
+                tag.into()
+            }
+        };
+        let keys =
+            [MEASUREMENT.into()].into_iter().chain(tags.iter().map(|&index| free_name(&layout.tags[index])));
         let values = layout
             .columns
             .iter()
-            .map(|column| (column.name.as_str(), column.kind.unwrap_or(ColumnKind::Float)));
+            .map(|column| (column.name.to_string(), column.kind.unwrap_or(ColumnKind::Float)));
         let columns = keys.map(|name| (name, ColumnKind::Tag)).chain(values);
-        let columns = columns.map(|(name, kind)| (name.into(), kind, Vec::new())).collect();
-        Self { layout, tags, times: Vec::new(), columns, text_bytes: 0 }
+        let columns = columns.map(|(name, kind)| (name, kind, Vec::new())).collect();
+        Self { layout, tags, shown_tags, times: Vec::new(), columns, text_bytes: 0 }
     }
 }
 
@@ -57,7 +72,10 @@ impl Encoder for Batches {
         }
         for (time, row) in series.rows() {
             self.times.push(time);
-            values.iter_mut().zip(row).for_each(|(column, value)| column.2.push(value.clone()));
+            for ((column, value), tag) in values.iter_mut().zip(row).zip(&self.shown_tags) {
+                let tag = tag.map(|index| &series.key.tags[index]).filter(|tag| !tag.is_empty());
+                column.2.push(tag.map_or_else(|| value.clone(), |tag| Value::Text(tag.clone())));
+            }
         }
         self.text_bytes += series.text_bytes();
         Ok(self.times.len() * self.columns.len() >= BATCH_VALUES || self.text_bytes >= BATCH_TEXT_BYTES)

@@ -19,6 +19,11 @@ pub(super) struct Field {
     pub is_ranked_by: bool,
 }
 
+/// After `SELECT`, unlike in `WHERE`, a name such as `Time` is a column like any other.
+pub(super) fn is_time(expr: &Expr) -> bool {
+    matches!(expr, Expr::Column(column) if *column.name == "time")
+}
+
 pub(super) fn has_wildcard(expr: &Expr) -> bool {
     matches!(innermost(expr).1, Expr::Wildcard(_) | Expr::Regex(_))
 }
@@ -43,7 +48,7 @@ fn with_innermost(expr: &Expr, column: Expr) -> Expr {
 pub(super) fn expand(select: &Select, columns: &BTreeMap<Text, ColumnKind>) -> Result<Vec<Field>> {
     let mut fields = Vec::new();
     let field = |expr, alias| Field { expr, alias, is_ranked_by: false };
-    for (expr, alias) in select.fields.iter().filter(|(expr, _)| !expr.is_time()) {
+    for (expr, alias) in select.fields.iter().filter(|(expr, _)| !is_time(expr)) {
         if has_wildcard(expr) {
             let (function, many) = innermost(expr);
             let wanted = columns.iter().filter(|&(name, &kind)| {

@@ -17,8 +17,8 @@ use crate::invalid;
 use crate::output::{Column, Layout};
 use crate::read::{Databases, Policies, TABLES_AT_ONCE, Table};
 use crate::syntax::{Cast, Expr, Fill, From, Pattern, Reference, Select, Window};
-use crate::time::{Buckets, Clock, Condition};
-use crate::value::{Text, text};
+use crate::time::{Buckets, Clock, Condition, both, times_in};
+use crate::value::{Operator, Text, is_number, text};
 
 /// Most measurements that one statement may read.
 const MAX_MEASUREMENTS: usize = 2_000;
@@ -103,7 +103,7 @@ impl Plan {
 
     fn over(
         tables: Vec<Table>,
-        subqueries: Vec<Self>,
+        mut subqueries: Vec<Self>,
         select: &Select,
         own: Outer,
         is_inner: bool,
@@ -112,7 +112,11 @@ impl Plan {
         if let Some(rest) = &condition.rest {
             Formula::condition(rest, "", &mut |_| None)?;
         }
-        let time = select.fields.iter().find(|(expr, _)| expr.is_time()).and_then(|(_, alias)| alias.clone());
+        if let Some(times) = condition.rest.as_ref().and_then(times_in) {
+            subqueries.iter_mut().for_each(|inner| inner.restrict(&times));
+        }
+        let time =
+            select.fields.iter().find(|(expr, _)| fields::is_time(expr)).and_then(|(_, alias)| alias.clone());
         let layout =
             Layout { time: Some(time.unwrap_or(text("time"))), zone: own.clock.zone, ..Layout::default() };
         // An empty bucket would only be a row of nulls to the statement around this one, or to a write.
@@ -137,6 +141,14 @@ impl Plan {
         plan.add_columns(&fields)?;
         plan.check(select, !fields.is_empty())?;
         Ok(plan)
+    }
+
+    /// Leaves out the rows between the ranges of time that a statement around this one names.
+    fn restrict(&mut self, times: &Expr) {
+        if !self.tables.is_empty() {
+            self.condition.rest = both(self.condition.rest.take(), Operator::And, Some(times.clone()));
+        }
+        self.subqueries.iter_mut().for_each(|inner| inner.restrict(times));
     }
 
     /// The tags and fields of every source.
@@ -170,9 +182,17 @@ impl Plan {
         let mut columns = BTreeMap::new();
         if select.fields.iter().any(|(expr, _)| fields::has_wildcard(expr)) {
             let groups_by_pattern = select.group_by.iter().any(|key| !matches!(key, Pattern::Name(_)));
+            // No pattern takes up a tag that a subquery gives as a column.
+            let is_column = |name: &Text| {
+                self.subqueries
+                    .iter()
+                    .flat_map(|inner| &inner.layout.columns)
+                    .any(|column| column.name == *name)
+            };
             for (name, kind) in self.source_columns().map(|(name, kind)| (text(name), kind)) {
                 if kind != ColumnKind::Tag
-                    || !groups_by_pattern && self.layout.tags.binary_search(&name).is_err()
+                    || (!groups_by_pattern || is_column(&name))
+                        && self.layout.tags.binary_search(&name).is_err()
                 {
                     columns.entry(name).and_modify(|known| *known = wider(*known, kind)).or_insert(kind);
                 }
@@ -181,14 +201,17 @@ impl Plan {
         columns
     }
 
+    fn kinds_of(&self, column: &Reference) -> BTreeSet<ColumnKind> {
+        let stored = self.tables.iter().filter_map(|table| Some(table.column(column)?.kind));
+        stored.chain(self.subqueries.iter().filter_map(|inner| inner.layout.kind_of(column))).collect()
+    }
+
     /// The kind that a column has in the sources together, and a reference that reads it as that.
     fn resolve(&self, column: &Reference) -> (Reference, Option<ColumnKind>) {
-        let stored = self.tables.iter().filter_map(|table| Some(table.column(column)?.kind));
-        let found = stored.chain(self.subqueries.iter().filter_map(|inner| inner.layout.kind_of(column)));
-        let kinds: BTreeSet<_> = found.collect();
+        let kinds = self.kinds_of(column);
         match (column.cast, kinds.iter().copied().reduce(wider)) {
             (Cast::To(kind), Some(_)) => (column.clone(), Some(kind)),
-            (_, Some(ColumnKind::Float)) if kinds.iter().copied().all(crate::value::is_number) => {
+            (_, Some(ColumnKind::Float)) if kinds.iter().copied().all(is_number) => {
                 (Reference { cast: Cast::To(ColumnKind::Float), ..column.clone() }, Some(ColumnKind::Float))
             }
             (_, kind) => (column.clone(), kind),
@@ -207,7 +230,7 @@ impl Plan {
                 let formula = Formula::field(&field.expr, &mut |leaf| {
                     leaves += 1;
                     Ok(Formula::Slot(match leaf {
-                        Expr::Column(column) if !leaf.is_time() => {
+                        Expr::Column(column) if !fields::is_time(leaf) => {
                             calls.len() + position(&mut plain, column.clone())
                         }
                         Expr::Call(name, args) => position(&mut calls, Call::new(name, args, bucket)?),
@@ -230,7 +253,16 @@ impl Plan {
             if let Some(Reducer::Top { each, .. }) = &call.reducer {
                 each.iter().for_each(|column| _ = position(&mut plain, column.clone()));
             }
-            let (input, kind) = self.resolve(&call.input);
+            let (mut input, kind) = self.resolve(&call.input);
+            // A function of numbers passes over the sources in which the column is no number.
+            if let Some(kind) = kind.filter(|&kind| is_number(kind))
+                && self
+                    .kinds_of(&input)
+                    .into_iter()
+                    .any(|other| other != ColumnKind::Tag && call.kinds(other).is_err())
+            {
+                input.cast = Cast::To(kind);
+            }
             let (reduced, shown) = kind.map(|kind| call.kinds(kind)).transpose()?.unzip();
             self.slots.push(shown.or_else(|| call.fixed_kind()));
             self.calls.push(PlannedCall { call, input, stored: kind, reduced });
@@ -242,7 +274,10 @@ impl Plan {
         }
         let columns = fields::names(fields).into_iter().zip(fields).zip(&self.formulas).map(
             |((name, field), formula)| {
-                Ok(Column { name, kind: formula.kind(&self.slots)?, is_ranked_by: field.is_ranked_by })
+                let kind = formula.kind(&self.slots)?;
+                let is_own_tag = kind == Some(ColumnKind::Tag)
+                    && matches!(&field.expr, Expr::Column(it) if it.name == name);
+                Ok(Column { name, kind, is_ranked_by: field.is_ranked_by, is_own_tag })
             },
         );
         self.layout.columns = columns.collect::<Result<_>>()?;
@@ -255,7 +290,7 @@ impl Plan {
             call.transforms.is_empty()
                 && matches!(call.reducer, Some(Reducer::Distinct | Reducer::Top { .. }))
         };
-        let problem = if select.fields.iter().all(|(expr, _)| expr.is_time()) {
+        let problem = if select.fields.iter().all(|(expr, _)| fields::is_time(expr)) {
             "at least 1 non-time field must be queried"
         } else if self.calls.len() > 1 && calls().any(stands_alone) {
             "distinct, top and bottom cannot be combined with other functions"

@@ -150,7 +150,7 @@ impl Pusher<'_> {
                 Regex::OneOf(values) => {
                     return Ok(Some(listed(values.iter().map(String::as_str).collect(), *wanted)));
                 }
-                Regex::Anything => return Ok(Some(constant(*wanted))),
+                Regex::Anything | Regex::OneLine => return Ok(Some(constant(*wanted))),
                 Regex::Compiled(_) => {}
             },
             _ => {}

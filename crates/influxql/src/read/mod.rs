@@ -14,7 +14,7 @@ pub(crate) use filter::{Filter, one_of};
 use futures::TryStreamExt;
 pub(crate) use replans::Replans;
 use replans::outdated;
-use windlass_base::{ColumnId, ColumnKind, DatabaseId};
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, RollupId};
 use windlass_catalog::{Rollup, TableSchema};
 use windlass_quota::claim;
 use windlass_scan::{
@@ -75,8 +75,8 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    pub fn identity(&self) -> (&str, DatabaseId) {
-        (&self.name, self.schema.database)
+    pub fn identity(&self) -> (&str, DatabaseId, Option<RollupId>) {
+        (&self.name, self.schema.database, self.rollup.as_ref().map(|rollup| rollup.id))
     }
 
     /// The same table, for a statement whose `now()` is this.

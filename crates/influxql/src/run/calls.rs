@@ -158,8 +158,10 @@ impl Run<'_> {
             }
             self.subqueries(range, &wanted, &mut calls).await?;
         }
+        let is_empty = |states: &States| states.iter().all(BTreeMap::is_empty);
+        emitter.expect(calls.series.keys_unless(is_empty));
         for (key, states) in calls.series.into_ordered(plan.descending) {
-            if states.iter().all(BTreeMap::is_empty) || !emitter.enter(key).await? {
+            if is_empty(&states) || !emitter.enter(key).await? {
                 continue;
             }
             let each = states.into_iter().zip(&calls.reductions).zip(&plan.calls);
@@ -179,14 +181,22 @@ impl Run<'_> {
         let filter = table.filter(&self.plan.condition, range).await?;
         match self.partials(table, &filter, &calls.active) {
             Some(partials) => partials.read(table, &filter, calls).await,
-            None => table.rows(&filter, wanted, None, calls).await,
+            None => {
+                // A function of a tag takes every row, and not only those with the fields of the calls beside it.
+                let inputs = wanted.columns[..wanted.required].iter().filter_map(|input| table.column(input));
+                let (tags, fields): (Vec<_>, Vec<_>) =
+                    inputs.partition(|input| input.kind == ColumnKind::Tag);
+                let required = if tags.is_empty() || fields.is_empty() { wanted.required } else { 0 };
+                table.rows(&filter, &Wanted { required, ..*wanted }, None, calls).await
+            }
         }
     }
 
     fn range_of(self, planned: &PlannedCall) -> TimeRange {
         let TimeRange { min, max } = self.range;
-        let extra =
-            self.plan.buckets.map_or(0, |buckets| buckets.width.saturating_mul(planned.call.look_back()));
+        // A subquery has the buckets of the statement around it, even if it transforms raw rows.
+        let buckets = self.plan.buckets.filter(|_| planned.call.reducer.is_some());
+        let extra = buckets.map_or(0, |buckets| buckets.width.saturating_mul(planned.call.look_back()));
         match self.plan.descending {
             true => TimeRange { min, max: max.saturating_add(extra) },
             false => TimeRange { min: min.saturating_sub(extra), max },

@@ -100,6 +100,10 @@ impl<T: Default> BySeries<T> {
         &mut self.items[self.current]
     }
 
+    fn keys_unless(&self, is_empty: impl Fn(&T) -> bool) -> impl Iterator<Item = &Key> {
+        self.positions.iter().filter(move |&(_, &at)| !is_empty(&self.items[at])).map(|(key, _)| key)
+    }
+
     fn into_ordered(mut self, descending: bool) -> impl Iterator<Item = (Key, T)> {
         in_order(self.positions.into_iter(), descending)
             .map(move |(key, at)| (key, std::mem::take(&mut self.items[at])))

@@ -187,7 +187,8 @@ impl Partials {
                         for (time, value) in
                             whole.map_err(|_| overlapping_series("integral"))?.into_iter().flat_map(outline)
                         {
-                            add(time, Value::Float(value), 1)?;
+                            // Not cast, since the middle one is made up.
+                            calls.add_point(*call, bucket, Point::new(time, Value::Float(value)), 1);
                         }
                     }
                     Partial::WholeSum { sum, check } => match (at(sum).float(), at(check).float()) {

@@ -103,7 +103,8 @@ impl Run<'_> {
     pub(super) async fn plain(self, emitter: &mut Emitter<'_>) -> Result<()> {
         let columns = &self.plan.plain;
         let wanted = Wanted { tags: self.tags, columns, required: columns.len(), is_ordered: true };
-        let can_slice = self.tables.len() == 1 && self.plan.subqueries.is_empty();
+        let can_slice =
+            self.tables.len() == 1 && self.plan.subqueries.is_empty() && !emitter.needs_all_keys();
         let mut rows = self.no_rows(None, if can_slice { SLICE_BYTES } else { usize::MAX });
         for table in self.tables {
             let read = self.read_rows(table, &wanted, &mut rows).await;
@@ -140,6 +141,7 @@ impl Run<'_> {
     }
 
     async fn emit(self, rows: Rows, emitter: &mut Emitter<'_>) -> Result<()> {
+        emitter.expect(rows.series.keys_unless(|held| held.places.is_empty()));
         for (key, mut held) in rows.series.into_ordered(rows.descending) {
             if held.places.is_empty() || !emitter.enter(key).await? {
                 continue;

@@ -328,6 +328,9 @@ fn combine(left: Expr, operator: Operator, right: Expr) -> Result<Expr> {
         }
         (Duration(nanos), Divide, Literal(by)) => duration(*nanos, Quotient, by),
         (Literal(a), _, Literal(b)) if is_number(a) && is_number(b) => operator.apply(a, b).map(Literal),
+        (Literal(Value::Text(a)), Add, Literal(Value::Text(b))) => {
+            Ok(Literal(Value::Text(format!("{a}{b}").into())))
+        }
         _ => Ok(Expr::Binary(left.into(), operator, right.into())),
     }
 }

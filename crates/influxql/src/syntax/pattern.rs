@@ -35,13 +35,17 @@ pub(crate) enum Regex {
     OneOf(Arc<BTreeSet<String>>),
     /// `.*`, which is how it writes "All".
     Anything,
+    /// `^.*$`, which is the same for a tag. A string may have line breaks, which `.` does not match.
+    OneLine,
     Compiled(regex::Regex),
 }
 
 impl Regex {
     pub fn new(pattern: &str) -> Result<Self, regex::Error> {
-        if ["", ".*", "^.*$", "^(.*)$", "^.*", ".*$"].contains(&pattern) {
+        if ["", ".*", "^.*", ".*$"].contains(&pattern) {
             return Ok(Self::Anything);
+        } else if ["^.*$", "^(.*)$"].contains(&pattern) {
+            return Ok(Self::OneLine);
         }
         match alternatives(pattern) {
             Some(texts) => Ok(Self::OneOf(texts.into())),
@@ -53,6 +57,7 @@ impl Regex {
         match self {
             Self::OneOf(texts) => texts.contains(text),
             Self::Anything => true,
+            Self::OneLine => !text.contains('\n'),
             Self::Compiled(regex) => regex.is_match(text),
         }
     }
