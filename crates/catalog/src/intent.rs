@@ -15,7 +15,8 @@ use crate::{
 /// Changes that are granted together, in order, in one log entry, or refused together.
 ///
 /// An intent may be sent twice when its first answer is lost, so every change is either harmless
-/// to repeat or conditional. One whose effect is already there is granted and writes nothing.
+/// to repeat or conditional. One whose effect is already there is granted and writes nothing. An operator's
+/// changes are not harmless to repeat after others, so they come with a [`Change::Record`], by which a copy is known.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Intent {
     pub changes: Vec<Change>,

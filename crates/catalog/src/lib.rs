@@ -17,6 +17,7 @@ mod database;
 mod draft;
 mod dropped;
 mod entry;
+mod freed;
 mod hold;
 mod intent;
 mod intent_wire;
@@ -40,7 +41,7 @@ mod whole;
 pub mod wire;
 
 pub use attachments::Attachments;
-pub use audit::{Deed, MAX_DEEDS};
+pub use audit::{Deed, Fate, MAX_DEEDS, Receipt};
 pub use database::{Database, expiry_step};
 pub use draft::{Draft, Limits, Loaded, Verdict};
 pub use entry::{Author, Entry, ReplayError};

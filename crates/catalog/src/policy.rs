@@ -10,11 +10,16 @@ use crate::{Catalog, Change, Database, Record, Refusal, Scope};
 
 pub const AUTOGEN: &str = "autogen";
 
+/// The database whose policy `name` is, or else `name`.
+pub fn family_of(name: &str) -> &str {
+    name.split_once('/').map_or(name, |(database, _)| database)
+}
+
 /// The database that holds a policy. `database` may itself name another policy.
 pub fn policy_database(database: &str, policy: &str) -> String {
     match policy {
         AUTOGEN => database.into(),
-        _ => format!("{}/{policy}", database.split('/').next().unwrap_or(database)),
+        _ => format!("{}/{policy}", family_of(database)),
     }
 }
 

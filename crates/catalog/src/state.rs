@@ -6,6 +6,7 @@ use imbl::OrdMap;
 use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Level, Sequence, ShardId, TableId};
 
 use crate::dropped::DroppedTables;
+use crate::freed::Freed;
 use crate::stream::Streams;
 use crate::{Attachments, Blocker, Database, Gate, Member, MemberState, RosterEntry, Scope, Shard};
 
@@ -36,6 +37,7 @@ pub struct Catalog {
     pub(crate) dropped_tables: DroppedTables,
     pub(crate) attachments: Attachments,
     pub(crate) streams: Streams,
+    pub(crate) freed: Freed,
 }
 
 /// IDs count from 1 across the whole cluster and are never reused.
@@ -73,6 +75,7 @@ impl Catalog {
             dropped_tables: DroppedTables::default(),
             attachments: Attachments::default(),
             streams: Streams::default(),
+            freed: Freed::default(),
         }
     }
 

@@ -75,10 +75,10 @@ impl Replica {
             biased;
             outcomes = answered => match outcomes {
                 Ok(outcomes) if wishes => Reply::Outcomes { outcomes, news: self.news_for(&header) },
-                Ok(outcomes) => {
-                    let refusals = outcomes.into_iter().filter_map(Outcome::into_verdict).collect();
-                    Reply::Judged { refusals, news: self.news_for(&header) }
-                }
+                Ok(outcomes) => match outcomes.into_iter().map(Outcome::into_verdict).collect() {
+                    Some(refusals) => Reply::Judged { refusals, news: self.news_for(&header) },
+                    None => Reply::Again(self.news_for(&header)),
+                },
                 Err(_) => Reply::Again(self.news_for(&header)),
             },
             _ = self.chain.halted() => Reply::Again(self.news_for(&header)),
@@ -152,6 +152,8 @@ impl Committer<'_> {
 
     /// One try at one entry.
     async fn round(&mut self) -> Result<(), LogError> {
+        // After a lapse, the empty key that would be filled may be that of a lost entry.
+        self.replica.recent(Duration::from_millis(250)).await?;
         let base = self.replica.chain.live()?;
         let coordinating = self.gather(&base);
         if self.batches.is_empty() {
@@ -216,6 +218,11 @@ impl Committer<'_> {
         let mut judged = 0;
         for Waiting { batch: Batch { header, intents }, seen, .. } in &self.batches {
             takes_role |= header.role == Role::Successor;
+            // Orders are answered together, so all go back if one must.
+            if seen.is_none() && intents.iter().any(|intent| draft.is_outdated(intent, header.have)) {
+                verdicts.push(vec![Outcome::Outdated; intents.len()]);
+                continue;
+            }
             let judge = |(index, intent)| {
                 if seen.as_ref().is_some_and(|seen| !wish::is_current(intent, seen[index], draft.catalog())) {
                     return Outcome::Outdated;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use windlass_base::Incarnation;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Intent, Member};
+use windlass_catalog::{Catalog, Intent, Member};
 use windlass_peer::Service;
 
 use crate::LogError;
@@ -51,10 +51,15 @@ impl Hearing {
 }
 
 impl Replica {
-    /// Sends a batch once. `None` means that it should be sent again.
-    pub async fn attempt(&self, lane: Lane, asks: Vec<Ask>) -> Result<Option<Vec<Outcome>>, LogError> {
-        let (catalog, count) = (self.chain.live()?, asks.len());
-        let (route, have) = (self.route_in(lane, &catalog), catalog.sequence());
+    /// Sends a batch once, as of `catalog`. `None` means that it should be sent again.
+    pub async fn attempt(
+        &self,
+        lane: Lane,
+        asks: Vec<Ask>,
+        catalog: &Catalog,
+    ) -> Result<Option<Vec<Outcome>>, LogError> {
+        self.chain.live()?;
+        let (route, have, count) = (self.route_in(lane, catalog), catalog.sequence(), asks.len());
         let header = Header {
             to: route.to.as_ref().map(|member| member.incarnation).or(self.chain.me()),
             term: route.term,

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until};
 use windlass_base::metrics::Histogram;
 use windlass_base::{Env, HashMap, Sequence};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Intent, Refusal};
+use windlass_catalog::{Catalog, Fate, Intent, Receipt, Refusal};
 
 use crate::LogError;
 use crate::exchange::Hearing;
@@ -48,8 +48,23 @@ pub(crate) enum Lane {
 
 struct Call {
     asks: Vec<Ask>,
+    /// Of the asks that are signed.
+    receipts: Vec<Receipt>,
     queued: Instant,
     answer: oneshot::Sender<Result<Vec<Outcome>, LogError>>,
+}
+
+impl Call {
+    /// The answer, if `catalog` shows that the call need not or must not be sent again.
+    fn settled_by(&self, catalog: &Catalog) -> Option<Result<Vec<Outcome>, LogError>> {
+        let fates: Vec<_> = self.receipts.iter().map(|receipt| receipt.fate(catalog)).collect();
+        if fates.contains(&Fate::Unknown) {
+            return Some(Err(LogError::Unavailable("too many other changes have overtaken it".into())));
+        }
+        // A coordinator before release 0.6.0 would carry them out again.
+        let are_granted = fates.iter().filter(|&&fate| fate == Fate::Granted).count() == self.asks.len();
+        are_granted.then(|| Ok(vec![Outcome::Granted; self.asks.len()]))
+    }
 }
 
 /// The intents that wait to be sent.
@@ -131,17 +146,29 @@ impl Replica {
         }
         if judged.is_none() {
             let order = |intent: &Intent| Ask { seen: Sequence(0), intent: intent.encode().into() };
-            judged = verdicts(self.enqueue(Lane::Orders, intents.iter().map(order).collect()).await?);
+            let catalog = self.chain.current();
+            let receipts = intents.iter().filter_map(|intent| Receipt::of(intent, &catalog)).collect();
+            judged = verdicts(self.call(Lane::Orders, intents.iter().map(order).collect(), receipts).await?);
         }
         self.outbox.judging.observe(began.elapsed().as_secs_f64());
         Ok(judged.expect("only a wish can be outdated"))
     }
 
     pub async fn enqueue(&self, lane: Lane, asks: Vec<Ask>) -> Result<Vec<Outcome>, LogError> {
+        self.call(lane, asks, Vec::new()).await
+    }
+
+    async fn call(
+        &self,
+        lane: Lane,
+        asks: Vec<Ask>,
+        receipts: Vec<Receipt>,
+    ) -> Result<Vec<Outcome>, LogError> {
         let ((answer, answered), queued) = (oneshot::channel(), Instant::now());
         self.patiently(async {
             // The call is dropped unanswered only if the log stops, which `patiently` reports.
-            let _ = self.outbox.lanes[lane as usize].calls.send(Call { asks, queued, answer }).await;
+            let _ =
+                self.outbox.lanes[lane as usize].calls.send(Call { asks, receipts, queued, answer }).await;
             let Ok(result) = answered.await else { return std::future::pending().await };
             result
         })
@@ -159,11 +186,18 @@ impl Replica {
         let (outcomes, places) = loop {
             // What nobody waits for any more is not sent again.
             calls.retain(|call| !call.answer.is_closed());
+            let catalog = self.chain.current();
+            for call in std::mem::take(&mut calls) {
+                match call.settled_by(&catalog) {
+                    Some(answer) => drop(call.answer.send(answer)),
+                    None => calls.push(call),
+                }
+            }
             if calls.is_empty() || began.elapsed() > PATIENCE {
                 return;
             }
             let (asks, places) = merge(lane, calls.iter().flat_map(|call| &call.asks));
-            if let Some(outcomes) = self.attempt(lane, asks).await.transpose() {
+            if let Some(outcomes) = self.attempt(lane, asks, &catalog).await.transpose() {
                 break (outcomes, places);
             }
             self.env.metrics().counter("catalog_resends", "Batches of intents that were sent again").inc();

@@ -12,8 +12,9 @@ mod undo;
 
 use std::sync::Arc;
 
-use windlass_base::{DatabaseId, HashMap, Incarnation, TableId};
+use windlass_base::{DatabaseId, HashMap, Incarnation, Sequence, TableId};
 
+use crate::freed::Name;
 use crate::records::{self, Numbered, record_type};
 use crate::wire::Wire;
 use crate::{
@@ -98,6 +99,9 @@ impl<'a> Draft<'a> {
 
     /// Adds all of an intent or none of it. Only a joiner has no `sender`.
     pub fn admit(&mut self, sender: Option<Incarnation>, intent: &Intent) -> Verdict {
+        if intent.deed().is_some_and(|deed| self.catalog.holds_deed(deed.nonce)) {
+            return Verdict::Granted;
+        }
         // A single change checks everything before it writes, so the common case copies nothing.
         let before = (intent.changes.len() > 1).then(|| (self.catalog.clone(), self.records.len()));
         self.undo = before.as_ref().map(|_| HashMap::default());
@@ -122,6 +126,29 @@ impl<'a> Draft<'a> {
             Stop::Refused(refusal) => Verdict::Refused(refusal),
             Stop::Needs(part) => Verdict::Needs(part),
         }
+    }
+
+    /// Whether an intent must go back to a sender that had only the entry `seen`, because it could bring back what was
+    /// dropped since, or take effect twice. It is sent again only if somebody still waits for it.
+    pub fn is_outdated(&mut self, intent: &Intent, seen: Sequence) -> bool {
+        intent.changes.iter().any(|change| {
+            let mut names = Vec::new();
+            match change {
+                Change::Record(_) => names.push(Name::Deeds),
+                Change::EnsureDatabase { name } => names.push(Name::Database(name)),
+                Change::EnsureTable { database, table, .. } => {
+                    names.push(Name::Database(database));
+                    if let Some(database) = self.catalog.database_named(database).map(|it| it.id) {
+                        // If the directory is not loaded, `admit` asks for it, and the draft is made again.
+                        let existing = self.directory(database).ok().and_then(|tables| tables.get(table));
+                        names.push(Name::Table(database, table));
+                        names.extend(existing.map(Name::AnyFieldOf));
+                    }
+                }
+                _ => {}
+            }
+            names.into_iter().any(|name| self.catalog.freed.since(name, seen))
+        })
     }
 
     /// The entry to put.

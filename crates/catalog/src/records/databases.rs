@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::{Child, Effect, Event, WRONG_SCOPE, ensure};
 use crate::database::UpperBound;
+use crate::freed::Name;
 use crate::state::NO_DATABASE;
 use crate::{Attachments, Catalog, Database, Scope, ShardRange, wire_struct};
 
@@ -50,6 +51,7 @@ impl Event for DropDatabase {
         let Scope::Database(id) = scope else { return Err(WRONG_SCOPE) };
         let database = catalog.databases.remove(&id).ok_or(NO_DATABASE)?;
         catalog.database_names.remove(&database.name);
+        catalog.freed.note(Name::Database(&database.name), catalog.sequence);
         catalog.streams.forget_database(id);
         for shard in database.shards() {
             catalog.shards.remove(&shard.id);

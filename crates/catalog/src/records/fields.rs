@@ -2,7 +2,7 @@
 
 use windlass_base::{ColumnId, DecodeError, Sequence};
 
-use super::rules::invalidate;
+use super::rules::free_field_names;
 use super::{Effect, Event, WRONG_SCOPE, ensure};
 use crate::schema::MAX_COLUMN_IDS;
 use crate::{Catalog, Scope, TableSchema, wire_struct};
@@ -64,7 +64,7 @@ wire_struct!(DropFields { columns });
 impl Event for DropFields {
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
         let ids = self.columns.ids()?;
-        invalidate(catalog, scope, |rules, sequence| {
+        free_field_names(catalog, scope, |rules, sequence| {
             rules.dropped_fields.extend(ids.map(|id| (id, sequence)));
             // This merges the two sorted runs in one pass.
             rules.dropped_fields.sort_by_key(|&(id, _)| id);

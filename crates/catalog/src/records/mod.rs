@@ -297,7 +297,12 @@ pub(crate) fn apply(record: &RawRecord<'_>, target: Target<'_>) -> Effect {
         return visit(record, target);
     }
     let attachments = match (target, record.scope) {
-        (Target::Catalog(catalog), Scope::Cluster) => Some(&mut catalog.attachments),
+        (Target::Catalog(catalog), Scope::Cluster) => {
+            if record.id == DEED && crate::audit::ends_turn(record) {
+                catalog.freed.note(crate::freed::Name::Deeds, catalog.sequence);
+            }
+            Some(&mut catalog.attachments)
+        }
         (Target::Catalog(catalog), Scope::Database(id)) => {
             let sequence = catalog.sequence;
             catalog.database_mut(id).ok().map(|database| {

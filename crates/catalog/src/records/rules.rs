@@ -7,6 +7,7 @@ use windlass_base::{DecodeError, Sequence, TableId};
 
 use super::{Effect, Event, WRONG_SCOPE, ensure};
 use crate::database::{UpperBound, kept_from};
+use crate::freed::Name;
 use crate::rules::Expiry;
 use crate::{Catalog, RowDelete, RowFilter, Scope, TableRules, TableSchema, wire_struct};
 
@@ -72,7 +73,7 @@ wire_struct!(DropField {});
 impl Event for DropField {
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
         let Scope::Column(.., column) = scope else { return Err(WRONG_SCOPE) };
-        invalidate(catalog, scope, |rules, sequence| {
+        free_field_names(catalog, scope, |rules, sequence| {
             let place = rules.dropped_fields.partition_point(|&(id, _)| id < column);
             rules.dropped_fields.insert(place, (column, sequence));
         })
@@ -100,7 +101,7 @@ impl Event for RenameField<'_> {
         {
             catalog.streams.renamed.insert((database, (table, column)), catalog.sequence);
         }
-        invalidate(catalog, scope, |_, _| {})
+        free_field_names(catalog, scope, |_, _| {})
     }
 
     fn apply_to_table(self, scope: Scope, table: &mut Option<TableSchema>) -> Effect {
@@ -170,6 +171,16 @@ impl Event for DatabaseRules {
         database.rules = self.tables.into_iter().map(|(table, rules)| (table, Arc::new(rules))).collect();
         Ok(())
     }
+}
+
+/// [`invalidate`], for a change after which a write could make a field of the same name.
+pub(super) fn free_field_names(
+    catalog: &mut Catalog,
+    scope: Scope,
+    edit: impl FnOnce(&mut TableRules, Sequence),
+) -> Effect {
+    catalog.freed.note(Name::AnyFieldOf(scope.table().ok_or(WRONG_SCOPE)?.1), catalog.sequence);
+    invalidate(catalog, scope, edit)
 }
 
 /// Changes a table's rules in a way that voids the writes resolved before this entry.

@@ -11,6 +11,7 @@ use super::{
 };
 use crate::database::UpperBound;
 use crate::dropped::DroppedTables;
+use crate::freed::Freed;
 use crate::state::NextIds;
 use crate::{
     Attachments, Catalog, Database, Member, Position, Rollup, RosterEntry, Scope, Shard, TableRules,
@@ -107,6 +108,7 @@ impl Event for ClusterState {
             next: catalog.next,
             dropped_tables: catalog.dropped_tables,
         } = self;
+        catalog.freed = Freed::unknown_until(catalog.sequence);
         Ok(())
     }
 }

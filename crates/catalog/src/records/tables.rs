@@ -5,6 +5,7 @@ use std::fmt;
 use windlass_base::{ColumnId, ColumnKind, DecodeError, Reader, Writer};
 
 use super::{Effect, Event, WRONG_SCOPE, ensure};
+use crate::freed::Name;
 use crate::wire::Wire;
 use crate::{Catalog, Directory, Scope, TableSchema, wire_struct};
 
@@ -57,6 +58,7 @@ impl Event for DropTable<'_> {
         let Scope::Table(database, table) = scope else { return Err(WRONG_SCOPE) };
         let count = &mut catalog.database_mut(database)?.table_count;
         *count = count.saturating_sub(1);
+        catalog.freed.note(Name::Table(database, self.name), catalog.sequence);
         catalog.forget_table(database, table)
     }
 

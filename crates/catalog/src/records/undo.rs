@@ -6,6 +6,7 @@ use windlass_base::{ColumnKind, DatabaseId, DecodeError, Sequence};
 
 use super::rules::invalidate;
 use super::{DropField, Effect, Event, WRONG_SCOPE, ensure};
+use crate::freed::Name;
 use crate::undo::Undo;
 use crate::{Catalog, Directory, Hidden, Scope, TableSchema, wire_struct};
 
@@ -24,6 +25,12 @@ impl Event for Hide {
 
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
         let id = scope.database().ok_or(WRONG_SCOPE)?;
+        let name = match scope {
+            Scope::Column(_, table, _) => Name::AnyFieldOf(table),
+            Scope::Table(..) => Name::Table(id, &self.hidden.name),
+            Scope::Database(_) | Scope::Cluster => Name::Database(&self.hidden.name),
+        };
+        catalog.freed.note(name, catalog.sequence);
         // No database can be created under a name with a tab, and reports that list shards show what became of it.
         let label = format!("\t{} (dropped, {id})", self.hidden.name);
         let first = catalog.database_mut(id)?.undo.hidden.insert(scope, Arc::new(self.hidden)).is_none();

@@ -4,6 +4,7 @@ mod data_rules;
 mod history;
 mod model;
 mod mutation;
+mod orders;
 mod pinned;
 mod rollups;
 mod rules;
