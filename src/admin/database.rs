@@ -42,7 +42,7 @@ pub enum Command {
         #[arg(long, group = "limits", value_name = "N", value_parser = limit)]
         tables: Option<Value>,
     },
-    /// Delete a database and all its data, and take its name out of the tokens. For a day, undrop brings it back
+    /// Delete a database and its retention policies with all their data, and take their names out of the tokens. For a day, undrop brings it back
     Drop {
         name: String,
         /// Leave the tokens as they are, so that they work for the next database of this name
@@ -51,7 +51,7 @@ pub enum Command {
         #[command(flatten)]
         when: When,
     },
-    /// Bring back the database that was last dropped under this name, with its tokens' grants
+    /// Bring back the database that was last dropped under this name, with its policies and its tokens' grants
     Undrop {
         name: String,
         #[command(flatten)]
@@ -113,13 +113,14 @@ async fn remove(client: &Client, name: &str, keep_tokens: bool, when: When) -> R
     let answer = order(client, Method::DELETE, PATH, keys).await?;
     report(&answer, &format!("dropped the database {name}"), &["database", "undrop", name]);
     let news = [
+        ("policies", "its retention policies went with it"),
         ("tokens_changed", "its name was taken out of these tokens"),
         ("tokens_kept", "these tokens still name it, and work for the next database of that name"),
     ];
     for (key, what) in news {
-        let tokens: Vec<_> = answer[key].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
-        if !tokens.is_empty() {
-            println!("{what}: {}", tokens.join(", "));
+        let names: Vec<_> = answer[key].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
+        if !names.is_empty() {
+            println!("{what}: {}", names.join(", "));
         }
     }
     Ok(())

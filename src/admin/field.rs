@@ -19,7 +19,7 @@ pub enum Command {
         #[command(flatten)]
         when: When,
     },
-    /// Bring back the field that was last dropped under this name, with its values
+    /// Bring back the field that was last dropped under this name, or those of the last drop that fit a pattern
     Undrop {
         #[command(flatten)]
         target: InTable,

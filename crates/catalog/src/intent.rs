@@ -8,8 +8,8 @@ use windlass_base::{
 };
 
 use crate::{
-    Catalog, ColumnSet, Deed, Handoff, NodeInfo, Position, Record, RollupChange, RowFilter, Scope,
-    Shortening, Terms, Token, TokenHash,
+    ColumnSet, Deed, Handoff, NodeInfo, Position, Record, RollupChange, RowFilter, Scope, Shortening, Terms,
+    Token, TokenHash,
 };
 
 /// Changes that are granted together, in order, in one log entry, or refused together.
@@ -50,7 +50,8 @@ pub enum Change {
     DropDatabase {
         database: DatabaseId,
     },
-    /// Also takes the database's name out of every token, so that none reaches the next database of that name.
+    /// Also drops the database's policies, and takes its name and theirs out of every token, so that nothing reaches
+    /// the next database of that name.
     DropDatabaseAndGrants {
         database: DatabaseId,
     },
@@ -158,8 +159,8 @@ pub enum Change {
         database: DatabaseId,
         through: Sequence,
     },
-    /// Drops a database, table or field, and keeps its data until the wall time `until`. A database's name is
-    /// taken out of the tokens unless `keep_tokens`. [`Catalog::undoable`] makes these.
+    /// Drops a database, table or field, and keeps its data until the wall time `until`. A database's policies
+    /// go with it, and the names are taken out of the tokens unless `keep_tokens`. [`Catalog::undoable`] makes these.
     Hide {
         scope: Scope,
         until: i64,
@@ -237,15 +238,6 @@ pub enum Change {
     CloseStream {
         stream: StreamId,
     },
-}
-
-impl Change {
-    /// Drops a database, and with it the tokens' grants on it if the level allows.
-    pub fn drop_database(catalog: &Catalog, database: DatabaseId) -> Self {
-        let whole = Self::DropDatabaseAndGrants { database };
-        let allowed = whole.gated_by().is_none_or(|record| record.level() <= catalog.level());
-        if allowed { whole } else { Self::DropDatabase { database } }
-    }
 }
 
 /// Why an intent was not granted. None of it was applied.

@@ -1,4 +1,6 @@
 //! InfluxDB 1's retention policies. The policy `rp` of `db` is the database `db/rp`, and `autogen` is `db` itself.
+//!
+//! What a request's names mean is decided here, for every interface and whoever asks.
 
 use std::sync::Arc;
 
@@ -6,7 +8,7 @@ use bytes::Bytes;
 use windlass_base::DatabaseId;
 
 use crate::records::DEFAULT_POLICY;
-use crate::{Catalog, Change, Database, Record, Refusal, Scope};
+use crate::{Catalog, Change, Database, Record, Refusal, Rollup, Scope};
 
 pub const AUTOGEN: &str = "autogen";
 
@@ -18,7 +20,7 @@ pub fn family_of(name: &str) -> &str {
 /// The database that holds a policy. `database` may itself name another policy.
 pub fn policy_database(database: &str, policy: &str) -> String {
     match policy {
-        AUTOGEN => database.into(),
+        AUTOGEN => family_of(database).into(),
         _ => format!("{}/{policy}", family_of(database)),
     }
 }
@@ -38,11 +40,65 @@ impl Change {
     }
 }
 
+impl Database {
+    pub(crate) fn default_policy(&self) -> Option<&str> {
+        str::from_utf8(self.attachments.get(DEFAULT_POLICY, Scope::Database(self.id), &[])?).ok()
+    }
+}
+
 impl Catalog {
+    /// The name of the database that `name` means, whether or not it exists.
+    pub fn stored_name<'a>(&self, name: &'a str) -> &'a str {
+        self.alias_of(name).unwrap_or(name)
+    }
+
+    /// The database that `name` means in a request.
+    pub fn database_meant(&self, name: &str) -> Option<&Arc<Database>> {
+        self.database_named(self.stored_name(name))
+    }
+
+    /// [`Self::stored_name`] for InfluxDB 1's pair of names. No policy means the default one.
+    pub fn resolve(&self, database: &str, policy: Option<&str>) -> String {
+        match policy.or_else(|| self.default_policy(database)) {
+            Some(policy) => policy_database(database, policy),
+            None => self.stored_name(database).into(),
+        }
+    }
+
+    /// The rollup that such a pair means if no database has that name, and its database. A policy has only its own
+    /// rollups. A database has its own, and then those of its default policy.
+    pub fn rollup_meant(
+        &self,
+        database: &str,
+        policy: Option<&str>,
+    ) -> Option<(&Arc<Database>, &Arc<Rollup>)> {
+        let name = Some(self.resolve(database, policy)).filter(|name| self.database_named(name).is_none())?;
+        let (family, rollup) = name.split_once('/')?;
+        let holders = match self.database_meant(database).filter(|named| *named.name != *family) {
+            Some(named) => [Some(named), None],
+            None => [self.database_named(family), self.database_named(&self.resolve(family, None))],
+        };
+        holders.into_iter().flatten().find_map(|holder| Some((holder, holder.rollup_named(rollup)?)))
+    }
+
+    /// Whether a caller that `has_grant` on some names may use the database that `name` means. A grant on a database
+    /// covers `autogen` and the default policy.
+    pub fn is_granted(&self, name: &str, has_grant: impl Fn(&str) -> bool) -> bool {
+        let name = self.stored_name(name);
+        has_grant(name)
+            || match name.split_once('/') {
+                Some((database, AUTOGEN)) => self.database_named(name).is_some() && has_grant(database),
+                Some(_) => self.defaulting_to(name).is_some_and(has_grant),
+                None => {
+                    let alias = format!("{name}/{AUTOGEN}");
+                    self.alias_of(&alias).is_some() && has_grant(&alias)
+                }
+            }
+    }
+
     /// `None` if none has been set, which means [`AUTOGEN`].
     pub fn default_policy(&self, database: &str) -> Option<&str> {
-        let database = self.database_named(database)?;
-        str::from_utf8(database.attachments.get(DEFAULT_POLICY, Scope::Database(database.id), &[])?).ok()
+        self.database_named(database).filter(|_| !database.contains('/'))?.default_policy()
     }
 
     /// The databases named `database/POLICY`, each with that policy, in order of name.
@@ -56,7 +112,7 @@ impl Catalog {
     }
 
     /// The database of which `name` is the default policy.
-    pub fn defaulting_to<'a>(&self, name: &'a str) -> Option<&'a str> {
+    pub(crate) fn defaulting_to<'a>(&self, name: &'a str) -> Option<&'a str> {
         let (database, policy) = name.split_once('/')?;
         (self.default_policy(database) == Some(policy)).then_some(database)
     }

@@ -50,7 +50,8 @@ pub struct Rollup {
     pub(crate) closed: Horizon,
     /// The entry that last moved `closed`.
     pub(crate) closed_at: Sequence,
-    /// The first table that was created after that, and so has no row before `closed`.
+    /// The first table that was created after that and after the database's period was last shortened, and so has no
+    /// row before `closed`.
     pub(crate) newer_tables: TableId,
     pub(crate) sealed: Horizon,
     /// The entry that last moved `sealed`.
@@ -278,7 +279,7 @@ impl RollupChange {
 
 impl Catalog {
     /// The database and rollup that `name` stands for, if it is `database/rollup`, as InfluxDB 1's policies are.
-    pub fn rollup_as_policy(&self, name: &str) -> Option<(&Arc<Database>, &Arc<Rollup>)> {
+    pub(crate) fn rollup_as_policy(&self, name: &str) -> Option<(&Arc<Database>, &Arc<Rollup>)> {
         let (database, policy) = name.split_once('/')?;
         let database = self.database_named(database)?;
         Some((database, database.rollup_named(policy)?))

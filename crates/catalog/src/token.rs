@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::records::{TOKEN, TOKEN_V2};
 use crate::wire::{DecodeError, Reader, Wire};
-use crate::{Catalog, Change, Record, Scope, wire_struct};
+use crate::{Catalog, Change, Record, Scope, goes_with, wire_struct};
 
 /// The most tokens that a cluster may have, since every checkpoint's root carries them.
 pub const MAX_TOKENS: usize = 10_000;
@@ -83,9 +83,11 @@ impl Token {
         self.terms.operator || self.grants_on(database).any(|grant| grant.write)
     }
 
-    /// Whether it has a grant on this database by name, and not only on every database.
+    /// Whether it has a grant by name on this database or one of its policies, and not only on every database.
     pub fn names(&self, database: &str) -> bool {
-        self.grants.iter().any(|grant| grant.database.as_deref() == Some(database))
+        self.grants
+            .iter()
+            .any(|grant| grant.database.as_deref().is_some_and(|name| goes_with(name, database)))
     }
 
     fn grants_on(&self, database: &str) -> impl Iterator<Item = &Grant> {

@@ -115,8 +115,16 @@ impl Database {
         kept_from(self.shown_retention_of(table), now).max(self.open_from(Some(table)))
     }
 
-    /// Whether setting this retention would put an end to data that is kept now.
-    pub fn would_shorten(&self, table: Option<TableId>, retention: Option<Duration>) -> bool {
+    /// Whether setting this retention would put an end to data that is kept now, at once or when the database's shorter
+    /// period becomes final.
+    pub fn would_remove_rows(&self, table: Option<TableId>, retention: Option<Duration>) -> bool {
+        let inherits =
+            table.is_some_and(|table| retention.is_none() && self.rules(table).retention.is_some());
+        self.would_shorten(table, retention) || inherits && self.would_shorten(table, self.shown_retention())
+    }
+
+    /// Whether setting this retention would shorten the one by which data is freed now. Replay uses it.
+    pub(crate) fn would_shorten(&self, table: Option<TableId>, retention: Option<Duration>) -> bool {
         let (kept, wanted) = match table {
             Some(table) => (self.retention_of(table), retention.or(self.retention)),
             None => (self.retention, retention),
@@ -147,6 +155,16 @@ impl Catalog {
         self.database(scope.database()?)?.undo.hidden.get(&scope).map(|hidden| &**hidden)
     }
 
+    /// Sorts what can be brought back by when it was dropped, and is equal for all of one drop. `until` alone would not
+    /// do, as it comes from the clock and the undo window of whichever node took the request.
+    pub fn drop_order(&self, scope: Scope) -> Option<(Sequence, i64)> {
+        let entry = match scope {
+            Scope::Column(database, table, column) => self.streams.renamed.get(&(database, (table, column))),
+            _ => self.database(scope.database()?)?.undo.renamed.get(&scope),
+        };
+        Some((*entry?, self.hidden(scope)?.until))
+    }
+
     /// Whether the table's name, or its database's, may mean something else than it did at `stamp`.
     pub fn is_table_gone_since(&self, database: DatabaseId, table: TableId, stamp: Sequence) -> bool {
         let renamed =
@@ -170,7 +188,7 @@ impl Catalog {
             }
             Change::SetRetention { database, table, retention, .. } => {
                 let shortens =
-                    self.database(database).filter(|it| it.has_tables())?.would_shorten(table, retention);
+                    self.database(database).filter(|it| it.has_tables())?.would_remove_rows(table, retention);
                 let shortening = shortens.then_some(Shortening { retention, until })?;
                 return (self.level >= HIDE.level())
                     .then(|| vec![Change::Shorten { database, table, shortening }]);

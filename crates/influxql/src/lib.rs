@@ -22,7 +22,6 @@ mod time;
 mod value;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -71,9 +70,9 @@ impl From<&Refusal> for Failure {
 /// What the statements that do more than read need of a node, on behalf of one caller.
 #[async_trait]
 pub trait Host: Send + Sync {
-    fn may_read(&self, database: &str) -> bool;
+    fn may_read(&self, catalog: &Catalog, database: &str) -> bool;
 
-    fn check_write(&self, database: &str) -> Outcome<()>;
+    fn check_write(&self, catalog: &Catalog, database: &str) -> Outcome<()>;
 
     fn check_operator(&self) -> Outcome<()>;
 
@@ -86,7 +85,11 @@ pub trait Host: Send + Sync {
     /// The present, in nanoseconds since 1970, whatever this node's own clock says.
     async fn present_time(&self) -> Outcome<i64>;
 
-    async fn set_retention(&self, database: &str, period: Duration) -> Outcome<()>;
+    /// A time that has certainly passed, for a change of retention.
+    async fn settled_time(&self) -> Outcome<i64>;
+
+    /// Drops whichever there are of a database, its policies and the grants on them.
+    async fn drop_database(&self, name: &str) -> Outcome<()>;
 
     /// The database that a write to this one and this policy goes to, if the caller may make it.
     async fn write_target(&self, database: &str, policy: Option<&str>) -> Outcome<String>;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use windlass_base::ColumnKind;
-use windlass_catalog::{AUTOGEN, Catalog, Change, Database, RollupChange, policy_database};
+use windlass_catalog::{AUTOGEN, Catalog, Change, Database, RollupChange, family_of, policy_database};
 use windlass_sql::{Error, Result};
 
 use crate::output::{Layout, Series};
@@ -18,37 +18,16 @@ const DAY: u64 = 24 * HOUR;
 
 /// Carries out a statement, and gives its result.
 pub(crate) async fn run(statement: Manage, host: &dyn Host) -> Outcome<Prepared> {
-    match &statement {
-        Manage::ShowDatabases => {}
-        // Its first write would create it just the same.
-        Manage::CreateDatabase { name, default_policy: None, period: None } => host.check_write(name)?,
+    match statement {
+        Manage::ShowDatabases | Manage::CreateDatabase { default_policy: None, period: None, .. } => {}
         _ => host.check_operator()?,
     }
-    let catalog = host.catalog().await?;
-    let manager = Manager { host, catalog: &catalog };
-    match statement {
-        Manage::ShowDatabases => return Ok(manager.databases()),
-        Manage::CreateDatabase { name, default_policy: None, period: None } => manager.ensure(&name).await?,
-        Manage::CreateDatabase { name, default_policy, period } => {
-            let policy = Policy {
-                database: name,
-                name: default_policy.unwrap_or(AUTOGEN.into()),
-                period,
-                is_default: true,
-            };
-            manager.create_database(policy).await?
-        }
-        Manage::DropDatabase { name } => {
-            let policies = catalog.policies(&name).map(|(_, database)| database);
-            for database in policies.chain(catalog.database_named(&name)).collect::<Vec<_>>() {
-                host.commit(vec![Change::drop_database(&catalog, database.id)]).await?;
-            }
-        }
-        Manage::CreatePolicy(policy) => manager.create_policy(policy).await?,
-        Manage::AlterPolicy(policy) => manager.alter_policy(policy).await?,
-        Manage::DropPolicy { database, name } => manager.drop_policy(&database, &name).await?,
+    let attempt = async || Manager { host, catalog: &*host.catalog().await? }.run(&statement).await;
+    match attempt().await {
+        // Somebody else has just created it, and perhaps with the same terms.
+        Err(Failure { status: 409, .. }) => attempt().await,
+        outcome => outcome,
     }
-    Ok(Prepared::Fixed(Layout::default(), None))
 }
 
 struct Manager<'a> {
@@ -57,9 +36,38 @@ struct Manager<'a> {
 }
 
 impl Manager<'_> {
+    async fn run(&self, statement: &Manage) -> Outcome<Prepared> {
+        match statement {
+            Manage::ShowDatabases => return Ok(self.databases()),
+            Manage::CreateDatabase { name, default_policy: None, period: None } => self.ensure(name).await?,
+            Manage::CreateDatabase { name, default_policy, period } => {
+                let policy = Policy {
+                    database: self.catalog.stored_name(name).into(),
+                    name: default_policy.as_deref().unwrap_or(AUTOGEN).into(),
+                    period: *period,
+                    is_default: true,
+                };
+                self.create_database(&policy).await?
+            }
+            Manage::DropDatabase { name } => self.host.drop_database(name).await?,
+            Manage::CreatePolicy(policy) => self.create_policy(&self.with_stored_name(policy)).await?,
+            Manage::AlterPolicy(policy) => self.alter_policy(&self.with_stored_name(policy)).await?,
+            Manage::DropPolicy { database, name } => self.drop_policy(database, name).await?,
+        }
+        Ok(Prepared::Fixed(Layout::default(), None))
+    }
+
+    fn with_stored_name(&self, policy: &Policy) -> Policy {
+        Policy {
+            database: self.catalog.stored_name(&policy.database).into(),
+            name: policy.name.clone(),
+            ..*policy
+        }
+    }
+
     fn databases(&self) -> Prepared {
         let mut names: Vec<_> = self.catalog.listed_databases().map(|database| &*database.name).collect();
-        names.retain(|name| self.host.may_read(name));
+        names.retain(|name| self.host.may_read(self.catalog, name));
         names.sort_unstable();
         let rows: Vec<_> = names.into_iter().map(|name| vec![Value::Text(text(name))]).collect();
         let series = (!rows.is_empty()).then(|| Series::untimed(text("databases"), rows));
@@ -67,6 +75,9 @@ impl Manager<'_> {
     }
 
     async fn ensure(&self, name: &str) -> Outcome<()> {
+        // Its first write would create it just the same.
+        self.host.check_write(self.catalog, name)?;
+        let name = self.catalog.stored_name(name);
         match self.catalog.database_named(name) {
             Some(_) => Ok(()),
             None => self.host.commit(vec![Change::EnsureDatabase { name: name.into() }]).await,
@@ -93,50 +104,54 @@ impl Manager<'_> {
         self.catalog.check_policy(&name, default).map_err(|refusal| Failure::from(&refusal))
     }
 
-    async fn create_database(&self, policy: Policy) -> Outcome<()> {
-        self.check(&policy)?;
-        let is_same = self.default_of(&policy.database) == policy.name
-            && self
-                .stored(&policy)
-                .is_some_and(|stored| policy.period.is_none_or(|period| period == period_of(stored)));
-        match self.catalog.database_named(&policy.database) {
-            Some(_) if is_same => Ok(()),
-            Some(_) => Err(invalid("retention policy conflicts with an existing policy").into()),
-            None => {
-                self.ensure(&policy.database).await?;
-                self.apply(policy).await
-            }
-        }
+    /// Whether the policy is there with another period. A `CREATE` never changes that.
+    fn differs(&self, policy: &Policy) -> bool {
+        self.stored(policy).zip(policy.period).is_some_and(|(stored, period)| period != period_of(stored))
     }
 
-    async fn create_policy(&self, policy: Policy) -> Outcome<()> {
+    async fn create_database(&self, policy: &Policy) -> Outcome<()> {
+        self.check(policy)?;
+        // A write to a policy makes it without its database.
+        let exists = self.catalog.database_named(&policy.database).is_some();
+        let is_default = self.default_of(&policy.database) == policy.name && self.stored(policy).is_some();
+        if self.differs(policy) || exists && !is_default {
+            return Err(invalid("retention policy conflicts with an existing policy").into());
+        }
+        if exists { Ok(()) } else { self.apply(policy).await }
+    }
+
+    async fn create_policy(&self, policy: &Policy) -> Outcome<()> {
         self.catalog
             .database_named(&policy.database)
             .ok_or_else(|| Error::DatabaseNotFound(policy.database.clone()))?;
-        self.check(&policy)?;
-        match self.stored(&policy) {
-            Some(stored) if policy.period != Some(period_of(stored)) => {
-                Err(invalid("retention policy already exists").into())
-            }
-            _ => self.apply(policy).await,
+        self.check(policy)?;
+        if self.differs(policy) {
+            return Err(invalid("retention policy already exists").into());
         }
-    }
-
-    async fn alter_policy(&self, policy: Policy) -> Outcome<()> {
-        self.stored(&policy)
-            .ok_or_else(|| invalid(format!("retention policy not found: {}", policy.name)))?;
-        self.check(&policy)?;
         self.apply(policy).await
     }
 
-    /// Each step can be repeated, so a statement whose outcome is unknown can be sent again, as an `ALTER`.
-    async fn apply(&self, policy: Policy) -> Outcome<()> {
-        let name = policy_database(&policy.database, &policy.name);
-        self.ensure(&name).await?;
+    async fn alter_policy(&self, policy: &Policy) -> Outcome<()> {
+        self.stored(policy).ok_or_else(|| invalid(format!("retention policy not found: {}", policy.name)))?;
+        self.check(policy)?;
+        self.apply(policy).await
+    }
+
+    /// In one commit, so that no write finds a policy without its period, or a database without its default.
+    async fn apply(&self, policy: &Policy) -> Outcome<()> {
+        let (name, stored) = (policy_database(&policy.database, &policy.name), self.stored(policy));
+        let mut changes =
+            Vec::from_iter(stored.is_none().then(|| Change::EnsureDatabase { name: name.clone() }));
         if let Some(period) =
-            policy.period.filter(|&period| period != self.stored(&policy).map_or(Duration::MAX, period_of))
+            policy.period.filter(|&period| period != stored.map_or(Duration::MAX, period_of))
         {
-            self.host.set_retention(&name, period).await?;
+            let now = self.host.settled_time().await?;
+            changes.push(match stored {
+                Some(it) => {
+                    Change::SetRetention { database: it.id, table: None, retention: Some(period), now }
+                }
+                None => Change::retention_of_created(period, now),
+            });
         }
         // Once a database has a default on record, every write that relies on it reads the catalog's tail first. So it
         // is recorded with the first policy, before it is likely to change.
@@ -146,35 +161,36 @@ impl Manager<'_> {
         if default != self.default_of(&policy.database)
             || is_news && self.catalog.check_policy(&name, true).is_ok()
         {
-            self.ensure(&policy.database).await?;
-            self.set_default(&policy.database, default).await?;
+            match self.catalog.database_named(&policy.database) {
+                Some(database) => changes.push(Change::set_default_policy(database.id, default)),
+                None => changes.extend([
+                    Change::EnsureDatabase { name: policy.database.clone() },
+                    Change::default_of_created(default),
+                ]),
+            }
         }
-        Ok(())
-    }
-
-    async fn set_default(&self, database: &str, policy: &str) -> Outcome<()> {
-        let catalog = self.host.catalog().await?;
-        let found =
-            catalog.database_named(database).ok_or_else(|| Error::DatabaseNotFound(database.into()))?;
-        self.host.commit(vec![Change::set_default_policy(found.id, policy)]).await
+        if changes.is_empty() { Ok(()) } else { self.host.commit(changes).await }
     }
 
     async fn drop_policy(&self, database: &str, policy: &str) -> Outcome<()> {
         if policy == AUTOGEN {
             return Err(invalid("autogen is the database itself, and cannot be dropped apart from it").into());
-        } else if let Some((found, rollup)) =
-            self.catalog.rollup_as_policy(&policy_database(database, policy))
-        {
-            return self
-                .host
-                .commit(vec![RollupChange::Destroy { id: rollup.id, until: None }.of(found)])
-                .await;
-        } else if self.default_of(database) == policy {
-            self.set_default(database, AUTOGEN).await?;
         }
-        match self.catalog.database_named(&policy_database(database, policy)) {
-            Some(stored) => self.host.commit(vec![Change::drop_database(self.catalog, stored.id)]).await,
-            None => Ok(()),
+        let name = self.catalog.resolve(database, Some(policy));
+        match self.catalog.rollup_meant(database, Some(policy)) {
+            Some((holder, rollup)) => {
+                self.host.commit(vec![RollupChange::Destroy { id: rollup.id, until: None }.of(holder)]).await
+            }
+            None => {
+                // Releases before 0.6.0 could leave a default whose policy is gone.
+                if self.catalog.database_named(&name).is_none()
+                    && self.default_of(database) == policy
+                    && let Some(found) = self.catalog.database_named(database)
+                {
+                    self.host.commit(vec![Change::set_default_policy(found.id, AUTOGEN)]).await?;
+                }
+                self.host.drop_database(&name).await
+            }
         }
     }
 }
@@ -187,8 +203,7 @@ fn period_of(database: &Database) -> Duration {
 pub(crate) async fn policies(database: Option<String>, databases: &Databases) -> Result<Prepared> {
     let named = Measurement { database, ..Measurement::default() };
     let database = databases.qualify(&named)?.0;
-    let (catalog, base) =
-        (databases.open(database).await?.catalog(), database.split('/').next().unwrap_or(database));
+    let (catalog, base) = (databases.open(database).await?.catalog(), family_of(database));
     // A request for `db/rp` reads that policy unless it names another.
     let default = database
         .split_once('/')
@@ -199,8 +214,10 @@ pub(crate) async fn policies(database: Option<String>, databases: &Databases) ->
     let others = catalog.policies(base).filter(|(policy, _)| *policy != AUTOGEN || autogen.is_none());
     let stored =
         autogen.into_iter().chain(others).map(|(policy, stored)| (policy, stored, stored.shown_retention()));
-    let rollups = autogen.into_iter().flat_map(|(_, base)| {
-        base.listed_rollups().map(move |rollup| (&*rollup.terms.name, base, rollup.terms.retention))
+    let rollups = catalog.family(base).flat_map(|holder| holder.listed_rollups().map(move |it| (holder, it)));
+    let rollups = rollups.filter_map(|(holder, rollup)| {
+        let (_, meant) = catalog.rollup_meant(database, Some(&rollup.terms.name))?;
+        std::ptr::eq(meant, rollup).then_some((&*rollup.terms.name, holder, rollup.terms.retention))
     });
     let mut rows = Vec::new();
     for (policy, stored, period) in stored.chain(rollups).collect::<Vec<_>>() {

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use windlass_base::TableId;
-use windlass_catalog::Database;
+use windlass_catalog::{Catalog, Database};
 use windlass_line::{Layout, Layouts};
 use windlass_log::LogError;
 
@@ -47,8 +47,9 @@ pub(crate) struct Unexpired<'a, L> {
     /// `None` if nothing in it expires.
     database: Option<&'a Database>,
     now: i64,
-    /// While this is set, every line is kept.
-    pub is_waived: bool,
+    /// While this is set, every line is kept, unless its database or table was created with its period after this
+    /// catalog. That creation found no rows, so the line cannot count as older than the period.
+    pub waived_since: Option<&'a Catalog>,
 }
 
 impl<'a, L> Unexpired<'a, L> {
@@ -57,13 +58,22 @@ impl<'a, L> Unexpired<'a, L> {
             layouts,
             database: database.filter(|it| it.shortest_retention().is_some() || !it.rollups().is_empty()),
             now,
-            is_waived: false,
+            waived_since: None,
         }
     }
 
     /// The retention that rules out a line at `time`. A table that does not exist yet will have its database's.
     pub fn exceeded(&self, table: Option<TableId>, time: i64) -> Option<Duration> {
-        let database = self.database.filter(|_| !self.is_waived)?;
+        let database = self.database?;
+        let is_waived = |first: &Catalog| {
+            let is_new = |table| {
+                database.rules(table).retention.is_some() && !first.may_hold_table(database.id, table)
+            };
+            first.database(database.id).is_some() && !table.is_some_and(is_new)
+        };
+        if self.waived_since.is_some_and(is_waived) {
+            return None;
+        }
         let period = table.map_or(database.retention, |table| database.retention_of(table))?;
         (i128::from(time) < i128::from(self.now) - period.as_nanos() as i128).then_some(period)
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 use windlass_base::metrics::Counter;
 use windlass_base::{Budget, Env, Reservation, Sequence};
-use windlass_catalog::{check_database_name, policy_database};
+use windlass_catalog::{Catalog, check_database_name, policy_database};
 use windlass_line::{Clock, first_line, next_line, skip_line};
 use windlass_log::Log;
 use windlass_peer::Network;
@@ -91,6 +91,8 @@ pub(crate) struct Request<'a> {
     pub means_default: bool,
     /// The catalog of the node that referred it here, if one did.
     pub referred_at: Option<Sequence>,
+    /// This node's catalog when it began on the request.
+    pub first_catalog: &'a Catalog,
 }
 
 /// Where a write goes.
@@ -194,8 +196,17 @@ impl Receiver {
         let clock = Clock { precision: options.precision, now: shared.env.wall_nanos() };
         let (accept_partial, means_default) =
             (options.accept_partial, matches!(target, Target::DefaultOf(_)));
-        let request =
-            Request { database, body: &body, lines, clock, accept_partial, means_default, referred_at: None };
+        let first_catalog = &*shared.log.current();
+        let request = Request {
+            database,
+            body: &body,
+            lines,
+            clock,
+            accept_partial,
+            means_default,
+            referred_at: None,
+            first_catalog,
+        };
         match shared.env.run(timeout_at(progress.deadline(), shared.write(&request, &progress))).await {
             Some(Ok(outcome)) => outcome,
             Some(Err(_)) => progress.give_up(),
@@ -225,7 +236,8 @@ impl Shared {
                 policy =
                     catalog.default_policy(request.database).map(|it| policy_database(request.database, it));
             }
-            let database = policy.as_deref().unwrap_or(request.database);
+            // The level may have risen since the request arrived, and with it what `db/autogen` means.
+            let database = catalog.stored_name(policy.as_deref().unwrap_or(request.database));
             let means_default = is_open && policy.is_none();
             let attempt = Request { database, body, means_default, ..*request };
             let Ok(resolved) = resolve(self, catalog, &attempt, progress).await else {

@@ -179,10 +179,18 @@ async fn parse(shared: &Shared, database: DatabaseId, seen: Sequence, text: &Byt
     }
     let clock = Clock { precision: Precision::from_name(precision)?, now };
     let referred_at = Some(seen);
-    let request =
-        Request { database: &name, body, lines, clock, accept_partial: true, means_default, referred_at };
+    let request = Request {
+        database: &name,
+        body,
+        lines,
+        clock,
+        accept_partial: true,
+        means_default,
+        referred_at,
+        first_catalog: &catalog,
+    };
     let progress = Progress::new(PARSE_PATIENCE, Duration::ZERO);
-    let resolved = resolve(shared, catalog, &request, &progress).await.ok()?;
+    let resolved = resolve(shared, catalog.clone(), &request, &progress).await.ok()?;
     let parcel = resolved.parcel.filter(|it| it.database == database && resolved.refusals.is_empty())?;
     let catalog = shared.log.current();
     let parts = by_shard(catalog.database(database)?, Piece::new(parcel.rows, 0));

@@ -233,7 +233,10 @@ impl<'a> Resolution<'a> {
         let named = newest.database_named(self.request.database).cloned();
         let is_void = match &self.database {
             Some(it) => self.progress.must_resolve_again(&newest, it.id, self.began, tables),
-            None => self.request.means_default && newest.default_policy(self.request.database).is_some(),
+            None => {
+                self.request.means_default && newest.default_policy(self.request.database).is_some()
+                    || newest.alias_of(self.request.database).is_some()
+            }
         };
         if is_void {
             return Err(Dropped);
@@ -288,7 +291,7 @@ impl<'a> Resolution<'a> {
     /// Encodes or refuses the waiting lines that it can. Returns what the others need, and whether
     /// a line would be refused on the word of a catalog that may be out of date or a clock that may be wrong.
     async fn judge(&mut self, layouts: Pinned) -> (Asks<'a>, Option<Doubt>) {
-        let Request { database, body, clock, accept_partial, .. } = *self.request;
+        let Request { database, body, clock, accept_partial, first_catalog, .. } = *self.request;
         let (mut plan, mut asks) = (Plan::default(), Asks::new(database, !accept_partial));
         let lines = self.lines_per_round();
         let now = self.cluster_time.unwrap_or(clock.now);
@@ -298,7 +301,7 @@ impl<'a> Resolution<'a> {
             if index % DEFERRED_LINES_PER_TURN == DEFERRED_LINES_PER_TURN - 1 {
                 yield_now().await;
             }
-            layouts.is_waived = self.is_repeat || deferred.has_asked;
+            layouts.waived_since = (self.is_repeat || deferred.has_asked).then_some(first_catalog);
             let offset = self.late_rows.byte_len();
             if self.encoder.encode(body, deferred.start, clock, layouts, &mut self.late_rows).is_some() {
                 deferred.state = State::Encoded(offset);

@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use sha2::{Digest, Sha256};
-use windlass_catalog::{Token, TokenHash};
+use windlass_catalog::{Catalog, Token, TokenHash};
 use windlass_node::Session;
 use windlass_sql::{Attempt, Begun, Error, Origin, Source, View};
 
@@ -70,16 +70,18 @@ impl Caller {
         }
     }
 
-    pub fn may_read(&self, database: &str) -> bool {
-        self.check_read(database).is_ok()
+    pub fn may_read(&self, catalog: &Catalog, database: &str) -> bool {
+        self.check_read(catalog, database).is_ok()
     }
 
-    pub fn check_read(&self, database: &str) -> ApiResult<()> {
-        self.check(|token| token.may_read(database), format_args!("read the database {database}"))
+    pub fn check_read(&self, catalog: &Catalog, database: &str) -> ApiResult<()> {
+        let allowed = |token: &Token| catalog.is_granted(database, |name| token.may_read(name));
+        self.check(allowed, format_args!("read the database {database}"))
     }
 
-    pub fn check_write(&self, database: &str) -> ApiResult<()> {
-        self.check(|token| token.may_write(database), format_args!("write to the database {database}"))
+    pub fn check_write(&self, catalog: &Catalog, database: &str) -> ApiResult<()> {
+        let allowed = |token: &Token| catalog.is_granted(database, |name| token.may_write(name));
+        self.check(allowed, format_args!("write to the database {database}"))
     }
 
     pub fn check_operator(&self) -> ApiResult<()> {
@@ -118,7 +120,7 @@ impl Reading {
     }
 
     /// Runs `work`, which reads the log's tail, on the database that `database` means. Keeps its result back if the
-    /// token is gone by then. A grant on a database covers its default policy.
+    /// token is gone by then.
     async fn guarded<'a, T, Work>(
         &self,
         database: &'a str,
@@ -128,13 +130,12 @@ impl Reading {
         Work: Future<Output = Result<T, Error>>,
     {
         let session = self.server.session().await.map_err(|refusal| Error::Unavailable(refusal.message))?;
-        let (catalog, may_read) = (session.log.current(), |database: &&str| self.caller.may_read(database));
-        let database = catalog.alias_of(database).filter(may_read).unwrap_or(database);
-        let granted = catalog.defaulting_to(database).filter(may_read).unwrap_or(database);
-        self.caller.check_read(granted).map_err(|refusal| Error::Denied(refusal.message))?;
+        self.caller
+            .check_read(&session.log.current(), database)
+            .map_err(|refusal| Error::Denied(refusal.message))?;
         let result = work(session.clone(), database).await;
         match &self.caller {
-            Caller::Scoped(token) if !may_still_read(&session, token, granted) => {
+            Caller::Scoped(token) if !may_still_read(&session, token, database) => {
                 Err(Error::Denied(NOT_VALID.into()))
             }
             _ => result,
@@ -166,11 +167,11 @@ impl Source for Reading {
 }
 
 fn may_still_read(session: &Session, token: &Token, database: &str) -> bool {
-    session
-        .log
-        .current()
-        .token(&token.hash)
-        .is_some_and(|now| now.grants == token.grants || now.may_read(database))
+    let catalog = session.log.current();
+    let now = catalog.token(&token.hash);
+    now.is_some_and(|now| {
+        now.grants == token.grants || catalog.is_granted(database, |name| now.may_read(name))
+    })
 }
 
 /// Ends the queries of tokens that have expired or been revoked or narrowed since they began.

@@ -20,7 +20,7 @@ struct ClusterView {
 }
 
 fn view(query: Query, database: &str) -> Result<Box<dyn View>> {
-    let found = query.catalog().database_named(database).map(|database| database.id);
+    let found = query.catalog().database_meant(database).map(|database| database.id);
     let database = found.ok_or_else(|| Error::DatabaseNotFound(database.into()))?;
     Ok(Box::new(ClusterView { query, database }))
 }

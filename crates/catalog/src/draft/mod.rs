@@ -4,6 +4,7 @@
 //! intent is judged after those before it in the entry, and a record that cannot be applied is never stored.
 
 mod cluster;
+mod family;
 mod rollups;
 mod rules;
 mod schema;
@@ -107,7 +108,7 @@ impl<'a> Draft<'a> {
         self.undo = before.as_ref().map(|_| HashMap::default());
         let outcome = self.check_sender(sender, intent).and_then(|()| {
             intent.check_level(&self.catalog)?;
-            intent.changes.iter().try_for_each(|change| self.change(change))
+            self.changes(&intent.changes)
         });
         let Err(stop) = outcome else { return Verdict::Granted };
         if let Some((catalog, record_bytes)) = before {
@@ -164,6 +165,32 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// Makes changes in order, with what each has created for [those that follow](crate::creation).
+    fn changes(&mut self, changes: &[Change]) -> Step {
+        let (mut wanted, mut created) = ("", None);
+        for change in changes {
+            if change.is_for_created() {
+                let scope = created.ok_or_else(|| Refusal::Exists(format!("'{wanted}'")))?;
+                self.change(&change.for_created(scope))?;
+                continue;
+            }
+            let next = self.catalog.next;
+            self.change(change)?;
+            (wanted, created) = match change {
+                Change::EnsureDatabase { name } => {
+                    (name.as_str(), (self.catalog.next != next).then_some(Scope::Database(next.database)))
+                }
+                Change::EnsureTable { table, .. } if self.catalog.next == next => (table.as_str(), None),
+                Change::EnsureTable { database, table, .. } => (
+                    table.as_str(),
+                    self.catalog.database_named(database).map(|it| Scope::Table(it.id, next.table)),
+                ),
+                _ => continue,
+            };
+        }
+        Ok(())
+    }
+
     fn change(&mut self, change: &Change) -> Step {
         match *change {
             Change::EnsureDatabase { ref name } => self.ensure_database(name).map(drop),
@@ -171,10 +198,7 @@ impl<'a> Draft<'a> {
                 self.ensure_table(database, table, columns)
             }
             Change::DropDatabase { database } => self.drop_database(database),
-            Change::DropDatabaseAndGrants { database } => {
-                self.take_back_grants(database)?;
-                self.drop_database(database)
-            }
+            Change::DropDatabaseAndGrants { database } => self.drop_family(database),
             Change::DropFields { database, table, ref columns } => self.drop_fields(database, table, columns),
             Change::DropTable { database, table } => self.drop_table(database, table),
             Change::Join { ref node, follows, level, joined_at, nonce } => {

@@ -107,7 +107,8 @@ impl Draft<'_> {
             let rule = format!("use letters, digits, '_' and '-', and none of {}", RESERVED_NAMES.join(", "));
             return Err(Refusal::Invalid(format!("invalid rollup name {name:?}: {rule}")));
         }
-        if self.catalog.database_named(&format!("{}/{name}", database.name)).is_some() {
+        let is_default = database.default_policy() == Some(name);
+        if is_default || self.catalog.database_named(&format!("{}/{name}", database.name)).is_some() {
             return Err(Refusal::Exists(format!("the retention policy '{name}'")));
         }
         database.rollup_named(name).map_or(Ok(()), |_| Err(Refusal::Exists(format!("rollup '{name}'"))))
@@ -127,13 +128,20 @@ impl Draft<'_> {
                 self.close_rollups(&database, |closed| closed.advance(&database, now));
             } else if !database.has_tables() {
                 self.edit_rollups(&database, |it| it.set_horizons(|horizon| *horizon = Horizon::OPEN));
+            } else if kept_from(wanted, now) > kept_from(database.retention, now) {
+                // Any table that there is may lose rows by this.
+                let next_table = self.catalog.next.table;
+                self.edit_rollups(&database, |rollup| rollup.newer_tables = next_table);
             }
             return Ok(());
         };
         let expired = database.kept_from(table, now);
         let lengthens = kept_from(wanted.or(database.retention), now) < expired;
-        // It has no row before any rollup's horizon, and may now take its history.
-        let is_new = database.rollups_of(table).all(|rollup| table >= rollup.newer_tables);
+        // It has no row before any rollup's horizon, has lost none by a period of its own, and may now take its history.
+        let is_new = database.rules(table).retention.is_none()
+            && database.rollups_of(table).all(|rollup| {
+                table >= rollup.newer_tables && rollup.closed.own.iter().all(|own| own.0 != table)
+            });
         self.edit_rollups(&database, |rollup| match rollup.covers(table) {
             true if is_new => rollup.set_horizons(|horizon| horizon.set(table, i64::MIN)),
             true if lengthens && rollup.closed.of(table) < expired => {

@@ -9,8 +9,8 @@ use super::{Draft, Step, within};
 use crate::names::{check_column_name, check_length};
 use crate::records::{DeleteRows, DropField, DropFields, RenameField, RetireDeletes, SetRetention};
 use crate::{
-    Column, ColumnSet, Database, Grant, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE,
-    MAX_DELETES_PER_TABLE, MAX_TOKENS, Refusal, RowFilter, Scope, TableSchema, Token, TokenHash,
+    Column, ColumnSet, Database, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE,
+    MAX_TOKENS, Refusal, RowFilter, Scope, TableSchema, Token, TokenHash,
 };
 
 impl Draft<'_> {
@@ -156,18 +156,6 @@ impl Draft<'_> {
 
     pub(super) fn revoke_token(&mut self, hash: &TokenHash) -> Step {
         self.catalog.token_as_listed(hash).map_or(Ok(()), |token| self.attach(&token.revocation().as_raw()))
-    }
-
-    /// Takes a database's name out of every token, unless it is already dropped, and returns the grants.
-    pub(super) fn take_back_grants(&mut self, database: DatabaseId) -> Step<Vec<(TokenHash, Grant)>> {
-        let mut taken = Vec::new();
-        let Some(name) = self.catalog.database(database).map(|it| it.name.clone()) else { return Ok(taken) };
-        for mut token in self.catalog.tokens().filter(|token| token.names(&name)).collect::<Vec<_>>() {
-            let grants = token.grants.extract_if(.., |grant| grant.database.as_deref() == Some(&name));
-            taken.extend(grants.map(|grant| (token.hash, grant)));
-            self.attach(&token.record().as_raw())?;
-        }
-        Ok(taken)
     }
 
     pub(super) fn database(&self, id: DatabaseId) -> Step<Arc<Database>> {

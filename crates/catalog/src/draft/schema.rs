@@ -4,9 +4,7 @@ use windlass_base::{ColumnKind, DatabaseId, HashMap, Incarnation, TableId};
 
 use super::{Draft, Step, within};
 use crate::names::{check_column_name, check_writable};
-use crate::records::{
-    AddColumns, Child, Class, CreateDatabase, CreateTable, DropDatabase, DropTable, record_type,
-};
+use crate::records::{AddColumns, Child, Class, CreateDatabase, CreateTable, DropTable, record_type};
 use crate::schema::MAX_COLUMN_IDS;
 use crate::wire::Wire;
 use crate::{MemberState, Part, RawRecord, Refusal, Scope, TableSchema};
@@ -16,11 +14,11 @@ impl Draft<'_> {
         if let Some(database) = self.catalog.database_named(name) {
             return Ok(database.id);
         }
-        self.catalog.check_new_database(name)?;
         if self.catalog.rollup_as_policy(name).is_some() {
             let why = format!("{name} is a rollup, which follows its database and cannot be written to");
             return Err(Refusal::Invalid(why).into());
         }
+        self.check_free_name(name, false)?;
         if self.catalog.databases.len() >= self.limits.databases {
             let count = self.catalog.listed_databases().count();
             within(count + 1, self.limits.databases, || "databases in a cluster".into())?;
@@ -67,13 +65,19 @@ impl Draft<'_> {
         Ok(())
     }
 
-    pub(super) fn drop_database(&mut self, database: DatabaseId) -> Step {
-        if self.catalog.database(database).is_some() {
-            self.write(Scope::Database(database), &DropDatabase {});
-        } else if !self.catalog.is_database_dropped(database) {
-            return Err(Refusal::NotFound(Scope::Database(database).to_string()).into());
+    /// Checks that a database may be given this name. `db/autogen` means `db`, unless `may_be_apart`.
+    pub(super) fn check_free_name(&self, name: &str, may_be_apart: bool) -> Result<(), Refusal> {
+        self.catalog.check_new_database(name)?;
+        if self.catalog.database_named(name).is_some() {
+            Err(Refusal::Exists(format!("another database '{name}'")))
+        } else if self.catalog.rollup_as_policy(name).is_some() {
+            Err(Refusal::Exists(format!("a rollup '{name}'")))
+        } else if let Some(database) = self.catalog.alias_of(name).filter(|_| !may_be_apart) {
+            // Not `Invalid`: a write that was resolved below the level must be resolved again, and not be dropped.
+            Err(Refusal::Exists(format!("'{name}', as another name for the database '{database}',")))
+        } else {
+            Ok(())
         }
-        Ok(())
     }
 
     pub(super) fn drop_table(&mut self, database: DatabaseId, table: TableId) -> Step {

@@ -7,7 +7,7 @@ use super::{Draft, Step};
 use crate::names::{check_column_name, check_writable};
 use crate::records::{Hide, Purge, Unhide};
 use crate::undo::Belongings;
-use crate::{Grant, Hidden, Refusal, Scope, Shortening};
+use crate::{Hidden, Refusal, Scope, Shortening};
 
 impl Draft<'_> {
     pub(super) fn hide(&mut self, scope: Scope, until: i64, keep_tokens: bool) -> Step {
@@ -16,11 +16,7 @@ impl Draft<'_> {
         }
         let (name, belongings) = match scope {
             Scope::Cluster => return Err(Refusal::Invalid("the cluster cannot be dropped".into()).into()),
-            Scope::Database(database) => {
-                let name = self.database(database)?.name.clone();
-                let grants = if keep_tokens { Vec::new() } else { self.take_back_grants(database)? };
-                (name, Belongings::Database { grants })
-            }
+            Scope::Database(database) => return self.hide_family(database, until, keep_tokens),
             Scope::Table(database, table) => {
                 (self.existing_table(database, table)?.name.clone(), Belongings::Table)
             }
@@ -39,31 +35,24 @@ impl Draft<'_> {
     }
 
     pub(super) fn unhide(&mut self, scope: Scope, name: &str) -> Step {
-        let Some(Hidden { belongings, .. }) = self.catalog.hidden(scope).cloned() else {
+        let Some(hidden) = self.catalog.hidden(scope).cloned() else {
             let gone = Refusal::NotFound(format!("the dropped {scope}"));
             return if self.holder_of(scope, name)? == Some(scope) { Ok(()) } else { Err(gone.into()) };
         };
-        let what = match belongings {
-            Belongings::Database { .. } => self.catalog.check_new_database(name).map(|()| "database"),
-            Belongings::Table => check_writable("table", name).map(|()| "table"),
-            Belongings::Field { .. } => check_column_name(name).map(|()| "column"),
+        let (what, kind, notes) = match (&hidden.belongings, scope) {
+            (Belongings::Database { grants }, Scope::Database(id)) => {
+                return self.unhide_database(id, &hidden, grants, name);
+            }
+            (Belongings::Field { kind, notes }, _) => {
+                check_column_name(name).map(|()| ("column", Some(*kind), &notes[..]))
+            }
+            _ => check_writable("table", name).map(|()| ("table", None, &[][..])),
         }?;
         if self.holder_of(scope, name)?.is_some() {
             return Err(Refusal::Exists(format!("another {what} '{name}'")).into());
         }
-        let kind = if let Belongings::Field { kind, .. } = belongings { Some(kind) } else { None };
         self.write(scope, &Unhide { name, kind });
-        match belongings {
-            Belongings::Database { grants } => grants.into_iter().try_for_each(|(hash, grant)| {
-                let Some(mut token) = self.catalog.token_as_listed(&hash) else { return Ok(()) };
-                let grant = Grant { database: Some(name.into()), ..grant };
-                token.grants.retain(|other| *other != grant);
-                token.grants.push(grant);
-                self.attach(&token.record().as_raw())
-            }),
-            Belongings::Table => Ok(()),
-            Belongings::Field { notes, .. } => notes.iter().try_for_each(|note| self.attach(&note.as_raw())),
-        }
+        notes.iter().try_for_each(|note| self.attach(&note.as_raw()))
     }
 
     /// Does nothing if it was brought back, even if it has been dropped again since.
@@ -87,7 +76,7 @@ impl Draft<'_> {
     ) -> Step {
         self.check_retention(database, table, shortening.retention)?;
         let found = self.database(database)?;
-        if !found.would_shorten(table, shortening.retention) {
+        if !found.would_remove_rows(table, shortening.retention) {
             return Err(Refusal::Invalid("the retention has just been changed; try again".into()).into());
         }
         // Setting the same period again does not put its end off.

@@ -153,11 +153,27 @@ registry! {
 pub const HOLD: RecordId = RecordId(32_768);
 /// The ID of the state of a roll.
 pub const ROLL: RecordId = RecordId(32_769);
+/// The ID of what the drop of a database took along.
+pub const DROPPED_WITH: RecordId = RecordId(32_770);
+/// The ID of the figures by which a node judges a new release.
+pub const BASELINE: RecordId = RecordId(32_771);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
     RecordType { id: HOLD, name: "HOLD", class: Class::Note, feature: "a named hold on the level" },
     RecordType { id: ROLL, name: "ROLL", class: Class::Note, feature: "the state of a roll" },
+    RecordType {
+        id: DROPPED_WITH,
+        name: "DROPPED_WITH",
+        class: Class::Note,
+        feature: "what a drop took along",
+    },
+    RecordType {
+        id: BASELINE,
+        name: "BASELINE",
+        class: Class::Note,
+        feature: "the figures of the earlier release",
+    },
 ];
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

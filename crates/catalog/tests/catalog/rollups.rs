@@ -114,3 +114,30 @@ fn a_name_means_one_thing() {
     model.commit(vec![unhide("old"), overdue]).unwrap();
     assert_eq!(database(&model).listed_rollups().count(), 2);
 }
+
+#[test]
+fn a_table_that_a_period_has_cost_rows_is_not_reopened() {
+    let alarms = TableId(2);
+    for shortened in [Some(alarms), None] {
+        let mut model = rolled_up();
+        model.commit(ensure("db", "alarms", &[("f", Float)])).unwrap();
+        model.commit(retain(shortened, 10, 1000)).unwrap();
+        for seconds in [5000, 6000] {
+            model.commit(retain(Some(alarms), seconds, 1001)).unwrap();
+            assert_eq!(database(&model).open_from(Some(alarms)), 991 * SECOND, "{shortened:?}");
+        }
+    }
+}
+
+#[test]
+fn inheriting_a_period_that_is_not_final_yet_has_its_own_time_to_undo() {
+    let mut model = rolled_up();
+    let undoable = |model: &Model, change, until| model.catalog.undoable(&change, until).unwrap();
+    model.commit(retain(Some(T), 100, 0)).unwrap();
+    model.commit(undoable(&model, retain(None, 10, 0), 5)).unwrap();
+    let inherit = Change::SetRetention { database: DB, table: Some(T), retention: None, now: 0 };
+    model.commit(undoable(&model, inherit, 9)).unwrap();
+    model.commit(model.catalog.overdue(5).collect::<Vec<_>>()).unwrap();
+    let periods = [database(&model).shown_retention_of(T), database(&model).retention_of(T)];
+    assert_eq!(periods, [10, 100].map(|seconds| Some(Duration::from_secs(seconds))));
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tokio::sync::Mutex;
-use windlass_catalog::{AUTOGEN, Rollup};
+use windlass_catalog::{AUTOGEN, Catalog, Rollup, family_of, policy_database};
 use windlass_quota::outside;
 use windlass_sql::{Error, Result, Source, View};
 
@@ -71,12 +71,24 @@ impl Databases {
 
     pub async fn find(&self, measurement: &Measurement, unnamed: Policies) -> Result<Vec<Found>> {
         let ((database, policy), mut found) = (self.qualify(measurement)?, Vec::new());
-        let (views, rollup) = match self.views(database, policy, unnamed).await {
-            Err(missing @ (Error::DatabaseNotFound(_) | Error::Denied(_))) => {
-                let (view, rollup) = self.rollup(database, policy).await?.ok_or(missing)?;
-                (vec![view], Some(rollup))
+        let catalog = self.catalog(database, policy).await?;
+        let is_lawful = |policy: &&str| {
+            *policy != DEFAULT || catalog.database_named(&policy_database(database, policy)).is_some()
+        };
+        let policy = policy.filter(is_lawful);
+        let (views, rollup) = match catalog.rollup_meant(database, policy) {
+            Some((holder, rollup)) => (vec![self.open(&holder.name).await?], Some(rollup.clone())),
+            // The request's `rp` does not narrow these: a client that is set to a policy sends it with everything.
+            None if unnamed == Policies::All && measurement.policy.is_none() => {
+                let others = catalog.policies(database).map(|(_, policy)| policy.name.to_string());
+                (self.open_some(catalog.stored_name(database), others.collect()).await?, None)
             }
-            views => (views?, None),
+            None => {
+                let name = catalog.resolve(database, policy);
+                // Up to release 0.3.0, what was written to the bucket `db/autogen` was stored under that very name.
+                let apart = catalog.policies(&name).filter(|(policy, _)| *policy == AUTOGEN);
+                (self.open_some(&name, apart.map(|(_, it)| it.name.to_string()).collect()).await?, None)
+            }
         };
         for view in views {
             let names: Vec<_> = match &measurement.name {
@@ -99,53 +111,33 @@ impl Databases {
         Ok(found)
     }
 
-    /// The rollup that a policy means, and the view of its database.
-    async fn rollup(
-        &self,
-        database: &str,
-        policy: Option<&str>,
-    ) -> Result<Option<(Arc<dyn View>, Arc<Rollup>)>> {
-        let name =
-            policy.map_or(database.into(), |policy| windlass_catalog::policy_database(database, policy));
-        let Some((base, _)) = name.split_once('/') else { return Ok(None) };
-        let Some(view) = self.open_if_allowed(base).await? else { return Ok(None) };
-        Ok(view.catalog().rollup_as_policy(&name).map(|(_, rollup)| (view.clone(), rollup.clone())))
+    /// A catalog by which to resolve these names. It comes with the view of any database among them that the caller
+    /// may read.
+    async fn catalog(&self, database: &str, policy: Option<&str>) -> Result<Arc<Catalog>> {
+        let named = policy.map_or(database.into(), |policy| policy_database(database, policy));
+        let (family, apart) = (family_of(database), format!("{}/{AUTOGEN}", family_of(database)));
+        let likeliest = if policy == Some(DEFAULT) { database } else { &named };
+        let error = match self.open(likeliest).await {
+            Err(error @ (Error::Denied(_) | Error::DatabaseNotFound(_))) => error,
+            opened => return Ok(opened?.catalog()),
+        };
+        for other in [database, &named, family, &apart].into_iter().filter(|&other| other != likeliest) {
+            if let Some(view) = self.open_if_allowed(other).await? {
+                return Ok(view.catalog());
+            }
+        }
+        Err(error)
     }
 
-    async fn views(
-        &self,
-        database: &str,
-        policy: Option<&str>,
-        unnamed: Policies,
-    ) -> Result<Vec<Arc<dyn View>>> {
-        let of_policy = |policy: &str| windlass_catalog::policy_database(database, policy);
-        if let Some(policy) = policy.filter(|policy| ![AUTOGEN, DEFAULT].contains(policy)) {
-            return Ok(vec![self.open(&of_policy(policy)).await?]);
+    /// Those of these databases that the caller may read. If there is none, the error is that of the first.
+    async fn open_some(&self, first: &str, others: Vec<String>) -> Result<Vec<Arc<dyn View>>> {
+        let mut views = Vec::new();
+        for other in &others {
+            views.extend(self.open_if_allowed(other).await?);
         }
-        // Earlier releases stored what was written to the bucket `db/autogen` under that very name.
-        let literal = format!("{database}/{}", policy.unwrap_or(AUTOGEN));
-        let catalog = match self.open(database).await {
-            Ok(view) => view.catalog(),
-            Err(error @ (Error::DatabaseNotFound(_) | Error::Denied(_))) => {
-                return self.open(&literal).await.map(|view| vec![view]).map_err(|_| error);
-            }
-            Err(error) => return Err(error),
-        };
-        let exists = |name: &str| catalog.database_named(name).is_some();
-        let meant = match policy {
-            Some(AUTOGEN) => AUTOGEN,
-            Some(_) if exists(&literal) => DEFAULT,
-            None if unnamed == Policies::All => AUTOGEN,
-            _ => catalog.default_policy(database).unwrap_or(AUTOGEN),
-        };
-        let mut views = vec![self.open(&of_policy(meant)).await?];
-        let is_all = policy.is_none() && unnamed == Policies::All;
-        let others =
-            catalog.policies(database).map(|(policy, other)| (policy.to_owned(), other.name.clone()));
-        for (_, other) in
-            others.filter(|(policy, _)| is_all || *policy == AUTOGEN && meant == AUTOGEN).collect::<Vec<_>>()
-        {
-            views.extend(self.open_if_allowed(&other).await?);
+        match self.open(first).await {
+            Err(Error::Denied(_) | Error::DatabaseNotFound(_)) if !views.is_empty() => {}
+            opened => views.insert(0, opened?),
         }
         Ok(views)
     }

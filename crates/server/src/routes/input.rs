@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use axum::http::{Method, Uri};
 use axum::middleware::Next;
 use bytes::Bytes;
+use percent_encoding::percent_decode;
 use serde::de::DeserializeOwned;
 
 use super::Shared;
@@ -65,8 +66,14 @@ pub(super) async fn refuse_misplaced_keys(State(server): Shared, request: Reques
 }
 
 pub(super) fn parameters<T: DeserializeOwned>(uri: &Uri) -> ApiResult<T> {
-    serde_urlencoded::from_str(uri.query().unwrap_or_default())
+    form(uri.query().unwrap_or_default().as_bytes())
         .map_err(|error| ApiError::invalid(format!("bad parameters in the URL: {error}")))
+}
+
+/// The decoder would put one mark in the place of any bytes that are not UTF-8, and so make one name of several.
+pub(super) fn form<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, String> {
+    percent_decode(encoded).decode_utf8().map_err(|_| "a name or value is not text in UTF-8")?;
+    serde_urlencoded::from_bytes(encoded).map_err(|error| error.to_string())
 }
 
 pub(super) async fn small_body(server: &Server, request: Request) -> ApiResult<Bytes> {

@@ -9,15 +9,15 @@ use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use windlass_catalog::{AUTOGEN, Catalog, Change, Refusal, policy_database};
+use windlass_catalog::{Catalog, Change, Refusal};
 use windlass_influxql::{Failure, Host, InfluxQl, Outcome, Parameters};
 use windlass_ingest::{Outcome as Written, Precision, Target, WriteOptions};
 
 use super::Shared;
 use super::audit::on_behalf_of;
-use super::configure::retention::{self, Period};
-use super::configure::undo::destroy;
-use super::input::{parameters, small_body};
+use super::configure::databases::drop_family;
+use super::configure::{create, retention};
+use super::input::{form, parameters, small_body};
 use crate::Server;
 use crate::access::{Caller, Reading};
 use crate::error::{ApiError, ApiResult};
@@ -39,8 +39,9 @@ async fn answer(reading: Arc<Reading>, request: Request) -> ApiResult {
     let (mut given, is_post) = (parameters::<Parameters>(request.uri())?, request.method() == Method::POST);
     let content_type = request.headers().get(header::CONTENT_TYPE);
     if content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/x-www-form-urlencoded")) {
-        let form = serde_urlencoded::from_bytes::<Parameters>(&small_body(&reading.server, request).await?);
-        given = form.map_err(ApiError::invalid)?.or(given);
+        given = form::<Parameters>(&small_body(&reading.server, request).await?)
+            .map_err(ApiError::invalid)?
+            .or(given);
     }
     let influxql = InfluxQl { engine: reading.server.engine.clone(), source: reading.clone() };
     let body = influxql.json(reading, given, is_post).await.map_err(|Failure { status, message }| {
@@ -64,23 +65,17 @@ impl<'a> Policy<'a> {
     }
 }
 
-/// The database that a write goes to, if the caller may write there. A grant on a database covers its default policy.
+/// The database that a write goes to, if the caller may write there.
 pub(super) async fn write_target(
     server: &Server,
     caller: &Caller,
     database: &str,
     policy: Policy<'_>,
 ) -> ApiResult<String> {
-    let resolve = |catalog: &Catalog| {
-        let name = match policy {
-            Policy::InName => database.to_owned(),
-            Policy::Default => policy_database(database, catalog.default_policy(database).unwrap_or(AUTOGEN)),
-            Policy::Named(policy) => policy_database(database, policy),
-        };
-        catalog
-            .alias_of(&name)
-            .filter(|alias| caller.check_write(alias).is_ok())
-            .map_or(name.clone(), String::from)
+    let resolve = |catalog: &Catalog| match policy {
+        Policy::InName => catalog.stored_name(database).into(),
+        Policy::Default => catalog.resolve(database, None),
+        Policy::Named(policy) => catalog.resolve(database, Some(policy)),
     };
     let mut catalog = server.session().await?.log.current();
     let mut name = resolve(&catalog);
@@ -90,9 +85,7 @@ pub(super) async fn write_target(
         catalog = server.fresh().await?.1;
         name = resolve(&catalog);
     }
-    if catalog.defaulting_to(&name).is_none_or(|database| caller.check_write(database).is_err()) {
-        caller.check_write(&name)?;
-    }
+    caller.check_write(&catalog, &name)?;
     match catalog.check_new_database(&name) {
         Err(gate @ Refusal::Gated(_)) => Err(ApiError::unavailable(gate)),
         checked => checked.map(|()| name).map_err(ApiError::invalid),
@@ -107,12 +100,12 @@ impl From<ApiError> for Failure {
 
 #[async_trait]
 impl Host for Reading {
-    fn may_read(&self, database: &str) -> bool {
-        self.caller.may_read(database)
+    fn may_read(&self, catalog: &Catalog, database: &str) -> bool {
+        self.caller.may_read(catalog, database)
     }
 
-    fn check_write(&self, database: &str) -> Outcome<()> {
-        Ok(self.caller.check_write(database)?)
+    fn check_write(&self, catalog: &Catalog, database: &str) -> Outcome<()> {
+        Ok(self.caller.check_write(catalog, database)?)
     }
 
     fn check_operator(&self) -> Outcome<()> {
@@ -125,8 +118,8 @@ impl Host for Reading {
 
     async fn commit(&self, changes: Vec<Change>) -> Outcome<()> {
         let session = self.server.session().await?;
-        let work = destroy(&self.server, &session, changes, false);
-        Ok(on_behalf_of(&self.server, &self.caller, self.address, work).await.map(drop)?)
+        let work = create::commit(&self.server, &session, changes);
+        Ok(on_behalf_of(&self.server, &self.caller, self.address, work).await?)
     }
 
     async fn present_time(&self) -> Outcome<i64> {
@@ -134,8 +127,12 @@ impl Host for Reading {
         Ok(retention::confirmed(session.shards.present_time()).await?)
     }
 
-    async fn set_retention(&self, database: &str, period: Duration) -> Outcome<()> {
-        let work = retention::set(&self.server, database, None, Some(Period(period)), false);
+    async fn settled_time(&self) -> Outcome<i64> {
+        Ok(retention::settled_time(&*self.server.session().await?).await?)
+    }
+
+    async fn drop_database(&self, name: &str) -> Outcome<()> {
+        let work = drop_family(&self.server, name, false, false);
         Ok(on_behalf_of(&self.server, &self.caller, self.address, work).await.map(drop)?)
     }
 

@@ -146,7 +146,7 @@ fn shards(session: Arc<Session>, _: &Asked) -> Rows {
                 end,
             ]
         };
-        let database = catalog.database_named(&session.admitted.request.database);
+        let database = catalog.database_meant(&session.admitted.request.database);
         Ok(database.iter().flat_map(|database| database.shards()).map(row).collect())
     })
 }
@@ -154,7 +154,7 @@ fn shards(session: Arc<Session>, _: &Asked) -> Rows {
 fn segments(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
         let catalog = session.view.catalog();
-        let database = catalog.database_named(&session.admitted.request.database);
+        let database = catalog.database_meant(&session.admitted.request.database);
         let name_of = |id| match database.and_then(|it| it.rollup(id)).filter(|it| it.dropped_until.is_none())
         {
             Some(rollup) => rollup.terms.name.to_string(),

@@ -7,11 +7,12 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use windlass_catalog::{Change, Database, Limits, Quota};
+use windlass_catalog::{Catalog, Change, Database, Limits, Quota, goes_with};
 
-use super::database_named;
-use super::retention::{self, Period};
-use super::undo::{Dropped, destroy, purge};
+use super::retention::Period;
+use super::undo::{Destroyed, Dropped, destroy, purge};
+use super::{create, database_named};
+use crate::Server;
 use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::routes::input::{Document, Parameters};
@@ -51,7 +52,7 @@ pub(super) async fn list(
 ) -> ApiResult<Json<Value>> {
     let (_, catalog) = server.fresh().await?;
     let mut databases: Vec<_> =
-        catalog.listed_databases().filter(|database| caller.may_read(&database.name)).collect();
+        catalog.listed_databases().filter(|database| caller.may_read(&catalog, &database.name)).collect();
     databases.sort_by_key(|database| &database.name);
     let row = |database: &Arc<Database>| {
         let mut row = json!({"iox::database": database.name, "tables": database.table_count});
@@ -68,12 +69,11 @@ pub(super) async fn list(
 
 pub(super) async fn create(State(server): Shared, Document(new): Document<NewDatabase>) -> ApiResult<()> {
     let (session, catalog) = server.fresh().await?;
-    if catalog.database_named(&new.db).is_some() {
-        return Err(ApiError::conflict(format!("database {} already exists", new.db)));
+    let name = catalog.stored_name(&new.db).to_owned();
+    if catalog.database_named(&name).is_some() {
+        return Err(ApiError::conflict(format!("database {name} already exists")));
     }
-    retention::check_unlocked(&catalog, new.retention_period)?;
-    commit(&session, Change::EnsureDatabase { name: new.db.clone() }).await?;
-    retention::set_on_new(&server, &new.db, None, new.retention_period).await
+    create::with_period(&server, &session, Change::EnsureDatabase { name }, new.retention_period).await
 }
 
 pub(super) async fn limit(State(server): Shared, Document(new): Document<NewLimits>) -> ApiResult<()> {
@@ -100,31 +100,60 @@ pub(super) async fn limit(State(server): Shared, Document(new): Document<NewLimi
     commit(&session, changes).await.map(drop)
 }
 
-/// Answers with the tokens that have lost their grant on it, and those that still name it.
+/// Answers with the policies that went with it, the tokens that have lost their grants, and those that still have some.
 pub(super) async fn remove(
     State(server): Shared,
-    Parameters(order): Parameters<Removal>,
+    Parameters(Removal { db, keep_tokens, now }): Parameters<Removal>,
 ) -> ApiResult<Json<Value>> {
-    let (session, before) = server.fresh().await?;
-    let database = match database_named(&before, &order.db) {
-        Err(missing) if order.now => {
-            let purged = purge(&server, Dropped { db: order.db, ..Dropped::default() }, missing).await?;
-            return Ok(purged.answer(json!({})));
+    let (_, before) = server.fresh().await?;
+    let missing = ApiError::not_found(format!("database not found: {db}"));
+    let destroyed = if before.family(&db).next().is_some() {
+        drop_family(&server, &db, keep_tokens, now).await?
+    } else if now && before.dropped_databases().any(|(_, it)| goes_with(&it.name, &db)) {
+        // The grants first, so that the request can be sent again until all is done.
+        if before.alias_of(&db).is_none() {
+            drop_family(&server, &db, keep_tokens, now).await?;
         }
-        found => found?.id,
-    };
-    let change = if order.keep_tokens {
-        Change::DropDatabase { database }
+        purge(&server, Dropped { db: db.clone(), ..Dropped::default() }, missing).await?
     } else {
-        Change::drop_database(&before, database)
+        return check_not_alias(&before, &db).and(Err(missing));
     };
-    let destroyed = destroy(&server, &session, vec![change], order.now).await?;
     let [named, kept] = [&before, &destroyed.catalog].map(|catalog| {
-        catalog
-            .tokens()
-            .filter(|token| token.names(&order.db))
-            .map(|token| token.name)
-            .collect::<BTreeSet<_>>()
+        catalog.tokens().filter(|token| token.names(&db)).map(|token| token.name).collect::<BTreeSet<_>>()
     });
-    Ok(destroyed.answer(json!({"tokens_changed": &named - &kept, "tokens_kept": kept})))
+    let policies: Vec<_> = before.policies(&db).map(|(_, policy)| &policy.name).collect();
+    Ok(destroyed.answer(json!({"policies": policies, "tokens_changed": &named - &kept, "tokens_kept": kept})))
+}
+
+/// Drops whichever there are of a database, its policies and the grants on them, in one commit.
+pub(in crate::routes) async fn drop_family(
+    server: &Server,
+    name: &str,
+    keep_tokens: bool,
+    at_once: bool,
+) -> ApiResult<Destroyed> {
+    let (session, mut catalog) = server.fresh().await?;
+    check_not_alias(&catalog, name)?;
+    let is_empty = catalog.family(name).next().is_none();
+    if is_empty && (keep_tokens || !catalog.tokens().any(|token| token.names(name))) {
+        return Ok(Destroyed { catalog, until: None });
+    }
+    let changes = |catalog: &Catalog| catalog.drop_family(name, keep_tokens).map_err(ApiError::conflict);
+    changes(&catalog)?;
+    // A drop goes by an ID, and is undone by it. Policies and grants can be there without their database.
+    if catalog.database_named(name).is_none() {
+        catalog = commit(&session, Change::EnsureDatabase { name: name.into() }).await?;
+    }
+    // One that only takes grants is final, or an undrop would find it in place of an earlier one with rows.
+    let is_final = at_once || is_empty && catalog.family(name).all(|database| !database.has_tables());
+    destroy(server, &session, changes(&catalog)?, is_final).await
+}
+
+/// Whoever drops `db/autogen` may mean one policy, or the database of that name which an earlier try has dropped.
+fn check_not_alias(catalog: &Catalog, name: &str) -> ApiResult<()> {
+    catalog.alias_of(name).map_or(Ok(()), |database| {
+        Err(ApiError::invalid(format!(
+            "{name} is the database {database} itself: drop it by that name, which drops its other policies too"
+        )))
+    })
 }

@@ -4,13 +4,14 @@
 //! setting that its sender would then take for granted.
 
 mod columns;
-mod databases;
+pub(super) mod create;
+pub(super) mod databases;
 pub(super) mod retention;
 mod rollups;
 mod rows;
 mod tables;
 mod tokens;
-pub(super) mod undo;
+mod undo;
 
 use std::sync::Arc;
 
@@ -52,7 +53,7 @@ pub(super) fn changes() -> Router<Arc<Server>> {
 }
 
 fn database_named<'a>(catalog: &'a Catalog, name: &str) -> ApiResult<&'a Arc<Database>> {
-    catalog.database_named(name).ok_or_else(|| ApiError::not_found(format!("database not found: {name}")))
+    catalog.database_meant(name).ok_or_else(|| ApiError::not_found(format!("database not found: {name}")))
 }
 
 /// A table as of now, and the session in which to change it.

@@ -8,7 +8,7 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
-use windlass_catalog::{Catalog, Change, records};
+use windlass_catalog::Change;
 
 use super::undo::destroy;
 use super::{DatabaseName, TableRemoval, database_named, find_table};
@@ -102,29 +102,8 @@ pub(super) async fn clear_on_table(
     set(&server, &named.db, Some(&named.table), None, named.now).await
 }
 
-/// Asked before something is created with a period, so that a refusal leaves nothing behind.
-pub(super) fn check_unlocked(catalog: &Catalog, period: Option<Period>) -> ApiResult<()> {
-    let gate = period.map(|_| catalog.require("retention", records::SET_RETENTION.level()));
-    gate.unwrap_or(Ok(())).map_err(ApiError::unavailable)
-}
-
-/// The second commit of a creation: a period names its database or table by ID.
-pub(super) async fn set_on_new(
-    server: &Server,
-    database: &str,
-    table: Option<&str>,
-    period: Option<Period>,
-) -> ApiResult<()> {
-    if period.is_none() {
-        return Ok(());
-    }
-    set(server, database, table, period, true).await.map(drop).map_err(|failure| {
-        ApiError::unknown_outcome(format!("it was created, but set its retention again: {}", failure.message))
-    })
-}
-
 /// What has expired by this time stays expired for good, so this node's clock alone will not do.
-pub(super) async fn settled_time(session: &windlass_node::Session) -> ApiResult<i64> {
+pub(in crate::routes) async fn settled_time(session: &windlass_node::Session) -> ApiResult<i64> {
     confirmed(session.shards.settled_time()).await
 }
 
@@ -137,7 +116,7 @@ pub(in crate::routes) async fn confirmed(
         .map_err(ApiError::unavailable)
 }
 
-pub(in crate::routes) async fn set(
+async fn set(
     server: &Server,
     database: &str,
     table: Option<&str>,
@@ -159,7 +138,7 @@ pub(in crate::routes) async fn set(
         .log
         .current()
         .database(database)
-        .filter(|it| it.has_tables() && it.would_shorten(table, retention))
+        .filter(|it| it.has_tables() && it.would_remove_rows(table, retention))
         .cloned();
     let earlier = before.map(|before| match table.map(|table| before.rules(table).retention) {
         Some(None) => "inherit".into(),

@@ -60,8 +60,8 @@ pub(super) async fn list(
     Extension(caller): Extension<Caller>,
     Parameters(named): Parameters<DatabaseName>,
 ) -> ApiResult<Json<Value>> {
-    caller.check_read(&named.db)?;
     let (session, catalog) = server.fresh().await?;
+    caller.check_read(&catalog, &named.db)?;
     let (database, mut rows) = (database_named(&catalog, &named.db)?, Vec::new());
     for rollup in database.listed_rollups() {
         let mut tables = Vec::new();
@@ -107,7 +107,7 @@ pub(super) async fn undrop(
 ) -> ApiResult<Json<Value>> {
     let (session, catalog) = server.fresh().await?;
     let database = database_named(&catalog, db)?;
-    let rollup = dropped(database, name).max_by_key(|rollup| rollup.dropped_until).ok_or_else(|| {
+    let rollup = dropped(database, name).max_by_key(|rollup| rollup.id).ok_or_else(|| {
         ApiError::not_found(format!("no rollup named {name} was dropped that can still be brought back"))
     })?;
     commit(

@@ -13,13 +13,13 @@ use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::{Change, Column, Database, Note};
 use windlass_node::Session;
 
-use super::retention::{self, Period};
+use super::retention::Period;
 use super::undo::{Dropped, destroy, purge};
-use super::{TableRemoval, database_named, find_table};
+use super::{TableRemoval, create, database_named, find_table};
 use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
+use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
-use crate::routes::{Shared, commit};
 use crate::{Server, patiently};
 
 const CONCURRENT_LISTINGS: usize = 16;
@@ -69,17 +69,19 @@ pub(super) async fn list(
     Extension(caller): Extension<Caller>,
     Parameters(Selection { db, table }): Parameters<Selection>,
 ) -> ApiResult {
-    db.iter().try_for_each(|database| caller.check_read(database))?;
+    let (session, catalog) = server.fresh().await?;
+    db.iter().try_for_each(|database| caller.check_read(&catalog, database))?;
     if let Some(table) = table {
         let database = db.ok_or_else(|| ApiError::invalid("name the database with ?db="))?;
         return Ok(Json([describe(&server, &database, &table).await?]).into_response());
     }
-    let (session, catalog) = server.fresh().await?;
     let databases: Vec<_> = match db {
         Some(name) => vec![database_named(&catalog, &name)?.clone()],
-        None => {
-            catalog.listed_databases().filter(|database| caller.may_read(&database.name)).cloned().collect()
-        }
+        None => catalog
+            .listed_databases()
+            .filter(|database| caller.may_read(&catalog, &database.name))
+            .cloned()
+            .collect(),
     };
     let listings = stream::iter(databases).map(|database| tables_of(&session, database));
     let mut tables: Vec<_> = listings.buffer_unordered(CONCURRENT_LISTINGS).try_concat().await?;
@@ -123,14 +125,19 @@ pub(super) async fn create(State(server): Shared, Document(new): Document<NewTab
     let fields = fields.into_iter().map(|field| Ok((field.name, kind_named(&field.r#type)?)));
     let columns = tags.chain(fields).collect::<ApiResult<_>>()?;
     let (session, catalog) = server.fresh().await?;
+    let db = catalog.stored_name(&db).to_owned();
     if let Some(existing) = catalog.database_named(&db)
         && patiently(session.log.table(existing.id, &table)).await?.is_some()
     {
         return Err(ApiError::conflict(format!("table {table} already exists")));
     }
-    retention::check_unlocked(&catalog, retention_period)?;
-    commit(&session, Change::EnsureTable { database: db.clone(), table: table.clone(), columns }).await?;
-    retention::set_on_new(&server, &db, Some(&table), retention_period).await
+    create::with_period(
+        &server,
+        &session,
+        Change::EnsureTable { database: db, table, columns },
+        retention_period,
+    )
+    .await
 }
 
 pub(super) async fn remove(

@@ -8,7 +8,7 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
-use windlass_catalog::{Catalog, Change, Database, Scope};
+use windlass_catalog::{Catalog, Change, Database, Scope, goes_with};
 use windlass_node::Session;
 
 use super::columns::matches;
@@ -49,7 +49,7 @@ impl Destroyed {
 }
 
 /// Commits changes together. Unless `at_once`, those that destroy data take the form that can be undone, if any.
-pub(in crate::routes) async fn destroy(
+pub(super) async fn destroy(
     server: &Server,
     session: &Session,
     changes: Vec<Change>,
@@ -76,9 +76,9 @@ pub(in crate::routes) async fn destroy(
     Ok(Destroyed { catalog, until: Some(earlier.map_or(until, |shortening| shortening.until)) })
 }
 
-/// Destroys at once what was dropped under a name earlier. Fails with `missing` if there is none.
+/// Destroys at once what was dropped under a name earlier, a database's policies too. Fails with `missing` if there is none.
 pub(super) async fn purge(server: &Server, named: Dropped, missing: ApiError) -> ApiResult<Destroyed> {
-    let (session, found) = find(server, &named).await?;
+    let (session, _, found) = find(server, &named).await?;
     let changes: Vec<_> = found.into_iter().map(|(_, scope, until)| Change::Purge { scope, until }).collect();
     if changes.is_empty() {
         return Err(missing);
@@ -86,7 +86,7 @@ pub(super) async fn purge(server: &Server, named: Dropped, missing: ApiError) ->
     Ok(Destroyed { catalog: commit(&session, changes).await?, until: None })
 }
 
-/// Brings back the last thing that was dropped under each name.
+/// Brings back what the last drop took of what fits, and with a database its policies.
 pub(super) async fn undrop(
     State(server): Shared,
     Document(named): Document<Dropped>,
@@ -100,8 +100,10 @@ pub(super) async fn undrop(
         }
         _ => {}
     }
-    let (session, mut found) = find(&server, &named).await?;
-    found.sort_by_key(|&(_, scope, until)| (until, scope));
+    let (session, catalog, mut found) = find(&server, &named).await?;
+    found.retain(|(name, ..)| named.table.is_some() || **name == *named.db);
+    let last = found.iter().map(|&(_, scope, _)| catalog.drop_order(scope)).max();
+    found.retain(|&(_, scope, _)| Some(catalog.drop_order(scope)) == last);
     let latest: BTreeMap<_, _> = found.into_iter().map(|(name, scope, _)| (name, scope)).collect();
     if latest.is_empty() {
         let name =
@@ -110,17 +112,21 @@ pub(super) async fn undrop(
             "nothing named {name} was dropped that can still be brought back"
         )));
     }
-    let restored = latest.len();
-    let unhide = |(name, scope): (Arc<str>, _)| Change::Unhide {
-        scope,
-        name: named.r#as.as_deref().unwrap_or(&name).into(),
+    let unhide = |(name, scope): (Arc<str>, _)| match (scope, named.r#as.as_deref().unwrap_or(&name)) {
+        (Scope::Database(database), name) => catalog.undrop_family(database, name),
+        (scope, name) => vec![Change::Unhide { scope, name: name.into() }],
     };
-    commit(&session, latest.into_iter().map(unhide).collect::<Vec<_>>()).await?;
+    let changes: Vec<_> = latest.into_iter().flat_map(unhide).collect();
+    let restored = changes.iter().filter(|change| matches!(change, Change::Unhide { .. })).count();
+    commit(&session, changes).await?;
     Ok(Json(json!({"restored": restored})))
 }
 
-/// Each dropped thing that fits, with its name and the time until which it can be brought back.
-async fn find(server: &Server, named: &Dropped) -> ApiResult<(Arc<Session>, Vec<(Arc<str>, Scope, i64)>)> {
+/// Something that was dropped, with its name and the time until which it can be brought back.
+type Found = (Arc<str>, Scope, i64);
+
+/// Each dropped thing that fits. A database's name fits its policies too.
+async fn find(server: &Server, named: &Dropped) -> ApiResult<(Arc<Session>, Arc<Catalog>, Vec<Found>)> {
     let (session, catalog) = server.fresh().await?;
     let among = |database: &Database, fits: &dyn Fn(Scope, &str) -> bool| -> Vec<_> {
         let fitting = database.hidden().filter(|(scope, hidden)| fits(*scope, &hidden.name));
@@ -128,7 +134,7 @@ async fn find(server: &Server, named: &Dropped) -> ApiResult<(Arc<Session>, Vec<
     };
     let found = match (&named.table, &named.field, &named.r#match) {
         (None, None, None) => {
-            let fits = |scope: Scope, name: &str| scope.table().is_none() && name == named.db;
+            let fits = |scope: Scope, name: &str| scope.table().is_none() && goes_with(name, &named.db);
             catalog.databases().flat_map(|database| among(database, &fits)).collect()
         }
         (Some(table), None, None) => {
@@ -150,7 +156,7 @@ async fn find(server: &Server, named: &Dropped) -> ApiResult<(Arc<Session>, Vec<
             ));
         }
     };
-    Ok((session, found))
+    Ok((session, catalog, found))
 }
 
 /// Everything that can still be undone, the soonest to become final first.
