@@ -38,6 +38,8 @@ const BURST_ENTRIES: u32 = 64;
 /// How often a busy coordinator pauses for long enough that a challenger's put can land.
 const GAP_EVERY: Duration = Duration::from_secs(1);
 const MAX_GAP: Duration = Duration::from_millis(200);
+/// A coordinator that has not seen the log's end for this long looks for it before it puts.
+const MAX_LAPSE: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 impl Replica {
@@ -153,7 +155,7 @@ impl Committer<'_> {
     /// One try at one entry.
     async fn round(&mut self) -> Result<(), LogError> {
         // After a lapse, the empty key that would be filled may be that of a lost entry.
-        self.replica.recent(Duration::from_millis(250)).await?;
+        self.replica.recent(MAX_LAPSE).await?;
         let base = self.replica.chain.live()?;
         let coordinating = self.gather(&base);
         if self.batches.is_empty() {
