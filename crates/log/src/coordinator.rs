@@ -155,7 +155,9 @@ impl Committer<'_> {
     /// One try at one entry.
     async fn round(&mut self) -> Result<(), LogError> {
         // After a lapse, the empty key that would be filled may be that of a lost entry.
-        self.replica.recent(MAX_LAPSE).await?;
+        if self.replica.lapse() > MAX_LAPSE {
+            self.replica.fresh().await?;
+        }
         let base = self.replica.chain.live()?;
         let coordinating = self.gather(&base);
         if self.batches.is_empty() {

@@ -21,7 +21,7 @@ const LONG_LAPSE: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// How long ago the last read that found the tail began.
-    pub(super) fn lapse(&self) -> Duration {
+    pub fn lapse(&self) -> Duration {
         self.tail.found_at.lock().elapsed()
     }
 
