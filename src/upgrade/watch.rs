@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use reqwest::Certificate;
 use tokio::time::{Instant, sleep};
-use windlass_catalog::{Catalog, Hold};
+use windlass_catalog::{Catalog, Change, Hold};
 use windlass_node::{Node, Session};
-use windlass_roll::{Baseline, Fault, Figures, Finding, Latencies, Roll, Strikes, judge};
+use windlass_roll::{Baseline, Fault, Figures, Finding, KeptBaseline, Latencies, Roll, Strikes, judge};
 use windlass_server::api::NodeView;
 
 use super::fleet::Fleet;
@@ -69,7 +69,8 @@ async fn watch(session: &Session, mut fleet: Fleet) {
     let Some(level) = catalog.member(session.incarnation).map(|me| me.level.0) else { return };
     let is_new = |node: &NodeView| node.level >= level;
     let mut observer = Observer::new((session.soak / 8).clamp(WINDOWS[0], WINDOWS[1])).forgetful();
-    let mut before = baseline_of_roll(&catalog);
+    let mut before =
+        baseline_of_roll(&catalog).or_else(|| kept_baseline(&catalog, level)).unwrap_or_default();
     let (mut strikes, mut doubted_at) = (Strikes::default(), Instant::now());
     while is_judge(session) {
         observer.prepare(&fleet.client, &names(&fleet.view, is_new), &mut before).await;
@@ -85,12 +86,11 @@ async fn watch(session: &Session, mut fleet: Fleet) {
             doubted_at = Instant::now();
         }
         let old = window.nodes.iter().filter(|(name, _)| !on_trial.contains(name));
-        if before.fleet.test_queries.requests == 0
-            && Figures::sum(old.map(|it| it.1)).test_queries.requests > 0
-        {
+        if !is_measured(&before) && Figures::sum(old.map(|it| it.1)).test_queries.requests > 0 {
             before.measure(&window, &on_trial);
         }
         let catalog = session.log.current();
+        keep_baseline(session, &catalog, &before).await;
         if catalog.hold_named(Hold::FIGURES).is_some() {
             // A release may slow its own pings. They can spare it a hold, but not end one.
             let tried = window.nodes.iter_mut().filter(|(name, _)| on_trial.contains(name));
@@ -122,7 +122,32 @@ async fn watch(session: &Session, mut fleet: Fleet) {
 }
 
 /// What a roll to this release measured before it began.
-fn baseline_of_roll(catalog: &Catalog) -> Baseline {
+fn baseline_of_roll(catalog: &Catalog) -> Option<Baseline> {
     let roll = catalog.roll().and_then(|json| serde_json::from_slice::<Roll>(json).ok());
-    roll.filter(|roll| roll.to == env!("CARGO_PKG_VERSION")).map(|roll| roll.before).unwrap_or_default()
+    roll.filter(|roll| roll.to == env!("CARGO_PKG_VERSION")).map(|roll| roll.before).filter(is_measured)
+}
+
+fn is_measured(before: &Baseline) -> bool {
+    before.fleet.test_queries.requests > 0
+}
+
+/// The figures outlive their judge, since the earlier release cannot be measured again once its last node has gone.
+async fn keep_baseline(session: &Session, catalog: &Catalog, before: &Baseline) {
+    let kept = KeptBaseline { level: catalog.level().0, before: before.clone() };
+    let json = serde_json::to_vec(&kept).expect("figures are JSON");
+    if is_measured(before)
+        && catalog.baseline().is_none_or(|stored| *stored != json)
+        && let Err(error) = session.log.commit(Change::set_baseline(json)).await
+    {
+        tracing::warn!(%error, "cannot record the figures of the earlier release");
+    }
+}
+
+/// What an earlier judge measured. It may be of an upgrade that was rolled back long ago, so it yields to a new
+/// measurement if a node below `level` is left and no hold rests on it.
+fn kept_baseline(catalog: &Catalog, level: u16) -> Option<Baseline> {
+    let kept: KeptBaseline = serde_json::from_slice(catalog.baseline()?).ok()?;
+    let can_measure = catalog.members().any(|member| member.level.0 < level);
+    let is_needed = !can_measure || catalog.hold_named(Hold::FIGURES).is_some();
+    (is_needed && kept.level == catalog.level().0).then_some(kept.before)
 }

@@ -1,11 +1,11 @@
-//! Named holds on the level, and the state of a roll.
+//! Named holds on the level, the state of a roll, and the figures by which a node judges a release.
 //!
-//! Both are notes, because they are written while releases are mixed. Releases before 0.5.0 pass over them, and can
+//! All are notes, because they are written while releases are mixed. Releases before 0.5.0 pass over them, and can
 //! raise the level no higher than their own, so every raise that locks such a release out honours them.
 
 use bytes::Bytes;
 
-use crate::records::{HOLD, ROLL};
+use crate::records::{BASELINE, HOLD, ROLL};
 use crate::wire::{Reader, Wire};
 use crate::{Catalog, Change, Record, RecordId, Scope, wire_struct};
 
@@ -66,6 +66,11 @@ impl Change {
     pub fn set_roll(json: Option<Vec<u8>>) -> Self {
         note(ROLL, "", json)
     }
+
+    /// Saves what was measured of the earlier release.
+    pub fn set_baseline(json: Vec<u8>) -> Self {
+        note(BASELINE, "", Some(json))
+    }
 }
 
 impl Catalog {
@@ -91,5 +96,10 @@ impl Catalog {
     /// The latest roll, as the JSON that `windlass-roll` defines.
     pub fn roll(&self) -> Option<&Bytes> {
         self.attachments.get(ROLL, Scope::Cluster, &[])
+    }
+
+    /// What was last measured of an earlier release, as the JSON that `windlass-roll` defines.
+    pub fn baseline(&self) -> Option<&Bytes> {
+        self.attachments.get(BASELINE, Scope::Cluster, &[])
     }
 }

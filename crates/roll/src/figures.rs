@@ -169,6 +169,15 @@ impl Baseline {
     }
 }
 
+/// The baseline of the node that judges an upgrade by a script. It is stored as a [`Roll`](crate::Roll) is.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct KeptBaseline {
+    /// The committed level when it was measured.
+    pub level: u16,
+    pub before: Baseline,
+}
+
 /// A test query.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]

@@ -14,7 +14,7 @@ mod state;
 mod step;
 mod version;
 
-pub use figures::{Baseline, Figures, Latencies, Question, Tally, Window};
+pub use figures::{Baseline, Figures, KeptBaseline, Latencies, Question, Tally, Window};
 pub use judge::{Fault, Finding, Strikes, judge};
 pub use state::{Phase, Roll};
 pub use step::{Action, Node, Observation, Outcome, Plan, step};

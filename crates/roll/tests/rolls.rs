@@ -1,6 +1,8 @@
 //! Whole rolls of imagined fleets.
 
-use windlass_roll::{Action, Figures, Node, Observation, Outcome, Phase, Plan, Roll, Window, step};
+use windlass_roll::{
+    Action, Figures, KeptBaseline, Node, Observation, Outcome, Phase, Plan, Roll, Window, step,
+};
 
 const JUDGED: Plan = Plan { batch: None, pause: 0, judges: true, can_undo: true };
 
@@ -228,6 +230,8 @@ fn the_stored_form_is_pinned_and_may_grow() {
         r#"{{"driver":"d","phase":"rejected","target":"2","from":"1","to":"2","was_compared":true,"expires_at":60,"fleet":3,"on_trial":["a"],"restarting":[],"unproven":1,"bystanders":["b"],"before":{{"fleet":{figures},"own":{figures},"questions":[{{"database":"d","table":"t","columns":["v"],"from":5,"sql":"q"}}]}},"evidence":["e"]}}"#
     );
     assert_eq!(serde_json::to_string(&serde_json::from_str::<Roll>(&text).unwrap()).unwrap(), text);
+    let kept = format!(r#"{{"level":55,"before":{{"fleet":{figures},"own":{figures},"questions":[]}}}}"#);
+    assert_eq!(serde_json::to_string(&serde_json::from_str::<KeptBaseline>(&kept).unwrap()).unwrap(), kept);
     let earlier: Roll = serde_json::from_str(r#"{"took_hold":true}"#).unwrap();
     assert!(!serde_json::to_string(&earlier).unwrap().contains("took_hold"));
     let later: Roll = serde_json::from_str(r#"{"phase":"pondering","more":1}"#).unwrap();
