@@ -13,6 +13,9 @@ one, side by side. After 5 s it lists all later keys instead. If one exists, and
 nor packed, the read fails and the members are asked to put the entry back. If it has been packed, the node reads the pack, which
 also covers the loss of a key that was kept for an evicted node.
 
+The listing passes over keys that are not in the form of an entry's. Such a key already kept nodes from starting, and would now have
+stopped running ones after an outage.
+
 **Rejected.** A listing with every read needs no timer, but on S3 it costs as much as a put, before every acknowledgement. A
 third get with every read would add half to the busiest key's load. The timer leaves this case: two entries are put, and the first
 is lost, within 250 ms, or two in a row are lost within 5 s, and the node hears no push.

@@ -135,9 +135,14 @@ pub async fn replay_whole(
     }
 }
 
-/// The log's last key, if it lies past this entry's.
+/// The log's last key, if it lies past this entry's. One that is neither an entry's nor a restore's says nothing.
 pub(crate) async fn last_key_after(bucket: &Bucket, entry: Sequence) -> Result<Option<String>, LogError> {
-    let mut keys = bucket.list(LOG_DIRECTORY, Some(&entry_key(entry))).await?.into_iter().map(|it| it.key);
+    let is_entry = |key: &str| {
+        let sequence = key.strip_prefix(LOG_DIRECTORY).and_then(|number| number.parse().ok());
+        sequence.is_some_and(|sequence| entry_key(Sequence(sequence)) == key)
+    };
+    let listed = bucket.list(LOG_DIRECTORY, Some(&entry_key(entry))).await?;
+    let mut keys = listed.into_iter().map(|it| it.key).filter(|key| key == RESTORE_MARKER || is_entry(key));
     Ok(match keys.next_back() {
         Some(last) if last == RESTORE_MARKER && !is_being_restored(bucket).await? => keys.next_back(),
         last => last,

@@ -161,3 +161,15 @@ async fn a_bucket_that_went_back_behind_a_bookmark_is_refused_unless_it_was_rest
     cluster.bucket().put(RESTORED_KEY, "mark".into()).await.unwrap();
     assert!(cluster.open("m", config).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_foreign_key_among_the_entries_is_no_sign_of_a_hole() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(1).await;
+    cluster.bucket().put("catalog/log/20", "stray".into()).await.unwrap();
+    cluster.store.down.store(true, Relaxed);
+    sleep(Duration::from_secs(10)).await;
+    cluster.store.down.store(false, Relaxed);
+    nodes[0].fresh().await.unwrap();
+    cluster.join("new").await;
+}
