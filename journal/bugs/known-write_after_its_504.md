@@ -39,12 +39,13 @@ No step trusts a clock: the timer only turns silence into a refusal. A late batc
 
 ## Cost
 
-- The writer unpacks each batch once more and makes one hash-table insert for each row. That was not measured.
+- The writer unpacks each batch once more and makes one hash-table insert for each row. That cost is unmeasured.
 - Its fingerprints take up to about an eighth of its cache of slots again, for each stream that it writes.
 - A slot with a contested batch waits for one round trip, and for 250 ms if that receiver is silent. A bulk load that outruns the
   fingerprints pays the round trip for every slot.
-- There is one new message, and it needs no level. An older receiver answers it with no bytes, and its batch is saved as before,
-  since refusals could starve its racing overwrites during a roll.
+- There is one new message, and it needs no level. It is not sent to a member whose version in the catalog is 0.4 or 0.5, the only
+  older releases with streams. That member's batches are saved as before, since refusals could starve its racing overwrites during a roll.
+  The first version sent it to all and went by the empty reply, which broke the rule that no node is sent what it cannot read.
 
 ## What is left
 
@@ -56,4 +57,5 @@ No step trusts a clock: the timer only turns silence into a refusal. A late batc
 ## Tests
 
 The script. In `crates/shard/tests/shard/streams.rs`, `a_batch_that_nobody_waits_for_undoes_no_later_write_or_deletion` and
-`racing_overwrites_of_one_point_are_all_saved_at_once`.
+`racing_overwrites_of_one_point_are_all_saved_at_once`. The simulation no longer excuses a late write on a stream, and stages one in
+`a_batch_that_arrives_after_its_504_undoes_nothing`. Under that stricter check, 1,200 seeds passed.

@@ -9,3 +9,6 @@ generation's lost last one, which stopped every database of the stream.
 A listing has no checksum. A slot that it leaves out is harmless, since the seal's put then loses. So the sealer only has to
 confirm what is listed, and only the last nine: a slot that never landed is among the eight that can be in flight. That costs a
 takeover one more round of small gets.
+
+The writer's patrol had the same trust: it knew a seal only by its size in one listing, and would have deleted one whose size was altered.
+It now deletes only what two listings agree on. That fault was found by reading, and no test stages it.

@@ -1,18 +1,22 @@
 //! Which of its batches a receiver still waits for, and how a writer asks it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use windlass_base::{HashSet, Incarnation, StreamId};
-use windlass_catalog::Catalog;
 use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, Member};
 
 use crate::message::{Ask, Reply, Request, bytes_of};
 use crate::streams::Node;
 
 /// How long a receiver may take to say. Later slots wait meanwhile.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// The releases that have streams, and do not know the question. Their batches count as awaited, since refusals would
+/// fail their racing overwrites during a roll.
+const CANNOT_SAY: [&str; 2] = ["0.4.", "0.5."];
 
 /// The IDs of the batches whose clients have had no answer, and have not been seen to go.
 #[derive(Default)]
@@ -50,16 +54,16 @@ impl Node {
         receiver: Incarnation,
         ids: Vec<u64>,
     ) -> Vec<u64> {
-        let ask = Ask::Awaited { receiver, ids: ids.clone() };
+        let is_old =
+            |member: &Arc<Member>| CANNOT_SAY.iter().any(|release| member.version.starts_with(release));
+        if catalog.member(receiver).is_some_and(is_old) {
+            return ids;
+        }
+        let ask = Ask::Awaited { receiver, ids };
         let request = bytes_of(&Request { stream, generation, sequence: catalog.sequence(), ask }, 0);
-        let Ok(Ok(reply)) = timeout(PATIENCE, self.send_to(catalog, receiver, request)).await else {
-            return Vec::new();
-        };
-        let version = |member| catalog.member(member).map(|it| &it.version);
-        match Reply::decode(&reply) {
+        let reply = timeout(PATIENCE, self.send_to(catalog, receiver, request)).await;
+        match Reply::decode(&reply.ok().and_then(Result::ok).unwrap_or_default()) {
             Ok(Reply::Awaited(ids)) => ids,
-            // Releases before 0.6.0 cannot say. Refusing them would fail their racing overwrites during a roll.
-            _ if reply.is_empty() && version(receiver) != version(self.me) => ids,
             _ => Vec::new(),
         }
     }

@@ -45,8 +45,8 @@ pub enum Ask<'a> {
     Indexes,
     /// Like [`Self::Append`], with a text for the writer's [`crate::Parser`] in place of parts. From `PEER_V3` on.
     Text { append: Append<'a>, text: &'a [u8] },
-    /// From a writer to a receiver, about batches that may have come too late. Answered with [`Reply::Awaited`], or
-    /// with no bytes by a release before 0.6.0.
+    /// From a writer to a receiver, about batches that may have come too late. Answered with [`Reply::Awaited`], and
+    /// sent to no member of a release before 0.6.0.
     Awaited { receiver: Incarnation, ids: Vec<u64> },
 }
 

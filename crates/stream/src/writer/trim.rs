@@ -150,14 +150,23 @@ impl Writer {
 
     /// Deletes whatever is trimmed or never settled, but for seals: a stalled writer could win a key that was freed.
     async fn patrol(&self, stream: &Stream) -> bool {
-        let Ok(listed) = self.node.bucket.list(&directory(self.stream.id), None).await else { return false };
+        let Some(mut dead) = self.list_dead(stream).await else { return false };
+        // A seal is known by its size, and a listing has no checksum.
+        if !dead.is_empty() {
+            let Some(again) = self.list_dead(stream).await else { return false };
+            dead = &dead & &again;
+        }
+        self.delete(dead.into_iter().collect()).await
+    }
+
+    async fn list_dead(&self, stream: &Stream) -> Option<BTreeSet<String>> {
+        let listed = self.node.bucket.list(&directory(self.stream.id), None).await.ok()?;
         let slots =
             listed.into_iter().filter(|it| it.size != SEAL_BYTES || !obeys("A seal is never deleted"));
         // A slot beyond the end of its generation would otherwise wait for the floor, which an idle stream never raises.
         let is_dead =
             |id: SlotId| stream.is_trimmed(id.slot) || id.generation < stream.generation_of(id.slot).number;
-        let late = slots.map(|it| it.key).filter(|key| SlotId::parse(key).is_some_and(is_dead));
-        self.delete(late.collect()).await
+        Some(slots.map(|it| it.key).filter(|key| SlotId::parse(key).is_some_and(is_dead)).collect())
     }
 
     async fn delete(&self, keys: Vec<String>) -> bool {
