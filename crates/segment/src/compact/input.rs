@@ -141,6 +141,11 @@ impl Table {
         Some(&self.pages[place.start as usize..][..place.size as usize])
     }
 
+    /// About how many fields a chunk has.
+    pub fn width(&self, chunk: usize) -> usize {
+        self.places(chunk).len()
+    }
+
     /// A chunk's runs of fields: the column, the bytes from the run's start on, and its size.
     pub fn runs(&self, chunk: usize) -> impl Iterator<Item = (ColumnId, ColumnKind, &[u8], usize)> {
         self.places(chunk).iter().filter_map(|place| {
