@@ -4,6 +4,7 @@
 //! intent is judged after those before it in the entry, and a record that cannot be applied is never stored.
 
 mod cluster;
+mod expiries;
 mod family;
 mod rollups;
 mod rules;

@@ -28,7 +28,10 @@ impl Draft<'_> {
             }),
             RollupChange::Unhide { id, ref name } => self.unhide_rollup(&database, id, name)?,
             RollupChange::Destroy { id, until } => {
-                if database.rollup(id).is_some_and(|it| until.is_none() || it.dropped_until == until) {
+                if let Some(doomed) =
+                    database.rollup(id).filter(|it| until.is_none() || it.dropped_until == until)
+                {
+                    self.leave_closed_time_to_others(&database, doomed);
                     self.write(Scope::Database(database.id), &DropRollup { id });
                 }
             }

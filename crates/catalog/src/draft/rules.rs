@@ -23,22 +23,20 @@ impl Draft<'_> {
     ) -> Step {
         self.check_retention(database, table, retention)?;
         let found = self.database(database)?;
-        let (scope, before) = match table {
-            Some(table) => (Scope::Table(database, table), found.rules(table).retention),
-            None => (Scope::Database(database), found.retention),
-        };
+        let before = table.map_or(found.retention, |table| found.rules(table).retention);
         // A table whose own, shorter period is not carried out yet must not lose data by the database's.
         let waiting = found.shortenings().filter_map(|(own, _)| own).filter(|_| table.is_none());
         let mut pinned = Vec::new();
         for table in waiting.filter(|&table| found.rules(table).retention.is_none()) {
             pinned.extend(self.table(database, table)?.map(|schema| Scope::Table(database, schema.id)));
         }
+        let heirs = self.rolled_up_heirs(&found)?;
         self.end_shortening(database, table)?;
         if retention != before {
             self.before_retention_changes(database, table, retention, now)?;
             let as_it_is = SetRetention { retention: Some(before.unwrap_or(Duration::MAX)), now };
             pinned.into_iter().for_each(|table| self.write(table, &as_it_is));
-            self.write(scope, &SetRetention { retention, now });
+            self.write_retention(database, table, SetRetention { retention, now }, &heirs)?;
         }
         Ok(())
     }

@@ -141,3 +141,31 @@ fn inheriting_a_period_that_is_not_final_yet_has_its_own_time_to_undo() {
     let periods = [database(&model).shown_retention_of(T), database(&model).retention_of(T)];
     assert_eq!(periods, [10, 100].map(|seconds| Some(Duration::from_secs(seconds))));
 }
+
+#[test]
+fn an_expiry_from_before_a_rollup_outlives_later_ones() {
+    let other = TableId(2);
+    for (table, covered) in [(None, &[][..]), (None, &[T]), (Some(T), &[]), (Some(T), &[T])] {
+        let mut model = Model::new(SUPPORTED_LEVEL, &[("a", SUPPORTED_LEVEL)]);
+        model.commit(vec![ensure("db", "t", &[]), ensure("db", "other", &[])]).unwrap();
+        let expire_and_lengthen = |model: &mut Model, now| {
+            [100, 5000].into_iter().for_each(|seconds| model.commit(retain(table, seconds, now)).unwrap());
+        };
+        let expired = |model: &Model, table| database(model).expiries(table).map(|it| it.1 / SECOND).max();
+        let destroy_oldest = |model: &mut Model| {
+            let id = database(model).rollups()[0].id;
+            model.commit(change(RollupChange::Destroy { id, until: None })).unwrap();
+        };
+        expire_and_lengthen(&mut model, 1000);
+        for name in ["one", "two"] {
+            model.commit(create(name, 10, covered, 1000 * SECOND)).unwrap();
+        }
+        expire_and_lengthen(&mut model, 2000);
+        assert_eq!((expired(&model, T), database(&model).open_from(Some(T))), (Some(900), 1900 * SECOND));
+        assert_eq!(database(&model).rules(T).retention.is_some(), table.is_some());
+        destroy_oldest(&mut model);
+        assert_eq!(expired(&model, T), Some(900), "{table:?} {covered:?}");
+        destroy_oldest(&mut model);
+        assert_eq!([T, other].map(|it| expired(&model, it)), [Some(1900), table.is_none().then_some(1900)]);
+    }
+}
