@@ -16,4 +16,8 @@ That leaves the other order. A line that has asked for columns is never refused 
 made meanwhile, and expire at once. That waiver no longer holds for a database or table that is newer than the request and has a period of its own.
 The line gets 400. The cost is that in this race a refused line may leave its columns behind.
 
+The first version took any new database or table that has a period for one that was created with it. Seed 213 of the simulation showed a write that
+made the database itself, met a period set just afterwards, and got 400 with its columns left behind. Each node now notes in memory what was given its
+period in the entry that created it, and only that ends the waiver.
+
 **Tests.** The script, and `the_period_of_a_creation_never_reaches_what_was_there` in `crates/catalog/tests/catalog/families.rs`.

@@ -6,11 +6,50 @@
 
 use std::time::Duration;
 
-use windlass_base::DatabaseId;
+use imbl::OrdSet;
+use windlass_base::{DatabaseId, Sequence, TableId};
 
-use crate::{Change, Record, Scope};
+use crate::{Change, Database, Record, Scope};
 
 const CREATED: DatabaseId = DatabaseId(0);
+
+/// Which of a database's tables, or with `None` whether it itself, was created with a period, as far as this node has
+/// applied the entries. That is all that a request in progress here can have raced, so no checkpoint keeps it, and it
+/// takes no part in comparisons.
+#[derive(Clone, Debug, Default, Eq)]
+pub(crate) struct Births {
+    last: Option<(Option<TableId>, Sequence)>,
+    pub with_period: OrdSet<Option<TableId>>,
+}
+
+impl PartialEq for Births {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Births {
+    pub fn of_database(at: Sequence) -> Self {
+        Self { last: Some((None, at)), ..Self::default() }
+    }
+
+    pub fn note_table(&mut self, table: TableId, at: Sequence) {
+        self.last = Some((Some(table), at));
+    }
+
+    pub fn note_period(&mut self, table: Option<TableId>, at: Sequence) {
+        if self.last == Some((table, at)) {
+            self.with_period.insert(table);
+        }
+    }
+}
+
+impl Database {
+    /// Whether this node saw a table, or with `None` the database, get its period in the entry that created it.
+    pub fn was_created_with_period(&self, table: Option<TableId>) -> bool {
+        self.births.with_period.contains(&table)
+    }
+}
 
 impl Change {
     /// [`Self::SetRetention`] for what the intent has just created.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use windlass_base::{DatabaseId, Sequence, TableId};
 
+use crate::creation::Births;
 use crate::rules::Expiry;
 use crate::undo::Undo;
 use crate::{Attachments, Position, Rollup, Shard, TableRules};
@@ -24,6 +25,7 @@ pub struct Database {
     /// How long its data is kept, unless a table says otherwise. `None` is for ever.
     pub retention: Option<Duration>,
     pub(crate) terms_changed: UpperBound,
+    pub(crate) births: Births,
     pub(crate) undo: Undo,
     pub(crate) expiries: Vec<Expiry>,
     pub(crate) rules: OrdMap<TableId, Arc<TableRules>>,

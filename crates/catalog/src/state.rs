@@ -278,6 +278,7 @@ impl Catalog {
         let found = self.database_mut(database)?;
         found.invalidated = sequence;
         found.rules.remove(&table);
+        found.births.with_period.remove(&Some(table));
         found.undo.renamed.remove(&Scope::Table(database, table));
         for column in found.hidden_fields(table).collect::<Vec<_>>() {
             found.undo.hidden.remove(&Scope::Column(database, table, column));

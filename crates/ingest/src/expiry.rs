@@ -66,10 +66,11 @@ impl<'a, L> Unexpired<'a, L> {
     pub fn exceeded(&self, table: Option<TableId>, time: i64) -> Option<Duration> {
         let database = self.database?;
         let is_waived = |first: &Catalog| {
-            let is_new = |table| {
-                database.rules(table).retention.is_some() && !first.may_hold_table(database.id, table)
-            };
-            first.database(database.id).is_some() && !table.is_some_and(is_new)
+            let was_known =
+                |table| first.database(database.id).is_some_and(|it| it.was_created_with_period(table));
+            [None, table]
+                .into_iter()
+                .all(|table| !database.was_created_with_period(table) || was_known(table))
         };
         if self.waived_since.is_some_and(is_waived) {
             return None;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::{Child, Effect, Event, WRONG_SCOPE, ensure};
+use crate::creation::Births;
 use crate::database::UpperBound;
 use crate::freed::Name;
 use crate::state::NO_DATABASE;
@@ -31,6 +32,7 @@ impl Event for CreateDatabase {
             attachments: Attachments::default(),
             retention: None,
             terms_changed: UpperBound(catalog.sequence),
+            births: Births::of_database(catalog.sequence),
             undo: Default::default(),
             expiries: Vec::new(),
             rules: Default::default(),

@@ -34,6 +34,7 @@ impl Event for SetRetention {
         match scope {
             Scope::Database(database) => {
                 let database = catalog.database_mut(database)?;
+                database.births.note_period(None, sequence);
                 if database.would_shorten(None, retention) {
                     database.terms_changed = UpperBound(sequence);
                 }
@@ -48,6 +49,7 @@ impl Event for SetRetention {
             }
             Scope::Table(database, table) => {
                 let database = catalog.database_mut(database)?;
+                database.births.note_period(Some(table), sequence);
                 if database.would_shorten(Some(table), retention) {
                     database.terms_changed = UpperBound(sequence);
                 }

@@ -24,6 +24,8 @@ impl Event for CreateTable<'_> {
         let Scope::Table(database, table) = scope else { return Err(WRONG_SCOPE) };
         ensure(table == catalog.next.table, "a table ID is out of turn")?;
         catalog.next.table = table.next();
+        let sequence = catalog.sequence;
+        catalog.database_mut(database)?.births.note_table(table, sequence);
         let database = catalog.database_mut(database)?;
         database.table_count = database.table_count.saturating_add(1);
         Ok(())

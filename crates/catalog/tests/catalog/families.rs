@@ -153,6 +153,11 @@ fn the_period_of_a_creation_never_reaches_what_was_there() {
         let again = model.commit(vec![creation, Change::retention_of_created(DAY, 0)]);
         assert!(matches!(again, Err(Refusal::Exists(_))));
     }
+    model.commit(Change::SetRetention { database: WEEK, table: None, retention: Some(DAY), now: 0 }).unwrap();
+    let periods = [(DatabaseId(4), None), (PLANT, Some(TableId(1))), (WEEK, None)];
+    let at_creation =
+        periods.map(|(id, table)| model.catalog.database(id).unwrap().was_created_with_period(table));
+    assert_eq!(at_creation, [true, true, false]);
     let [plant, mill] = ["plant", "mill"].map(|name| model.catalog.database_named(name).unwrap());
     assert_eq!(
         [plant.retention, plant.retention_of(TableId(1)), mill.retention],
