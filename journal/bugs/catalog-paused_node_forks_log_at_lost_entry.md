@@ -11,7 +11,8 @@ and committed a second entry of that number.
 **Fix.** `crates/log/src/tail/hole.rs`. A read that begins 250 ms or more after the last good one also gets the key after the empty
 one, side by side. After 5 s it lists all later keys instead. If one exists, and the empty key has neither been filled meanwhile
 nor packed, the read fails and the members are asked to put the entry back. If it has been packed, the node reads the pack, which
-also covers the loss of a key that was kept for an evicted node.
+also covers the loss of a key that was kept for an evicted node. A node that has not read the tail for a second reads it before it
+puts an entry.
 
 The listing passes over keys that are not in the form of an entry's. Such a key already kept nodes from starting, and would now have
 stopped running ones after an outage.

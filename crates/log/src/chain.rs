@@ -161,7 +161,7 @@ impl Chain {
     }
 
     /// Notices our own join and our own departure.
-    fn follow_membership(&self, catalog: &Catalog) {
+    pub fn follow_membership(&self, catalog: &Catalog) {
         let Some(name) = self.identity.name.get() else { return };
         let member = catalog.member_named(name).filter(|member| member.nonce == self.identity.nonce);
         match (self.me(), member) {

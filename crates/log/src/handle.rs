@@ -103,7 +103,13 @@ impl Log {
     /// Halts if the member that would commit our join has entries that our bucket lacks. The join would land in
     /// that member's bucket, and disturb its cluster.
     async fn refuse_a_copy(&self) -> Result<(), LogError> {
-        self.compare_with(self.0.route(&self.current()).to).await.map(drop)
+        // If it is silent, the join would go to another.
+        if let Some(member) = self.0.route(&self.current()).to
+            && !self.compare_with([member]).await?
+        {
+            self.meets_running_member().await?;
+        }
+        Ok(())
     }
 
     /// Whether one of the coordinator and the newest members runs, and reads its bucket. Halts if it has entries that

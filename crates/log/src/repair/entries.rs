@@ -87,6 +87,7 @@ impl Replica {
         let LogError::Halted(damaged @ Halt::Damaged(_)) = error else { return self.chain.escalate(error) };
         let catalog = self.chain.current();
         ask_for_entry(&*self.network, &catalog, catalog.sequence().next()).await;
-        LogError::Unavailable(damaged.to_string())
+        self.look_for_own_departure().await;
+        self.chain.live().err().unwrap_or_else(|| LogError::Unavailable(damaged.to_string()))
     }
 }

@@ -9,15 +9,16 @@ use std::time::Duration;
 use tokio::time::Instant;
 use windlass_base::Sequence;
 
-use crate::LogError;
 use crate::history::is_packed;
 use crate::replica::Replica;
-use crate::stored::{entry_key, hole, last_key_after};
+use crate::stored::{entry_key, hole, last_key_after, read_root};
+use crate::{Halt, LogError};
 
 /// After this long without a read, the key after the empty one is tried.
 const SHORT_LAPSE: Duration = Duration::from_millis(250);
 /// After this long, which an idle node never lets pass, all later keys are listed.
 const LONG_LAPSE: Duration = Duration::from_secs(5);
+const BETWEEN_ROOT_READS: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// How long ago the last read that found the tail began.
@@ -54,5 +55,25 @@ impl Replica {
             return Ok(true);
         }
         Err(self.survive_next_entry(hole(end.next(), &later).into()).await)
+    }
+
+    /// Halts if the checkpoint, which lies past an entry that cannot be read, shows that this node has departed. Its
+    /// next log starts from there, and does not need that entry.
+    pub async fn look_for_own_departure(&self) {
+        let now = Instant::now();
+        if self.chain.me().is_none() || *self.tail.root_due.lock() > now {
+            return;
+        }
+        *self.tail.root_due.lock() = now + BETWEEN_ROOT_READS;
+        let own = self.chain.current();
+        match read_root(&self.bucket, self.config.level).await {
+            Ok(Some((root, _)))
+                if root.catalog.cluster() == own.cluster() && root.sequence() > own.sequence() =>
+            {
+                self.chain.follow_membership(&root.catalog);
+            }
+            Err(LogError::Halted(halt @ Halt::TooOld { .. })) => drop(self.chain.stop(halt)),
+            _ => {}
+        }
     }
 }

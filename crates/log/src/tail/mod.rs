@@ -49,6 +49,8 @@ pub(crate) struct Tail {
     confirmed: Mutex<Option<Instant>>,
     /// When the last read that found the tail began.
     found_at: Mutex<Instant>,
+    /// When a node that cannot read on may next look at the checkpoint.
+    root_due: Mutex<Instant>,
     wake: Notify,
     /// Whether this node has read the store itself since [`poll`] last asked.
     has_looked: AtomicBool,
@@ -74,6 +76,7 @@ impl Tail {
             done: watch::Sender::new(0),
             confirmed: Mutex::new(None),
             found_at: Mutex::new(Instant::now()),
+            root_due: Mutex::new(Instant::now()),
             wake: Notify::new(),
             has_looked: AtomicBool::new(false),
             share: Share::new(),
