@@ -121,6 +121,7 @@ pub async fn run(args: Args) -> Result<()> {
     // Clearing huge pages that it would barely use took a quarter of a small load.
     windlass_quota::allow_huge_pages(false);
     let mut load = Load::new(args.connection.open()?);
+    let mut repeats = table::Repeats::default();
     for path in &args.files {
         let name = if path == "-" { "stdin".into() } else { path.display().to_string() };
         let known = match &args.table.table {
@@ -132,21 +133,29 @@ pub async fn run(args: Args) -> Result<()> {
         let (args, path, bar) = (args.clone(), path.clone(), progress.clone());
         let reader = std::thread::spawn(move || {
             let mut send = |step| sender.blocking_send(Ok(step)).ok().context("the load has stopped");
-            if let Err(error) = read(&args, &known, &path, &bar, &mut send) {
+            if let Err(error) = read(&args, &known, &mut repeats, &path, &bar, &mut send) {
                 _ = sender.blocking_send(Err(error));
             }
+            repeats
         });
         let loaded = load.file(&name, steps, &progress).await;
         progress.finish_and_clear();
         loaded.context(name)?;
-        reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        repeats = reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
     }
     load.finish(started.elapsed())
 }
 
-fn read(args: &Args, known: &table::Known, path: &Path, progress: &ProgressBar, steps: Steps) -> Result<()> {
+fn read(
+    args: &Args,
+    known: &table::Known,
+    repeats: &mut table::Repeats,
+    path: &Path,
+    progress: &ProgressBar,
+    steps: Steps,
+) -> Result<()> {
     if args.table.table.is_some() {
-        return table::read(args, known, path, progress, steps);
+        return table::read(args, known, repeats, path, progress, steps);
     }
     let name = path.to_string_lossy().to_lowercase();
     let is_table = [".csv", ".csv.gz", ".tsv", ".parquet"].iter().any(|extension| name.ends_with(extension));

@@ -1,17 +1,25 @@
 //! CSV and Parquet files, as lines of one table.
 //!
-//! A file is read twice: until it is clear how it spells dates and numbers, and then to be sent. So one that is
-//! ambiguous is refused before anything of it is saved.
+//! A file is read twice, each time to its end: to find the one reading that all of it bears out, and then to be sent.
+//! So one that is ambiguous is refused before anything of it is saved.
 
 mod ahead;
 mod columns;
 mod convert;
 mod csv;
+mod doubts;
+mod layout;
+mod notation;
 mod number;
 mod parquet;
+mod records;
+mod repeats;
+mod row;
 #[cfg(test)]
 mod tests;
 mod time;
+mod value;
+mod zone;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -19,7 +27,6 @@ use std::io::Read;
 use std::ops::ControlFlow;
 use std::path::Path;
 
-use ::csv::StringRecord;
 use anyhow::Result;
 use chrono_tz::Tz;
 use encoding_rs::Encoding;
@@ -29,6 +36,8 @@ use windlass_base::ColumnKind;
 use self::columns::Survey;
 use self::convert::Converter;
 use self::number::Decimal;
+pub use self::repeats::Repeats;
+use self::row::Row;
 use self::time::DateOrder;
 use super::{Args, Steps, input};
 
@@ -60,7 +69,7 @@ pub struct Options {
     #[arg(long, default_value = "UTC", requires = "table")]
     zone: Tz,
 
-    /// Whether 01/02/2025 has the day or the month first [default: as the file shows]
+    /// Whether 01/02/25 has the day, the month or the year first [default: as the file shows]
     #[arg(long, requires = "table")]
     date_order: Option<DateOrder>,
 
@@ -84,16 +93,13 @@ struct Header {
     names: Vec<String>,
     /// The kinds that the file itself gives its columns, where it does.
     kinds: Vec<Option<ColumnKind>>,
-    /// What `1.234` means, if the form of the file settles that.
-    usual_decimal: Option<Decimal>,
-    /// Blanks around a cell are not part of it.
-    is_padded: bool,
+    /// Its cells are parted as is usual where a comma comes before a fraction.
+    has_semicolons: bool,
     /// How many lines that are not empty come before it.
     preamble: usize,
 }
 
-/// Takes a row and its line, or the reason that it cannot be read.
-type Visitor<'a> = &'a mut dyn FnMut(u64, &StringRecord, Option<&'static str>) -> Result<ControlFlow<()>>;
+type Visitor<'a> = &'a mut dyn FnMut(&Row) -> ControlFlow<()>;
 
 trait Sheet: Sync {
     fn header(&self) -> &Header;
@@ -102,24 +108,32 @@ trait Sheet: Sync {
     fn rows(&self, progress: &ProgressBar, visit: Visitor) -> Result<()>;
 }
 
-pub fn read(args: &Args, known: &Known, path: &Path, progress: &ProgressBar, steps: Steps) -> Result<()> {
+pub fn read(
+    args: &Args,
+    known: &Known,
+    repeats: &mut Repeats,
+    path: &Path,
+    progress: &ProgressBar,
+    steps: Steps,
+) -> Result<()> {
     if !input::can_be_read_twice(path) {
         let mut copy = tempfile::NamedTempFile::new()?;
         std::io::copy(&mut input::open(path, progress)?, &mut copy)?;
-        return read(args, known, copy.path(), progress, steps);
+        return read(args, known, repeats, copy.path(), progress, steps);
     }
     let mut start = Vec::new();
     File::open(path)?.take(parquet::MAGIC.len() as u64).read_to_end(&mut start)?;
     let sheet: Box<dyn Sheet> = match start == parquet::MAGIC {
         true => Box::new(parquet::Parquet::open(path)?),
-        false => Box::new(csv::Csv::open(path, &args.table)?),
+        false => Box::new(csv::Csv::open(path, args)?),
     };
     let mut survey = Survey::new(args, known, sheet.header())?;
-    sheet.rows(progress, &mut |line, cells, problem| {
-        Ok(if problem.is_none() { survey.add(line, cells) } else { ControlFlow::Continue(()) })
+    ahead::rows(&*sheet, progress, |row| {
+        survey.add(row);
+        Ok(())
     })?;
-    let mut converter = Converter::new(args, survey.finish()?, steps)?;
-    ahead::rows(&*sheet, progress, |line, cells, problem| converter.add(line, cells, problem))?;
+    let mut converter = Converter::new(args, survey.finish()?, repeats, steps)?;
+    ahead::rows(&*sheet, progress, |row| converter.add(row))?;
     converter.finish()
 }
 

@@ -19,10 +19,6 @@ pub fn boolean(cell: &str) -> Option<bool> {
 }
 
 impl Decimal {
-    pub fn mark(self) -> u8 {
-        if self == Self::Point { b'.' } else { b',' }
-    }
-
     /// Appends the number as line protocol has it, and says where its whole part ends. If `cell` is no number, some of
     /// it may have been appended.
     #[inline]
@@ -38,7 +34,7 @@ impl Decimal {
             }
         }
         let (whole, mut fraction) = (out.len(), 0);
-        if rest.as_bytes().first() == Some(&self.mark()) {
+        if rest.as_bytes().first() == Some(&if self == Self::Point { b'.' } else { b',' }) {
             out.push(b'.');
             rest = &rest[1..];
             fraction = digits(&mut rest, out);

@@ -1,20 +1,28 @@
-//! The rows of a Parquet file, as the text that a clean CSV file would have.
+//! The rows of a Parquet file, with the types that it gives their cells.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Result, bail};
-use arrow::datatypes::DataType;
+use anyhow::{Context, Result, bail};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array, LargeBinaryArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use csv::StringRecord;
+use chrono::DateTime;
 use indicatif::{ProgressBar, ProgressStyle};
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder as Builder;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder as Builder,
+};
+use parquet::basic::{LogicalType, Type};
 use windlass_base::ColumnKind;
 
-use super::number::Decimal;
+use super::row::{Fate, Form, Row};
 use super::{Header, Sheet, Visitor};
 
 pub const MAGIC: &[u8] = b"PAR1";
+const NANOS: i64 = 1_000_000_000;
 
 pub struct Parquet {
     path: PathBuf,
@@ -25,11 +33,7 @@ impl Parquet {
     pub fn open(path: &Path) -> Result<Self> {
         let schema = Builder::try_new(File::open(path)?)?.schema().clone();
         let kinds = schema.fields().iter().map(|field| {
-            let values = if let DataType::Dictionary(_, values) = field.data_type() {
-                values
-            } else {
-                field.data_type()
-            };
+            let values = plain(field.data_type());
             Ok(Some(match values {
                 DataType::Boolean => ColumnKind::Boolean,
                 _ if values.is_numeric() => ColumnKind::Float,
@@ -43,9 +47,18 @@ impl Parquet {
             schema.fields().iter().map(|field| field.name().clone()).collect(),
             kinds.collect::<Result<_>>()?,
         );
-        let header =
-            Header { names, kinds, usual_decimal: Some(Decimal::Point), is_padded: false, preamble: 0 };
+        let header = Header { names, kinds, has_semicolons: false, preamble: 0 };
         Ok(Self { path: path.into(), header })
+    }
+
+    /// Reads these columns of INT96 times as seconds. As nanoseconds they wrap around outside the years 1677 to 2262.
+    fn seconds(&self, schema: &Schema, columns: &[usize]) -> Result<ParquetRecordBatchReader> {
+        let mut fields: Vec<Field> = schema.fields().iter().map(|field| (**field).clone()).collect();
+        columns.iter().for_each(|&at| fields[at].set_data_type(DataType::Timestamp(TimeUnit::Second, None)));
+        let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
+        let builder = Builder::try_new_with_options(File::open(&self.path)?, options)?;
+        let wanted = ProjectionMask::leaves(builder.parquet_schema(), columns.iter().copied());
+        Ok(builder.with_projection(wanted).build()?)
     }
 }
 
@@ -61,26 +74,104 @@ impl Sheet for Parquet {
         progress.set_length(builder.metadata().file_metadata().num_rows() as u64);
         progress
             .set_style(ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} rows, {eta} left")?);
-        let (options, mut cells, mut cell, mut line) =
-            (FormatOptions::new(), StringRecord::new(), String::new(), 0);
+        let (schema, stored) = (builder.schema().clone(), builder.parquet_schema().columns().to_vec());
+        let may_wrap = |&at: &usize| {
+            stored[at].physical_type() == Type::INT96
+                && matches!(schema.field(at).data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _))
+        };
+        let wrapping: Vec<_> = (0..stored.len()).filter(may_wrap).collect();
+        let mut seconds = (!wrapping.is_empty()).then(|| self.seconds(&schema, &wrapping)).transpose()?;
+        let (options, mut row, mut text) = (FormatOptions::new(), Row::default(), String::new());
         for batch in builder.build()? {
-            let batch = batch?;
-            let columns = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));
-            let columns = columns.collect::<Result<Vec<_>, _>>()?;
-            for row in 0..batch.num_rows() {
-                cells.clear();
-                for column in &columns {
-                    cell.clear();
-                    column.value(row).write(&mut cell)?;
-                    cells.push_field(&cell);
+            let (batch, seconds) = (batch?, seconds.as_mut().and_then(Iterator::next).transpose()?);
+            let mut columns = Vec::new();
+            for (at, array) in batch.columns().iter().enumerate() {
+                let seconds =
+                    seconds.as_ref().zip(wrapping.binary_search(&at).ok()).map(|(it, at)| it.column(at));
+                let is_uuid = stored[at].logical_type_ref() == Some(&LogicalType::Uuid);
+                let values = Values::of(array, seconds, is_uuid)?;
+                columns.push((array.logical_nulls(), values, ArrayFormatter::try_new(array, &options)?));
+            }
+            for at in 0..batch.num_rows() {
+                row.begin(row.line + 1);
+                for ((nulls, values, formatter), name) in columns.iter().zip(&self.header.names) {
+                    text.clear();
+                    let is_null = nulls.as_ref().is_some_and(|nulls| nulls.is_null(at));
+                    let form = if is_null { Ok(Form::Null) } else { values.get(at, formatter, &mut text) };
+                    if let Err(error) = &form {
+                        row.fate = Fate::Bad(format!("in the column {name}: {error}").into());
+                    }
+                    row.push(&text, form.unwrap_or(Form::Null));
                 }
-                line += 1;
-                if visit(line, &cells, None)?.is_break() {
+                if visit(&row).is_break() {
                     return Ok(());
                 }
             }
-            progress.set_position(line);
+            progress.set_position(row.line);
         }
         Ok(())
+    }
+}
+
+fn plain(kind: &DataType) -> &DataType {
+    if let DataType::Dictionary(_, values) = kind { values } else { kind }
+}
+
+/// One column of a batch.
+enum Values {
+    /// Arrow prints them exactly.
+    Printed(Form),
+    Floats(Float64Array),
+    /// Text that is not marked as such, as Hive and Impala write it.
+    Bytes(LargeBinaryArray),
+    Int96 {
+        seconds: Int64Array,
+        wrapped_nanos: Int64Array,
+    },
+}
+
+impl Values {
+    fn of(array: &ArrayRef, seconds: Option<&ArrayRef>, is_uuid: bool) -> Result<Self> {
+        let integers = |array: &ArrayRef| anyhow::Ok(cast(array, &DataType::Int64)?.as_primitive().clone());
+        if let Some(seconds) = seconds {
+            return Ok(Self::Int96 { seconds: integers(seconds)?, wrapped_nanos: integers(array)? });
+        }
+        Ok(match plain(array.data_type()) {
+            kind if kind.is_floating() => {
+                Self::Floats(cast(array, &DataType::Float64)?.as_primitive().clone())
+            }
+            kind if kind.is_numeric() => Self::Printed(Form::Exact),
+            DataType::Binary
+            | DataType::LargeBinary
+            | DataType::BinaryView
+            | DataType::FixedSizeBinary(_)
+                if !is_uuid =>
+            {
+                Self::Bytes(cast(array, &DataType::LargeBinary)?.as_binary().clone())
+            }
+            _ => Self::Printed(Form::Text),
+        })
+    }
+
+    /// Appends what the value is as a tag or a string, and gives what it is otherwise.
+    fn get(&self, at: usize, formatter: &ArrayFormatter, text: &mut String) -> Result<Form> {
+        match self {
+            Self::Bytes(bytes) => {
+                *text += str::from_utf8(bytes.value(at)).context("its bytes are not UTF-8 text")?
+            }
+            Self::Int96 { seconds, wrapped_nanos } if seconds.value(at).abs() >= i64::MAX / NANOS => {
+                let nanos = wrapped_nanos.value(at).wrapping_sub(seconds.value(at).wrapping_mul(NANOS));
+                let time = u32::try_from(nanos)
+                    .ok()
+                    .and_then(|nanos| DateTime::from_timestamp(seconds.value(at), nanos));
+                *text += &format!("{:?}", time.context("the time is in no calendar")?.naive_utc());
+            }
+            _ => formatter.value(at).write(text)?,
+        }
+        Ok(match self {
+            Self::Printed(form) => *form,
+            Self::Floats(floats) => Form::Float(floats.value(at)),
+            Self::Bytes(_) | Self::Int96 { .. } => Form::Text,
+        })
     }
 }

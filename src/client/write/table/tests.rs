@@ -15,7 +15,14 @@ fn read_steps(file: impl AsRef<[u8]>, flags: &[&str], steps: Steps) -> Result<()
     let args = Command::parse_from([&["write", "--db=d", "--table=t", "--tags=id"], flags].concat()).args;
     let copy = tempfile::NamedTempFile::new()?;
     std::fs::write(&copy, file)?;
-    read(&args, &[("n".into(), ColumnKind::Integer)].into(), copy.path(), &ProgressBar::hidden(), steps)
+    read(
+        &args,
+        &[("n".into(), ColumnKind::Integer)].into(),
+        &mut Repeats::default(),
+        copy.path(),
+        &ProgressBar::hidden(),
+        steps,
+    )
 }
 
 /// The lines that would be sent, and then each refusal.
@@ -68,11 +75,81 @@ fn what_is_ambiguous_is_refused_with_its_flag_unless_any_row_settles_it() {
 }
 
 #[test]
+fn the_whole_file_decides_and_only_its_rows_of_numbers_do() {
+    let flag = |file: &str| load(file, &[]).unwrap_err().to_string();
+    let lead = "01/01/2025\ta\t0\n".repeat(50_000);
+    assert!(flag(&format!("time\tid\tv\n{lead}01/02/2025\ta\t1")).contains("--date-order"));
+    assert!(flag(&format!("time\tid\tv\n{lead}01/01/2025\ta\t1,250")).contains("--decimal"));
+    assert!(flag("time,id,v\n03/01/2025,a,1\n30/03/2025,a,1,2\n").contains("--date-order"));
+    let readings = |delimiter: &str, rows: &[&str]| {
+        let rows: String = rows.iter().map(|row| format!("2025-01-01|a|{row}\n")).collect();
+        format!("time|id|v|w\n{rows}").replace('|', delimiter)
+    };
+    for (delimiter, rows, value) in [
+        (",", &["50.012|ok", "50.013|\"3,7\"", "50.014|ok"][..], Some("50.012")),
+        (",", &["\"1,250\"|7.5"], Some("1250")),
+        (";", &["1.250|7,5"], Some("1250")),
+        (";", &["50.012|7.5"], Some("50.012")),
+        ("\t", &["50,012|7,5"], Some("50.012")),
+        ("\t", &["50.012|3,7"], None),
+        (";", &["50.012|1", "50.013|1", "3,7|1"], None),
+        ("\t", &["1.250|1", "980|1", "1.250.000|1"], None),
+    ] {
+        match (load(readings(delimiter, rows), &[]), value) {
+            (Ok(sent), Some(value)) => assert!(sent.starts_with(&format!("t,id=a v={value},")), "{sent}"),
+            (Err(error), None) => assert!(error.to_string().contains("--decimal"), "{error}"),
+            other => panic!("{rows:?} gave {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn times_with_a_second_reading_are_refused_and_their_ordinary_neighbours_are_not() {
+    let file =
+        |times: &[&str]| times.iter().fold("time,id,v\n".to_owned(), |file, time| file + time + ",a,1\n");
+    for (times, cause) in [
+        (&["25-03-01", "25-03-02"][..], "ymd"),
+        (&["25/03/01", "25/03/02"], "ymd"),
+        (&["25-03-01 10:00"], "ymd"),
+        (&["2025030114", "2025030115"], "--precision"),
+        (&["2503011430"], "--precision"),
+        (&["2025-03-01 04:00-05:00", "2025-03-01 05:00-06:00"], "period"),
+        (&["2025-03-01 14.25", "2025-03-01 14.5"], "decimal"),
+    ] {
+        assert!(load(file(times), &[]).unwrap_err().to_string().contains(cause), "{times:?}");
+    }
+    for (times, flags) in [
+        (&["01/03/25", "13/03/25"][..], &[][..]),
+        (&["01.03.25"], &[]),
+        (&["25-03-01"], &["--date-order=ymd"]),
+        (&["1740787200", "1741011200"], &[]),
+        (&["2025-02-28 19:00-05:00", "2025-03-01 04:00-05:00", "2025-03-01 05:00-05:00"], &[]),
+        (&["2025-03-01 00.00", "2025-03-01 14.25"], &[]),
+    ] {
+        let sent = load(file(times), flags).unwrap();
+        assert!(sent.starts_with("t,id=a v=1 1740787200000000000\n") && !sent.contains(':'), "{sent}");
+    }
+}
+
+#[test]
+fn a_stray_quote_or_byte_costs_its_own_line_wherever_a_block_ends() {
+    let odd = "1741825800,a,\"big gust\r\n1741825801,a,ok\r\n\0\r\n1741825802,a,pipe 5\"\r\n1741825803,a, \" é\"\"\r\n\" \r\n";
+    let sent = "t,id=a s=\"ok\" 1741825801000000000\nt,id=a s=\"pipe 5\\\"\" 1741825802000000000\n\
+                t,id=a s=\" é\\\"\r\n\" 1741825803000000000\n";
+    for before_end in 0..=odd.len() {
+        let title = "x".repeat((64 << 10) - "\ntime,id,s\n".len() - before_end);
+        let loaded = load(format!("{title}\ntime,id,s\n{odd}late,a,b"), &[]).unwrap();
+        let refused = loaded.strip_prefix(sent).expect(&loaded).lines().map(|line| &line[..2]);
+        assert_eq!(Vec::from_iter(refused), ["3:", "5:", "9:"]);
+    }
+}
+
+#[test]
 fn bad_rows_are_reported_by_line() {
     let file = "time,id,v,n,s\r\n\r\n2025-01-01,a,1,2.0,\"x\r\ny\"\r\n2025-01-01,b,Bad,,\r\n45658,c,1,,\r\n2025-01-01,d,1,2.5,\r\n\
                 2025-01-01,e,1\r\n2025-01-01,f,9007199254740993,,\r\n2025-01-01,g,1,,\"open\r\n2025-01-01,h,1,,\r\n";
     let loaded = load(file, &[]).unwrap();
-    let (sent, refused) = loaded.split_once("000\n").unwrap();
+    let (sent, refused) = loaded.split_once("000\nt,id=h v=1 1735689600000000000\n").unwrap();
     assert_eq!(sent, "t,id=a v=1,n=2i,s=\"x\r\ny\" 1735689600000000");
     let expected = [
         (5, "not a number"),

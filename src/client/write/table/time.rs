@@ -1,15 +1,10 @@
 //! Times as people and spreadsheets write them.
 
-use std::collections::HashMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::LazyLock;
 
 use chrono::format::{Item, Parsed, StrftimeItems, parse_and_remainder};
-use chrono::{
-    DateTime, Datelike, Days, FixedOffset, MappedLocalTime, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta,
-    TimeZone,
-};
-use chrono_tz::Tz;
+use chrono::{Datelike, Days, FixedOffset, NaiveDate, NaiveDateTime, NaiveTime};
 use windlass_line::Precision;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -18,6 +13,8 @@ pub enum DateOrder {
     Dmy,
     /// Month, day, year
     Mdy,
+    /// Year of two digits, month, day
+    Ymd,
 }
 
 #[rustfmt::skip]
@@ -26,8 +23,11 @@ const DATES: [&str; 10] = [
 ];
 const DAY_FIRST: [&str; 6] = ["%d/%m/%Y", "%d.%m.%Y", "%d-%m-%Y", "%d/%m/%y", "%d.%m.%y", "%d-%m-%y"];
 const MONTH_FIRST: [&str; 6] = ["%m/%d/%Y", "%m.%d.%Y", "%m-%d-%Y", "%m/%d/%y", "%m.%d.%y", "%m-%d-%y"];
+const YEAR_FIRST: [&str; 3] = ["%y/%m/%d", "%y.%m.%d", "%y-%m-%d"];
 const TIMES: [&str; 8] =
     ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S%.f %p", "%I:%M %p", "%H:%M:%S,%3f", "%H.%M.%S", "%H.%M", "%H%M%S%.f"];
+/// The offsets from UTC that zones have, in seconds.
+const OFFSETS: RangeInclusive<i32> = -12 * 3600..=14 * 3600;
 /// A count since 1970 whose unit is guessed must fall from 1990 to 2100. A spreadsheet's count of days does not.
 const LIKELY: Range<i64> = 631_152_000_000_000_000..4_102_444_800_000_000_000;
 
@@ -55,6 +55,34 @@ pub enum Written {
     Local(NaiveDateTime),
 }
 
+impl Written {
+    /// Since 1970, as if the zone were UTC.
+    pub fn seconds(self) -> i64 {
+        match self {
+            Self::Instant(nanos) => nanos / 1_000_000_000,
+            Self::Local(local) => local.and_utc().timestamp(),
+        }
+    }
+}
+
+/// Tells times from other text before the order of their dates is known.
+pub struct AnyOrder([Reader; 3]);
+
+impl AnyOrder {
+    pub fn new(precision: Precision) -> Self {
+        Self([DateOrder::Dmy, DateOrder::Mdy, DateOrder::Ymd].map(|order| Reader::new(order, precision)))
+    }
+
+    pub fn reads(&mut self, text: &str) -> bool {
+        // The order that read this one is tried first for the next.
+        self.0
+            .iter_mut()
+            .position(|reader| reader.read(text).is_some())
+            .map(|at| self.0.swap(0, at))
+            .is_some()
+    }
+}
+
 pub struct Reader {
     dates: Forms,
     precision: Precision,
@@ -67,9 +95,13 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(order: DateOrder, precision: Precision) -> Self {
-        let ordered = if order == DateOrder::Dmy { DAY_FIRST } else { MONTH_FIRST };
+        let ordered: &[_] = match order {
+            DateOrder::Dmy => &DAY_FIRST,
+            DateOrder::Mdy => &MONTH_FIRST,
+            DateOrder::Ymd => &YEAR_FIRST,
+        };
         Self {
-            dates: forms(&[&DATES[..], &ordered].concat()),
+            dates: forms(&[&DATES[..], ordered].concat()),
             precision,
             last: (String::new(), NaiveDate::MIN),
             last_offset: Default::default(),
@@ -87,21 +119,15 @@ impl Reader {
     }
 
     fn parse(&mut self, text: &str) -> Option<Written> {
-        let is_auto = self.precision == Precision::Auto;
-        let compact = || {
-            (is_auto && matches!(text.find('T').unwrap_or(text.len()), 8 | 14)).then(|| compact_date(text))?
-        };
+        let may_be_date = self.precision == Precision::Auto;
+        let compact = || compact_date(text).filter(|_| may_be_date || text.parse::<f64>().is_err());
         let Some((date, rest)) = self.date(text).or_else(compact) else {
             return self.count(text).map(Written::Instant);
         };
         let clock = rest.trim_start_matches([' ', 'T', ',', '_']);
         // A day's last reading is often dated 24:00.
-        let (clock, days) = match clock {
-            "" => return Some(Written::Local(date.into())),
-            "24:00" | "24:00:00" => ("00:00", 1),
-            other => (other, 0),
-        };
-        let date = date.checked_add_days(Days::new(days))?;
+        let late = clock.strip_prefix("24:00").map(|rest| rest.strip_prefix(":00").unwrap_or(rest));
+        let date = date.checked_add_days(Days::new(late.is_some().into()))?;
         let mut finish = |(time, zone): (NaiveTime, &str)| {
             let local = date.and_time(time);
             if zone.is_empty() {
@@ -112,8 +138,13 @@ impl Reader {
             }
             nanos(local, self.last_offset.1).map(Written::Instant)
         };
+        // After a date alone, `-05:00` may as well be a time of day.
+        if late.is_some() || clock.is_empty() || clock.starts_with(['Z', 'U', 'G', '+']) {
+            return finish((NaiveTime::MIN, late.unwrap_or(clock)));
+        }
         usual_clock(clock).and_then(&mut finish).or_else(|| {
             readings(&TIME_FORMS, clock)
+                .filter(|_| has_all_digits(clock))
                 .find_map(|(parsed, zone)| finish((parsed.to_naive_time().ok()?, zone)))
         })
     }
@@ -173,10 +204,22 @@ fn usual_clock(text: &str) -> Option<(NaiveTime, &str)> {
     Some((NaiveTime::from_hms_nano_opt(hour, minute, second, nanos)?, &text[end..]))
 }
 
+/// Without colons, only the count of digits shows what is what: `13000` may be 01:30:00, and `14.5` half past two.
+fn has_all_digits(clock: &str) -> bool {
+    let mut parts = clock.split(|each: char| !each.is_ascii_digit()).map(str::len);
+    match parts.next().unwrap_or(0) {
+        hour @ (1 | 2) => clock[hour..].starts_with(':') || parts.next() == Some(2),
+        digits => digits == 6,
+    }
+}
+
 fn offset(zone: &str) -> Option<i32> {
     match zone.trim().trim_start_matches("UTC").trim_start_matches("GMT") {
         "" | "Z" => Some(0),
-        offset => readings(&OFFSET_FORMS, offset).find(|(_, rest)| rest.is_empty())?.0.offset(),
+        offset => {
+            let (parsed, _) = readings(&OFFSET_FORMS, offset).find(|(_, rest)| rest.is_empty())?;
+            parsed.offset().filter(|seconds| OFFSETS.contains(seconds))
+        }
     }
 }
 
@@ -185,53 +228,9 @@ fn nanos(local: NaiveDateTime, offset: i32) -> Option<i64> {
     local.checked_sub_offset(FixedOffset::east_opt(offset)?)?.and_utc().timestamp_nanos_opt()
 }
 
-/// `20250301`, which `T` or six more digits may follow.
+/// `20250301`, which six more digits may follow.
 fn compact_date(text: &str) -> Option<(NaiveDate, &str)> {
-    let date = NaiveDate::parse_from_str(text.get(..8)?, "%Y%m%d").ok()?;
+    matches!(text.bytes().take_while(u8::is_ascii_digit).count(), 8 | 14).then_some(())?;
+    let date = NaiveDate::parse_from_str(&text[..8], "%Y%m%d").ok()?;
     (1900..2100).contains(&date.year()).then(|| (date, &text[8..]))
-}
-
-/// Turns local times into instants.
-pub struct Zone {
-    zone: Tz,
-    /// Whether the file has its newest rows first.
-    descending: bool,
-    /// For each series in an hour that clocks repeat: its last time, and whether that was in the second pass.
-    repeating: HashMap<Vec<u8>, (NaiveDateTime, bool)>,
-    /// The last time that had one meaning.
-    last: Option<(NaiveDateTime, i64)>,
-}
-
-impl Zone {
-    pub fn new(zone: Tz, descending: bool) -> Self {
-        Self { zone, descending, repeating: HashMap::new(), last: None }
-    }
-
-    /// In an hour that is repeated, a series' rows belong to the second pass from where their times step back.
-    pub fn instant(&mut self, time: Written, series: &[u8]) -> Result<i64, String> {
-        let local = match time {
-            Written::Instant(nanos) => return Ok(nanos),
-            Written::Local(local) => local,
-        };
-        if let Some((_, nanos)) = self.last.filter(|last| last.0 == local) {
-            return Ok(nanos);
-        }
-        let instant: DateTime<Tz> = match self.zone.from_local_datetime(&local) {
-            MappedLocalTime::Single(only) => {
-                self.last = only.timestamp_nanos_opt().map(|nanos| (local, nanos));
-                only
-            }
-            MappedLocalTime::None => return Err(format!("clocks in {} skipped this time", self.zone)),
-            MappedLocalTime::Ambiguous(early, late) => {
-                let last =
-                    self.repeating.get(series).filter(|(last, _)| (local - *last).abs() < TimeDelta::days(1));
-                let is_second = last.is_some_and(|&(last, was)| {
-                    was || if self.descending { local >= last } else { local <= last }
-                });
-                self.repeating.insert(series.into(), (local, is_second));
-                if is_second == self.descending { early } else { late }
-            }
-        };
-        instant.timestamp_nanos_opt().ok_or_else(|| "the time is outside the years 1678 to 2261".into())
-    }
 }

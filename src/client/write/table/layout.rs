@@ -1,0 +1,122 @@
+//! Finding the header and the delimiter of a CSV file, and the shape that each of its rows must then have.
+
+use std::cmp::Reverse;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use indicatif::ProgressBar;
+
+use super::records::{NOT_TEXT, Records};
+use super::row::{Fate, Row};
+use super::time::AnyOrder;
+use super::{Args, Header, input};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// The header must be within this much of the file, and within this many lines. As many more show its rows.
+const HEAD_BYTES: u64 = 2 << 20;
+const HEAD_LINES: usize = 200;
+
+pub struct Layout {
+    pub delimiter: u8,
+    pub header: Row,
+    pub time: Vec<usize>,
+    /// The cells up to the header's last name.
+    named: usize,
+    /// The cells of a row. Some programs end each row with a delimiter and not the header, or the reverse.
+    pub width: usize,
+    /// How many lines that are not empty come before the header.
+    pub preamble: usize,
+}
+
+impl Layout {
+    /// The header is above the first row, which is the first line that has a time where an earlier one names the column.
+    pub fn find(path: &Path, args: &Args) -> Result<Self> {
+        let heads = DELIMITERS.map(|delimiter| head(path, args, delimiter));
+        let heads = heads.into_iter().collect::<Result<Vec<_>>>()?;
+        let (mut times, mut candidates) = (AnyOrder::new(args.precision()), Vec::new());
+        for (delimiter, rows) in DELIMITERS.into_iter().zip(&heads) {
+            for (preamble, header) in rows.iter().enumerate().take(HEAD_LINES) {
+                let Some(time) = Header::time_columns(&names(header), &args.table.time) else { continue };
+                let named =
+                    (0..header.width()).rfind(|&at| !header.word(at).is_empty()).map_or(0, |at| at + 1);
+                let mut layout =
+                    Self { delimiter, header: header.clone(), time, named, width: header.width(), preamble };
+                let below: Vec<_> = rows[preamble + 1..]
+                    .iter()
+                    .filter(|row| named > 1 && layout.covers(row) && times.reads(&row.time(&layout.time)))
+                    .collect();
+                let count = |width| below.iter().filter(|row| row.width() == width).count();
+                let widths = below.iter().map(|row| row.width()).chain([header.width()]);
+                layout.width = widths.max_by_key(|&width| count(width)).unwrap_or(named);
+                candidates.push((below.first().map_or(u64::MAX, |row| row.line), layout));
+            }
+        }
+        let best = candidates.into_iter().min_by_key(|(first_row, layout)| {
+            let names = layout.header.words().filter(|name| !name.is_empty()).count();
+            // Where no row can be read, the wider line may well be one of them.
+            let place = (*first_row == u64::MAX).then_some(layout.header.line);
+            (*first_row, is_hashed(&layout.header), place, Reverse(names), layout.header.line)
+        });
+        let Some((_, layout)) = best else {
+            let first = heads[0].first().context("the file is empty")?;
+            let text = names(first).join(",");
+            let is_foreign = text.contains('\0') || first.fate == Fate::Bad(NOT_TEXT.into());
+            bail!(
+                "no line near the top has a column {:?}: name it with --time{}. The file begins {text:.200}",
+                args.table.time,
+                if is_foreign { ", or --encoding" } else { "" },
+            )
+        };
+        if let Fate::Bad(reason) = &layout.header.fate {
+            bail!("line {}: {reason}", layout.header.line);
+        }
+        Ok(layout)
+    }
+
+    /// Whether the row has a cell for each name, and no value past the header.
+    fn covers(&self, row: &Row) -> bool {
+        row.width() >= self.named && (self.header.width()..row.width()).all(|at| row.word(at).is_empty())
+    }
+
+    /// A cell too many or too few may have moved the others into the wrong columns, even if the last is empty.
+    pub fn fits(&self, row: &Row) -> bool {
+        let ends_with_last_name = row.width() == self.named && !row.word(self.named - 1).is_empty();
+        self.covers(row) && (row.width() == self.width || ends_with_last_name)
+    }
+
+    pub fn is_repeated_by(&self, row: &Row) -> bool {
+        (0..row.width().max(self.named)).all(|at| row.word(at).eq_ignore_ascii_case(self.header.word(at)))
+    }
+
+    /// Whether a line without a time names columns: that of the times in its place, or one of the header's elsewhere.
+    pub fn is_replaced_by(&self, row: &Row) -> bool {
+        let is_in_place = |at: usize| row.word(at).eq_ignore_ascii_case(self.header.word(at));
+        let has_moved = |(at, word): (usize, &str)| {
+            !word.is_empty() && !is_in_place(at) && self.header.words().any(|name| name == word)
+        };
+        let has_values = || row.words().any(|word| word.parse::<f64>().is_ok());
+        (!is_hashed(row) || is_hashed(&self.header))
+            && (self.time.iter().all(|&at| is_in_place(at))
+                || !has_values() && row.words().enumerate().any(has_moved))
+    }
+}
+
+pub fn names(header: &Row) -> Vec<String> {
+    header.words().map(String::from).collect()
+}
+
+pub fn is_hashed(row: &Row) -> bool {
+    row.word(0).starts_with('#')
+}
+
+/// The first rows that are not empty, if this is the delimiter.
+fn head(path: &Path, args: &Args, delimiter: u8) -> Result<Vec<Row>> {
+    let input = input::open(path, &ProgressBar::hidden())?.take(HEAD_BYTES);
+    let mut records = Records::new(input, args.table.encoding, delimiter);
+    let (mut rows, mut row) = (Vec::new(), Row::default());
+    while rows.len() < 2 * HEAD_LINES && records.next(&mut row, |_, _| true)? {
+        rows.extend((!row.is_blank()).then(|| row.clone()));
+    }
+    Ok(rows)
+}

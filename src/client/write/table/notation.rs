@@ -1,0 +1,99 @@
+//! What the cells of a column show of its kind, and of the mark that comes before a fraction.
+
+use std::net::Ipv4Addr;
+
+use anyhow::{Result, bail};
+use windlass_base::ColumnKind;
+
+use super::doubts::Example;
+use super::number::{Decimal, boolean, is_missing};
+
+const MARKS: [Decimal; 2] = [Decimal::Point, Decimal::Comma];
+
+/// Each pair is by [`Decimal`].
+#[derive(Clone, Default)]
+pub struct Tally {
+    /// The kind that the column is known to have.
+    given: Option<ColumnKind>,
+    all: u64,
+    booleans: u64,
+    addresses: u64,
+    numbers: [u64; 2],
+    /// Numbers that only this mark explains.
+    only: [u64; 2],
+    /// Those such as `1.250.000`. They speak against the point, but may be versions, and so not for the comma.
+    dotted: u64,
+    /// Those such as `1.250`, which have a fraction if this is the mark and thousands if not.
+    doubtful: [u64; 2],
+    example: Example,
+    /// Whether it has a number such as `0042`.
+    pub has_zeros: bool,
+}
+
+impl Tally {
+    /// `None` for a column whose cells are not numbers whatever they hold.
+    pub fn new(given: Option<ColumnKind>) -> Option<Self> {
+        matches!(given, None | Some(ColumnKind::Float | ColumnKind::Integer | ColumnKind::Unsigned))
+            .then(|| Self { given, ..Self::default() })
+    }
+
+    pub fn add(&mut self, line: u64, cell: &str, [point, comma]: &mut [Vec<u8>; 2]) {
+        if cell.is_empty() || is_missing(cell) {
+            return;
+        }
+        self.all += 1;
+        let numbers = [Decimal::Point.read(cell, point), Decimal::Comma.read(cell, comma)];
+        self.numbers.iter_mut().zip(numbers).for_each(|(count, it)| *count += u64::from(it.is_some()));
+        match numbers {
+            [None, None] => self.booleans += u64::from(boolean(cell).is_some()),
+            [None, Some(_)] if cell.parse::<Ipv4Addr>().is_ok() => self.addresses += 1,
+            [None, Some(_)] if !cell.contains(',') => self.dotted += 1,
+            [None, Some(_)] => self.only[1] += 1,
+            [Some(_), None] => self.only[0] += 1,
+            [point, comma] if point != comma => {
+                self.doubtful[usize::from(cell.contains(','))] += 1;
+                self.example.get_or_insert_with(|| (line, cell.into()));
+            }
+            _ => self.has_zeros |= matches!(cell.as_bytes(), [b'0', b'0'..=b'9', ..]),
+        }
+    }
+
+    /// A few cells such as "Bad" make bad rows, and do not turn a column of readings into text.
+    pub fn kind(&self, mark: Decimal) -> ColumnKind {
+        self.given.unwrap_or(match () {
+            () if 2 * self.addresses > self.all => ColumnKind::String,
+            () if 2 * self.numbers[mark as usize] >= self.all => ColumnKind::Float,
+            () if 2 * self.booleans > self.all => ColumnKind::Boolean,
+            () => ColumnKind::String,
+        })
+    }
+
+    fn is_numbers(&self, mark: Decimal) -> bool {
+        !matches!(self.kind(mark), ColumnKind::String | ColumnKind::Boolean)
+    }
+}
+
+/// The mark that the columns of numbers show. Fails if it would change a column whose own cells do not bear it out.
+pub fn mark(columns: &[&Tally], has_semicolons: bool) -> Result<Decimal> {
+    let shown = MARKS.map(|mark| {
+        columns.iter().filter(|it| it.is_numbers(mark)).map(|it| it.only[mark as usize]).sum::<u64>()
+    });
+    let (this, other) = if shown[1] > shown[0] { (1, 0) } else { (0, 1) };
+    let is_usual = has_semicolons == (MARKS[this] == Decimal::Comma);
+    for column in columns.iter().filter(|column| column.is_numbers(MARKS[this])) {
+        let Some((line, text)) = &column.example else { continue };
+        let (own, against) = (column.only[this], column.only[other] + [column.dotted, 0][this]);
+        let is_settled = match column.doubtful[other] {
+            0 => own >= against && (is_usual || shown[this] > 0),
+            // Neither one odd cell nor another column makes these 1,000 times larger, against the delimiter's custom.
+            thousands => shown[other] == 0 && (own >= thousands || is_usual && shown[this] > own.min(1)),
+        };
+        if !is_settled {
+            bail!(
+                "line {line}: {text} may have thousands or a fraction, and other rows do not settle it: \
+                 pass --decimal point or comma"
+            );
+        }
+    }
+    Ok(MARKS[this])
+}
