@@ -23,6 +23,9 @@ const DEFAULT_URL: &str = "http://127.0.0.1:8181";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For requests that a node answers within seconds whatever happens.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// In bytes a second. At this rate a chunk of a load takes the 90 s that a node waits for a body.
+const SLOW_UPLOAD_RATE: u64 = 46_000;
+const WRITE_PATH: &str = "/api/v3/write_lp";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -188,11 +191,12 @@ impl Client {
         self.json(self.request(Method::GET, path)).await
     }
 
-    pub fn write_request(&self, database: &str, lines: Bytes) -> RequestBuilder {
-        self.request(Method::POST, "/api/v3/write_lp")
+    fn write_request(&self, path: &str, database: &str, lines: Bytes) -> RequestBuilder {
+        let upload = Duration::from_secs(lines.len() as u64 / SLOW_UPLOAD_RATE);
+        self.request(Method::POST, path)
             .query(&[("db", database)])
             .body(lines)
-            .timeout(ANSWER_TIMEOUT)
+            .timeout(ANSWER_TIMEOUT + upload)
     }
 
     /// A name, as InfluxQL takes it.
@@ -209,7 +213,7 @@ impl Client {
 
     /// One attempt to write lines that are all well formed.
     pub async fn write_all(&self, database: &str, lines: Bytes) -> Result<()> {
-        self.send(self.write_request(database, lines)).await.map(drop)
+        self.send(self.write_request(WRITE_PATH, database, lines)).await.map(drop)
     }
 
     fn unreachable(&self, error: reqwest::Error) -> anyhow::Error {

@@ -36,6 +36,21 @@ async fn a_load_neither_merges_nor_misdates_readings() {
 }
 
 #[tokio::test]
+async fn an_import_file_without_a_policy_goes_to_the_default_one_whatever_the_token() {
+    let cluster = Fixture::start(1, &[]).await;
+    let file = |second: u32| format!("# DML\n# CONTEXT-DATABASE: db\nt v=1 179000000{second}000000000\n");
+    let first = format!("# DDL\nCREATE DATABASE db WITH NAME year\n{}", file(1));
+    cluster.command(&["write"], first.as_bytes()).await.ok();
+    let token = cluster.typed("token create writer --write db").await.ok();
+    cluster.command(&["write", "--token", token.trim()], file(2).as_bytes()).await.ok();
+    assert_eq!(cluster.csv("db/year", "SELECT count(*) AS n FROM t").await, "n\n2\n");
+
+    let bad = format!("{}t v=true\nt v=false\n", file(3));
+    let errors = cluster.command(&["write", "-d", "new"], bad.as_bytes()).await.failed();
+    assert!(errors.contains("stdin:4: ") && errors.contains("stdin:5: "), "{errors}");
+}
+
+#[tokio::test]
 async fn a_failed_query_keeps_the_earlier_file_and_failed_output_is_no_panic() {
     let cluster = Fixture::start(1, &[]).await;
     let lines: String = (1..=200_000).map(|second| format!("t n={second}i {second}\n")).collect();

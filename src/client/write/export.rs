@@ -97,6 +97,11 @@ impl Export {
         Ok(())
     }
 
+    /// Whether the next points are for the default policy of [`Self::database`], as the file names a database and no policy.
+    pub fn means_default(&self) -> bool {
+        self.database.is_some() && self.policy.as_deref().is_none_or(str::is_empty)
+    }
+
     /// Where the next points go.
     pub fn database(&self, args: &Args) -> Result<String> {
         let database = args.database().or_else(|error| self.database.as_deref().ok_or(error))?;

@@ -233,7 +233,8 @@ impl<'a> Cutter<'a> {
         self.text.reserve(text.len());
         let precision = self.rewriter.precision().name().into();
         let database = self.export.database(self.args)?;
-        (self.steps)(Step::Write(Chunk {
+        let step = if self.export.means_default() { Step::WriteToDefault } else { Step::Write };
+        (self.steps)(step(Chunk {
             may_overtake: false,
             database,
             precision,
@@ -271,7 +272,7 @@ mod tests {
     fn chunks_of(flags: &[&str], input: Input, target_bytes: usize) -> Result<Vec<Chunk>> {
         let (args, mut chunks) = (Command::parse_from([&["write"], flags].concat()).args, Vec::new());
         cut(&args, input, target_bytes, &mut |step| {
-            if let Step::Write(chunk) = step {
+            if let Step::Write(chunk) | Step::WriteToDefault(chunk) = step {
                 chunks.push(chunk);
             }
             Ok(())
@@ -309,7 +310,7 @@ mod tests {
             (Command::parse_from([&["write", "--db=d"], flags].concat()).args, Vec::new());
         let result = cut(&args, input, 1 << 20, &mut |step| {
             steps.push(match step {
-                Step::Write(it) => {
+                Step::Write(it) | Step::WriteToDefault(it) => {
                     format!("{} {} {}", it.numbers.of(0), it.precision, it.text.escape_ascii())
                 }
                 Step::Refuse { line, .. } => format!("refused {line}"),

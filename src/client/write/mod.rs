@@ -6,6 +6,7 @@
 mod export;
 mod input;
 mod lines;
+mod retry;
 mod rewrite;
 mod send;
 mod table;
@@ -68,6 +69,8 @@ impl Args {
 /// What an input asks of the cluster next.
 pub enum Step {
     Write(Chunk),
+    /// Write to the default retention policy of the chunk's database.
+    WriteToDefault(Chunk),
     /// Create a database whose default retention policy is not `autogen`.
     CreateDatabase {
         name: String,
@@ -125,7 +128,7 @@ pub async fn run(args: Args) -> Result<()> {
     for path in &args.files {
         let name = if path == "-" { "stdin".into() } else { path.display().to_string() };
         let known = match &args.table.table {
-            Some(table) => load.columns(args.database()?, table).await?,
+            Some(table) => load.columns(args.database()?, table).await.with_context(|| name.clone())?,
             None => table::Known::new(),
         };
         let progress = ProgressBar::no_length();

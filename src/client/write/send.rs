@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -12,20 +13,20 @@ use reqwest::{Method, StatusCode};
 use serde_json::Value;
 use tokio::sync::mpsc::Receiver;
 use windlass_base::ColumnKind;
+use windlass_catalog::policy_database;
 
 use super::lines::newlines;
+use super::retry::{Answer, Link, Refusal};
 use super::table::Known;
 use super::{Chunk, Step};
-use crate::client::{Client, reason};
+use crate::client::{ANSWER_TIMEOUT, Client, WRITE_PATH};
 
 /// A chunk is compared only with the one before it.
 const MAX_IN_FLIGHT: usize = 2;
-const ATTEMPTS: u32 = 30;
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PRINTED_ERRORS: u64 = 100;
 
 pub struct Load {
-    client: Client,
+    link: Arc<Link>,
     databases: BTreeSet<String>,
     lines: u64,
     bytes: u64,
@@ -37,8 +38,8 @@ pub struct Load {
 
 impl Load {
     pub fn new(client: Client) -> Self {
-        let databases = BTreeSet::new();
-        Self { client, databases, lines: 0, bytes: 0, refused: 0, printed: 0, has_mixed_numbers: false }
+        let (link, databases) = (Arc::new(Link::new(client)), BTreeSet::new());
+        Self { link, databases, lines: 0, bytes: 0, refused: 0, printed: 0, has_mixed_numbers: false }
     }
 
     pub async fn file(
@@ -47,7 +48,8 @@ impl Load {
         mut steps: Receiver<Result<Step>>,
         bar: &ProgressBar,
     ) -> Result<()> {
-        let (client, mut sent, mut next_line) = (self.client.clone(), FuturesOrdered::new(), 1);
+        let link = self.link.clone();
+        let (mut sent, mut next_line) = (FuturesOrdered::new(), 1);
         let stopped = |error: anyhow::Error, next_line| match next_line {
             1 => error,
             line => error.context(format!("stopped at line {line}, with the lines before it done")),
@@ -62,8 +64,8 @@ impl Load {
             let Some(step) = next.take_if(may_start) else {
                 tokio::select! {
                     Some(answer) = sent.next() => {
-                        let (chunk, refusal): (Chunk, _) = Result::map_err(answer, |it| stopped(it, next_line))?;
-                        bar.suspend(|| self.report(name, &chunk, &refusal));
+                        let (chunk, refusals): (Chunk, Vec<_>) = Result::map_err(answer, |it| stopped(it, next_line))?;
+                        bar.suspend(|| refusals.iter().for_each(|refusal| self.report(name, &chunk, refusal)));
                         next_line = chunk.numbers.of(newlines(&chunk.text));
                         self.lines += chunk.lines;
                         self.bytes += chunk.text.len() as u64;
@@ -75,7 +77,11 @@ impl Load {
             };
             let Some(step) = step else { return Ok(()) };
             match step.map_err(|error| stopped(error, next_line))? {
-                Step::Write(chunk) => sent.push_back(send(&client, chunk, self.lines == 0)),
+                Step::Write(chunk) => sent.push_back(link.write(WRITE_PATH, chunk)),
+                Step::WriteToDefault(mut chunk) => {
+                    let path = self.aim_at_default(&mut chunk).await.map_err(|it| stopped(it, next_line))?;
+                    sent.push_back(link.write(path, chunk));
+                }
                 Step::Refuse { line, reason, text } => {
                     (self.lines, self.refused) = (self.lines + 1, self.refused + 1);
                     if self.printed < MAX_PRINTED_ERRORS {
@@ -84,7 +90,12 @@ impl Load {
                 }
                 Step::Note(note) => bar.suspend(|| warn(format_args!("{name}: {}", visible(&note)))),
                 Step::CreateDatabase { name, default_policy } => {
-                    if let Err(error) = self.create_database(&name, &default_policy).await {
+                    let [database, policy] = [&name, &default_policy].map(|name| Client::quoted(name));
+                    let answer =
+                        self.influxql(&format!("CREATE DATABASE {database} WITH NAME {policy}")).await?;
+                    if let Some(error) =
+                        answer.body["error"].as_str().or(answer.body["results"][0]["error"].as_str())
+                    {
                         bar.suspend(|| {
                             warn(format_args!("{default_policy} was not made the default of {name}: {error}"))
                         });
@@ -112,15 +123,15 @@ impl Load {
 
     /// None if the table is yet to be made, or if the token may only write.
     pub async fn columns(&self, database: &str, table: &str) -> Result<Known> {
-        let request = self
-            .client
-            .request(Method::GET, "/api/v3/configure/table")
-            .query(&[("db", database), ("table", table)]);
-        let response = request.send().await.map_err(|error| self.client.unreachable(error))?;
-        let described: Value = match response.status() {
-            StatusCode::OK => response.json().await?,
+        let request = || {
+            let request = self.link.client.request(Method::GET, "/api/v3/configure/table");
+            request.query(&[("db", database), ("table", table)]).timeout(ANSWER_TIMEOUT)
+        };
+        let answer = self.link.ask(request).await?;
+        let described = match answer.status {
+            StatusCode::OK => answer.body,
             StatusCode::NOT_FOUND | StatusCode::FORBIDDEN => Value::Null,
-            _ => bail!("{}", reason(response).await.0),
+            _ => bail!("{}", answer.message),
         };
         let column = |column: &Value| {
             let kind = match column["type"].as_str()? {
@@ -137,16 +148,30 @@ impl Load {
         Ok(described[0]["columns"].as_array().into_iter().flatten().filter_map(column).collect())
     }
 
-    async fn create_database(&self, name: &str, policy: &str) -> Result<()> {
-        let [name, policy] = [name, policy].map(Client::quoted);
-        self.client.carry_out(&format!("CREATE DATABASE {name} WITH NAME {policy}")).await
+    async fn influxql(&self, statement: &str) -> Result<Answer> {
+        let request = || self.link.client.request(Method::POST, "/query").form(&[("q", statement)]);
+        self.link.ask(|| request().timeout(ANSWER_TIMEOUT)).await
     }
 
-    fn report(&mut self, name: &str, chunk: &Chunk, refusal: &Value) {
-        let listed = refusal["data"].as_array().map_or(&[][..], Vec::as_slice);
+    /// Gives the endpoint for a chunk that is for its database's default policy. `/write` finds that itself, but lists only
+    /// one refused line, so it is left for a token that may not read.
+    async fn aim_at_default(&self, chunk: &mut Chunk) -> Result<&'static str> {
+        let statement = format!("SHOW RETENTION POLICIES ON {}", Client::quoted(&chunk.database));
+        let shown = self.influxql(&statement).await?.body;
+        let mut policies = shown["results"][0]["series"][0]["values"].as_array().into_iter().flatten();
+        let Some(policy) = policies.find(|row| row[4] == true).and_then(|row| row[0].as_str()) else {
+            let error = shown["results"][0]["error"].as_str().unwrap_or_default();
+            return Ok(if error.starts_with("database not found") { WRITE_PATH } else { "/write" });
+        };
+        chunk.database = policy_database(&chunk.database, policy);
+        Ok(WRITE_PATH)
+    }
+
+    fn report(&mut self, name: &str, chunk: &Chunk, (before, refusal): &Refusal) {
+        let listed = refusal["data"].as_array().map_or(std::slice::from_ref(&refusal["data"]), Vec::as_slice);
         self.refused += refusal["refused_lines"].as_u64().unwrap_or(listed.len() as u64);
         for line in listed {
-            let number = chunk.numbers.of(line["line_number"].as_u64().unwrap_or(1) - 1);
+            let number = chunk.numbers.of(before + line["line_number"].as_u64().unwrap_or(1) - 1);
             let [message, text] =
                 ["error_message", "original_line"].map(|key| line[key].as_str().unwrap_or(""));
             self.has_mixed_numbers |= message.contains("integer") && message.contains("float");
@@ -160,32 +185,6 @@ impl Load {
             self.printed += 1;
         }
     }
-}
-
-/// Sends a chunk until its outcome is certain, which is safe because every line has a timestamp. Adds the
-/// answer that lists its refused lines, or null.
-async fn send(client: &Client, chunk: Chunk, is_first: bool) -> Result<(Chunk, Value)> {
-    for attempt in 1.. {
-        let request = client.write_request(&chunk.database, chunk.text.clone());
-        let error = match request.query(&[("precision", &chunk.precision)]).send().await {
-            Ok(response) if response.status() == StatusCode::NO_CONTENT => return Ok((chunk, Value::Null)),
-            Ok(response) => match (response.status(), reason(response).await) {
-                (StatusCode::BAD_REQUEST, (_, body)) if body["data"].is_array() => return Ok((chunk, body)),
-                (status, (message, _)) if !status.is_server_error() => bail!("{message}"),
-                (_, (message, _)) => anyhow::Error::msg(message),
-            },
-            // A node that was never there is a wrong URL, not a restart.
-            Err(error) if error.is_connect() && is_first => {
-                return Err(client.unreachable(error));
-            }
-            Err(error) => client.unreachable(error),
-        };
-        if attempt == ATTEMPTS {
-            return Err(error);
-        }
-        tokio::time::sleep(RETRY_PAUSE).await;
-    }
-    unreachable!("the last attempt returns")
 }
 
 /// The load goes on even if nobody reads its messages any more.
