@@ -141,7 +141,8 @@ async fn a_delete_of_a_device_that_never_was_reads_no_segment_in_a_volume() {
     let (cluster, _a, table, _) = aged(|_| 0).await;
     let b = cluster.node("b").await;
     cluster.hand(table, &b).await;
-    pass(1200).await;
+    // Until the idle merge is certainly done: renewal may wake the compactor after 900 s, and it then waits 600 s.
+    pass(1600).await;
     let (gets, listed) = (b.link.count("get shard/"), b.shards.segment_infos());
     cluster.commit(delete_device(table, 5555)).await;
     pass(600).await;
