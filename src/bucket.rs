@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use windlass_base::{ClusterId, Env, Level, Sequence};
 use windlass_blob::Bucket;
@@ -16,6 +16,9 @@ const ENTRIES_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 #[command(mut_arg("store", |store| store.required(false)))]
+// Without --store these would be dropped, and the command would act on the local cluster's bucket.
+#[command(mut_arg("store-bucket", |it| it.requires("store")), mut_arg("store-region", |it| it.requires("store")))]
+#[command(mut_arg("store-ca", |it| it.requires("store")))]
 pub struct WhichBucket {
     /// The folder of a cluster started by `windlass up`, used if --store is not given
     #[arg(long, default_value = ".windlass")]
@@ -47,6 +50,7 @@ impl WhichBuckets {
         if self.segments.store().is_some() || !self.main.store.endpoints.is_empty() {
             return Ok(self.segments.clone());
         }
+        ensure!(self.segments.segment_store_bucket.is_none(), "--segment-store-bucket needs --segment-store");
         let node = local_node(&self.main.dir)?;
         let setting = |flag: &str, variable: &str| {
             let given = node.argv.iter().find_map(|word| match word.strip_prefix(flag)? {
