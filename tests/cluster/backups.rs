@@ -101,6 +101,7 @@ async fn a_move_is_refused_while_a_node_runs_and_goes_through_after_a_crash() {
     windlass(&old, &["backup", &place]).await.ok();
     windlass(&new, &["restore", &place]).await.ok();
     new.wipe("node1").unwrap();
+    new.edit("node1", |node| _ = node.env.remove("WINDLASS_CLUSTER_ID")).unwrap();
     new.launch("node1").await.unwrap();
     assert_eq!(new.count(0, "plant", "t").await, 3);
 }

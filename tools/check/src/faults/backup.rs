@@ -29,6 +29,7 @@ impl Driver {
         let [node, store] = [Role::Node, Role::Store].map(|role| copy.names(role).remove(0));
         copy.stop().await?;
         copy.wipe(&node)?;
+        copy.edit(&node, |process| _ = process.env.remove("WINDLASS_CLUSTER_ID"))?;
         copy.wipe(&store)?;
         copy.launch(&store).await?;
         self.rig.bucket_command(&copy.process(&node)?, &["restore", &path]).await?;
