@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use windlass_base::{DatabaseId, Env, ShardId, TableId};
+use windlass_base::{DatabaseId, Env, Sequence, ShardId, TableId};
 use windlass_blob::pairing::{self, PairingError};
 use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::{Catalog, Manifested, PartState, SUPPORTED_LEVEL, Shard};
-use windlass_log::stored::{read_entries, read_root, replay_whole};
+use windlass_log::stored::{read_entries, replay_whole};
 use windlass_log::{Halt, LogError};
-use windlass_manifest::{Inheritance, Manifest};
+use windlass_manifest::{Inheritance, Manifest, Part};
 
-use super::{Finding, Object, Rows};
+use super::{Finding, Object, Rows, history};
 use crate::claim::Manifests;
 use crate::volume::Volumes;
 use crate::{Damage, Error};
@@ -30,8 +30,10 @@ pub(super) struct Census {
     pub bucket: Bucket,
     pub catalog: Catalog,
     pub catalog_fault: Option<String>,
-    /// Whether the log has entries past a hole, so that `catalog` does not say what the objects hold.
+    /// Whether the log has a hole or has lost its end, so that `catalog` does not say what the objects hold.
     pub is_behind: bool,
+    /// The newest entry under which a manifest was claimed, or a segment or a slot written.
+    pub named: Sequence,
     /// The segments that have been read and found intact, which a later check passes over.
     pub intact: Mutex<BTreeSet<String>>,
     was_tiered: bool,
@@ -53,9 +55,8 @@ impl Census {
                 (audit.whole.catalog, None, Some(tables))
             }
             Err(LogError::Halted(Halt::Damaged(why))) => {
-                let root = read_root(bucket, SUPPORTED_LEVEL).await.ok().flatten();
-                let (root, _) = root.ok_or_else(|| LogError::from(Halt::Damaged(why.clone())))?;
-                (Catalog::clone(&root.catalog), Some(why), None)
+                let root = history::checkpointed(bucket).await?;
+                (root.ok_or_else(|| LogError::from(Halt::Damaged(why.clone())))?, Some(why), None)
             }
             Err(error) => return Err(error.into()),
         };
@@ -67,6 +68,7 @@ impl Census {
             catalog,
             catalog_fault,
             is_behind: false,
+            named: Sequence(0),
             intact,
             was_tiered,
             tables,
@@ -95,6 +97,22 @@ impl Census {
         let known = self.catalog.manifested();
         let reads: Vec<_> = self.catalog.shards().map(|shard| self.read(shard.clone(), &known)).collect();
         self.contents = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await?;
+        let named = |manifest: &Manifest| {
+            let claimed = Sequence(manifest.claimed.unwrap_or_default().0);
+            manifest.parts.iter().map(Part::newest_stamp).fold(claimed, Ord::max)
+        };
+        self.named = self.sound().map(|(_, manifest)| named(manifest)).max().unwrap_or_default();
+        // A slot that cannot be had is a finding of its own.
+        let cut = windlass_stream::newest_stamp(&self.bucket, self.catalog.cluster()).await.ok().flatten();
+        self.named = cut.map_or(self.named, |(stamp, _)| stamp.max(self.named));
+        // The log may have grown since it was read.
+        if self.named > end && history::entry(&self.bucket, self.named).await?.is_none() {
+            self.catalog_fault.get_or_insert(format!(
+                "the log lacks entry {}, which a manifest or a slot names",
+                self.named
+            ));
+            self.is_behind = true;
+        }
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use windlass_base::{Sequence, ShardId};
+use windlass_base::{Env, Sequence, ShardId};
 use windlass_blob::{Bucket, OUTDATED};
 use windlass_catalog::{Entry, Shard};
 use windlass_log::stored::{DIRECTORY, PACK_DIRECTORY, ROOT_KEY, entry_key};
@@ -29,7 +29,9 @@ pub(super) struct Copies<'a> {
 impl<'a> Copies<'a> {
     pub async fn open(bucket: &Bucket, backup: &'a Bucket) -> Result<Self, Unfinished> {
         match history::kinship(bucket, backup).await? {
-            Kinship::Stranger => Err(Unfinished("the backup is not of the cluster in this bucket".into())),
+            Kinship::Stranger => Err(Unfinished(
+                "the backup is of another cluster: it shares no entry or checkpoint with the bucket".into(),
+            )),
             kinship => Ok(Self { backup, kinship, newest: history::newest(backup).await? }),
         }
     }
@@ -151,17 +153,20 @@ impl<'a> Copies<'a> {
     }
 
     /// Puts back the catalog's entries and packs, which never change, for as long as its check fails for want of one.
-    pub async fn mend_catalog(&self, bucket: &Bucket) -> Result<Vec<String>, Error> {
-        let mut mended = Vec::new();
+    pub async fn mend_catalog(&self, env: &Env, bucket: &Bucket) -> Result<Vec<String>, Error> {
+        let (mut mended, has_lost_its_end) = (Vec::new(), self.has_lost_its_end(env, bucket).await?);
         let copies: Vec<_> = self.backup.list(DIRECTORY, None).await?.into_iter().map(|it| it.key).collect();
-        while let Err(LogError::Halted(Halt::Damaged(why) | Halt::WrongBucket(why))) =
-            windlass_log::audit(bucket).await
-        {
+        loop {
+            let why = match windlass_log::audit(bucket).await {
+                Err(LogError::Halted(Halt::Damaged(why) | Halt::WrongBucket(why))) => why,
+                _ if has_lost_its_end && mended.is_empty() => String::new(),
+                _ => break,
+            };
             let present: BTreeSet<_> =
                 bucket.list(DIRECTORY, None).await?.into_iter().map(|it| it.key).collect();
-            // An entry past the end of the log would be of another history, as after a restore of an older backup.
-            let is_hole =
-                |key: &str| !present.contains(key) && present.last().is_some_and(|last| key < last.as_str());
+            // An entry past the end of the log may be of another history, as after a restore of an older backup.
+            let is_within = |key: &str| present.last().is_some_and(|last| key < last.as_str());
+            let is_hole = |key: &str| !present.contains(key) && (has_lost_its_end || is_within(key));
             // An entry that does not continue the log may be right, and the one before it wrong.
             let precedes_fork = |key: &str| {
                 sequence_in(key).is_some_and(|it| {
@@ -171,7 +176,8 @@ impl<'a> Copies<'a> {
             let is_wanted =
                 |key: &str| why.contains(&format!("{key}:")) || is_hole(key) || precedes_fork(key);
             let before = mended.len();
-            for key in copies.iter().filter(|key| *key != ROOT_KEY && is_wanted(key)) {
+            // The last first, so that each vouches for the one before, and a log that is half back shows a hole.
+            for key in copies.iter().rev().filter(|key| *key != ROOT_KEY && is_wanted(key)) {
                 if !mended.contains(key)
                     && self.fits(bucket, key).await?
                     && let Some(copy) = self.get(key).await?
@@ -189,6 +195,16 @@ impl<'a> Copies<'a> {
             }
         }
         Ok(mended)
+    }
+
+    /// Whether the bucket's own objects name an entry that lies past the end of its log.
+    async fn has_lost_its_end(&self, env: &Env, bucket: &Bucket) -> Result<bool, Error> {
+        if self.kinship != Kinship::Behind {
+            return Ok(false);
+        }
+        let end = history::listed(bucket).await?.pop().unwrap_or_default();
+        Ok(history::checkpointed(bucket).await?.is_some_and(|root| root.sequence() > end)
+            || Census::take(env, bucket).await.is_ok_and(|census| census.named > end))
     }
 
     async fn fits(&self, bucket: &Bucket, key: &str) -> Result<bool, Error> {

@@ -4,9 +4,9 @@
 use futures::{StreamExt, TryStreamExt};
 use windlass_base::{ClusterId, Sequence};
 use windlass_blob::Bucket;
-use windlass_catalog::Entry;
-use windlass_log::LogError;
-use windlass_log::stored::{history_key, read_entries, read_entry};
+use windlass_catalog::{Catalog, Entry, SUPPORTED_LEVEL};
+use windlass_log::stored::{history_key, read_entries, read_entry, read_root};
+use windlass_log::{Halt, LogError};
 
 use super::Unfinished;
 use super::census::READS_AT_ONCE;
@@ -23,7 +23,7 @@ pub enum Kinship {
     Behind,
     /// They have gone different ways, as after the restore of an older backup.
     Forked,
-    /// It is of another cluster.
+    /// It is of another cluster, or nothing shows that it is not.
     Stranger,
 }
 
@@ -50,7 +50,22 @@ pub async fn kinship(bucket: &Bucket, backup: &Bucket) -> Result<Kinship, Unfini
             return Ok(judge(&own, own.hash() == copy.hash(), shared));
         }
     }
-    Ok(Kinship::Stranger)
+    // No entry is left that both have.
+    let Some(root) = checkpointed(bucket).await?.filter(|it| it.cluster() == last.cluster) else {
+        return Ok(Kinship::Stranger);
+    };
+    Ok(match entry(backup, root.sequence()).await? {
+        Some(copy) if copy.hash() != root.hash() => Kinship::Forked,
+        _ => shared,
+    })
+}
+
+/// The catalog as of the bucket's checkpoint, unless that is missing or damaged.
+pub(super) async fn checkpointed(bucket: &Bucket) -> Result<Option<Catalog>, Error> {
+    match read_root(bucket, SUPPORTED_LEVEL).await {
+        Err(LogError::Halted(Halt::Damaged(_))) => Ok(None),
+        read => Ok(read?.map(|(root, _)| Catalog::clone(&root.catalog))),
+    }
 }
 
 /// Whether the backup's entry `first` is the one that the bucket's later entries follow. `None` if none of them can say.
@@ -83,12 +98,12 @@ pub(super) async fn newest(bucket: &Bucket) -> Result<Option<Entry>, Error> {
     Ok(None)
 }
 
-async fn listed(bucket: &Bucket) -> Result<Vec<Sequence>, Error> {
+pub(super) async fn listed(bucket: &Bucket) -> Result<Vec<Sequence>, Error> {
     Ok(bucket.list(LOG, None).await?.iter().filter_map(|it| sequence_in(&it.key)).collect())
 }
 
 /// `None` if it is missing or damaged. Where it is packed, its own key may hold a rival that came late.
-async fn entry(bucket: &Bucket, sequence: Sequence) -> Result<Option<Entry>, Error> {
+pub(super) async fn entry(bucket: &Bucket, sequence: Sequence) -> Result<Option<Entry>, Error> {
     let unless_damaged = |read| match read {
         Err(LogError::Halted(_)) => Ok(None),
         read => read,

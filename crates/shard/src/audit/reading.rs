@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use windlass_blob::{Bucket, StoreError};
 
-use super::census::Census;
+use super::census::{Census, READS_AT_ONCE};
 use super::is_segment;
 use crate::Error;
 
@@ -56,18 +57,22 @@ impl Census {
 async fn piece_together(bucket: &Bucket, key: &str, size: u64) -> Result<Option<Bytes>, StoreError> {
     let (mut body, mut left) = (vec![0; size as usize], Vec::from_iter((size > 0).then_some(0..size)));
     let hasty = bucket.with_patience(Duration::ZERO);
-    while let Some(Range { start, end }) = left.pop() {
-        let piece = match end - start {
-            1 => Ok(bucket.get_range(key, start..end).await?),
-            _ => hasty.get_range(key, start..end).await,
-        };
-        match piece {
-            Ok(None) => return Ok(None),
-            Ok(Some(piece)) if piece.len() as u64 == end - start => {
-                body[start as usize..end as usize].copy_from_slice(&piece)
+    let read = async |range: Range<u64>| match range.end - range.start {
+        1 => bucket.get_range(key, range.clone()).await.map(|piece| (range, Ok(piece))),
+        _ => Ok((range.clone(), hasty.get_range(key, range).await)),
+    };
+    // The shortest first, so that an object of which nothing can be had is soon known for one.
+    while !left.is_empty() {
+        let next = left.split_off(left.len().saturating_sub(READS_AT_ONCE));
+        for (Range { start, end }, piece) in try_join_all(next.into_iter().map(read)).await? {
+            match piece {
+                Ok(None) => return Ok(None),
+                Ok(Some(piece)) if piece.len() as u64 == end - start => {
+                    body[start as usize..end as usize].copy_from_slice(&piece)
+                }
+                Ok(_) if end - start <= SMALLEST_RANGE => {}
+                _ => left.extend([start.midpoint(end)..end, start..start.midpoint(end)]),
             }
-            Ok(_) if end - start <= SMALLEST_RANGE => {}
-            _ => left.extend([start.midpoint(end)..end, start..start.midpoint(end)]),
         }
     }
     Ok(Some(body.into()))

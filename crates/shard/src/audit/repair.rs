@@ -48,7 +48,7 @@ impl Repair<'_> {
     ) -> Result<Report, Unfinished> {
         let mut copies = None;
         if let Some(backup) = self.backup {
-            for key in Copies::open(self.bucket, backup).await?.mend_catalog(self.bucket).await? {
+            for key in Copies::open(self.bucket, backup).await?.mend_catalog(self.env, self.bucket).await? {
                 tell(&key, None, &Outcome::FromBackup);
             }
             copies = Some(Copies::open(self.bucket, backup).await?);
