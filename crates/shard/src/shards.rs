@@ -163,6 +163,11 @@ impl Shards {
         self.flush_tenures(self.tenures(), Duration::ZERO, |_| true).await;
     }
 
+    /// Begins to write again, from the cache, the segments that the store has lost or damaged.
+    pub fn scrub(&self) {
+        self.0.env.spawn(crate::cache::scrub::scrub(self.0.clone()));
+    }
+
     /// Flushes every shard, merges its segments as far as they go, and frees erased rows.
     pub async fn compact_all(&self) -> Result<(), CompactionFailed> {
         self.flush_all().await;

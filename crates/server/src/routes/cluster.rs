@@ -77,7 +77,9 @@ pub(super) fn timestamp(nanos: i64) -> String {
 }
 
 pub(super) async fn flush(State(server): Shared) -> ApiResult<()> {
-    server.session().await?.shards.flush_all().await;
+    let session = server.session().await?;
+    session.shards.scrub();
+    session.shards.flush_all().await;
     Ok(())
 }
 

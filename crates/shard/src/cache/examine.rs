@@ -76,7 +76,7 @@ impl StoredSegment {
         self.culprit().as_ref().unwrap_or(self).restore_alone().await
     }
 
-    async fn restore_alone(&self) -> Result<(), StoreError> {
+    pub(super) async fn restore_alone(&self) -> Result<(), StoreError> {
         let _alone = self.cache.examining.lock().await;
         if let Some(copy) = self.cached_copy().await {
             self.cache.bucket.segments().put(&self.key, copy).await?;
@@ -85,7 +85,7 @@ impl StoredSegment {
         Ok(())
     }
 
-    async fn cached_copy(&self) -> Option<Bytes> {
+    pub(super) async fn cached_copy(&self) -> Option<Bytes> {
         let mut reads = self.look_up(std::slice::from_ref(&(0..self.part.summary.bytes)), 0);
         if missing(&reads).next().is_some() {
             self.read_device(&mut reads).await;

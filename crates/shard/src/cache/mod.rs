@@ -6,6 +6,7 @@
 mod disk;
 mod examine;
 mod fetch;
+pub(crate) mod scrub;
 pub(crate) mod tend;
 pub(crate) mod warm;
 
@@ -45,6 +46,9 @@ pub(crate) struct Cache {
     warming: tokio::sync::Mutex<()>,
     /// Held while a whole segment is examined, which bounds the memory for that.
     examining: tokio::sync::Mutex<()>,
+    /// Held while the cache is compared with the store, and whether another pass waits for that.
+    scrubbing: tokio::sync::Mutex<()>,
+    is_scrub_due: AtomicBool,
     read_bytes: Counter,
     fetched_bytes: Counter,
 }
@@ -82,6 +86,8 @@ impl Cache {
             disk: disk.map(Arc::new),
             warming: Default::default(),
             examining: Default::default(),
+            scrubbing: Default::default(),
+            is_scrub_due: false.into(),
             read_bytes: env.metrics().counter("segment_read_bytes", "Bytes of segments read"),
             fetched_bytes: env
                 .metrics()
