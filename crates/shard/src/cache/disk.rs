@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -79,6 +79,8 @@ impl Disk {
     /// Adopts the files of an earlier run, and leaves any others in the folder alone.
     pub fn open(folder: PathBuf, limit: u64) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
+        // It holds every tenant's rows. An earlier release may have made it, with the usual mode.
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o700))?;
         let adopt = |entry: fs::DirEntry| {
             let name = entry.file_name();
             let (name, _) = name.to_str()?.split_once('.').filter(|&(_, ending)| ending == EXTENSION)?;
