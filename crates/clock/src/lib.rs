@@ -154,6 +154,18 @@ impl Clock {
         Ok(self.state.lock().sources.present(self.env.wall_nanos()))
     }
 
+    /// The time by which tokens expire. It is this node's own until the store's clock has been heard.
+    pub fn for_tokens(&self) -> i64 {
+        let wall = self.env.wall_nanos();
+        self.state.lock().sources.exact(wall).unwrap_or(wall)
+    }
+
+    /// Returns once there has been a reading. After a node's first moments that is at once.
+    pub async fn first_reading(&self) -> Result<(), Error> {
+        let has_read = self.state.lock().read_at.is_some();
+        if has_read { Ok(()) } else { self.catch_up().await }
+    }
+
     /// Takes a new reading unless the last is recent. Only a reading moves [`Self::for_destroying`].
     pub async fn catch_up(&self) -> Result<(), Error> {
         let _alone = self.reading.lock().await;

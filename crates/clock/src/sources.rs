@@ -138,6 +138,15 @@ impl Sources {
         self.count.map(|count| count.now().clamp(early, late))
     }
 
+    /// The present to the second, for what ends soon after it begins. The count lags by as much as the record did, so
+    /// it only says which wall clock is wrong. Where it cannot, the store's is the one that all nodes share.
+    pub fn exact(&self, wall: i64) -> Option<i64> {
+        let store = self.store()?;
+        let blames_store = |count| distance(count, store) > TOLERANCE.max(distance(count, wall));
+        let is_right = distance(wall, store) <= NEAR || self.count.map(Steady::now).is_some_and(blames_store);
+        Some(if is_right { wall } else { store })
+    }
+
     /// The time for decisions that cannot be undone.
     pub fn settled(&self, wall: i64) -> Option<i64> {
         let (early, late) = self.walls(wall)?;
@@ -211,6 +220,19 @@ mod tests {
             assert_eq!(hour(&mut it, YEAR + hours * HOUR).await, Some(hours * HOUR));
         }
         assert_eq!(hour(&mut it, YEAR + 6 * HOUR).await, Some(YEAR + 6 * HOUR));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_wrong_clock_and_a_lagging_record_leave_the_exact_time_right() {
+        const SECOND: i64 = HOUR / 3600;
+        let wrong_here = [-HOUR, -20 * SECOND, 20 * SECOND, HOUR].map(|wall| (wall, 0));
+        for (wall, store) in wrong_here.into_iter().chain([(0, -HOUR), (0, HOUR), (0, SECOND)]) {
+            let mut it = Sources::default();
+            it.hear_record(-30 * SECOND);
+            it.hear_store(store);
+            it.weigh(wall);
+            assert_eq!(it.exact(wall), Some(0), "{wall} {store}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
