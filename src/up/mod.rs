@@ -8,11 +8,13 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use reqwest::Method;
 use tokio::signal::unix::{SignalKind, signal};
 use windlass_blob::s3::SegmentStoreArgs;
 use windlass_local::{Cluster, Layout, MAX_NODES, MAX_STORES, PORTS, PidFile, Role, Storage};
 
 use self::supervisor::Supervisor;
+use crate::client::Client;
 
 pub const DEFAULT_DIR: &str = ".windlass";
 const DEFAULT_STORES: u16 = 3;
@@ -126,7 +128,7 @@ async fn operate(supervisor: &mut Supervisor, args: &Args) -> Result<()> {
         true => Some(demo::Farm::with_history(&cluster).await?),
         false => None,
     };
-    print!("{}", welcome(&cluster, &args.dir, args.demo));
+    print!("{}", welcome(&cluster, &args.dir, &console_link(&cluster).await, args.demo));
     if let Some(farm) = farm {
         tokio::spawn(farm.run());
     }
@@ -159,8 +161,17 @@ impl Args {
     }
 }
 
+/// Never with the token, which the browser's history would keep. Without a code, the page asks for it.
+async fn console_link(cluster: &Cluster) -> String {
+    let url = &cluster.with_role(Role::Node).next().expect("a cluster has a node").url;
+    let node = Client::local(url, &cluster.token);
+    let link = node.json::<serde_json::Value>(node.request(Method::POST, "/api/console/link")).await;
+    let code = link.as_ref().ok().and_then(|link| link["code"].as_str());
+    code.map_or(format!("{url}/"), |code| format!("{url}/#code={code}"))
+}
+
 /// What the user sees once the cluster works: a write and a query to paste.
-fn welcome(cluster: &Cluster, dir: &Path, demo: bool) -> String {
+fn welcome(cluster: &Cluster, dir: &Path, console: &str, demo: bool) -> String {
     let urls: Vec<_> = cluster.with_role(Role::Node).map(|node| node.url.as_str()).collect();
     let (first, last, token) = (urls[0], urls[urls.len() - 1], &cluster.token);
     let (nodes, stores) = (urls.len(), cluster.with_role(Role::Store).count());
@@ -180,8 +191,8 @@ Write to one node:
 Query another:
   curl -H "Authorization: Bearer $WINDLASS_TOKEN" '{last}/api/v3/query_sql?db=plant&format=pretty' -G --data-urlencode 'q=SELECT * FROM turbine'
 
-Open the console:
-  {first}/#token={token}
+Open the console (the link signs in once; after that, enter the token):
+  {console}
 
 {feed}Ctrl-C stops the cluster and keeps its data.
 "#,

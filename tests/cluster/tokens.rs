@@ -7,6 +7,8 @@ use arrow_flight::{FlightClient, Ticket};
 use futures::TryStreamExt;
 use reqwest::Method;
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tonic::Code;
 use tonic::transport::Endpoint;
 
@@ -227,4 +229,63 @@ async fn a_token_expires_and_cannot_make_one_that_outlives_it() {
         "{listed}"
     );
     cluster.typed("token revoke brief").await.ok();
+}
+
+#[tokio::test]
+async fn a_request_whose_body_outlasts_its_rights_is_refused() {
+    let cluster = Fixture::start(1, &[]).await;
+    cluster.write(0, "plant", "t v=1 1").await.expect(204);
+    let tenant = Bearer::create(&cluster, "tenant --read plant --write plant").await.token;
+    let ana = Bearer::create(&cluster, "ana --operator").await.token;
+    let requests = [
+        (&tenant, "/write?db=plant", "t v=111 1", 403),
+        (&tenant, "/api/v3/query_sql", r#"{"db": "plant", "q": "SELECT v FROM t"}"#, 403),
+        (&ana, "/api/v3/configure/token", r#"{"token_name": "heir", "operator": true}"#, 401),
+        (&ana, "/query", "q=DROP+DATABASE+plant", 401),
+        (&ana, "/query", "db=plant&q=SELECT+v+FROM+t", 401),
+    ];
+    let (address, mut waiting) = (cluster.urls()[0].replace("http://", ""), Vec::new());
+    for (token, path, body, status) in requests {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        let head = format!(
+            "POST {path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\nExpect: 100-continue\r\n\
+             Content-Type: application/x-www-form-urlencoded\r\nContent-Length: {}\r\nConnection: close\r\n\r\n",
+            body.len()
+        );
+        socket.write_all(head.as_bytes()).await.unwrap();
+        // The node asks for the body once it has let the head in.
+        let mut go_on = *b"HTTP/1.1 ??? Continue\r\n\r\n";
+        socket.read_exact(&mut go_on).await.unwrap();
+        assert!(go_on.starts_with(b"HTTP/1.1 100"), "{path}");
+        waiting.push((socket, body, status));
+    }
+    cluster.typed("token revoke ana").await.ok();
+    cluster.typed("database drop plant").await.ok();
+    cluster.write(0, "plant", "t v=222 1").await.expect(204);
+    for (mut socket, body, status) in waiting {
+        let mut answer = String::new();
+        socket.write_all(body.as_bytes()).await.unwrap();
+        socket.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{body}: {answer}");
+    }
+    assert_eq!(cluster.sql(0, "plant", "SELECT v FROM t").await.json(), json!([{"v": 222.0}]));
+}
+
+#[tokio::test]
+async fn usage_stays_with_the_database_that_was_used() {
+    let cluster = Fixture::start(2, &[]).await;
+    for database in ["north", "south", "west"] {
+        cluster.write(0, database, "t v=1 1").await.expect(204);
+    }
+    let mut bearer = Bearer::create(&cluster, "site --read north").await;
+    bearer.send(Method::GET, "/api/v3/query_sql?db=south&q=SELECT+1").await.expect(403);
+    bearer.send(Method::GET, "/query?db=south&q=SELECT+v+FROM+north..t").await.expect(200);
+    cluster.typed("database drop north").await.ok();
+    cluster.write(1, "north", "t v=1 1").await.expect(204);
+    cluster.typed("database undrop north --as former").await.ok();
+    let sql = "SELECT concat_ws(' ', database, writes, queries) AS used FROM system.usage ORDER BY 1";
+    let used = ["former 1 1", "north 1 0", "south 1 0", "west 1 1"].map(|used| json!({"used": used}));
+    assert_eq!(cluster.sql(0, "west", sql).await.expect(200).json(), json!(used));
+    let refused = cluster.typed("token create (operator) --operator").await.failed();
+    assert!(refused.contains("audit trail"), "{refused}");
 }

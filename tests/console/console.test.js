@@ -1,15 +1,17 @@
 // The console on a healthy cluster.
 
 import assert from 'node:assert/strict';
-import { readFileSync } from 'node:fs';
+import { readdirSync, readFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { test } from 'node:test';
-import { cluster, explore, named, page, post, problems, runSql, screenshot, url, write } from './fixture.js';
+import { chromium } from 'playwright-core';
+import { cluster, dir, executablePath, explore, link, named, page, post, problems, runSql, screenshot, url, write } from './fixture.js';
 
 const MARKUP = '<img/src=x/onerror=document.title="owned"><b>bold</b>';
 
 const texts = (selector) => page.locator(selector).allTextContents();
 
-test('a wrong token is refused, and the link that `up` prints signs in', async () => {
+test('a wrong token is refused, and a link with the right one signs in', async () => {
   await page.goto(url);
   await page.fill('#token', `“${cluster.token}”`);
   await page.press('#token', 'Enter');
@@ -21,6 +23,43 @@ test('a wrong token is refused, and the link that `up` prints signs in', async (
   await page.goto(`${url}/#token=${cluster.token}`);
   await page.waitForSelector('#pulse:text-is("3 nodes active")');
   assert.ok(!page.url().includes(cluster.token));
+});
+
+test('the link that `up` prints signs in once, and leaves no token or answer on the disk', async () => {
+  await write('windfarm', 'kept_off_the_disk v=1 1');
+  const profile = join(dir, 'browser');
+  const browser = await chromium.launchPersistentContext(profile, { executablePath });
+  try {
+    const tab = await browser.newPage();
+    tab.setDefaultTimeout(120_000);
+    await tab.goto(link);
+    await tab.click('nav [href="#explore"]');
+    await tab.waitForSelector('#tree .table:has-text("kept_off_the_disk")');
+    await tab.click('#sign-out');
+    await tab.waitForSelector('#token');
+    await tab.goto(link);
+    await tab.waitForSelector('#sign-in-error:has-text("has been used"), #pulse:text-is("3 nodes active")');
+    assert.ok(await tab.isVisible('#token'));
+  } finally {
+    await browser.close();
+    await fetch(`${url}/api/v3/configure/table?db=windfarm&table=kept_off_the_disk&now=true`, { method: 'DELETE', headers: { Authorization: `Bearer ${cluster.token}` } });
+  }
+  const files = readdirSync(profile, { recursive: true, withFileTypes: true }).filter((entry) => entry.isFile()).map((entry) => join(entry.parentPath, entry.name));
+  const holding = (text) => files.filter((file) => ['utf8', 'utf16le'].some((encoding) => readFileSync(file).includes(text, 0, encoding)));
+  assert.notDeepEqual(holding(link), []);
+  assert.deepEqual([cluster.token, 'kept_off_the_disk'].map(holding), [[], []]);
+});
+
+test('a page that came over TLS sends the token to no node in clear', async () => {
+  const [tab, inClear] = [await page.context().browser().newPage(), []];
+  const secure = url.replace('http:', 'https:');
+  await tab.route(`${secure}/**`, async (route) => route.fulfill({ response: await route.fetch({ url: route.request().url().replace(secure, url) }) }));
+  tab.on('request', (request) => request.url().startsWith('http:') && inClear.push(request.url()));
+  await tab.goto(`${secure}/#token=${cluster.token}`);
+  await tab.waitForSelector('#pulse:has-text("active")', { timeout: 120_000 });
+  await tab.unrouteAll({ behavior: 'ignoreErrors' });
+  await tab.close();
+  assert.deepEqual(inClear, []);
 });
 
 test('the cluster page shows the traffic of every node', async () => {

@@ -19,7 +19,7 @@ const PORT = process.env.WINDLASS_TEST_PORT ?? '15050';
 export const dir = mkdtempSync(join(tmpdir(), 'windlass-console-'));
 const restarted = [];
 export const problems = [];
-export let cluster, url, page;
+export let cluster, url, link, executablePath, page;
 let up, browser;
 
 export const named = (name) => cluster.processes.find((each) => each.name === name);
@@ -64,10 +64,10 @@ export async function explore() {
 
 before(async () => {
   up = spawn(BINARY, ['up', '--demo', '--dir', dir, '--port', PORT], { stdio: ['ignore', 'pipe', 'inherit'] });
-  for await (const line of createInterface(up.stdout)) if (line.startsWith('ready')) break;
+  for await (const line of createInterface(up.stdout)) if ((link = /http:\S+\/#\S+/.exec(line)?.[0])) break;
   cluster = JSON.parse(readFileSync(join(dir, 'cluster.json')));
   url = named('node1').url;
-  const executablePath = process.env.CHROMIUM ?? execFileSync('sh', ['-c', 'command -v chromium']).toString().trim();
+  executablePath = process.env.CHROMIUM ?? execFileSync('sh', ['-c', 'command -v chromium']).toString().trim();
   browser = await chromium.launch({ executablePath });
   page = await browser.newPage({ viewport: { width: 1360, height: 900 }, colorScheme: 'dark' });
   page.setDefaultTimeout(Number(process.env.PATIENCE_MS ?? 120_000));

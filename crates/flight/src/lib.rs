@@ -34,6 +34,7 @@ fn status(error: Error) -> Status {
     let message = error.to_string();
     match error {
         Error::Invalid(_) => Status::invalid_argument(message),
+        Error::Unauthenticated(_) => Status::unauthenticated(message),
         Error::Denied(_) => Status::permission_denied(message),
         Error::DatabaseNotFound(_) => Status::not_found(message),
         Error::Unavailable(_) => Status::unavailable(message),

@@ -21,14 +21,15 @@ mod syntax;
 mod time;
 mod value;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 pub use request::Parameters;
-use windlass_catalog::{Catalog, Change, Refusal};
-use windlass_sql::{Answer, Engine, Error, Job, Request, Result, Source};
+use windlass_catalog::{Catalog, Change, Refusal, policy_database};
+use windlass_sql::{Answer, Engine, Error, Job, Named, Request, Result, Source};
 
 use crate::output::{Batches, Layout, Series, Sink, encode};
 use crate::plan::Plan;
@@ -70,7 +71,8 @@ impl From<&Refusal> for Failure {
 /// What the statements that do more than read need of a node, on behalf of one caller.
 #[async_trait]
 pub trait Host: Send + Sync {
-    fn may_read(&self, catalog: &Catalog, database: &str) -> bool;
+    /// The listed databases that the caller may read.
+    fn readable<'a>(&self, catalog: &'a Catalog) -> Outcome<Vec<&'a str>>;
 
     fn check_write(&self, catalog: &Catalog, database: &str) -> Outcome<()>;
 
@@ -101,7 +103,9 @@ pub trait Host: Send + Sync {
 impl InfluxQl {
     /// One statement's result as a single table, which is how InfluxDB 3's clients get it.
     pub async fn table(&self, database: &str, query: &str, params: &serde_json::Value) -> Result<Answer> {
-        let read = match <[_; 1]>::try_from(syntax::parse(query, params)?) {
+        let statements = syntax::parse(query, params)?;
+        let named = named_by(&statements, database, None);
+        let read = match <[_; 1]>::try_from(statements) {
             Ok([Statement::Read(Read::Select(select))]) if select.into.is_some() => {
                 Err("send SELECT INTO to /query")
             }
@@ -109,7 +113,7 @@ impl InfluxQl {
             Ok(_) => Err("send this statement to /query"),
             Err(_) => Err("send one InfluxQL statement at a time"),
         };
-        let (job, databases) = self.begin(database, None, query)?;
+        let (job, databases) = self.begin(database, None, query, &named)?;
         let prepared = job.run(Prepared::new(read.map_err(invalid)?, databases, job.now())).await?;
         let tables = prepared.tables();
         let batches = encode(prepared, |prepared| Batches::new(prepared.layout().clone()));
@@ -119,13 +123,28 @@ impl InfluxQl {
         Ok(job.answer(first.schema(), stream::iter([Ok(first)]).chain(rest).boxed(), tables))
     }
 
-    fn begin(&self, database: &str, policy: Option<&str>, query: &str) -> Result<(Job, Databases)> {
-        let job = self.engine.job(
-            &*self.source,
-            Request { database: database.into(), sql: query.into(), ..Request::default() },
-        )?;
-        Ok((job, Databases::new(self.source.clone(), database, policy)))
+    fn begin(
+        &self,
+        database: &str,
+        policy: Option<&str>,
+        query: &str,
+        named: &[Named],
+    ) -> Result<(Job, Databases)> {
+        let listed =
+            policy.filter(|it| !it.is_empty()).map_or(database.into(), |it| policy_database(database, it));
+        let request = Request { database: listed, sql: query.into(), ..Request::default() };
+        let job = self.engine.job(&*self.source, request, named.to_vec())?;
+        let databases = Databases::new(job.reading(self.source.clone()), database, policy);
+        Ok((job, databases))
     }
+}
+
+/// All that a request's text may speak of, given its `db` and `rp`.
+fn named_by(statements: &[Statement], database: &str, policy: Option<&str>) -> Vec<Named> {
+    let policy = policy.filter(|policy| !policy.is_empty());
+    let names = statements.iter().flat_map(Statement::names);
+    let distinct: BTreeSet<_> = names.map(|(db, rp)| (db.unwrap_or(database), rp.or(policy))).collect();
+    distinct.into_iter().map(|(db, rp)| (db.into(), rp.map(String::from))).collect()
 }
 
 /// A statement whose columns are known, and whose rows are yet to be read.

@@ -38,7 +38,7 @@ struct Manager<'a> {
 impl Manager<'_> {
     async fn run(&self, statement: &Manage) -> Outcome<Prepared> {
         match statement {
-            Manage::ShowDatabases => return Ok(self.databases()),
+            Manage::ShowDatabases => return self.databases(),
             Manage::CreateDatabase { name, default_policy: None, period: None } => self.ensure(name).await?,
             Manage::CreateDatabase { name, default_policy, period } => {
                 let policy = Policy {
@@ -65,13 +65,12 @@ impl Manager<'_> {
         }
     }
 
-    fn databases(&self) -> Prepared {
-        let mut names: Vec<_> = self.catalog.listed_databases().map(|database| &*database.name).collect();
-        names.retain(|name| self.host.may_read(self.catalog, name));
+    fn databases(&self) -> Outcome<Prepared> {
+        let mut names = self.host.readable(self.catalog)?;
         names.sort_unstable();
         let rows: Vec<_> = names.into_iter().map(|name| vec![Value::Text(text(name))]).collect();
         let series = (!rows.is_empty()).then(|| Series::untimed(text("databases"), rows));
-        Prepared::Fixed(Layout::untimed(&[("name", ColumnKind::String)]), series)
+        Ok(Prepared::Fixed(Layout::untimed(&[("name", ColumnKind::String)]), series))
     }
 
     async fn ensure(&self, name: &str) -> Outcome<()> {

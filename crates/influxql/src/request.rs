@@ -7,12 +7,12 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use windlass_base::ColumnKind;
-use windlass_sql::{Body, Error};
+use windlass_sql::{Body, Error, Named};
 
 use crate::output::{Epoch, Json, Layout, Points, Series, encode};
 use crate::syntax::{Manage, Pattern, Read, Select, Statement, parse};
 use crate::value::{Value, text};
-use crate::{Failure, Host, InfluxQl, Outcome, Prepared, erase, invalid, manage};
+use crate::{Failure, Host, InfluxQl, Outcome, Prepared, erase, invalid, manage, named_by};
 
 /// An answer is held back up to this size, so that an error can still take a statement's place or set the status.
 const HELD_BYTES: usize = 256 << 10;
@@ -56,11 +56,16 @@ impl InfluxQl {
             is_post.then_some(()).ok_or_else(|| invalid("a statement that can erase data needs POST"))?;
             host.check_operator()?;
         }
+        let named = named_by(&statements, given.db.as_deref().unwrap_or(""), given.rp.as_deref());
         let (epoch, statements) =
             (given.epoch.as_deref().unwrap_or("").parse()?, statements.into_iter().enumerate());
         let text = b"{\"results\":[".to_vec();
-        let mut answer =
-            Answer { runner: Runner { influxql: self, host, given, epoch }, statements, text, current: None };
+        let mut answer = Answer {
+            runner: Runner { influxql: self, host, given, named, epoch },
+            statements,
+            text,
+            current: None,
+        };
         if answer.fill().await? {
             return Ok(Body::Whole(answer.text.into()));
         }
@@ -130,13 +135,15 @@ struct Runner {
     influxql: InfluxQl,
     host: Arc<dyn Host>,
     given: Parameters,
+    named: Vec<Named>,
     epoch: Epoch,
 }
 
 impl Runner {
     async fn start(&self, statement: Statement) -> Outcome<Pieces> {
         let [query, database] = [&self.given.q, &self.given.db].map(|part| part.as_deref().unwrap_or(""));
-        let (begin, epoch) = (|| self.influxql.begin(database, self.given.rp.as_deref(), query), self.epoch);
+        let (begin, epoch) =
+            (|| self.influxql.begin(database, self.given.rp.as_deref(), query, &self.named), self.epoch);
         let as_json = move |prepared| encode(prepared, move |it| Json::new(it.layout().clone(), epoch));
         let prepared = match statement {
             Statement::Manage(statement) => manage::run(statement, &*self.host).await?,

@@ -37,6 +37,6 @@ mod tickets;
 pub use expiry::TimeSource;
 pub use outcome::{MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, RefusedLine, WriteOptions};
 pub use owner_wal::{Inquest, LeftOut};
-pub use receiver::{Neighbours, Receiver, ReceiverConfig, Target};
+pub use receiver::{ANYWHERE, Neighbours, Permit, Receiver, ReceiverConfig, Target};
 pub use refer::Sent;
 pub use windlass_line::Precision;

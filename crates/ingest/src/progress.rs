@@ -20,6 +20,7 @@ pub(crate) enum Obstacle {
     Departed,
     Catalog,
     Dropped,
+    Forbidden,
     NoOwner,
     WriterSilent,
     OwnerSilent,
@@ -36,6 +37,7 @@ impl Obstacle {
             Self::Departed => "this node is no longer a member of the cluster",
             Self::Catalog => "the catalog could not be read or changed in time",
             Self::Dropped => "a table or database was dropped during the write",
+            Self::Forbidden => "the token lost its grant on the database during the write",
             Self::NoOwner => "a shard or its stream is moving to another node",
             Self::WriterSilent => {
                 "a stream's writer did not answer in time, or the blob store did not take its write"

@@ -93,7 +93,15 @@ pub(crate) struct Request<'a> {
     pub referred_at: Option<Sequence>,
     /// This node's catalog when it began on the request.
     pub first_catalog: &'a Catalog,
+    pub permit: Permit<'a>,
 }
+
+/// Whether a write's sender may write to the database that a name means in a catalog. A name can pass to another
+/// tenant during a write, so this is asked in every catalog by which the name is resolved.
+pub type Permit<'a> = &'a (dyn Fn(&Catalog, &str) -> bool + Sync);
+
+/// For a write whose sender may write anywhere.
+pub const ANYWHERE: Permit<'static> = &|_, _| true;
 
 /// Where a write goes.
 #[derive(Clone, Copy)]
@@ -154,9 +162,9 @@ impl Receiver {
     pub async fn write(&self, database: &str, body: Bytes, options: WriteOptions) -> Outcome {
         let (target, began) = (Target::Database(database), Instant::now());
         let sent = Sent { bytes: &body, is_gzipped: false, max_text_bytes: usize::MAX };
-        match self.refer(Duration::ZERO, target, sent, options).await {
+        match self.refer(Duration::ZERO, target, ANYWHERE, sent, options).await {
             Some(outcome) => outcome,
-            None => self.write_after(began.elapsed(), target, body, options).await,
+            None => self.write_after(began.elapsed(), target, ANYWHERE, body, options).await,
         }
     }
 
@@ -166,10 +174,11 @@ impl Receiver {
         &self,
         waited: Duration,
         target: Target<'_>,
+        permit: Permit<'_>,
         sent: Sent<'_>,
         options: WriteOptions,
     ) -> Option<Outcome> {
-        refer(&self.0, waited, target, sent, options).await
+        refer(&self.0, waited, target, permit, sent, options).await
     }
 
     /// Parses and saves a body here. It has `waited` in this node already, and has that much less time.
@@ -177,6 +186,7 @@ impl Receiver {
         &self,
         waited: Duration,
         target: Target<'_>,
+        permit: Permit<'_>,
         body: Bytes,
         options: WriteOptions,
     ) -> Outcome {
@@ -206,6 +216,7 @@ impl Receiver {
             means_default,
             referred_at: None,
             first_catalog,
+            permit,
         };
         match shared.env.run(timeout_at(progress.deadline(), shared.write(&request, &progress))).await {
             Some(Ok(outcome)) => outcome,
@@ -238,6 +249,9 @@ impl Shared {
             }
             // The level may have risen since the request arrived, and with it what `db/autogen` means.
             let database = catalog.stored_name(policy.as_deref().unwrap_or(request.database));
+            if !(request.permit)(&catalog, database) {
+                return progress.fail(Obstacle::Forbidden);
+            }
             let means_default = is_open && policy.is_none();
             let attempt = Request { database, body, means_default, ..*request };
             let Ok(resolved) = resolve(self, catalog, &attempt, progress).await else {

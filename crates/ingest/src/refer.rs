@@ -26,7 +26,7 @@ use self::text::Text;
 use crate::deliver::{by_shard, send};
 use crate::piece::Piece;
 use crate::progress::{Obstacle, Progress};
-use crate::receiver::{Request, Shared, Target};
+use crate::receiver::{ANYWHERE, Permit, Request, Shared, Target};
 use crate::resolve::resolve;
 use crate::{Outcome, WriteOptions, gzip};
 
@@ -79,12 +79,13 @@ pub(crate) async fn refer(
     shared: &Shared,
     waited: Duration,
     target: Target<'_>,
+    permit: Permit<'_>,
     Sent { bytes, is_gzipped, max_text_bytes }: Sent<'_>,
     options: WriteOptions,
 ) -> Option<Outcome> {
     let (catalog, progress) = (shared.log.current(), Progress::new(shared.patience, waited));
     let database = catalog.database_named(target.name())?;
-    if !shared.log.refers(&catalog) {
+    if !shared.log.refers(&catalog) || !permit(&catalog, target.name()) {
         return None;
     }
     let stream = match only_stream(&catalog, database.shards()) {
@@ -188,6 +189,8 @@ async fn parse(shared: &Shared, database: DatabaseId, seen: Sequence, text: &Byt
         means_default,
         referred_at,
         first_catalog: &catalog,
+        // The receiver has asked, and no rows go to another database than the one that it meant.
+        permit: ANYWHERE,
     };
     let progress = Progress::new(PARSE_PATIENCE, Duration::ZERO);
     let resolved = resolve(shared, catalog.clone(), &request, &progress).await.ok()?;

@@ -238,7 +238,10 @@ impl<'a> Resolution<'a> {
                     || newest.alias_of(self.request.database).is_some()
             }
         };
-        if is_void {
+        if is_void
+            || newest.sequence() != self.catalog.sequence()
+                && !(self.request.permit)(&newest, self.request.database)
+        {
             return Err(Dropped);
         }
         self.database = named;

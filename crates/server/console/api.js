@@ -13,6 +13,7 @@ export let via = { url: '.' };
 
 /** Resolves to the response, or rejects with the node's own reason and its `status`. */
 export async function request(path, options = {}, node = via) {
+  if (location.protocol === 'https:' && new URL(node.url, location.href).protocol !== 'https:') throw new Error('the token never leaves TLS');
   const response = await fetch(`${node.url}/${path}`, { ...options, headers: { Authorization: `Bearer ${token.get()}` } });
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
@@ -24,9 +25,15 @@ export async function get(path, params = {}, timeout = 30_000, node = via) {
   return response.json();
 }
 
-/** Goes on through whichever other node answers first. The token never leaves TLS for that. */
+/** Gives the token that a link's code stands for. */
+export async function redeem(code) {
+  const response = await request('api/console/sign-in', { method: 'POST', body: JSON.stringify({ code }) }, { url: '.' });
+  return (await response.json()).token;
+}
+
+/** Goes on through whichever other node answers first. */
 export async function failOver(nodes) {
-  const others = [{ url: '.' }, ...nodes.filter(({ url }) => location.protocol === 'http:' || url.startsWith('https:'))];
+  const others = [{ url: '.' }, ...nodes];
   const asks = others.filter(({ url }) => url !== via.url).map(async (node) => [node, await get('api/cluster', {}, PROBE_TIMEOUT_MS, node)]);
   const [node, cluster] = await Promise.any(asks);
   via = node;

@@ -1,7 +1,7 @@
 // Signing in, moving between the pages, and the once-a-second refresh.
 
 import * as activity from './activity.js';
-import { failOver, get, token, via } from './api.js';
+import { failOver, get, redeem, token, via } from './api.js';
 import * as clusterPage from './cluster.js';
 import { $ } from './dom.js';
 import { plural } from './format.js';
@@ -16,11 +16,11 @@ const TIMEOUT_MS = 3000;
 const page = () => PAGES.find((name) => location.hash === `#${name}`) ?? PAGES[0];
 
 function route() {
-  // The link that `up` prints. A fragment is never sent to a server; this keeps it out of the address bar too.
-  const linked = new URLSearchParams(location.hash.slice(1)).get('token');
-  if (linked) {
+  // The browser's history keeps a link whatever a page does, so the one that `up` prints has a code that works once.
+  const link = new URLSearchParams(location.hash.slice(1));
+  if (link.get('code') || link.get('token')) {
     history.replaceState(null, '', '#cluster');
-    return signIn(linked);
+    return link.get('code') ? redeem(link.get('code')).then(signIn, refuseLink) : signIn(link.get('token'));
   }
   const signedIn = token.get() !== null;
   $('sign-in').hidden = signedIn;
@@ -32,6 +32,11 @@ function route() {
   if (!signedIn) return $('token').focus();
   if (page() === 'explore') schema.load();
   refresh();
+}
+
+function refuseLink(error) {
+  $('sign-in-error').textContent = `Enter the token, since ${error.status ? error.message : 'the node is not answering'}.`;
+  route();
 }
 
 function signIn(given) {

@@ -4,30 +4,34 @@
 //! can be behind on whether it exists, and on a grant that was dropped with its database. Both answers need a
 //! read of the log's tail that began after the request arrived: a new token must not be refused, because
 //! Telegraf would drop the batch, and a revoked one must not be accepted.
+//!
+//! Grants go by name, and a name can pass to another tenant while a request runs. So there are [`Rights`] only in a
+//! catalog, and a request asks again in each catalog by which it resolves a name.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use sha2::{Digest, Sha256};
 use windlass_catalog::{Catalog, Token, TokenHash};
 use windlass_node::Session;
-use windlass_sql::{Attempt, Begun, Error, Origin, Source, View};
 
 use crate::error::{ApiError, ApiResult};
-use crate::{Server, auth};
+use crate::{CATALOG_PATIENCE, Server, auth, patiently};
 
 /// Begins every scoped token, so that other wrong tokens are refused without a read of the store.
 const SCOPED_PREFIX: &str = "wl_";
 const NOT_VALID: &str = "the token is not valid for this cluster";
+const EXPIRED: &str = "the token has expired";
+/// A write whose body or turn took longer than this reads the log's tail again.
+const CONFIRMED_FOR: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(crate) enum Caller {
     Operator,
-    /// Any token that the catalog knows, an operator's named one included.
+    /// Any token that the catalog knows, an operator's named one included. Its grants may have changed since it was found.
     Scoped(Arc<Token>),
 }
 
@@ -35,7 +39,7 @@ pub(crate) enum Caller {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Confirm {
     Now,
-    /// By [`Reading`], on the read that every query makes anyway.
+    /// By [`crate::reading::Reading`], on the read that every query makes anyway.
     WhenReading,
 }
 
@@ -64,126 +68,113 @@ impl Caller {
             Some(token) if confirm == Confirm::WhenReading => Some(token),
             _ => server.fresh().await?.1.token(&hash),
         };
-        match token.ok_or_else(|| refuse(NOT_VALID))? {
-            token if token.has_expired(server.env.wall_nanos()) => Err(refuse("the token has expired")),
-            token => Ok(Self::Scoped(token.into())),
+        let token = token.ok_or_else(|| refuse(NOT_VALID))?;
+        if token.terms.expires_at.is_some() && token.has_expired(token_time(&*server.session().await?).await?)
+        {
+            return Err(refuse(EXPIRED));
+        }
+        Ok(Self::Scoped(token.into()))
+    }
+
+    /// What `catalog` allows it, unless it is revoked there or has expired by now.
+    pub fn confirm<'a>(&self, session: &Session, catalog: &'a Catalog) -> ApiResult<Rights<'a>> {
+        match self {
+            Self::Scoped(token)
+                if token.terms.expires_at.is_some()
+                    && token.has_expired(session.shards.clock().for_tokens()) =>
+            {
+                Err(ApiError::new(StatusCode::UNAUTHORIZED, EXPIRED))
+            }
+            _ => self.rights(catalog),
         }
     }
 
-    pub fn may_read(&self, catalog: &Catalog, database: &str) -> bool {
-        self.check_read(catalog, database).is_ok()
+    /// [`Self::confirm`] without the expiry.
+    pub fn rights<'a>(&self, catalog: &'a Catalog) -> ApiResult<Rights<'a>> {
+        let Self::Scoped(token) = self else { return Ok(Rights { catalog, token: None }) };
+        match catalog.token(&token.hash) {
+            None => Err(ApiError::new(StatusCode::UNAUTHORIZED, NOT_VALID)),
+            token => Ok(Rights { catalog, token }),
+        }
     }
 
-    pub fn check_read(&self, catalog: &Catalog, database: &str) -> ApiResult<()> {
-        let allowed = |token: &Token| catalog.is_granted(database, |name| token.may_read(name));
-        self.check(allowed, format_args!("read the database {database}"))
-    }
-
-    pub fn check_write(&self, catalog: &Catalog, database: &str) -> ApiResult<()> {
-        let allowed = |token: &Token| catalog.is_granted(database, |name| token.may_write(name));
-        self.check(allowed, format_args!("write to the database {database}"))
-    }
-
+    /// A token is an operator's or not for all its life.
     pub fn check_operator(&self) -> ApiResult<()> {
-        self.check(|token| token.terms.operator, format_args!("do this: it takes the operator's token"))
-    }
-
-    fn check(&self, allowed: impl FnOnce(&Token) -> bool, action: std::fmt::Arguments) -> ApiResult<()> {
         match self {
-            Self::Scoped(token) if !allowed(token) => Err(ApiError::new(
-                StatusCode::FORBIDDEN,
-                format!("the token {} may not {action}", token.name),
-            )),
+            Self::Scoped(token) if !token.terms.operator => {
+                Err(forbidden(token, "do this: it takes the operator's token"))
+            }
             _ => Ok(()),
         }
     }
 }
 
-/// What one caller may read. SQL, InfluxQL and Flight open every database through this.
-#[derive(Clone)]
-pub(crate) struct Reading {
-    pub server: Arc<Server>,
-    pub caller: Caller,
-    pub address: Option<SocketAddr>,
-}
-
-impl Reading {
-    /// A token that was let in on an old catalog and then denied may have been revoked, which is a 401.
-    pub async fn explain(&self, refusal: ApiError) -> ApiError {
-        if let (Caller::Scoped(token), StatusCode::FORBIDDEN) = (&self.caller, refusal.status)
-            && (refusal.message.ends_with(NOT_VALID)
-                || self.server.fresh().await.is_ok_and(|(_, catalog)| catalog.token(&token.hash).is_none()))
-        {
-            return ApiError::new(StatusCode::UNAUTHORIZED, NOT_VALID);
-        }
-        refusal
-    }
-
-    /// Runs `work`, which reads the log's tail, on the database that `database` means. Keeps its result back if the
-    /// token is gone by then.
-    async fn guarded<'a, T, Work>(
-        &self,
-        database: &'a str,
-        work: impl FnOnce(Arc<Session>, &'a str) -> Work,
-    ) -> Result<T, Error>
-    where
-        Work: Future<Output = Result<T, Error>>,
-    {
-        let session = self.server.session().await.map_err(|refusal| Error::Unavailable(refusal.message))?;
-        self.caller
-            .check_read(&session.log.current(), database)
-            .map_err(|refusal| Error::Denied(refusal.message))?;
-        let result = work(session.clone(), database).await;
-        match &self.caller {
-            Caller::Scoped(token) if !may_still_read(&session, token, database) => {
-                Err(Error::Denied(NOT_VALID.into()))
-            }
-            _ => result,
-        }
+/// The time by which tokens are made and expire, whatever this node's own clock says.
+pub(crate) async fn token_time(session: &Session) -> ApiResult<i64> {
+    let clock = session.shards.clock();
+    match tokio::time::timeout(CATALOG_PATIENCE, clock.first_reading()).await {
+        Ok(Ok(())) => Ok(clock.for_tokens()),
+        Ok(Err(error)) => Err(ApiError::unavailable(format!("the time cannot be confirmed: {error}"))),
+        Err(_) => Err(ApiError::unavailable("the time cannot be confirmed: the store is not answering")),
     }
 }
 
-#[async_trait]
-impl Source for Reading {
-    fn origin(&self) -> Origin {
-        let token = if let Caller::Scoped(token) = &self.caller { Some(token.clone()) } else { None };
-        Origin { token, address: self.address }
+/// What one caller may do to the databases that names mean in one catalog.
+pub(crate) struct Rights<'a> {
+    catalog: &'a Catalog,
+    /// `None` for the nodes' own token.
+    token: Option<Token>,
+}
+
+impl Rights<'_> {
+    pub fn may_read(&self, database: &str) -> bool {
+        self.lacking(Token::may_read, database).is_none()
     }
 
-    async fn open(&self, database: &str) -> Result<Box<dyn View>, Error> {
-        self.guarded(
-            database,
-            |session, database| async move { Source::open(&session.reader, database).await },
-        )
-        .await
+    pub fn check_read(&self, database: &str) -> ApiResult<()> {
+        let lacking = self.lacking(Token::may_read, database);
+        lacking.map_or(Ok(()), |token| Err(forbidden(token, &format!("read the database {database}"))))
     }
 
-    async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Begun, Error> {
-        self.guarded(database, |session, database| async move {
-            Source::read(&session.reader, database, attempt).await
+    pub fn check_write(&self, database: &str) -> ApiResult<()> {
+        let lacking = self.lacking(Token::may_write, database);
+        lacking.map_or(Ok(()), |token| Err(forbidden(token, &format!("write to the database {database}"))))
+    }
+
+    /// The token, if it has no such grant.
+    fn lacking(&self, grant: fn(&Token, &str) -> bool, database: &str) -> Option<&Token> {
+        self.token.as_ref().filter(|token| !self.catalog.is_granted(database, |name| grant(token, name)))
+    }
+}
+
+fn forbidden(token: &Token, action: &str) -> ApiError {
+    ApiError::new(StatusCode::FORBIDDEN, format!("the token {} may not {action}", token.name))
+}
+
+/// One write's leave, which the receiver asks for in each catalog by which it resolves the database's name.
+pub(crate) struct WritePermit<'a> {
+    caller: &'a Caller,
+    was_refused: AtomicBool,
+}
+
+impl<'a> WritePermit<'a> {
+    pub fn new(caller: &'a Caller) -> Self {
+        Self { caller, was_refused: false.into() }
+    }
+
+    /// For [`windlass_ingest::Permit`].
+    pub async fn in_session(&self, session: &Session) -> ApiResult<impl Fn(&Catalog, &str) -> bool + Sync> {
+        if let Caller::Scoped(_) = self.caller {
+            patiently(session.log.recent(CONFIRMED_FOR)).await?;
+        }
+        Ok(move |catalog: &Catalog, database: &str| {
+            let checked =
+                self.caller.confirm(session, catalog).and_then(|rights| rights.check_write(database));
+            checked.inspect_err(|_| self.was_refused.store(true, Relaxed)).is_ok()
         })
-        .await
     }
-}
 
-fn may_still_read(session: &Session, token: &Token, database: &str) -> bool {
-    let catalog = session.log.current();
-    let now = catalog.token(&token.hash);
-    now.is_some_and(|now| {
-        now.grants == token.grants || catalog.is_granted(database, |name| now.may_read(name))
-    })
-}
-
-/// Ends the queries of tokens that have expired or been revoked or narrowed since they began.
-pub(crate) async fn end_revoked_queries(server: &Server) -> std::convert::Infallible {
-    const INTERVAL: Duration = Duration::from_millis(250);
-    loop {
-        server.env.doze(INTERVAL).await;
-        if let Some(session) = server.node.session() {
-            // Asked for each query in turn, so that the catalog is no older than that query's token.
-            server.engine.end_unless(|token, database| {
-                !token.has_expired(server.env.wall_nanos()) && may_still_read(&session, token, database)
-            });
-        }
+    pub fn was_refused(&self) -> bool {
+        self.was_refused.load(Relaxed)
     }
 }

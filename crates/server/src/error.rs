@@ -90,3 +90,14 @@ impl From<windlass_sql::Error> for ApiError {
         Self::new(StatusCode::from_u16(error.status()).expect("the engine gives real statuses"), error)
     }
 }
+
+/// For refusals of access, and failures to decide on it.
+impl From<ApiError> for windlass_sql::Error {
+    fn from(error: ApiError) -> Self {
+        match error.status {
+            StatusCode::UNAUTHORIZED => Self::Unauthenticated(error.message),
+            StatusCode::FORBIDDEN => Self::Denied(error.message),
+            _ => Self::Unavailable(error.message),
+        }
+    }
+}

@@ -13,7 +13,9 @@ mod listener;
 mod meter;
 mod pressure;
 mod process;
+mod reading;
 mod referral;
+mod revocation;
 mod routes;
 mod traffic;
 
@@ -34,7 +36,7 @@ use crate::error::{ApiError, ApiResult};
 pub use crate::listener::Listener;
 use crate::listener::Slots;
 use crate::referral::Referrals;
-use crate::routes::Routes;
+use crate::routes::{Links, Routes};
 use crate::traffic::Traffic;
 
 /// The largest body, before or after decompression, if memory allows.
@@ -74,6 +76,7 @@ pub struct Server {
     bodies: body::Limits,
     admission: Admission,
     referrals: Referrals,
+    links: Links,
     query_time: Duration,
     slots: Slots,
     traffic: Traffic,
@@ -98,6 +101,7 @@ impl Server {
             bodies,
             admission: Admission::new(env, request_memory_bytes),
             referrals: Referrals::new(env, network),
+            links: Links::default(),
             query_time,
             slots,
             traffic,
@@ -114,6 +118,14 @@ impl Server {
     pub async fn run(self, listener: Listener, stop: impl Future<Output = Duration>) {
         let server = Arc::new(self);
         referral::serve(&server);
+        // Queries run on after the port has closed, and tokens are revoked then too.
+        tokio::select! {
+            never = revocation::end_revoked_queries(&server) => match never {},
+            () = Self::serve_and_drain(&server, listener, stop) => {}
+        }
+    }
+
+    async fn serve_and_drain(server: &Arc<Self>, listener: Listener, stop: impl Future<Output = Duration>) {
         let drained = async {
             let grace = stop.await;
             tracing::info!(?grace, "draining");
@@ -121,11 +133,10 @@ impl Server {
             tokio::join!(server.node.hand_over(), tokio::time::sleep(grace));
         };
         tokio::select! {
-                    never = listener.accept(&server.env, &server.slots, Routes::new(server.clone())) => match never {},
-                    never = server.slots.sweep() => match never {},
-                    never = access::end_revoked_queries(&server) => match never {},
-        () = drained => {}
-                }
+            never = listener.accept(&server.env, &server.slots, Routes::new(server.clone())) => match never {},
+            never = server.slots.sweep() => match never {},
+            () = drained => {}
+        }
         let deadline = tokio::time::Instant::now() + server.query_time + FINISH_MARGIN;
         if tokio::time::timeout_at(deadline, server.slots.finish()).await.is_err() {
             tracing::warn!("some requests have run for longer than a query may, and are cut off");

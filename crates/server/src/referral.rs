@@ -25,7 +25,8 @@ use windlass_sql::{Body, Params, Request};
 
 use self::message::{Referral, Reply};
 use crate::Server;
-use crate::access::{Caller, Reading};
+use crate::access::Caller;
+use crate::reading::Reading;
 
 /// How long a writer has for a query. That is enough for a cold segment on S3.
 const PATIENCE: Duration = Duration::from_millis(300);

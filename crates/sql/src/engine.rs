@@ -11,6 +11,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use windlass_base::metrics::Counter;
 use windlass_base::{Env, step_aside};
+use windlass_catalog::Database;
 use windlass_quota::Quota;
 
 use crate::direct::Quick;
@@ -19,10 +20,11 @@ use crate::parse::{Parsed, Tokens};
 use crate::pool::Pool;
 use crate::push::Constants;
 use crate::route::Query;
-use crate::running::Running;
+use crate::running::{Named, Running};
 use crate::session::{Admitted, Session};
+use crate::tenants::Account;
 use crate::{
-    Answer, Begun, Body, Format, Job, Limits, Params, Result, Route, Source, Tenants, View, general,
+    Answer, Begun, Body, Format, Job, Limits, Origin, Params, Result, Route, Source, Tenants, View, general,
 };
 
 /// A query up to this long and this deep is parsed on the caller's thread, which has little time or stack.
@@ -69,7 +71,7 @@ pub(crate) struct Shared {
     pub quick_queries: Counter,
     pub general_queries: Counter,
     pub limits: Limits,
-    tenants: Tenants,
+    pub tenants: Tenants,
 }
 
 impl Engine {
@@ -190,18 +192,39 @@ impl Engine {
         admitted.within_limits(work).await
     }
 
-    /// Admits a query that the caller will plan and run. Its text is only listed.
-    pub fn job(&self, source: &dyn Source, request: Request) -> Result<Job> {
-        Ok(Job { admitted: self.admit(source, request, None)?, engine: self.shared.clone() })
+    /// Admits a query that the caller will plan and run. Its text is only listed, to those who may read all that is `named`.
+    pub fn job(&self, source: &dyn Source, request: Request, named: Vec<Named>) -> Result<Job> {
+        let tenant = source.tenant(&request.database);
+        let admitted = self.enter(source.origin(), tenant.as_deref(), request, named, None)?;
+        Ok(Job { admitted, engine: self.shared.clone() })
     }
 
     fn admit(&self, source: &dyn Source, request: Request, format: Option<Format>) -> Result<Arc<Admitted>> {
-        let tenant = self.shared.tenants.get(&request.database);
-        let ticket = self.shared.running.admit(request, source.origin(), tenant)?;
+        let tenant = source.tenant(&request.database);
+        let admitted = self.enter(source.origin(), tenant.as_deref(), request, Vec::new(), format)?;
+        // SQL reads no other, and so it is listed there even while it waits for its turn.
+        tenant.inspect(|database| admitted.opens(database, &self.shared.tenants));
+        Ok(admitted)
+    }
+
+    fn enter(
+        &self,
+        origin: Origin,
+        tenant: Option<&Database>,
+        request: Request,
+        named: Vec<Named>,
+        format: Option<Format>,
+    ) -> Result<Arc<Admitted>> {
+        let sender = origin.token.as_ref().map_or(&request.database, |token| &token.name);
+        let tenant = self.shared.tenants.get(tenant.map_or_else(|| Account::other(sender), Account::of));
+        let ticket = self.shared.running.admit(request, named, origin, tenant)?;
         Ok(Arc::new(Admitted { constants: Constants { now: ticket.entry.started }, ticket, format }))
     }
 
     fn session(&self, admitted: &Arc<Admitted>, view: Box<dyn View>) -> Arc<Session> {
+        if let Some(database) = view.catalog().database_meant(&admitted.request.database) {
+            admitted.opens(database, &self.shared.tenants);
+        }
         Arc::new(Session {
             engine: self.shared.clone(),
             route: self.route,

@@ -10,6 +10,9 @@ pub enum Error {
     /// Change the query: it is malformed, names something unknown, or needs more than a limit allows.
     #[error("{0}")]
     Invalid(String),
+    /// Use another token: this one has been revoked, or has expired.
+    #[error("{0}")]
+    Unauthenticated(String),
     /// Use a token that may read the database.
     #[error("{0}")]
     Denied(String),
@@ -33,6 +36,7 @@ impl Error {
     pub fn status(&self) -> u16 {
         match self {
             Self::Invalid(_) => 400,
+            Self::Unauthenticated(_) => 401,
             Self::Denied(_) => 403,
             Self::DatabaseNotFound(_) => 404,
             Self::Internal(_) => 500,

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use windlass_catalog::TableSchema;
 
 use crate::answer::Batches;
 use crate::engine::Shared;
+use crate::running::Entry;
 use crate::session::Admitted;
-use crate::{Answer, Result};
+use crate::{Answer, Result, Source, View};
 
 /// A place among the running queries, with their limits on time and memory, and their threads.
 pub struct Job {
@@ -22,6 +24,11 @@ impl Job {
     /// When it began, in nanoseconds since 1970.
     pub fn now(&self) -> i64 {
         self.admitted.constants.now
+    }
+
+    /// `source`, such that the job is filed under each database that is opened through it.
+    pub fn reading(&self, source: Arc<dyn Source>) -> Arc<dyn Source> {
+        Arc::new(Filing { source, entry: Arc::clone(&self.admitted), engine: self.engine.clone() })
     }
 
     pub async fn run<T: Send + 'static>(
@@ -44,5 +51,22 @@ impl Job {
     pub fn answer(self, schema: SchemaRef, batches: Batches, tables: Vec<Arc<TableSchema>>) -> Answer {
         let (memory, env) = (self.admitted.memory.clone(), self.engine.env.clone());
         Answer { schema, batches: self.stream(batches), tables, memory, env }
+    }
+}
+
+struct Filing {
+    source: Arc<dyn Source>,
+    entry: Arc<Entry>,
+    engine: Arc<Shared>,
+}
+
+#[async_trait]
+impl Source for Filing {
+    async fn open(&self, database: &str) -> Result<Box<dyn View>> {
+        let view = self.source.open(database).await?;
+        if let Some(database) = view.catalog().database_meant(database) {
+            self.entry.opens(database, &self.engine.tenants);
+        }
+        Ok(view)
     }
 }

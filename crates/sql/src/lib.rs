@@ -53,6 +53,7 @@ pub use parse::MAX_SQL_BYTES;
 pub use push::zone_grain;
 pub use rollup::{check_exact, overlapping_series, rollup_of};
 pub use route::Route;
+pub use running::Named;
 pub use source::{Attempt, Frames, Origin, SegmentInfo, Source, View};
 pub use table::{CATALOG, SCHEMA, full_schema};
 pub use tenants::{Tenants, Usage, WriteUsage};

@@ -3,10 +3,12 @@
 //! The messages are JSON, and fields are only ever added.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use windlass_catalog::Token;
+use windlass_base::DatabaseId;
+use windlass_catalog::{Catalog, Database, Token};
 use windlass_gather::NodeReply;
 
 use crate::{Engine, Error, Usage};
@@ -16,8 +18,14 @@ use crate::{Engine, Error, Usage};
 #[serde(tag = "ask", rename_all = "snake_case")]
 pub enum Ask {
     Queries,
-    Kill { id: u64 },
-    Usage,
+    Kill {
+        id: u64,
+    },
+    /// Nodes before release 0.6.0 ask by name, and answer so whatever they are asked.
+    Usage {
+        #[serde(default)]
+        by_id: bool,
+    },
 }
 
 /// One node's answer, or all of them together.
@@ -28,6 +36,9 @@ pub struct Report {
     pub queries: Vec<RunningQuery>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub usage: BTreeMap<String, Usage>,
+    /// [`Self::named`] moves these to `usage`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    usage_by_id: Vec<(u32, Usage)>,
     /// Why each of these nodes is left out.
     pub silent_nodes: BTreeMap<String, String>,
 }
@@ -60,7 +71,8 @@ impl Report {
                 serde_json::from_slice(&reply).map_err(|_| "it does not know the question".into())
             };
             match reply.and_then(read) {
-                Ok(Self { queries, usage, .. }) => {
+                Ok(Self { queries, usage, usage_by_id, .. }) => {
+                    all.usage_by_id.extend(usage_by_id);
                     all.queries
                         .extend(queries.into_iter().map(|it| RunningQuery { node: node.clone(), ..it }));
                     usage
@@ -72,6 +84,19 @@ impl Report {
         }
         all.queries.sort_by(|one, other| other.seconds.total_cmp(&one.seconds));
         all
+    }
+
+    /// With each database's usage under the name that it has in `catalog`.
+    #[must_use]
+    pub fn named(mut self, catalog: &Catalog) -> Self {
+        for (id, usage) in std::mem::take(&mut self.usage_by_id) {
+            let is_named =
+                |it: &&Arc<Database>| catalog.database_named(&it.name).is_some_and(|named| named.id == it.id);
+            if let Some(database) = catalog.database(DatabaseId(id)).filter(is_named) {
+                *self.usage.entry(database.name.to_string()).or_default() += usage;
+            }
+        }
+        self
     }
 }
 
@@ -88,7 +113,15 @@ impl Engine {
                     .iter()
                     .for_each(|entry| entry.end(Error::Invalid("an operator killed the query".into())));
             }
-            Ask::Usage => (report.usage, entries) = (self.usage().all().into_iter().collect(), Vec::new()),
+            Ask::Usage { by_id } => {
+                entries.clear();
+                for (id, name, usage) in self.usage().all() {
+                    match by_id {
+                        true => report.usage_by_id.push((id.0, usage)),
+                        false => *report.usage.entry(name.to_string()).or_default() += usage,
+                    }
+                }
+            }
         }
         report.queries.extend(entries.iter().map(|entry| RunningQuery {
             id: entry.id,
@@ -103,12 +136,39 @@ impl Engine {
         serde_json::to_vec(&report).expect("it is plain data").into()
     }
 
-    /// Ends the running queries of each scoped token that `is_valid` no longer accepts for their database.
-    pub fn end_unless(&self, is_valid: impl Fn(&Token, &str) -> bool) {
+    /// Whether any query is running under a token that the catalog could take away.
+    pub fn runs_for_tokens(&self) -> bool {
+        self.shared.running.list().iter().any(|entry| entry.origin.token.is_some())
+    }
+
+    /// While this is set, such queries hand out nothing.
+    pub fn doubt_tokens(&self, is_in_doubt: bool) {
+        self.shared.running.doubt.send_if_modified(|was| std::mem::replace(was, is_in_doubt) != is_in_doubt);
+    }
+
+    /// Ends each such query that `check` refuses, given its token and the databases that it has opened.
+    pub fn end_unless(&self, check: impl Fn(&Arc<Token>, &[Arc<str>]) -> Result<(), Error>) {
         for entry in self.shared.running.list() {
-            if entry.origin.token.as_deref().is_some_and(|token| !is_valid(token, &entry.request.database)) {
-                entry.end(Error::Denied("the query's token is no longer valid".into()));
+            if let Some(Err(why)) = entry.origin.token.as_ref().map(|token| check(token, &entry.databases()))
+            {
+                entry.end(why);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_go_by_name_understand_the_question_for_usage_and_are_understood() {
+        #[derive(Deserialize)]
+        #[serde(tag = "ask", rename_all = "snake_case")]
+        enum Earlier {
+            Usage,
+        }
+        assert!(serde_json::from_slice::<Earlier>(&Ask::Usage { by_id: true }.encode()).is_ok());
+        assert!(matches!(serde_json::from_str(r#"{"ask":"usage"}"#), Ok(Ask::Usage { by_id: false })));
     }
 }

@@ -141,9 +141,10 @@ impl Pool {
         let outcome = self.run(query, async move {
             let forward = async {
                 while let Some(batch) = batches.next().await {
-                    if sender.send(batch?).await.is_err() {
-                        break;
-                    }
+                    let batch = batch?;
+                    let Ok(room) = sender.reserve().await else { break };
+                    entry.vouched_for().await;
+                    room.send(batch);
                 }
                 Ok(())
             };

@@ -5,14 +5,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
-use windlass_base::Env;
 use windlass_base::metrics::{Gauge, Histogram};
+use windlass_base::{DatabaseId, Env};
+use windlass_catalog::{Catalog, Database};
 use windlass_quota::Quota;
 
-use crate::tenants::Tenant;
+use crate::tenants::{Account, Tenant, Tenants};
 use crate::{Error, Limits, Origin, Request, Result};
 
 /// A database with fewer queries than this is let in past the node's limit, up to twice that.
@@ -22,13 +24,30 @@ const FLOOD: u64 = 32;
 /// How much of a query's text is logged, or listed for the whole cluster.
 const SHOWN_BYTES: usize = 2000;
 
+/// A database and a retention policy, as a query's text names them.
+pub type Named = (String, Option<String>);
+
+/// A database that a query reads.
+struct Opened {
+    id: DatabaseId,
+    name: Arc<str>,
+    tenant: Arc<Tenant>,
+}
+
 /// One query.
 pub(crate) struct Entry {
     /// Unique in the cluster, but for chance.
     pub id: u64,
     pub request: Request,
     pub origin: Origin,
+    /// Whose share it takes.
     pub tenant: Arc<Tenant>,
+    /// `None` once it has ended.
+    opened: Mutex<Option<Vec<Opened>>>,
+    /// Its text may be that of a whole request, whose other statements read these.
+    named: Vec<Named>,
+    /// True while nobody knows whether its token still holds. The nodes' own token always does.
+    doubt: Option<watch::Receiver<bool>>,
     /// By the wall clock, in nanoseconds.
     pub started: i64,
     pub since: Instant,
@@ -40,6 +59,41 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    /// Files the query under a database that it reads, and counts it in that one's usage.
+    pub fn opens(&self, database: &Database, tenants: &Tenants) {
+        let mut opened = self.opened.lock();
+        if let Some(opened) = opened.as_mut().filter(|all| all.iter().all(|it| it.id != database.id)) {
+            let tenant = tenants.get(Account::of(database));
+            tenant.began_query();
+            opened.push(Opened { id: database.id, name: database.name.clone(), tenant });
+        }
+    }
+
+    /// The names of the databases that it reads.
+    pub fn databases(&self) -> Vec<Arc<str>> {
+        self.opened.lock().iter().flatten().map(|it| it.name.clone()).collect()
+    }
+
+    pub fn reads(&self, database: DatabaseId) -> bool {
+        self.opened.lock().iter().flatten().any(|it| it.id == database)
+    }
+
+    /// A query's text can hold data, so it is shown only to those who may read all that it reads or names.
+    pub fn is_shown_to(&self, viewer: &Origin, catalog: &Catalog) -> bool {
+        let (may_read, hash) =
+            (viewer.may_read(catalog), |it: &Origin| it.token.as_ref().map(|token| token.hash));
+        hash(&self.origin) == hash(viewer)
+            || self.databases().iter().all(|database| may_read(database))
+                && self.named.iter().all(|(name, policy)| may_read(&catalog.resolve(name, policy.as_deref())))
+    }
+
+    /// Waits while its token is in doubt. Results are handed out only after this.
+    pub async fn vouched_for(&self) {
+        if let Some(doubt) = self.doubt.as_ref().filter(|doubt| *doubt.borrow()) {
+            _ = doubt.clone().wait_for(|is_in_doubt| !is_in_doubt).await;
+        }
+    }
+
     pub fn end(&self, why: Error) {
         _ = self.ended.set(why);
         self.memory.abandon();
@@ -50,6 +104,7 @@ impl Entry {
     pub async fn within_limits<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let late =
             || Error::Invalid(format!("the query ran for longer than its limit of {:?}", self.time_limit));
+        let work = work.and_then(|outcome| self.vouched_for().map(|()| Ok(outcome)));
         let (ending, deadline) = (self.ending.notified(), self.since + self.time_limit);
         let outcome = tokio::select! {
             biased;
@@ -76,6 +131,7 @@ pub(crate) struct Running {
     /// It starts at random, short enough to type and for JavaScript to hold.
     next_id: AtomicU64,
     entries: Mutex<BTreeMap<u64, Arc<Entry>>>,
+    pub doubt: watch::Sender<bool>,
     count: Gauge,
     seconds: Histogram,
 }
@@ -95,32 +151,53 @@ impl Running {
             limits,
             next_id: (env.random() >> 24).into(),
             entries: Mutex::default(),
+            doubt: watch::Sender::new(false),
             count: env.metrics().gauge("sql_queries_running", "SQL queries that this node is running"),
             seconds: env.metrics().seconds("sql_query_seconds", "Time that SQL queries ran for"),
         }
     }
 
-    pub fn admit(self: &Arc<Self>, request: Request, origin: Origin, tenant: Arc<Tenant>) -> Result<Ticket> {
+    pub fn admit(
+        self: &Arc<Self>,
+        request: Request,
+        named: Vec<Named>,
+        origin: Origin,
+        tenant: Arc<Tenant>,
+    ) -> Result<Ticket> {
         let (mut entries, Limits { concurrent, time, .. }) = (self.entries.lock(), self.limits);
-        let has_few = || tenant.usage(|usage| usage.running_queries) < FEW_QUERIES.min(concurrent as u64);
+        let has_few = || tenant.admitted.load(Relaxed) < FEW_QUERIES.min(concurrent as u64);
         if entries.len() >= concurrent && (entries.len() >= 2 * concurrent || !has_few()) {
             tenant.usage(|usage| usage.refused_queries += 1);
             return Err(Error::Unavailable(format!(
                 "this node is already running its limit of {concurrent} queries"
             )));
         }
-        let is_of_flood =
-            entries.len() as u64 >= FLOOD && tenant.usage(|usage| usage.running_queries) >= FLOOD;
+        let is_of_flood = entries.len() as u64 >= FLOOD && tenant.admitted.load(Relaxed) >= FLOOD;
         if is_of_flood {
             self.env.give_way();
         }
         let id = self.next_id.fetch_add(1, Relaxed);
         let memory = tenant.memory.quota(self.limits.query_memory_bytes);
         memory.want_until(std::time::Instant::now() + time);
-        tenant.began_query();
+        tenant.admitted.fetch_add(1, Relaxed);
+        let (opened, doubt) =
+            (Mutex::new(Some(Vec::new())), origin.token.as_ref().map(|_| self.doubt.subscribe()));
         let (started, since, (ended, ending)) = (self.env.wall_nanos(), Instant::now(), Default::default());
-        let entry =
-            Entry { id, request, origin, tenant, started, since, memory, time_limit: time, ended, ending };
+        let entry = Entry {
+            id,
+            request,
+            origin,
+            tenant,
+            opened,
+            named,
+            doubt,
+            started,
+            since,
+            memory,
+            time_limit: time,
+            ended,
+            ending,
+        };
         let entry = entries.entry(id).or_insert(Arc::new(entry)).clone();
         self.count.inc();
         Ok(Ticket { running: self.clone(), entry, is_of_flood })
@@ -138,10 +215,13 @@ impl Drop for Ticket {
         running.entries.lock().remove(&entry.id);
         running.count.dec();
         running.seconds.observe(took.as_secs_f64());
-        entry.tenant.usage(|usage| {
-            usage.running_queries -= 1;
-            usage.query_seconds += took.as_secs_f64();
-        });
+        entry.tenant.admitted.fetch_sub(1, Relaxed);
+        for Opened { tenant, .. } in entry.opened.lock().take().into_iter().flatten() {
+            tenant.usage(|usage| {
+                usage.running_queries -= 1;
+                usage.query_seconds += took.as_secs_f64();
+            });
+        }
         if took >= running.limits.slow {
             tracing::warn!(
                 id = entry.id,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use windlass_catalog::records::{PEER_V2, PEER_V3};
-use windlass_catalog::{Catalog, TableSchema, Token};
+use windlass_catalog::{Catalog, Database, TableSchema, Token};
 use windlass_gather::NodeReply;
 pub use windlass_gather::message::SegmentInfo;
 use windlass_scan::{Frame, Scan};
@@ -30,8 +30,22 @@ pub struct Origin {
 }
 
 impl Origin {
+    /// Stands for the operator's token of the nodes' settings wherever tokens are named.
+    pub const OPERATOR: &str = "(operator)";
+
+    /// Which databases `catalog` lets it read.
+    pub(crate) fn may_read<'a>(&self, catalog: &'a Catalog) -> impl Fn(&str) -> bool + use<'a> {
+        let token = self.token.as_ref().map(|token| catalog.token(&token.hash));
+        move |database| match &token {
+            None => true,
+            Some(token) => {
+                token.as_ref().is_some_and(|it| catalog.is_granted(database, |name| it.may_read(name)))
+            }
+        }
+    }
+
     pub(crate) fn token_name(&self) -> &str {
-        self.token.as_ref().map_or("(operator)", |token| &token.name)
+        self.token.as_ref().map_or(Self::OPERATOR, |token| &token.name)
     }
 }
 
@@ -40,6 +54,12 @@ impl Origin {
 pub trait Source: Send + Sync {
     fn origin(&self) -> Origin {
         Origin::default()
+    }
+
+    /// The database whose share of the node a query on `name` takes: the one that is known by that name without asking
+    /// anybody, if the sender may read it.
+    fn tenant(&self, _name: &str) -> Option<Arc<Database>> {
+        None
     }
 
     /// A view that holds every write acknowledged before this call.

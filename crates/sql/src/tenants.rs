@@ -9,10 +9,11 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use windlass_base::HashMap;
+use windlass_base::{DatabaseId, HashMap};
+use windlass_catalog::Database;
 use windlass_quota::Pool;
 
-/// Anybody can name a database that does not exist, so past this many the idler half are forgotten.
+/// Databases come and go, so past this many the idler half are forgotten.
 const MAX_TENANTS: usize = 16_384;
 /// No database has a longer name.
 const MAX_NAME_BYTES: usize = 1024;
@@ -23,12 +24,33 @@ const STARTING_AT_ONCE: usize = 16;
 const FLOODING_AT_ONCE: usize = 16;
 const RECENT: Duration = Duration::from_secs(60);
 
+/// Whose share a request takes.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Account {
+    /// By its ID, since a name passes to the next tenant. Nodes before release 0.6.0 ask by the name.
+    Database(DatabaseId, Arc<str>),
+    /// For queries that name no database which their sender may read. It is in no report.
+    Other(Box<str>),
+}
+
+impl Account {
+    pub fn of(database: &Database) -> Self {
+        Self::Database(database.id, database.name.clone())
+    }
+
+    pub fn other(name: &str) -> Self {
+        Self::Other(name[..name.floor_char_boundary(MAX_NAME_BYTES)].into())
+    }
+}
+
 pub(crate) struct Tenant {
     /// Its place in fair queues.
     pub key: u64,
     pub memory: Pool,
     pub starting: Arc<Semaphore>,
     pub flooding: Arc<Semaphore>,
+    /// How many running queries take its share. Its usage counts those that read it.
+    pub admitted: AtomicU64,
     used: Mutex<(Usage, Instant)>,
 }
 
@@ -103,38 +125,38 @@ impl Tenant {
 pub struct Tenants {
     memory: Pool,
     last_key: AtomicU64,
-    by_name: RwLock<HashMap<Box<str>, Arc<Tenant>>>,
+    by_account: RwLock<HashMap<Account, Arc<Tenant>>>,
 }
 
 impl Tenants {
     pub(crate) fn new(memory_bytes: usize) -> Self {
-        Self { memory: Pool::new(memory_bytes), last_key: 0.into(), by_name: RwLock::default() }
+        Self { memory: Pool::new(memory_bytes), last_key: 0.into(), by_account: RwLock::default() }
     }
 
-    pub(crate) fn get(&self, database: &str) -> Arc<Tenant> {
-        let database = &database[..database.floor_char_boundary(MAX_NAME_BYTES)];
-        if let Some(tenant) = self.by_name.read().get(database) {
+    pub(crate) fn get(&self, account: Account) -> Arc<Tenant> {
+        if let Some(tenant) = self.by_account.read().get(&account) {
             return tenant.clone();
         }
-        let mut by_name = self.by_name.write();
-        if by_name.len() >= MAX_TENANTS {
-            let mut times: Vec<_> = by_name.values().map(|tenant| tenant.used.lock().1).collect();
+        let mut by_account = self.by_account.write();
+        if by_account.len() >= MAX_TENANTS {
+            let mut times: Vec<_> = by_account.values().map(|tenant| tenant.used.lock().1).collect();
             let middle = *times.select_nth_unstable(MAX_TENANTS / 2).1;
-            by_name.retain(|_, tenant| Arc::strong_count(tenant) > 1 || tenant.used.lock().1 > middle);
+            by_account.retain(|_, tenant| Arc::strong_count(tenant) > 1 || tenant.used.lock().1 > middle);
         }
         let new = || Tenant {
             key: self.last_key.fetch_add(1, Relaxed),
             memory: self.memory.for_tenant(),
             flooding: Arc::new(Semaphore::new(FLOODING_AT_ONCE)),
             starting: Arc::new(Semaphore::new(STARTING_AT_ONCE)),
+            admitted: 0.into(),
             used: Mutex::new((Usage::default(), Instant::now())),
         };
-        by_name.entry(database.into()).or_insert_with(|| Arc::new(new())).clone()
+        by_account.entry(account).or_insert_with(|| Arc::new(new())).clone()
     }
 
     /// Counts a write.
-    pub fn wrote(&self, database: &str, write: WriteUsage) {
-        self.get(database).usage(|usage| {
+    pub fn wrote(&self, database: &Database, write: WriteUsage) {
+        self.get(Account::of(database)).usage(|usage| {
             usage.writes += 1;
             usage.refused_writes += u64::from(write.refused);
             usage.written_bytes += write.bytes;
@@ -144,11 +166,15 @@ impl Tenants {
         });
     }
 
-    pub(crate) fn all(&self) -> Vec<(String, Usage)> {
+    pub(crate) fn all(&self) -> Vec<(DatabaseId, Arc<str>, Usage)> {
         let of = |tenant: &Tenant| {
             let query_memory_bytes = tenant.memory.used_by_tenant() as u64;
             Usage { query_memory_bytes, ..tenant.usage(|usage| usage.clone()) }
         };
-        self.by_name.read().iter().map(|(name, tenant)| (name.to_string(), of(tenant))).collect()
+        let row = |(account, tenant): (&Account, &Arc<Tenant>)| match account {
+            Account::Database(id, name) => Some((*id, name.clone(), of(tenant))),
+            Account::Other(_) => None,
+        };
+        self.by_account.read().iter().filter_map(row).collect()
     }
 }

@@ -1,6 +1,7 @@
 //! From text to statements.
 
 mod lexer;
+mod names;
 mod parser;
 mod pattern;
 mod statements;

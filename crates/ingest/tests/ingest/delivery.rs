@@ -169,7 +169,13 @@ async fn time_spent_before_the_receiver_counts_against_a_write() {
         let began = Instant::now();
         let outcome = it
             .receiver
-            .write_after(Duration::from_secs(waited), Target::Database("db"), "m a=1".into(), options)
+            .write_after(
+                Duration::from_secs(waited),
+                Target::Database("db"),
+                windlass_ingest::ANYWHERE,
+                "m a=1".into(),
+                options,
+            )
             .await;
         assert!(matches!(outcome, Outcome::Unavailable(_)));
         assert_eq!(began.elapsed().as_secs(), left);

@@ -7,18 +7,20 @@ use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_catalog::records::{DATABASE_LIMIT, DEED, DEFAULT_POLICY, HOLD, ROLL};
 use windlass_catalog::{Catalog, Change, Deed, Intent, Quota, RollupChange, Scope, Token};
 use windlass_log::Log;
+use windlass_node::Session;
 
 use super::cluster::timestamp;
 use super::configure::retention::Period;
-use crate::Server;
 use crate::access::Caller;
+use crate::error::ApiResult;
+use crate::{Server, patiently};
 
 /// Every node holds the latest deeds, so each text in one is cut to about this.
 const MAX_TEXT_BYTES: usize = 256;
 
 tokio::task_local! {
-    /// A deed with only its author filled in.
-    static AUTHOR: Deed;
+    /// With a deed that has only its author filled in.
+    static AUTHOR: (Caller, Deed);
 }
 
 /// Runs `work`, and puts down to `caller` the changes that it commits.
@@ -30,13 +32,22 @@ pub(super) async fn on_behalf_of<T>(
 ) -> T {
     let token = if let Caller::Scoped(token) = caller { token.name.clone() } else { String::new() };
     let address = address.map(|address| address.to_string()).unwrap_or_default();
-    AUTHOR.scope(Deed { time: server.env.wall_nanos(), token, address, ..Deed::default() }, work).await
+    let deed = Deed { time: server.env.wall_nanos(), token, address, ..Deed::default() };
+    AUTHOR.scope((caller.clone(), deed), work).await
+}
+
+/// Asked before each commit, since a request's body or its earlier statements may have outlasted its token.
+pub(super) async fn confirm_author(session: &Session) -> ApiResult<()> {
+    let Ok(caller @ Caller::Scoped(_)) = AUTHOR.try_with(|(caller, _)| caller.clone()) else { return Ok(()) };
+    caller.confirm(session, &*patiently(session.log.fresh()).await?).map(drop)
 }
 
 /// Adds its deed to an intent, if the level allows.
 pub(super) async fn sign(log: &Log, mut intent: Intent) -> Intent {
     let catalog = log.current();
-    let Some(mut deed) = AUTHOR.try_with(Deed::clone).ok().filter(|_| catalog.level() >= DEED.level()) else {
+    let Some(mut deed) =
+        AUTHOR.try_with(|(_, deed)| deed.clone()).ok().filter(|_| catalog.level() >= DEED.level())
+    else {
         return intent;
     };
     for change in &intent.changes {

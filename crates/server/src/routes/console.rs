@@ -20,8 +20,9 @@ use windlass_sql::{Answer, Ask, Encoder, Format, Report};
 use super::Shared;
 use super::input::Document;
 use crate::Server;
-use crate::access::{Caller, Reading};
+use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
+use crate::reading::Reading;
 
 /// Nothing inline and nothing from elsewhere may run. Other nodes are only asked for data.
 const POLICY: &str =
@@ -93,11 +94,12 @@ pub(super) async fn allow_other_origins(request: Request, next: Next) -> Respons
 
 /// The running queries, and what each database uses.
 pub(super) async fn activity(State(server): Shared) -> ApiResult<Json<Report>> {
-    let (queries, usage) = tokio::try_join!(
+    let (mut queries, usage) = tokio::try_join!(
         super::queries::ask(&server, Ask::Queries),
-        super::queries::ask(&server, Ask::Usage)
+        super::queries::ask(&server, Ask::Usage { by_id: true })
     )?;
-    Ok(Json(Report { usage: usage.usage, ..queries }))
+    queries.usage = usage.named(&server.session().await?.log.current()).usage;
+    Ok(Json(queries))
 }
 
 /// The bundled store's own table of its processes, or null for any other store.

@@ -13,7 +13,8 @@ use tower::ServiceExt;
 use windlass_base::Budget;
 
 use super::Shared;
-use crate::access::{Caller, Confirm, Reading};
+use crate::access::{Caller, Confirm};
+use crate::reading::Reading;
 use crate::traffic::Kind;
 
 /// All the messages of one call. It has room for the longest query, escaped as JSON.
@@ -39,6 +40,7 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     if is_query {
         let status = match Status::from_header_map(response.headers()).map(|status| status.code()) {
             None | Some(Code::Ok) => StatusCode::OK,
+            Some(Code::Unauthenticated) => StatusCode::UNAUTHORIZED,
             Some(Code::PermissionDenied) => StatusCode::FORBIDDEN,
             Some(Code::NotFound) => StatusCode::NOT_FOUND,
             Some(Code::Unavailable) => StatusCode::SERVICE_UNAVAILABLE,

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
-use axum::http::{HeaderValue, Method, Request, Version, header};
+use axum::http::{HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::Response;
 use hyper::body::{Frame, Incoming};
 use tower::ServiceExt;
@@ -52,6 +52,13 @@ impl Routes {
                     response
                 }
             };
+            // A browser would keep answers on its disk after their reader has signed out.
+            if response.status() != StatusCode::NO_CONTENT {
+                response
+                    .headers_mut()
+                    .entry(header::CACHE_CONTROL)
+                    .or_insert(HeaderValue::from_static("no-store"));
+            }
             // Moves clients off their kept-alive connections while that is harmless. Closing an idle connection
             // later would race with its next request.
             if (server.is_draining() || server.slots.are_scarce()) && exchange.version < Version::HTTP_2 {

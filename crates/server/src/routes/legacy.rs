@@ -19,8 +19,9 @@ use super::configure::databases::drop_family;
 use super::configure::{create, retention};
 use super::input::{form, parameters, small_body};
 use crate::Server;
-use crate::access::{Caller, Reading};
+use crate::access::{Caller, WritePermit};
 use crate::error::{ApiError, ApiResult};
+use crate::reading::Reading;
 use crate::traffic::Kind;
 
 pub(super) async fn query(
@@ -77,7 +78,8 @@ pub(super) async fn write_target(
         Policy::Default => catalog.resolve(database, None),
         Policy::Named(policy) => catalog.resolve(database, Some(policy)),
     };
-    let mut catalog = server.session().await?.log.current();
+    let session = server.session().await?;
+    let mut catalog = session.log.current();
     let mut name = resolve(&catalog);
     // Another node may just have made this database, or changed its default.
     let has_default = matches!(policy, Policy::Default) && catalog.default_policy(database).is_some();
@@ -85,7 +87,7 @@ pub(super) async fn write_target(
         catalog = server.fresh().await?.1;
         name = resolve(&catalog);
     }
-    caller.check_write(&catalog, &name)?;
+    caller.confirm(&session, &catalog)?.check_write(&name)?;
     match catalog.check_new_database(&name) {
         Err(gate @ Refusal::Gated(_)) => Err(ApiError::unavailable(gate)),
         checked => checked.map(|()| name).map_err(ApiError::invalid),
@@ -100,12 +102,13 @@ impl From<ApiError> for Failure {
 
 #[async_trait]
 impl Host for Reading {
-    fn may_read(&self, catalog: &Catalog, database: &str) -> bool {
-        self.caller.may_read(catalog, database)
+    fn readable<'a>(&self, catalog: &'a Catalog) -> Outcome<Vec<&'a str>> {
+        let rights = self.caller.rights(catalog)?;
+        Ok(catalog.listed_databases().map(|it| &*it.name).filter(|name| rights.may_read(name)).collect())
     }
 
     fn check_write(&self, catalog: &Catalog, database: &str) -> Outcome<()> {
-        Ok(self.caller.check_write(catalog, database)?)
+        Ok(self.caller.rights(catalog)?.check_write(database)?)
     }
 
     fn check_operator(&self) -> Outcome<()> {
@@ -113,7 +116,9 @@ impl Host for Reading {
     }
 
     async fn catalog(&self) -> Outcome<Arc<Catalog>> {
-        Ok(self.server.fresh().await?.1)
+        let (session, catalog) = self.server.fresh().await?;
+        self.caller.confirm(&session, &catalog)?;
+        Ok(catalog)
     }
 
     async fn commit(&self, changes: Vec<Change>) -> Outcome<()> {
@@ -142,14 +147,16 @@ impl Host for Reading {
 
     async fn write(&self, target: &str, lines: Bytes) -> Outcome<()> {
         let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
-        let refusal = match self
-            .server
-            .session()
-            .await?
+        let (session, leave) = (self.server.session().await?, WritePermit::new(&self.caller));
+        let permit = &leave.in_session(&session).await?;
+        let written = session
             .receiver
-            .write_after(Duration::ZERO, Target::Database(target), lines, options)
-            .await
-        {
+            .write_after(Duration::ZERO, Target::Database(target), permit, lines, options)
+            .await;
+        if leave.was_refused() {
+            self.caller.confirm(&session, &session.log.current())?.check_write(target)?;
+        }
+        let refusal = match written {
             Written::Saved => return Ok(()),
             Written::Refused { lines, count } => {
                 ApiError::invalid(format!("partial write: {count} rows were refused: {}", lines[0].reason))

@@ -9,6 +9,7 @@ mod front;
 mod holds;
 mod input;
 mod legacy;
+mod links;
 mod observe;
 mod queries;
 mod query;
@@ -28,6 +29,7 @@ use windlass_log::CommitError;
 use windlass_node::Session;
 
 pub(crate) use self::front::Routes;
+pub(crate) use self::links::Links;
 use crate::access::{Caller, Confirm};
 use crate::error::{ApiError, ApiResult};
 use crate::{CATALOG_PATIENCE, Server};
@@ -58,6 +60,7 @@ fn router(server: Arc<Server>) -> Router {
         .route("/api/upgrade/holds", axum::routing::put(holds::put).delete(holds::end))
         .route("/api/upgrade/roll", get(holds::roll).put(holds::save_roll))
         .route("/api/console/activity", get(console::activity))
+        .route("/api/console/link", post(links::make))
         .route("/api/console/store", get(console::store))
         .route("/api/queries", get(queries::list))
         .route("/api/queries/{id}", axum::routing::delete(queries::kill))
@@ -67,6 +70,7 @@ fn router(server: Arc<Server>) -> Router {
         .route("/health", get(observe::health))
         .route("/ready", get(observe::ready))
         .route("/ping", get(observe::ping).post(observe::ping))
+        .route("/api/console/sign-in", post(links::sign_in))
         // It checks the token itself, because it must word the refusal for gRPC.
         .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))
         .merge(for_any_token.route_layer(guard(Need::AnyToken)))
@@ -105,10 +109,12 @@ async fn unknown_method(server: Shared, request: Request) -> ApiError {
 }
 
 async fn commit(session: &Session, intent: impl Into<Intent>) -> ApiResult<Arc<Catalog>> {
+    audit::confirm_author(session).await?;
     outcome(async { session.log.commit(audit::sign(&session.log, intent.into()).await).await }).await
 }
 
 async fn commit_unsigned(session: &Session, intent: impl Into<Intent>) -> ApiResult<Arc<Catalog>> {
+    audit::confirm_author(session).await?;
     outcome(session.log.commit(intent.into())).await
 }
 

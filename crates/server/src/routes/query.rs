@@ -14,8 +14,9 @@ use windlass_influxql::InfluxQl;
 use windlass_sql::{Format, Params};
 
 use super::input::{Document, parameters};
-use crate::access::{Caller, Confirm, Reading};
+use crate::access::{Caller, Confirm};
 use crate::error::{ApiError, ApiResult};
+use crate::reading::Reading;
 use crate::traffic::Kind;
 use crate::{Server, referral};
 

@@ -14,7 +14,7 @@ use windlass_sql::WriteUsage;
 use super::input::parameters;
 use super::legacy::{Policy, write_target};
 use crate::Server;
-use crate::access::{Caller, Confirm};
+use crate::access::{Caller, Confirm, WritePermit};
 use crate::body::{LARGE_BYTES, Sent, Unread};
 use crate::error::{ApiError, ApiResult};
 use crate::listener::Exchange;
@@ -70,13 +70,22 @@ pub(super) async fn respond(
         let policy = if api == Api::V1 { Policy::of(rp.as_deref()) } else { Policy::InName };
         let database = write_target(server, &caller, &named, policy).await?;
         let means_default = matches!(policy, Policy::Default) && database == named;
-        let mut usage = WriteUsage::default();
-        let write = Write { api, head, exchange, database: &database, means_default, options };
+        let (mut usage, permit) = (WriteUsage::default(), WritePermit::new(&caller));
+        let write =
+            Write { api, head, exchange, permit: &permit, database: &database, means_default, options };
         let saved = write.save(server, body, &mut usage).await;
-        server
-            .engine
-            .usage()
-            .wrote(&database, WriteUsage { refused: saved.is_err(), cpu: meter.total(), ..usage });
+        if permit.was_refused() {
+            // Unless only the default policy has changed, and the write can be sent again, this is a 401 or a 403.
+            if saved.as_ref().is_err_and(|refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE) {
+                write_target(server, &caller, &named, policy).await?;
+            }
+        } else if let Some(catalog) = server.node.session().map(|session| session.log.current())
+            && let Some(written) = catalog.database_meant(&database)
+            && caller.rights(&catalog).is_ok_and(|rights| rights.check_write(&database).is_ok())
+        {
+            let usage = WriteUsage { refused: saved.is_err(), cpu: meter.total(), ..usage };
+            server.engine.usage().wrote(written, usage);
+        }
         saved
     };
     let response = match written.await {
@@ -98,6 +107,7 @@ struct Write<'a> {
     api: Api,
     head: &'a Parts,
     exchange: &'a Exchange,
+    permit: &'a WritePermit<'a>,
     database: &'a str,
     /// It names no policy, and this node has heard of no default but `autogen`.
     means_default: bool,
@@ -106,7 +116,7 @@ struct Write<'a> {
 
 impl Write<'_> {
     async fn save(self, server: &Server, body: Sent, usage: &mut WriteUsage) -> ApiResult<()> {
-        let Self { api, head, exchange, database, means_default, options } = self;
+        let Self { api, head, exchange, permit, database, means_default, options } = self;
         let mut ticket = server.admission.enter(database, body.can_wait(head.version)).await?;
         // A write has one time limit. All but the time that its body takes to arrive counts against it.
         let waited = exchange.arrived.elapsed();
@@ -122,6 +132,7 @@ impl Write<'_> {
         let gives_way = || bytes >= FLOOD_BYTES && server.env.is_giving_way();
         let _aside = if bytes >= LARGE_BYTES || gives_way() { Some(step_aside().await) } else { None };
         let session = server.session().await?;
+        let permit = &permit.in_session(&session).await?;
         // Its client may since have written a newer value through another node, which this one would replace.
         if exchange.connection.is_abandoned().await {
             return Err(ApiError::unavailable("the client has closed the connection, so nothing was saved"));
@@ -129,7 +140,7 @@ impl Write<'_> {
         let target = if means_default { Target::DefaultOf(database) } else { Target::Database(database) };
         let (receiver, sent) = (&session.receiver, server.bodies.as_sent(&received));
         usage.bytes = bytes as u64;
-        let outcome = match receiver.refer(waited + read.elapsed(), target, sent, options).await {
+        let outcome = match receiver.refer(waited + read.elapsed(), target, permit, sent, options).await {
             Some(outcome) => outcome,
             None => {
                 let text = server.bodies.open(received)?;
@@ -138,7 +149,7 @@ impl Write<'_> {
                 if api == Api::V1 && windlass_line::first_line(&text).is_none() {
                     return Ok(());
                 }
-                receiver.write_after(waited + read.elapsed(), target, text, options).await
+                receiver.write_after(waited + read.elapsed(), target, permit, text, options).await
             }
         };
         match outcome {

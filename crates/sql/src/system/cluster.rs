@@ -9,7 +9,7 @@ use windlass_catalog::{Position, Shard};
 use super::{Asked, Definition, Rows, all_at_once};
 use crate::session::Session;
 use crate::table::TIME_TYPE;
-use crate::{Ask, Error, Report};
+use crate::{Ask, Error, Origin, Report};
 
 pub(super) static TABLES: [Definition; 6] = [
     Definition {
@@ -179,20 +179,20 @@ fn segments(session: Arc<Session>, _: &Asked) -> Rows {
     })
 }
 
-/// A query's text can hold data, so it is shown only to those who can read the same database.
 fn queries(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
+        let (catalog, asker) = (session.view.catalog(), &session.admitted);
+        let database = catalog.database_meant(&asker.request.database);
         let running = session.engine.running.list().into_iter();
-        let rows = running.filter(|query| query.request.database == session.admitted.request.database).map(
-            |query| {
-                vec![
-                    number(query.id),
-                    query.request.sql.as_str().into(),
-                    time(query.started),
-                    number(query.memory.used() as u64),
-                ]
-            },
-        );
+        let here = running.filter(|query| database.is_some_and(|database| query.reads(database.id)));
+        let rows = here.filter(|query| query.is_shown_to(&asker.origin, &catalog)).map(|query| {
+            vec![
+                number(query.id),
+                query.request.sql.as_str().into(),
+                time(query.started),
+                number(query.memory.used() as u64),
+            ]
+        });
         Ok(rows.collect())
     })
 }
@@ -200,11 +200,12 @@ fn queries(session: Arc<Session>, _: &Asked) -> Rows {
 /// Of the whole cluster, for each database that the caller may read.
 fn usage(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
-        let mut report = Report::of_all(session.view.ask_every_node(Ask::Usage.encode()).await);
+        let (catalog, ask) = (session.view.catalog(), Ask::Usage { by_id: true });
+        let mut report = Report::of_all(session.view.ask_every_node(ask.encode()).await).named(&catalog);
         let silent = report.silent_nodes.into_keys().reduce(|names, name| format!("{names}, {name}"));
-        let (catalog, token) = (session.view.catalog(), &session.admitted.origin.token);
+        let may_read = session.admitted.origin.may_read(&catalog);
         let names = catalog.listed_databases().map(|database| &*database.name);
-        let rows = names.filter(|name| token.as_ref().is_none_or(|token| token.may_read(name))).map(|name| {
+        let rows = names.filter(|name| may_read(name)).map(|name| {
             let usage = report.usage.remove(name).unwrap_or_default();
             vec![
                 name.into(),
@@ -236,7 +237,7 @@ fn audit(session: Arc<Session>, _: &Asked) -> Rows {
         let text = |text: String| ScalarValue::Utf8((!text.is_empty()).then_some(text));
         let catalog = session.view.catalog();
         let rows = catalog.deeds().map(|deed| {
-            let token = if deed.token.is_empty() { "(operator)".into() } else { deed.token };
+            let token = if deed.token.is_empty() { Origin::OPERATOR.into() } else { deed.token };
             let texts = [token, deed.address, deed.action, deed.database, deed.table, deed.detail];
             [time(deed.time)].into_iter().chain(texts.map(text)).collect()
         });

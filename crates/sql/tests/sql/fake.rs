@@ -1,15 +1,16 @@
 //! A database in memory that answers scans in the most obvious way, from three shards.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::Value;
 use windlass_base::{ClusterId, ColumnId, ColumnKind, DatabaseId, Env, TableId};
-use windlass_catalog::{Catalog, TableSchema};
+use windlass_catalog::records::TOKEN;
+use windlass_catalog::{Catalog, Change, Draft, Entry, NodeInfo, TableSchema};
 use windlass_scan::{
     Aggregate, Column, Datum, Formula, Frame, Function, Groups, Merger, Moments, Output, Scan, Stretch, Top,
     as_float,
@@ -163,8 +164,24 @@ fn field(text: &str) -> (ColumnKind, u64) {
     }
 }
 
+/// It has the database, and none of its tables.
+static CATALOG: LazyLock<Arc<Catalog>> = LazyLock::new(|| {
+    let (cluster, level, mut no_parts) = (ClusterId::default(), TOKEN.level(), |_| None);
+    let founded = Catalog::empty(cluster).apply(&Entry::genesis(cluster, level, 0), level).unwrap();
+    let mut draft = Draft::new(&founded, Default::default(), &mut no_parts);
+    let node = NodeInfo { name: "node".into(), ..NodeInfo::default() };
+    draft.admit(None, &Change::Join { node, follows: None, level, joined_at: 0, nonce: 0 }.into());
+    let member = draft.catalog().members().next().map(|member| member.incarnation);
+    draft.admit(member, &Change::EnsureDatabase { name: "db".into() }.into());
+    Arc::new(draft.catalog().clone())
+});
+
 #[async_trait]
 impl Source for Database {
+    fn tenant(&self, name: &str) -> Option<Arc<windlass_catalog::Database>> {
+        CATALOG.database_named(name).cloned()
+    }
+
     async fn open(&self, database: &str) -> Result<Box<dyn View>> {
         if database != "db" {
             return Err(Error::DatabaseNotFound(database.into()));
@@ -185,7 +202,7 @@ impl Drop for FakeView {
 #[async_trait]
 impl View for FakeView {
     fn catalog(&self) -> Arc<Catalog> {
-        Arc::new(Catalog::empty(ClusterId::default()))
+        CATALOG.clone()
     }
 
     fn has_formulas(&self) -> bool {

@@ -48,7 +48,10 @@ fn a_write_that_names_no_policy_goes_to_the_first_default() {
                 let outcome = it.on(RECEIVER, async move |session| {
                     let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
                     let (target, body) = (Target::DefaultOf(TABLE.database), format!("{table} kw=1"));
-                    session.receiver.write_after(Duration::ZERO, target, body.into(), options).await
+                    session
+                        .receiver
+                        .write_after(Duration::ZERO, target, windlass_ingest::ANYWHERE, body.into(), options)
+                        .await
                 });
                 assert_eq!(outcome.await, Some(Outcome::Saved));
                 let tables = |name| it.catalog().database_named(name).unwrap().table_count;

@@ -50,9 +50,10 @@ pub(super) async fn list(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
 ) -> ApiResult<Json<Value>> {
-    let (_, catalog) = server.fresh().await?;
+    let (session, catalog) = server.fresh().await?;
+    let rights = caller.confirm(&session, &catalog)?;
     let mut databases: Vec<_> =
-        catalog.listed_databases().filter(|database| caller.may_read(&catalog, &database.name)).collect();
+        catalog.listed_databases().filter(|database| rights.may_read(&database.name)).collect();
     databases.sort_by_key(|database| &database.name);
     let row = |database: &Arc<Database>| {
         let mut row = json!({"iox::database": database.name, "tables": database.table_count});

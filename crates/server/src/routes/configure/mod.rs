@@ -63,8 +63,18 @@ async fn find_table(
     name: &str,
 ) -> ApiResult<(Arc<Session>, Arc<TableSchema>)> {
     let (session, catalog) = server.fresh().await?;
-    let table = patiently(session.log.table(database_named(&catalog, database)?.id, name)).await?;
-    Ok((session, table.ok_or_else(|| ApiError::not_found(format!("table not found: {name}")))?))
+    let table = table_named(&session, &catalog, database, name).await?;
+    Ok((session, table))
+}
+
+async fn table_named(
+    session: &Session,
+    catalog: &Catalog,
+    database: &str,
+    name: &str,
+) -> ApiResult<Arc<TableSchema>> {
+    let table = patiently(session.log.table(database_named(catalog, database)?.id, name)).await?;
+    table.ok_or_else(|| ApiError::not_found(format!("table not found: {name}")))
 }
 
 fn column_named<'a>(table: &'a TableSchema, name: &str) -> ApiResult<Column<'a>> {

@@ -61,7 +61,7 @@ pub(super) async fn list(
     Parameters(named): Parameters<DatabaseName>,
 ) -> ApiResult<Json<Value>> {
     let (session, catalog) = server.fresh().await?;
-    caller.check_read(&catalog, &named.db)?;
+    caller.confirm(&session, &catalog)?.check_read(&named.db)?;
     let (database, mut rows) = (database_named(&catalog, &named.db)?, Vec::new());
     for rollup in database.listed_rollups() {
         let mut tables = Vec::new();

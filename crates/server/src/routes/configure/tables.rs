@@ -10,17 +10,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use windlass_base::{ColumnId, ColumnKind};
-use windlass_catalog::{Change, Column, Database, Note};
+use windlass_catalog::{Catalog, Change, Column, Database, Note};
 use windlass_node::Session;
 
 use super::retention::Period;
 use super::undo::{Dropped, destroy, purge};
-use super::{TableRemoval, create, database_named, find_table};
+use super::{TableRemoval, create, database_named, find_table, table_named};
 use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
+use crate::patiently;
 use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
-use crate::{Server, patiently};
 
 const CONCURRENT_LISTINGS: usize = 16;
 const TYPE_NAMES: [(&str, ColumnKind); 6] = [
@@ -70,18 +70,17 @@ pub(super) async fn list(
     Parameters(Selection { db, table }): Parameters<Selection>,
 ) -> ApiResult {
     let (session, catalog) = server.fresh().await?;
-    db.iter().try_for_each(|database| caller.check_read(&catalog, database))?;
+    let rights = caller.confirm(&session, &catalog)?;
+    db.iter().try_for_each(|database| rights.check_read(database))?;
     if let Some(table) = table {
         let database = db.ok_or_else(|| ApiError::invalid("name the database with ?db="))?;
-        return Ok(Json([describe(&server, &database, &table).await?]).into_response());
+        return Ok(Json([describe(&session, &catalog, &database, &table).await?]).into_response());
     }
     let databases: Vec<_> = match db {
         Some(name) => vec![database_named(&catalog, &name)?.clone()],
-        None => catalog
-            .listed_databases()
-            .filter(|database| caller.may_read(&catalog, &database.name))
-            .cloned()
-            .collect(),
+        None => {
+            catalog.listed_databases().filter(|database| rights.may_read(&database.name)).cloned().collect()
+        }
     };
     let listings = stream::iter(databases).map(|database| tables_of(&session, database));
     let mut tables: Vec<_> = listings.buffer_unordered(CONCURRENT_LISTINGS).try_concat().await?;
@@ -98,8 +97,8 @@ async fn tables_of(session: &Session, database: Arc<Database>) -> ApiResult<Vec<
     Ok(directory.iter().map(|(name, _)| Listed { db: database.name.clone(), table: name.clone() }).collect())
 }
 
-async fn describe(server: &Server, database: &str, name: &str) -> ApiResult<Value> {
-    let (session, table) = find_table(server, database, name).await?;
+async fn describe(session: &Session, catalog: &Catalog, database: &str, name: &str) -> ApiResult<Value> {
+    let table = table_named(session, catalog, database, name).await?;
     let annotated = |mut object: Value, column: Option<ColumnId>| {
         for (key, note) in [("description", Note::Description), ("unit", Note::Unit)] {
             table.note(note, column).into_iter().for_each(|text| object[key] = text.into());

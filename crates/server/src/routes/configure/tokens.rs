@@ -6,6 +6,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_catalog::{Change, Grant, Terms, Token};
+use windlass_sql::Origin;
 
 use crate::access::{self, Caller};
 use crate::error::{ApiError, ApiResult};
@@ -87,9 +88,16 @@ pub(super) async fn create(
     Extension(caller): Extension<Caller>,
     Document(new): Document<NewToken>,
 ) -> ApiResult<(StatusCode, Json<Value>)> {
-    let (secret, hash) = access::mint();
+    if new.token_name == Origin::OPERATOR {
+        let message = format!(
+            "{} is what the audit trail calls the nodes' own token: choose another name",
+            new.token_name
+        );
+        return Err(ApiError::invalid(message));
+    }
+    let ((secret, hash), session) = (access::mint(), server.session().await?);
     let grants = new.permissions.into_iter().flat_map(Permission::grants).collect();
-    let created_at = server.env.wall_nanos();
+    let created_at = access::token_time(&session).await?;
     let expires_at =
         new.expiry_secs.map(|seconds| created_at.saturating_add(i64::from(seconds) * 1_000_000_000));
     if let Caller::Scoped(maker) = &caller
@@ -101,7 +109,7 @@ pub(super) async fn create(
     let terms = Terms { operator: new.operator, expires_at, ..Terms::default() };
     let token = Token { name: new.token_name, hash, grants, created_at, terms };
     let mut described = describe(&token);
-    commit(&*server.session().await?, token.creation()).await?;
+    commit(&session, token.creation()).await?;
     described["token"] = secret.into();
     Ok((StatusCode::CREATED, Json(described)))
 }

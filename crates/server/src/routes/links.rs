@@ -1,0 +1,51 @@
+//! Links that sign in to the console once.
+//!
+//! A browser keeps every address that it has opened, fragment and all, and no page can take one out of its history. So a
+//! link holds a code, which the node that made it exchanges for the token a single time.
+
+use std::collections::VecDeque;
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use subtle::ConstantTimeEq;
+
+use super::Shared;
+use super::input::Document;
+use crate::auth;
+use crate::error::{ApiError, ApiResult};
+
+/// Past this many, the oldest is forgotten.
+const MAX_UNUSED: usize = 16;
+
+/// The codes that have not been used, each with its token.
+#[derive(Default)]
+pub(crate) struct Links(Mutex<VecDeque<(String, String)>>);
+
+#[derive(Deserialize, Serialize)]
+pub(super) struct Link {
+    code: String,
+}
+
+/// Makes a code for the request's own token.
+pub(super) async fn make(State(server): Shared, request: Request) -> Json<Link> {
+    let token = auth::presented(request.headers(), request.uri()).expect("the request was let in");
+    let (code, mut unused) = (hex::encode(rand::random::<[u8; 24]>()), server.links.0.lock());
+    unused.truncate(MAX_UNUSED - 1);
+    unused.push_front((code.clone(), String::from_utf8_lossy(&token).into()));
+    Json(Link { code })
+}
+
+pub(super) async fn sign_in(State(server): Shared, Document(link): Document<Link>) -> ApiResult<Json<Value>> {
+    let mut unused = server.links.0.lock();
+    let place = unused.iter().position(|(code, _)| code.as_bytes().ct_eq(link.code.as_bytes()).into());
+    match place.and_then(|place| unused.remove(place)) {
+        Some((_, token)) => Ok(Json(json!({"token": token}))),
+        None => {
+            Err(ApiError::new(StatusCode::UNAUTHORIZED, "the link has been used, or its node has restarted"))
+        }
+    }
+}
