@@ -67,10 +67,15 @@ pub fn as_float(kind: ColumnKind, word: u64) -> f64 {
 }
 
 impl Datum<'_> {
-    /// Orders two values of one kind, with NULL least.
+    /// Orders two values of one kind, with NULL least. The two zeros of a float are equal.
     #[inline]
     pub fn compare(self, other: Datum<'_>, kind: ColumnKind) -> Ordering {
         match (self, other) {
+            (Self::Word(left), Datum::Word(right))
+                if kind == ColumnKind::Float && (left | right) << 1 == 0 =>
+            {
+                Ordering::Equal
+            }
             (Self::Word(left), Datum::Word(right)) => rank(kind, left).cmp(&rank(kind, right)),
             (Self::Text(left), Datum::Text(right)) => left.cmp(right),
             _ => (self != Self::Null).cmp(&(other != Datum::Null)),

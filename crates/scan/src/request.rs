@@ -97,7 +97,8 @@ pub enum Aggregate {
 }
 
 /// An aggregate of one column. Each skips NULLs, and is NULL if nothing is left, unless it says
-/// otherwise. Floats are ordered as by [`f64::total_cmp`], and text by its bytes.
+/// otherwise. Floats are ordered as by [`f64::total_cmp`], but that the two zeros tie where a time can decide. Text is
+/// ordered by its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Function {
     /// An integer, never NULL.

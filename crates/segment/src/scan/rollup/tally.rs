@@ -76,7 +76,8 @@ impl Tally {
             let order = |&a: &usize, &b: &usize| cells.datum(a).compare(cells.datum(b), kind);
             [values.clone().min_by(order), values.clone().min_by(|a, b| order(b, a))]
         } else {
-            let place = |end| words.iter().position(|&word| word == end).map(|at| values.start + at);
+            let is = |word, end| Datum::Word(word).compare(Datum::Word(end), kind).is_eq();
+            let place = |end| words.iter().position(|&word| is(word, end)).map(|at| values.start + at);
             <[_; 2]>::from(run::bounds(kind, words)).map(place)
         };
         let [min, max] = ends.map(|at| Point::of(cells, at.expect("there is a value"), times));
