@@ -5,7 +5,7 @@ use std::io::Write;
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, TimestampNanosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use windlass_base::ColumnKind;
+use windlass_base::{ColumnKind, HashSet};
 use windlass_line::spell::{self, Unspellable};
 
 use crate::table::TIME;
@@ -50,11 +50,22 @@ impl Lines {
                 )));
             }
         };
-        let (mut tags, mut fields) = (Vec::new(), Vec::new());
+        let (mut tags, mut fields, mut names) = (Vec::new(), Vec::new(), HashSet::default());
         for (index, column) in
             columns.iter().enumerate().filter(|&(index, _)| index != time && table != Err(index))
         {
-            if answer.kind_of(column) == Some(ColumnKind::Tag) {
+            let name = column.name();
+            let kinds = || answer.tables.iter().filter_map(|table| Some(table.column(name)?.kind));
+            if !names.insert(name) {
+                return Err(Error::Invalid(format!("the format lp cannot hold two columns called {name}")));
+            } else if *column.data_type() == DataType::Utf8
+                && kinds().any(|kind| kind == ColumnKind::Tag)
+                && kinds().any(|kind| kind != ColumnKind::Tag)
+            {
+                return Err(Error::Invalid(format!(
+                    "{name} is a tag of one table and a field of another: for the format lp, ask for them apart"
+                )));
+            } else if answer.kind_of(column) == Some(ColumnKind::Tag) {
                 tags.push(index);
             } else {
                 let mut name = Vec::new();

@@ -10,8 +10,8 @@ use std::mem::take;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Schema, SchemaRef};
 use arrow::json;
 use arrow::json::writer::{JsonArray, LineDelimited};
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
+use windlass_base::{HashMap, HashSet};
 
 use self::csv::Csv;
 use self::lines::Lines;
@@ -101,7 +102,10 @@ enum State {
 
 impl Encoder {
     pub fn new(format: Format, answer: &Answer) -> Result<Self> {
-        let schema = answer.schema.clone();
+        let schema = match format {
+            Format::Json | Format::JsonLines | Format::Parquet => with_distinct_names(&answer.schema),
+            _ => answer.schema.clone(),
+        };
         let json = || json::WriterBuilder::new().with_encoder_factory(Arc::new(time::JsonTimes));
         let state = match format {
             Format::Json => State::Json(json().build::<_, JsonArray>(Vec::new())),
@@ -127,6 +131,8 @@ impl Encoder {
 
     /// Adds rows, and returns the bytes that are ready, which may be none.
     pub fn push(&mut self, batch: &RecordBatch) -> Result<Bytes> {
+        let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        let batch = &RecordBatch::try_new_with_options(self.schema.clone(), batch.columns().to_vec(), &rows)?;
         let ready = match &mut self.state {
             State::Json(writer) => {
                 writer.write(batch)?;
@@ -178,6 +184,25 @@ impl Encoder {
         };
         Ok(rest.into())
     }
+}
+
+/// The columns of a join can share a name. The second `kw` becomes `kw:1`, as it does in a subquery.
+fn with_distinct_names(schema: &SchemaRef) -> SchemaRef {
+    let all: HashSet<_> = schema.fields().iter().map(|field| field.name()).collect();
+    if all.len() == schema.fields().len() {
+        return schema.clone();
+    }
+    let mut copies: HashMap<&str, usize> = HashMap::default();
+    let fields = schema.fields().iter().map(|field| {
+        let (next, mut name) = (copies.entry(field.name()).or_default(), field.name().clone());
+        while *next > 0 && all.contains(&name) {
+            name = format!("{}:{next}", field.name());
+            *next += 1;
+        }
+        *next = 1.max(*next);
+        (**field).clone().with_name(name)
+    });
+    Arc::new(Schema::new_with_metadata(fields.collect::<Vec<_>>(), schema.metadata().clone()))
 }
 
 impl From<ParquetError> for Error {

@@ -2,9 +2,10 @@
 //! one result mostly share their day, so this one works the date out only when it changes.
 
 use arrow::array::{Array, AsArray};
-use arrow::datatypes::{FieldRef, TimestampNanosecondType};
+use arrow::datatypes::{DataType, FieldRef, TimeUnit, TimestampNanosecondType};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use chrono::{DateTime, Datelike};
 
 use crate::table::TIME_TYPE;
@@ -89,6 +90,13 @@ impl EncoderFactory for JsonTimes {
         array: &'a dyn Array,
         _options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        // Arrow's writer gives the text of an error in place of a value that the calendar does not reach.
+        if array.data_type().is_temporal()
+            && !matches!(array.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _))
+        {
+            let formatter = ArrayFormatter::try_new(array, &FormatOptions::new())?;
+            (0..array.len()).try_for_each(|row| formatter.value(row).try_to_string().map(drop))?;
+        }
         Ok(Times::of(array).map(|times| NullableEncoder::new(Box::new(times), array.nulls().cloned())))
     }
 }
