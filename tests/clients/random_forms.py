@@ -32,6 +32,7 @@ def zones(r: Random, rows: str) -> str:
             f"«to_local_time¦»(date_trunc('{unit}', {local}))",
             f"«to_local_time(date_bin_wallclock¦(time_bucket»(interval '1 {unit}', {local}))",
             f"CAST({local} AS date)",
+            f"«to_local_time¦»(date_trunc('week', {local}) - interval '1 day')",
             f"«tz(time, '{zone}')¦{start}» >= «timestamp¦timestamptz» '2025-03-01 01:00:00«¦+00»'",
         ]
     )
@@ -69,6 +70,10 @@ def unsigned(r: Random, rows: str) -> str:
             f"sum({u}) OVER ({SERIES})",
             "u >> 3 & 1",
             "u % 7",
+            f"{u} «/¦//» 7",
+            f"({u} + n) «/¦//» -3",
+            f"ifnull({u}, 0)",
+            f"CASE WHEN n > 0 THEN {u} ELSE '0' END",
             f"u {r.choice(COMPARISONS)} n",
         ]
     )

@@ -6,7 +6,7 @@ use datafusion::common::{Result, ScalarValue, plan_err};
 
 const MINUTE: i64 = 60_000_000_000;
 const DAY: i64 = 24 * 60 * MINUTE;
-/// Clocks change by multiples of this, so no bucket that a change cuts short is missed by such steps.
+/// Clocks change by multiples of this.
 const CLOCK_CHANGE_UNIT: i64 = 15 * MINUTE;
 /// The longest stretch of local time that a zone has skipped is one day.
 const MAX_SKIPPED_MINUTES: i64 = 24 * 60;
@@ -81,8 +81,12 @@ impl Buckets {
         let mut probe = start;
         loop {
             probe = probe.checked_add(step)?;
-            let bucket = self.floor(probe)?;
+            let mut bucket = self.floor(probe)?;
             if bucket > start {
+                // A clock change may have cut a bucket to less than the step.
+                while let Some(earlier) = self.floor(bucket - 1).filter(|&earlier| earlier > start) {
+                    bucket = earlier;
+                }
                 return Some(bucket);
             }
         }
@@ -105,7 +109,7 @@ impl Buckets {
     }
 }
 
-fn add_months(time: NaiveDateTime, months: i32) -> Option<NaiveDateTime> {
+pub(crate) fn add_months(time: NaiveDateTime, months: i32) -> Option<NaiveDateTime> {
     let size = Months::new(months.unsigned_abs());
     if months < 0 { time.checked_sub_months(size) } else { time.checked_add_months(size) }
 }

@@ -10,7 +10,7 @@ mod time;
 
 use std::sync::Arc;
 
-pub(crate) use buckets::Buckets;
+pub(crate) use buckets::{Buckets, add_months};
 pub(crate) use courses::Course;
 use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
 pub(crate) use floats::between;

@@ -98,10 +98,21 @@ struct Best {
     time: ScalarValue,
 }
 
+impl Best {
+    /// What `values` are compared by. For the least and the greatest, the two zeros tie.
+    fn ranks(&self, values: &ArrayRef) -> Result<ArrayRef> {
+        match self.selector {
+            Selector::Min | Selector::Max => crate::mend::comparable(values),
+            Selector::First | Selector::Last => Ok(values.clone()),
+        }
+    }
+}
+
 impl Accumulator for Best {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
         let (values, times) = (&columns[0], columns[1].as_primitive::<TimestampNanosecondType>());
-        let compare = make_comparator(values, values, SortOptions::default())?;
+        let ranks = self.ranks(values)?;
+        let compare = make_comparator(&ranks, &ranks, SortOptions::default())?;
         let nulls = values.logical_nulls();
         let present = |row: &usize| times.is_valid(*row) && nulls.as_ref().is_none_or(|n| n.is_valid(*row));
         let best = (0..values.len()).filter(present).reduce(|best, row| {
@@ -114,8 +125,10 @@ impl Accumulator for Best {
         let Some(row) = best else { return Ok(()) };
         let (value, time) =
             (ScalarValue::try_from_array(values, row)?, ScalarValue::try_from_array(times, row)?);
+        let with_held =
+            make_comparator(&ranks, &self.ranks(&self.value.to_array()?)?, SortOptions::default())?;
         if self.time.is_null()
-            || self.selector.at_owners().prefers(value.try_cmp(&self.value)?, time.try_cmp(&self.time)?)
+            || self.selector.at_owners().prefers(with_held(row, 0), time.try_cmp(&self.time)?)
         {
             (self.value, self.time) = (value.compacted(), time);
         }

@@ -16,6 +16,7 @@ mod bounds;
 mod fill;
 mod node;
 mod rewrite;
+mod twins;
 
 use std::sync::Arc;
 

@@ -10,7 +10,6 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, Extension, LogicalPlan, Projection};
-use windlass_scan::TimeRange;
 
 use super::bounds::bounds;
 use super::node::{GapFill, Role, Spec};
@@ -156,8 +155,6 @@ fn spec(
         other => return plan_err!("the second argument of {} must be a time, not {other}", marker.name()),
     };
     Buckets::new(&width, origin, zone.as_deref())?;
-    let TimeRange { min, max } = bounds(&marker.args[1], input, constants);
-    // A bound at an end of all times, strict or not, is none.
-    let (from, to) = ((min > i64::MIN + 1).then_some(min), (max < i64::MAX - 1).then_some(max));
+    let (from, to) = bounds(&marker.args[1], input, constants)?;
     Ok(Spec { width, origin, zone, from, to, roles })
 }

@@ -115,7 +115,7 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
     check_bucket_widths(&plan, constants)?;
 
     guard::claim_for_optimising(&plan)?;
-    let plan = gapfill::rewrite(mend::analyse(plan, &session.engine.state)?, constants)?;
+    let plan = mend::regroup(gapfill::rewrite(mend::analyse(plan, &session.engine.state)?, constants)?)?;
     let plan = scans::rewrite(optimize::optimize(plan, &session.engine.state, constants.now)?)?;
     for fetch in if rollups.is_empty() { Vec::new() } else { scans::of_rollups(&plan) } {
         let mut read = rollups.iter().filter(|rollup| Some(rollup.id) == fetch.scan.rollup);

@@ -14,8 +14,28 @@ use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRul
 pub(super) fn optimize(plan: LogicalPlan, state: &SessionState, now: i64) -> Result<LogicalPlan> {
     let config = Config { state, now, aliases: Arc::default() };
     // A rule cannot be stopped, and the optimiser would run them all several times over.
-    let rules = state.optimizer().rules.iter().map(|rule| Arc::new(WhileWanted(rule.clone())) as _);
+    let rules = state.optimizer().rules.iter().flat_map(|rule| {
+        let before = (rule.name() == "simplify_expressions").then(|| Arc::new(BeforeFolding) as _);
+        before.into_iter().chain([rule.clone()]).map(|rule| Arc::new(WhileWanted(rule)) as _)
+    });
     Optimizer::with_rules(rules.collect()).optimize(plan, &config, |_, _| {})
+}
+
+#[derive(Debug)]
+struct BeforeFolding;
+
+impl OptimizerRule for BeforeFolding {
+    fn name(&self) -> &str {
+        "before_folding"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        crate::mend::before_folding(plan)
+    }
 }
 
 #[derive(Debug)]

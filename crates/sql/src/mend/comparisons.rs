@@ -6,15 +6,16 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, ListArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit};
 use arrow::error::ArrowError;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator, SortExpr};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr};
 
+use super::sets::columns_of;
 use super::{kernel, type_of};
 use crate::push::DAY;
 
@@ -28,11 +29,43 @@ pub(super) fn is_interval(kind: &DataType) -> bool {
 }
 
 pub(super) fn of_intervals(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
-    Ok(operands(expr, &Mender { schema, applies: is_interval }))
+    if let Expr::InSubquery(among) = expr
+        && is_interval(&type_of(&among.expr, schema))
+    {
+        let (mut among, rows) = (among.clone(), among.subquery.subquery.clone());
+        let lengths = columns_of(&rows).into_iter().map(|span| by_length(span).alias("__length"));
+        among.subquery.subquery = LogicalPlanBuilder::new_from_arc(rows).project(lengths)?.build()?.into();
+        *among.expr = by_length(std::mem::take(&mut among.expr));
+        return Ok(Some(Expr::InSubquery(among)));
+    }
+    Ok(operands(expr, &Mender { schema, applies: is_interval, only_constants: false }))
 }
 
 pub(super) fn of_floats(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
-    Ok(operands(expr, &Mender { schema, applies: DataType::is_floating }))
+    Ok(operands(expr, &Mender { schema, applies: has_floats, only_constants: false }))
+}
+
+/// These hide nothing from push-down, since they are folded.
+pub(super) fn of_constant_floats(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let may_fold = !matches!(expr, Expr::AggregateFunction(_) | Expr::WindowFunction(_));
+    Ok(may_fold
+        .then(|| operands(expr, &Mender { schema, applies: has_floats, only_constants: true }))
+        .flatten())
+}
+
+fn has_floats(kind: &DataType) -> bool {
+    kind.is_floating() || matches!(kind, DataType::List(item) if item.data_type().is_floating())
+}
+
+fn is_constant(value: &Expr) -> bool {
+    let reads = |part: &Expr| {
+        Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)))
+    };
+    matches!(value.exists(reads), Ok(false))
+}
+
+pub(super) fn by_length(span: Expr) -> Expr {
+    kernel("in_days", DataType::Interval(IntervalUnit::MonthDayNano), |of, _| in_days(&of[0]), vec![span])
 }
 
 pub(super) fn compares(op: Operator) -> bool {
@@ -43,22 +76,23 @@ pub(super) fn compares(op: Operator) -> bool {
 struct Mender<'a> {
     schema: &'a DFSchema,
     applies: Applies,
+    only_constants: bool,
 }
 
 impl Mender<'_> {
     /// Whether any of `values` has changed. With `keep_zeros`, -0.0 stays, as it does in an owner's extremes.
     fn mend<'e>(&self, values: impl IntoIterator<Item = &'e mut Expr>, keep_zeros: bool) -> bool {
         let mut has_changed = false;
-        for value in values {
+        for value in values.into_iter().filter(|value| !self.only_constants || is_constant(value)) {
             let kind = type_of(value, self.schema);
             let is_plain = |float: f64| !float.is_nan() && float.to_bits() != (-0f64).to_bits();
             let is_ready = value.as_literal().is_some_and(|it| f64::try_from(it.clone()).is_ok_and(is_plain));
             if (self.applies)(&kind) && !is_ready {
-                let old = vec![std::mem::take(value)];
+                let old = std::mem::take(value);
                 *value = match (is_interval(&kind), keep_zeros) {
-                    (true, _) => kernel("in_days", kind, in_days, old),
-                    (false, true) => kernel("one_nan", kind, |of, _| floats(&of[0], -0.0), old),
-                    (false, false) => kernel("comparable", kind, |of, _| floats(&of[0], 0.0), old),
+                    (true, _) => by_length(old),
+                    (false, true) => kernel("one_nan", kind, |of, _| floats(&of[0], -0.0), vec![old]),
+                    (false, false) => kernel("comparable", kind, |of, _| floats(&of[0], 0.0), vec![old]),
                 };
                 has_changed = true;
             }
@@ -71,8 +105,12 @@ impl Mender<'_> {
     }
 
     fn mend_aggregate(&self, name: &str, is_distinct: bool, arguments: &mut [Expr]) -> bool {
-        let ranks = matches!(name, "min" | "max" | "selector_min" | "selector_max");
-        (ranks || is_distinct || name == "approx_distinct") && self.mend(arguments.first_mut(), ranks)
+        let ranks = matches!(name, "min" | "max");
+        // The interval that is picked must be returned as it was.
+        let is_picked = ranks && arguments.iter().any(|value| is_interval(&type_of(value, self.schema)));
+        !is_picked
+            && (ranks || is_distinct || name == "approx_distinct")
+            && self.mend(arguments.first_mut(), ranks)
     }
 }
 
@@ -83,7 +121,19 @@ fn operands(expr: &Expr, mender: &Mender) -> Option<Expr> {
         Expr::Between(range) => applies(&range.expr),
         Expr::InList(list) => applies(&list.expr),
         Expr::Case(case) => case.expr.as_deref().is_some_and(applies),
-        Expr::ScalarFunction(call) => matches!(call.name(), "nullif" | "greatest" | "least"),
+        Expr::ScalarFunction(call) => {
+            matches!(
+                call.name(),
+                "nullif"
+                    | "greatest"
+                    | "least"
+                    | "array_max"
+                    | "array_min"
+                    | "array_sort"
+                    | "array_has"
+                    | "array_position"
+            ) && call.args.first().is_some_and(applies)
+        }
         Expr::AggregateFunction(_) | Expr::WindowFunction(_) => true,
         _ => false,
     };
@@ -96,7 +146,10 @@ fn operands(expr: &Expr, mender: &Mender) -> Option<Expr> {
             let whens = case.when_then_expr.iter_mut().map(|(when, _)| when);
             mender.mend(whens.chain(&mut case.expr).map(|value| &mut **value), false)
         }
-        Expr::ScalarFunction(call) => mender.mend(&mut call.args, false),
+        Expr::ScalarFunction(call) => {
+            let keep_zeros = matches!(call.name(), "array_max" | "array_min" | "array_sort");
+            mender.mend(&mut call.args, keep_zeros)
+        }
         Expr::AggregateFunction(call) => {
             let params = &mut call.params;
             // An ordered-set aggregate names its argument again as its order.
@@ -117,13 +170,25 @@ fn operands(expr: &Expr, mender: &Mender) -> Option<Expr> {
 /// Mends what a node sorts, groups or joins by.
 pub(super) fn keys(mut node: LogicalPlan, applies: Applies) -> Result<Transformed<LogicalPlan>> {
     let schemas: Vec<_> = node.inputs().iter().map(|input| input.schema().clone()).collect();
-    let of_input = |index: usize| Mender { schema: &schemas[index], applies };
+    let of_input = |index: usize| Mender { schema: &schemas[index], applies, only_constants: false };
     let has_changed = match &mut node {
         LogicalPlan::Sort(sort) => of_input(0).mend_order(&mut sort.expr),
         LogicalPlan::Join(join) => join.on.iter_mut().fold(false, |so_far, (left, right)| {
             so_far | of_input(0).mend([left], false) | of_input(1).mend([right], false)
         }),
-        LogicalPlan::Aggregate(aggregate) => {
+        LogicalPlan::AsOfJoin(join) => {
+            let nearest = &mut *join.match_condition;
+            let pairs = join.on.iter_mut().map(|(left, right)| (left, right));
+            pairs.chain([(&mut nearest.left, &mut nearest.right)]).fold(false, |so_far, (left, right)| {
+                so_far | of_input(0).mend([left], false) | of_input(1).mend([right], false)
+            })
+        }
+        LogicalPlan::Distinct(Distinct::On(on)) => {
+            let order = on.sort_expr.as_deref_mut().unwrap_or_default();
+            of_input(0).mend_order(order) | of_input(0).mend(&mut on.on_expr, false)
+        }
+        // Groups of intervals are left to `intervals`.
+        LogicalPlan::Aggregate(aggregate) if applies(&DataType::Float64) => {
             let keys = aggregate.group_expr.iter_mut().filter(|key| !matches!(key, Expr::GroupingSet(_)));
             keys.fold(false, |so_far, key| {
                 let (name, mut value) =
@@ -142,11 +207,19 @@ pub(super) fn keys(mut node: LogicalPlan, applies: Applies) -> Result<Transforme
 
 /// For sorting without a plan.
 pub(crate) fn comparable(values: &ArrayRef) -> Result<ArrayRef> {
-    if values.data_type().is_floating() { floats(values, 0.0) } else { Ok(values.clone()) }
+    match values.data_type() {
+        kind if kind.is_floating() => floats(values, 0.0),
+        kind if is_interval(kind) => in_days(values),
+        _ => Ok(values.clone()),
+    }
 }
 
 /// Adding 0.0 makes -0.0 positive, and adding -0.0 changes nothing.
 fn floats(values: &ArrayRef, zero: f64) -> Result<ArrayRef> {
+    if let Some(lists) = values.as_list_opt::<i32>() {
+        let (item, offsets, items, nulls) = lists.clone().into_parts();
+        return Ok(Arc::new(ListArray::try_new(item, offsets, floats(&items, zero)?, nulls)?));
+    }
     let wide = cast(values, &DataType::Float64)?;
     let wide = wide.as_primitive::<Float64Type>();
     let mend = |value: f64| if value.is_nan() { f64::NAN } else { value + zero };
@@ -156,13 +229,13 @@ fn floats(values: &ArrayRef, zero: f64) -> Result<ArrayRef> {
     Ok(cast(&wide.unary::<_, Float64Type>(mend), values.data_type())?)
 }
 
-fn in_days(intervals: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
+fn in_days(intervals: &ArrayRef) -> Result<ArrayRef> {
     let mend = |IntervalMonthDayNano { months, days, nanoseconds }| {
         let days =
             i64::from(months) * i64::from(DAYS_IN_MONTH) + i64::from(days) + nanoseconds.div_euclid(DAY);
         let days = days.try_into().map_err(|_| ArrowError::ArithmeticOverflow(format!("{days} days")))?;
         Ok::<_, ArrowError>(IntervalMonthDayNano::new(0, days, nanoseconds.rem_euclid(DAY)))
     };
-    let intervals = intervals[0].as_primitive::<IntervalMonthDayNanoType>();
+    let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
     Ok(Arc::new(intervals.try_unary::<_, IntervalMonthDayNanoType, _>(mend)?))
 }

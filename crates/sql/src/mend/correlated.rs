@@ -2,11 +2,38 @@
 //! grouping above them. That is right only if the rows that match one outer row all have the same values there.
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result, plan_err};
+use datafusion::common::{Column, DFSchema, Result, plan_err};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator};
+use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, when};
 
 use super::sets::columns_of;
+
+/// The `HAVING` of a correlated subquery without `GROUP BY` is lost if it would hold for no rows.
+pub(super) fn having_as_case(expr: &Expr, _: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::ScalarSubquery(inner) = expr else { return Ok(None) };
+    if inner.outer_ref_columns.is_empty() {
+        return Ok(None);
+    }
+    Ok(without_having(&inner.subquery)?.map(|plan| Expr::ScalarSubquery(inner.with_plan(plan.into()))))
+}
+
+fn without_having(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    if let LogicalPlan::Projection(select) = plan
+        && let ([value], LogicalPlan::Filter(having)) = (&select.expr[..], &*select.input)
+        && matches!(&*having.input, LogicalPlan::Aggregate(by) if by.group_expr.is_empty())
+    {
+        let (table, field) = select.schema.qualified_field(0);
+        let value = when(having.predicate.clone(), value.clone().unalias()).end()?;
+        let row = LogicalPlanBuilder::new_from_arc(having.input.clone());
+        return row.project([value.alias_qualified(table.cloned(), field.name())])?.build().map(Some);
+    }
+    let (LogicalPlan::Limit(_) | LogicalPlan::Sort(_) | LogicalPlan::Distinct(_)) = plan else {
+        return Ok(None);
+    };
+    without_having(plan.inputs()[0])?
+        .map(|below| plan.with_new_exprs(plan.expressions(), vec![below]))
+        .transpose()
+}
 
 /// Below a grouping, has `b.time::date = a.time::date` compare a column that holds the date.
 pub(super) fn compare_columns(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {

@@ -7,15 +7,18 @@ use arrow::compute::kernels::numeric::{add, div, mul, neg, rem, sub};
 use arrow::compute::{CastOptions, cast, cast_with_options, try_binary};
 use arrow::datatypes::{DataType, Decimal128Type, UInt64Type};
 use arrow::error::ArrowError;
+use arrow::util::display::FormatOptions;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, exec_datafusion_err};
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
+use datafusion::logical_expr::{self as logical, BinaryExpr, Expr, LogicalPlan, Operator};
 
 use super::{aggregate_call, kernel, replace_calls, type_of, with_arguments};
 use crate::error::OVERFLOW_ADVICE;
 
 /// Holds the sum of any number of 64-bit integers that a query could read.
-const WIDE: DataType = DataType::Decimal128(38, 0);
+pub(super) const WIDE: DataType = DataType::Decimal128(38, 0);
+
+const STRICT: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
 /// Is followed in a function's name by one sign for each of its operators.
 const CHECKED: &str = "checked";
@@ -67,7 +70,7 @@ fn compute(signs: &str, operands: &[ArrayRef]) -> Result<ArrayRef> {
     })
 }
 
-fn advised(outcome: Result<ArrayRef, ArrowError>) -> Result<ArrayRef> {
+pub(super) fn advised(outcome: Result<ArrayRef, ArrowError>) -> Result<ArrayRef> {
     outcome.map_err(|error| exec_datafusion_err!("{error}; {OVERFLOW_ADVICE}"))
 }
 
@@ -93,27 +96,19 @@ fn shift(values: &ArrayRef, distances: &ArrayRef, apply: fn(i128, u32) -> Option
     narrow(&[Arc::new(shifted.with_data_type(WIDE))], kind)
 }
 
-/// The step of a counter that was reset is below zero.
-pub(super) fn unsigned_difference(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
-    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Minus, right }) = expr else { return Ok(None) };
-    let run = |operands: &[ArrayRef], _: &DataType| {
-        let [left, right] = [0, 1].map(|side| operands[side].as_primitive::<UInt64Type>());
-        let step = |left: u64, right: u64| {
-            let overflow = || ArrowError::ArithmeticOverflow(format!("{left} - {right}"));
-            left.checked_signed_diff(right).ok_or_else(overflow)
-        };
-        advised(try_binary(left, right, step).map(|steps: Int64Array| Arc::new(steps) as _))
-    };
-    let are_unsigned = [right, left].iter().all(|side| type_of(side, schema) == DataType::UInt64);
-    let operands = || vec![(**left).clone(), (**right).clone()];
-    Ok(are_unsigned.then(|| kernel("difference", DataType::Int64, run, operands())))
-}
-
-/// Sums integers and durations in 128 bits, so that only a total that does not fit is an error.
+/// Sums integers and durations in 128 bits, and long decimals in 256, so that only a total that does not fit is an
+/// error.
 pub(super) fn exact_sums(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     replace_calls(node, |call, schema, calls| {
         let (name @ ("sum" | "avg"), [value]) = aggregate_call(call)? else { return None };
         let kind = type_of(value, schema);
+        if let DataType::Decimal128(digits @ 21.., places) = kind {
+            let wide = logical::cast(value.clone(), DataType::Decimal256(digits, places));
+            let total = calls.add(with_arguments(call, vec![wide]));
+            let fit =
+                |totals: &[ArrayRef], kind: &DataType| advised(cast_with_options(&totals[0], kind, &STRICT));
+            return Some(kernel("narrow_decimal", type_of(call, schema), fit, vec![total]));
+        }
         let wraps = matches!(kind, DataType::Duration(_)) || name == "sum" && kind.is_integer();
         let wide = wraps.then(|| kernel("widen", DataType::Decimal128(20, 0), widen, vec![value.clone()]))?;
         Some(kernel("narrow", kind, narrow, vec![calls.add(with_arguments(call, vec![wide]))]))
@@ -129,7 +124,6 @@ fn widen(values: &[ArrayRef], kind: &DataType) -> Result<ArrayRef> {
 }
 
 fn narrow(values: &[ArrayRef], kind: &DataType) -> Result<ArrayRef> {
-    let strict = CastOptions { safe: false, ..CastOptions::default() };
     let integer = if kind.is_integer() { kind } else { &DataType::Int64 };
-    Ok(cast(&advised(cast_with_options(&values[0], integer, &strict))?, kind)?)
+    Ok(cast(&advised(cast_with_options(&values[0], integer, &STRICT))?, kind)?)
 }

@@ -1,24 +1,30 @@
 //! Where DataFusion's answer is wrong, or it refuses what users expect, the plan is rewritten here.
 //!
-//! A plan passes three times: [`analyse`] wraps DataFusion's type coercion, and [`finish`] comes after push-down,
+//! A plan passes several times: [`analyse`] wraps DataFusion's type coercion, and [`finish`] comes after push-down,
 //! because what it adds would hide the forms that push-down looks for. Each rewrite keeps the names of the columns.
 //! `parse` mends what can be told from the syntax alone.
 
 mod comparisons;
 mod correlated;
+mod defaults;
+mod ends;
 mod integers;
+mod intervals;
 mod kernel;
 mod moving;
 mod operators;
 mod percentile;
+mod retype;
 mod rounding;
 mod sets;
 mod sliding;
 mod subqueries;
 mod text;
 mod times;
+mod unsigned;
 mod using;
 mod windows;
+mod zones;
 
 use std::sync::Arc;
 
@@ -30,54 +36,80 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Window};
+pub(crate) use intervals::parse as parse_interval;
 pub(crate) use kernel::kernel;
 pub(crate) use operators::Operators;
 pub(crate) use percentile::Overflow;
 pub(crate) use sliding::Wrapped;
 pub(crate) use using::{MERGED_KEYS, UsingJoins};
+pub(crate) use zones::keeps_order;
 
 /// Gives the expression that replaces one node of a tree, if it needs mending. Its children have had their turn.
 type Rule = fn(&Expr, &DFSchema) -> Result<Option<Expr>>;
 
-/// For types as they were written.
+/// For types as they were written. These may change an expression's type.
 const BEFORE_COERCION: &[Rule] = &[
     operators::quoted_booleans,
+    defaults::quoted_numbers,
+    defaults::exact_ifnull,
+    unsigned::difference,
+    intervals::quoted_width,
     times::date_plus_hours,
+    times::finer_unit,
     times::distant_bound,
+    times::text_in_utc,
     times::written_zone_cast,
+    zones::local_origin,
+    windows::frame_units,
     windows::frame_bounds,
+    correlated::having_as_case,
 ];
-/// These need exact types and change them, so coercion must run again.
-const RETYPING: &[Rule] = &[integers::unsigned_difference];
 const AFTER_COERCION: &[Rule] = &[
     integers::checked,
+    intervals::from_text,
+    intervals::picked,
     comparisons::of_intervals,
     text::regex_with_backslash,
     text::negative_padding,
     times::same_instant,
     times::fractional_seconds,
+    zones::by_the_clock,
+    zones::truncated,
+    zones::frame_on_the_clock,
 ];
 const AFTER_PUSH_DOWN: &[Rule] =
-    &[comparisons::of_floats, rounding::by_vectors, sliding::without_subtraction];
+    &[ends::as_first_value, comparisons::of_floats, rounding::by_vectors, sliding::without_subtraction];
 
 /// Takes a plan from the SQL planner to one whose types all fit.
 pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    let coerce = |plan| state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {});
     let plan = each_node(plan, &|node| {
         using::unmark(node)?
+            .transform_data(retype::outer_references)?
+            .transform_data(defaults::in_union)?
+            .transform_data(retype::union)?
+            .transform_data(|node| apply(node, BEFORE_COERCION))?
+            .transform_data(unsigned::as_integers)?
             .transform_data(sets::count_copies)?
             .transform_data(subqueries::first_row_as_join)?
-            .transform_data(windows::computed_default)?
-            .transform_data(|node| apply(node, BEFORE_COERCION))
+            .transform_data(windows::computed_default)
     })?;
-    let retyped = each_node(coerce(plan.data)?, &|node| apply(node, RETYPING))?;
-    let plan = if retyped.transformed { coerce(retyped.data)? } else { retyped.data };
+    let plan = state.analyzer().execute_and_check(plan.data, state.config_options(), |_, _| {})?;
     let mend = |node| {
         apply(node, AFTER_COERCION)?
             .transform_data(correlated::compare_columns)?
             .transform_data(|node| comparisons::keys(node, comparisons::is_interval))
     };
     Ok(each_node(plan, &mend)?.data)
+}
+
+/// Comes after gap filling, which looks for groups and aggregates as they were written.
+pub(crate) fn regroup(plan: LogicalPlan) -> Result<LogicalPlan> {
+    Ok(each_node(plan, &intervals::in_groups)?.data)
+}
+
+/// For one node, each time before the optimiser folds its constants, which it compares by their bits.
+pub(crate) fn before_folding(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    apply(node, &[comparisons::of_constant_floats as Rule])
 }
 
 /// The last step before a plan is made physical.
@@ -106,8 +138,9 @@ pub(crate) fn over_whole_partitions(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// As [`analyse`], for an expression without columns.
 pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Result<Expr> {
     let mend = |expr, rules: &[Rule]| in_expr(expr, &DFSchema::empty(), rules).map(|mended| mended.data);
-    let retyped = mend(coerce(mend(expr, BEFORE_COERCION)?)?, RETYPING)?;
-    mend(coerce(retyped)?, AFTER_COERCION)
+    let whole = |expr: &Expr, schema: &DFSchema| unsigned::in_expr(expr, schema, &|_| false);
+    let written = in_expr(mend(expr, BEFORE_COERCION)?, &DFSchema::empty(), &[whole])?.data;
+    mend(mend(coerce(written)?, AFTER_COERCION)?, &[comparisons::of_constant_floats])
 }
 
 /// Rewrites each node, from the leaves up and into subqueries. The walk is large, so it is compiled only here.
@@ -136,10 +169,7 @@ fn apply(
     node: LogicalPlan,
     rules: &[impl Fn(&Expr, &DFSchema) -> Result<Option<Expr>>],
 ) -> Result<Transformed<LogicalPlan>> {
-    let schema = match node.inputs()[..] {
-        [input] => input.schema().clone(),
-        ref inputs => Arc::new(merge_schema(inputs)),
-    };
+    let schema = input_schema(&node);
     let names = NamePreserver::new(&node);
     let keep_name = |expr: Expr| {
         if let Expr::Column(_) = expr {
@@ -152,6 +182,13 @@ fn apply(
         Expr::GroupingSet(_) => expr.map_children(keep_name),
         _ => keep_name(expr),
     })
+}
+
+fn input_schema(node: &LogicalPlan) -> Arc<DFSchema> {
+    match node.inputs()[..] {
+        [input] => input.schema().clone(),
+        ref inputs => Arc::new(merge_schema(inputs)),
+    }
 }
 
 fn in_expr(

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, JoinType, NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
-use datafusion::logical_expr::{Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder};
 
 /// Numbers the copies of each row on both sides, and matches those numbers too.
 pub(super) fn count_copies(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Join(join) = &node else { return Ok(Transformed::no(node)) };
     let is_set_operation = matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftSemi)
         && join.null_equality == NullEquality::NullEqualsNull;
-    if !is_set_operation || matches!(*join.left, LogicalPlan::Distinct(_)) {
+    if !is_set_operation || matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_))) {
         return Ok(Transformed::no(node));
     }
     let numbered = |side: &LogicalPlan, name: &str| {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
@@ -12,11 +13,19 @@ use super::{kernel, type_of};
 
 /// The optimiser turns a plain pattern into `LIKE`, where a backslash then escapes the next character. It leaves
 /// a pattern alone that is one group.
-pub(super) fn regex_with_backslash(expr: &Expr, _: &DFSchema) -> Result<Option<Expr>> {
-    let grouped = |pattern: &Expr| {
-        let pattern = pattern.as_literal()?.try_as_str()??;
-        let may_match_one = [r"\\", r"\x", r"\u", r"\U"].iter().any(|escape| pattern.contains(escape));
-        may_match_one.then(|| lit(format!("({pattern})")))
+pub(super) fn regex_with_backslash(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let run = |patterns: &[ArrayRef], kind: &DataType| {
+        let patterns = cast(&patterns[0], &DataType::Utf8)?;
+        let each = |pattern: &str| as_group(pattern).unwrap_or_else(|| pattern.into());
+        let patterns: StringArray = patterns.as_string::<i32>().iter().map(|it| it.map(each)).collect();
+        Ok(cast(&patterns, kind)?)
+    };
+    let grouped = |pattern: &Expr| match pattern.as_literal() {
+        Some(pattern) => as_group(pattern.try_as_str()??).map(lit),
+        // It may be a constant once the optimiser has put it together.
+        None => Some(type_of(pattern, schema))
+            .filter(DataType::is_string)
+            .map(|kind| kernel("as_group", kind, run, vec![pattern.clone()])),
     };
     Ok(match expr {
         Expr::BinaryExpr(BinaryExpr {
@@ -29,6 +38,11 @@ pub(super) fn regex_with_backslash(expr: &Expr, _: &DFSchema) -> Result<Option<E
         }
         _ => None,
     })
+}
+
+fn as_group(pattern: &str) -> Option<String> {
+    let may_match_backslash = [r"\\", r"\x", r"\u", r"\U"].iter().any(|escape| pattern.contains(escape));
+    may_match_backslash.then(|| format!("({pattern})"))
 }
 
 /// A length below zero gives the empty string.

@@ -12,11 +12,12 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, Operator, binary_expr, cast, lit};
 
 use super::comparisons::{compares, is_interval};
-use super::{kernel, type_of};
+use super::{kernel, type_of, with_arguments};
 use crate::push::SECOND;
 use crate::table::TIME_TYPE;
 
-const IN_ZONE: &str = "in_zone";
+pub(super) const AS_LOCAL: &str = "as_local";
+pub(super) const IN_ZONE: &str = "in_zone";
 /// From about here on, a float of seconds has no digits for nanoseconds.
 const COARSE_SECONDS: f64 = 1e6;
 
@@ -40,6 +41,58 @@ pub(super) fn date_plus_hours(expr: &Expr, schema: &DFSchema) -> Result<Option<E
         Some(binary_expr((**left).clone(), *op, as_time(right)))
     } else {
         None
+    })
+}
+
+/// A sum with an interval, and a bucket, are cut to the unit of the time, which for `from_unixtime` is the second.
+pub(super) fn finer_unit(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let may_have_fraction = |span: &Expr| match span.as_literal() {
+        Some(ScalarValue::IntervalMonthDayNano(Some(span))) => span.nanoseconds % SECOND != 0,
+        _ => matches!(type_of(span, schema), DataType::Interval(_) | DataType::Duration(_) | DataType::Utf8),
+    };
+    let in_nanos = |time: &Expr| match type_of(time, schema) {
+        DataType::Timestamp(unit, zone) if unit != TimeUnit::Nanosecond => {
+            Some(cast(time.clone(), DataType::Timestamp(TimeUnit::Nanosecond, zone)))
+        }
+        _ => None,
+    };
+    Ok(match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Plus | Operator::Minus), right }) => {
+            if may_have_fraction(right) {
+                in_nanos(left).map(|time| binary_expr(time, *op, (**right).clone()))
+            } else {
+                let time = in_nanos(right).filter(|_| may_have_fraction(left));
+                time.map(|time| binary_expr((**left).clone(), *op, time))
+            }
+        }
+        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+            ("date_bin", [width, time, origin @ ..]) if may_have_fraction(width) => {
+                in_nanos(time).map(|time| with_arguments(expr, [&[width.clone(), time], origin].concat()))
+            }
+            _ => None,
+        },
+        _ => None,
+    })
+}
+
+/// Text that a time without a zone is compared with is in UTC, even if another bound or item has a zone.
+pub(super) fn text_in_utc(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let has_zone = |value: &Expr| matches!(type_of(value, schema), DataType::Timestamp(_, Some(_)));
+    let is_plain = |time: &Expr| matches!(type_of(time, schema), DataType::Timestamp(_, None));
+    let in_utc = |value: &Expr| match type_of(value, schema).is_string() {
+        true => cast(value.clone(), TIME_TYPE),
+        false => value.clone(),
+    };
+    Ok(match expr {
+        Expr::Between(Between { expr: time, negated, low, high })
+            if is_plain(time) && (has_zone(low) || has_zone(high)) =>
+        {
+            Some(Expr::Between(Between::new(time.clone(), *negated, in_utc(low).into(), in_utc(high).into())))
+        }
+        Expr::InList(among) if is_plain(&among.expr) && among.list.iter().any(has_zone) => {
+            Some((*among.expr).clone().in_list(among.list.iter().map(in_utc).collect(), among.negated))
+        }
+        _ => None,
     })
 }
 
@@ -93,7 +146,7 @@ fn strictly(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
 /// That is what `AT TIME ZONE` asks for, so such a cast is hidden from [`same_instant`].
 pub(super) fn written_zone_cast(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     let hide =
-        |(time, to): (&Expr, _)| kernel("as_local", to, |of, to| strictly(&of[0], to), vec![time.clone()]);
+        |(time, to): (&Expr, _)| kernel(AS_LOCAL, to, |of, to| strictly(&of[0], to), vec![time.clone()]);
     Ok(into_zone(expr, schema).map(hide))
 }
 

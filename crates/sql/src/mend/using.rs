@@ -11,6 +11,7 @@ use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
 };
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{self, JoinOperator, TableFactor};
 
@@ -27,6 +28,7 @@ impl UsingJoins {
             JoinOperator::Join(on) | JoinOperator::Inner(on) => (JoinType::Inner, on),
             JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinType::Left, on),
             JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinType::Right, on),
+            JoinOperator::AsOf { constraint, .. } => (JoinType::Left, constraint),
             JoinOperator::FullOuter(on) => (JoinType::Full, on),
             _ => return None,
         };
@@ -65,7 +67,15 @@ impl RelationPlanner for UsingJoins {
         };
         keys.sort();
         keys.dedup();
-        let plan = merged(left, right, kind, &keys)?;
+        let left = qualified(left, "left")?;
+        let right = qualified(right, &format!("right{}", left.schema().fields().len()))?;
+        let nearest = match &join.join_operator {
+            JoinOperator::AsOf { match_condition, .. } => {
+                Some(context.sql_to_expr(match_condition.clone(), &left.schema().join(right.schema())?)?)
+            }
+            _ => None,
+        };
+        let plan = merged(left, right, kind, &keys, nearest)?;
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
     }
 }
@@ -83,9 +93,14 @@ fn qualified(side: LogicalPlan, name: &str) -> Result<LogicalPlan> {
     }
 }
 
-fn merged(left: LogicalPlan, right: LogicalPlan, kind: JoinType, keys: &[String]) -> Result<LogicalPlan> {
-    let left = qualified(left, "left")?;
-    let right = qualified(right, &format!("right{}", left.schema().fields().len()))?;
+/// `nearest` is the `MATCH_CONDITION` of an as-of join.
+fn merged(
+    left: LogicalPlan,
+    right: LogicalPlan,
+    kind: JoinType,
+    keys: &[String],
+    nearest: Option<Expr>,
+) -> Result<LogicalPlan> {
     let key_of = |side: &LogicalPlan, name: &str| {
         let earlier = side.schema().columns_with_unqualified_name(name).into_iter().find(is_merged);
         earlier
@@ -94,7 +109,10 @@ fn merged(left: LogicalPlan, right: LogicalPlan, kind: JoinType, keys: &[String]
     let pairs = keys.iter().map(|name| Ok((key_of(&left, name)?, key_of(&right, name)?)));
     let pairs: Vec<_> = pairs.collect::<Result<_>>()?;
     let equal = pairs.iter().map(|(left, right)| Expr::Column(left.clone()).eq(Expr::Column(right.clone())));
-    let joined = LogicalPlanBuilder::new(left).join_on(right, kind, equal.collect::<Vec<_>>())?;
+    let joined = match nearest {
+        Some(nearest) => LogicalPlanBuilder::new(left).asof_join_on(right, conjunction(equal), nearest)?,
+        None => LogicalPlanBuilder::new(left).join_on(right, kind, equal.collect::<Vec<_>>())?,
+    };
 
     let mut outputs = Vec::new();
     for column in joined.schema().columns() {

@@ -8,6 +8,7 @@ mod precedence;
 mod rewrite;
 mod show;
 mod size;
+mod spellings;
 mod survey;
 
 use std::sync::Arc;

@@ -6,14 +6,15 @@ use std::ops::ControlFlow;
 use datafusion::common::JoinType;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments,
-    GroupByExpr, Ident, JoinConstraint, ObjectName, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr,
-    TableAlias, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
+    DataType, Distinct, Expr, GroupByExpr, Ident, Join, JoinConstraint, OrderBy, OrderByKind, Query,
+    ReplaceSelectElement, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableAlias,
+    TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
 };
 use windlass_base::HashMap;
 
-use super::rewrite::{number, quoted};
+use super::rewrite::{Copies, call, number, quoted};
 use super::{fold_case, last_part};
+use crate::Result;
 use crate::functions::NAMED_CAST;
 use crate::mend::{MERGED_KEYS, UsingJoins};
 
@@ -80,57 +81,71 @@ fn is_aggregate(expr: &Expr, functions: &SessionState) -> bool {
 }
 
 /// `SELECT date_bin(…, time) AS time … GROUP BY time` groups by the bucket, and not by the table's column.
-pub(super) fn group_by_bucket(select: &mut Select) {
-    let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return };
-    if !keys.iter().any(|key| matches!(key, Expr::Identifier(_))) {
-        return;
+pub(super) fn group_by_bucket(
+    select: &mut Select,
+    functions: &SessionState,
+    copies: &mut Copies,
+) -> Result<()> {
+    let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return Ok(()) };
+    let mut names = Vec::new();
+    keys.iter_mut().for_each(|key| bare_names(key, true, &mut names));
+    if names.is_empty() {
+        return Ok(());
     }
-    let items = items(&select.projection).unwrap_or_default();
-    let buckets = (1..).zip(items).filter(|(_, (expr, _))| is_bucket(expr));
-    let buckets: HashMap<_, _> =
-        buckets.filter_map(|(position, (_, alias))| Some((fold_case(alias?), position))).collect();
-    for key in keys.iter_mut().filter(|_| !buckets.is_empty()) {
+    let items = (1..).zip(items(&select.projection).unwrap_or_default());
+    let buckets = items.filter_map(|(position, (expr, alias))| Some((fold_case(alias?), (position, expr))));
+    let buckets: HashMap<_, _> = buckets.filter(|(_, (_, expr))| is_bucket(expr, functions)).collect();
+    for (key, is_at_top) in names {
         if let Expr::Identifier(name) = key
-            && let Some(&position) = buckets.get(&fold_case(name))
+            && let Some(&(position, bucket)) = buckets.get(&fold_case(name))
         {
-            *key = number(position);
+            // In a grouping set, a number is not a position.
+            *key = if is_at_top { number(position) } else { copies.of(bucket)? };
         }
+    }
+    Ok(())
+}
+
+/// Finds the keys that are only a name, also in parentheses and grouping sets, and whether each is a whole key.
+fn bare_names<'e>(key: &'e mut Expr, is_at_top: bool, found: &mut Vec<(&'e mut Expr, bool)>) {
+    match key {
+        Expr::Identifier(_) => found.push((key, is_at_top)),
+        Expr::Nested(inner) => bare_names(inner, is_at_top, found),
+        Expr::Tuple(keys) => keys.iter_mut().for_each(|key| bare_names(key, false, found)),
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+            sets.iter_mut().flatten().for_each(|key| bare_names(key, false, found));
+        }
+        _ => {}
     }
 }
 
-fn is_bucket(expr: &Expr) -> bool {
-    match expr {
-        Expr::Nested(inner) | Expr::AtTimeZone { timestamp: inner, .. } => is_bucket(inner),
-        Expr::Cast { expr, data_type, .. } => {
-            is_bucket(expr)
-                || *data_type == datafusion::sql::sqlparser::ast::DataType::Date && is_column(expr)
+/// Whether `expr` depends on its row, and only by way of buckets or dates.
+fn is_bucket(expr: &Expr, functions: &SessionState) -> bool {
+    let has_column = |expr: &mut Expr| {
+        let mut found = false;
+        own_exprs(expr, |part| found |= is_column(part));
+        found
+    };
+    let (mut rest, mut has_bucket, mut is_of_rows) = (expr.clone(), false, false);
+    own_exprs(&mut rest, |part| {
+        is_of_rows |=
+            is_aggregate(part, functions) || matches!(part, Expr::Function(call) if call.over.is_some());
+        let divides_time = match part {
+            Expr::Cast { data_type, .. } => *data_type == DataType::Date,
+            Expr::Function(call) => last_part(&call.name).is_some_and(|name| {
+                name.starts_with("date_bin") || matches!(&*name, "date_trunc" | "datetrunc" | "to_date")
+            }),
+            _ => false,
+        };
+        if divides_time && has_column(part) {
+            (*part, has_bucket) = (number(0), true);
         }
-        Expr::BinaryOp { left, right, .. } => is_bucket(left) && matches!(**right, Expr::Interval(_)),
-        Expr::Function(Function { name, args: FunctionArguments::List(list), over: None, .. }) => {
-            let argument = |index: usize| match list.args.get(index) {
-                Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))) => Some(argument),
-                _ => None,
-            };
-            match &*last_part(name).unwrap_or_default() {
-                "tz" | "to_local_time" | "to_unixtime" | "to_char" => argument(0).is_some_and(is_bucket),
-                name => {
-                    (name.starts_with("date_bin") || matches!(name, "date_trunc" | "datetrunc"))
-                        && argument(1).is_some_and(is_of_a_row)
-                }
-            }
-        }
-        _ => false,
-    }
+    });
+    has_bucket && !is_of_rows && !has_column(&mut rest)
 }
 
 fn is_column(expr: &Expr) -> bool {
     matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
-}
-
-/// False for the aggregates that give a time.
-fn is_of_a_row(time: &Expr) -> bool {
-    !matches!(time, Expr::Function(call) if last_part(&call.name)
-        .is_some_and(|name| matches!(&*name, "min" | "max" | "first_value" | "last_value")))
 }
 
 pub(super) fn in_order_by(query: &mut Query, functions: &SessionState) {
@@ -209,25 +224,38 @@ pub(super) fn tell_casts_apart(select: &mut Select, functions: &SessionState) {
 fn name_cast(expr: &mut Expr) {
     let Expr::Cast { data_type, .. } = expr else { return };
     let name = Expr::value(Value::SingleQuotedString(data_type.to_string()));
-    let args =
-        [std::mem::replace(expr, number(0)), name].map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it)));
-    let args = FunctionArgumentList { duplicate_treatment: None, args: args.into(), clauses: Vec::new() };
-    *expr = Expr::Function(Function {
-        name: ObjectName::from(vec![Ident::new(NAMED_CAST)]),
-        uses_odbc_syntax: false,
-        parameters: FunctionArguments::None,
-        args: FunctionArguments::List(args),
-        within_group: Vec::new(),
-        filter: None,
-        null_treatment: None,
-        over: None,
-    });
+    *expr = call(NAMED_CAST, [std::mem::replace(expr, number(0)), name]);
+}
+
+/// The planner looks for the names after `* REPLACE` as they were typed, and passes over those that it does not find.
+pub(super) fn check_replaced(select: &mut Select) {
+    for item in &mut select.projection {
+        let (table, options) = match item {
+            SelectItem::Wildcard(options) => (Vec::new(), options),
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options) => {
+                (table.0.iter().filter_map(|part| part.as_ident().cloned()).collect(), options)
+            }
+            _ => continue,
+        };
+        let Some(replace) = &mut options.opt_replace else { continue };
+        for index in 0..replace.items.len() {
+            let name = quoted(fold_case(&replace.items[index].column_name));
+            replace.items[index].column_name = name.clone();
+            // This item replaces nothing, but is planned, which fails unless there is such a column.
+            let expr = match table.is_empty() {
+                true => Expr::Identifier(name),
+                false => Expr::CompoundIdentifier([&table[..], &[name]].concat()),
+            };
+            let column_name = quoted(format!("(replaced\n{index})"));
+            replace.items.push(Box::new(ReplaceSelectElement { expr, column_name, as_keyword: true }));
+        }
+    }
 }
 
 /// Hands joins with `USING` or `NATURAL` to [`UsingJoins`], and has the bare names of their keys mean its columns.
 /// Inner joins that the planner gets right are left to it.
 pub(super) fn merge_using_keys(select: &mut Select) {
-    let joins = select.from.iter().flat_map(|from| &from.joins);
+    let joins = select.from.iter().flat_map(joins_of);
     let (mut keys, mut has_outer) = (Vec::new(), false);
     for (kind, constraint) in joins.filter_map(|join| UsingJoins::kind_of(&join.join_operator)) {
         has_outer |= kind != JoinType::Inner;
@@ -248,7 +276,23 @@ pub(super) fn merge_using_keys(select: &mut Select) {
     select.from = std::mem::take(&mut select.from).into_iter().map(bracket_using_joins).collect();
 }
 
-fn bracket_using_joins(from: TableWithJoins) -> TableWithJoins {
+/// Also those in parentheses, unless an alias hides their columns.
+fn joins_of(from: &TableWithJoins) -> Vec<&Join> {
+    let tables = [&from.relation].into_iter().chain(from.joins.iter().map(|join| &join.relation));
+    let inner = tables.flat_map(|table| match table {
+        TableFactor::NestedJoin { table_with_joins, alias: None } => joins_of(table_with_joins),
+        _ => Vec::new(),
+    });
+    inner.chain(&from.joins).collect()
+}
+
+fn bracket_using_joins(mut from: TableWithJoins) -> TableWithJoins {
+    for table in [&mut from.relation].into_iter().chain(from.joins.iter_mut().map(|join| &mut join.relation))
+    {
+        if let TableFactor::NestedJoin { table_with_joins, alias: None } = table {
+            **table_with_joins = bracket_using_joins((**table_with_joins).clone());
+        }
+    }
     let bracket = |inner: TableWithJoins, alias| TableWithJoins {
         relation: TableFactor::NestedJoin { table_with_joins: Box::new(inner), alias },
         joins: Vec::new(),

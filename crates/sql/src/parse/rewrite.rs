@@ -7,11 +7,12 @@ use std::ops::ControlFlow;
 
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, LimitClause,
-    ObjectName, Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut, visit_expressions,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments,
+    Ident, LimitClause, ObjectName, Query, Select, Statement, TableFactor, Value, VisitMut, VisitorMut,
+    visit_expressions,
 };
 
-use super::{clauses, last_part, names, precedence};
+use super::{clauses, last_part, names, precedence, spellings};
 use crate::functions::Course;
 use crate::guard::check_type_name;
 use crate::table::TIME;
@@ -24,12 +25,33 @@ const MAX_COPIED: usize = 50_000;
 const MAX_NESTED_ALIASES: usize = 4;
 
 pub(super) fn rewrite(statement: &mut Statement, functions: &SessionState) -> Result<()> {
-    statement.visit(&mut Rewriter { functions, copied: 0, aliases: 0 }).break_value().map_or(Ok(()), Err)
+    statement
+        .visit(&mut Rewriter { functions, copies: Copies(0), aliases: 0 })
+        .break_value()
+        .map_or(Ok(()), Err)
+}
+
+/// How many nodes have been copied.
+pub(super) struct Copies(usize);
+
+impl Copies {
+    pub fn of(&mut self, expr: &Expr) -> Result<Expr> {
+        let ControlFlow::<Infallible>::Continue(()) = visit_expressions(expr, |_| {
+            self.0 += 1;
+            ControlFlow::Continue(())
+        });
+        if self.0 > MAX_COPIED {
+            return Err(Error::Invalid(
+                "the query compares too many rows of values, or names its buckets too often".into(),
+            ));
+        }
+        Ok(expr.clone())
+    }
 }
 
 struct Rewriter<'a> {
     functions: &'a SessionState,
-    copied: usize,
+    copies: Copies,
     /// How many calls by an alias, such as `pow` for `power`, are around the expression in hand.
     aliases: usize,
 }
@@ -49,7 +71,8 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         flow(clauses::of_select(select))?;
-        names::group_by_bucket(select);
+        flow(names::group_by_bucket(select, self.functions, &mut self.copies))?;
+        names::check_replaced(select);
         names::tell_casts_apart(select, self.functions);
         names::merge_using_keys(select);
         ControlFlow::Continue(())
@@ -61,6 +84,7 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(check_type_names(expr))?;
+        spellings::respell(expr);
         match self.alias_in(expr) {
             Some((name, own)) if self.aliases == MAX_NESTED_ALIASES => *name = quoted(own).into(),
             found => self.aliases += usize::from(found.is_some()),
@@ -122,6 +146,21 @@ pub(super) fn number(value: usize) -> Expr {
     Expr::value(Value::Number(value.to_string(), false))
 }
 
+pub(super) fn call(name: &str, arguments: [Expr; 2]) -> Expr {
+    let args = arguments.map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it)));
+    let args = FunctionArgumentList { duplicate_treatment: None, args: args.into(), clauses: Vec::new() };
+    Expr::Function(Function {
+        name: ObjectName::from(vec![Ident::new(name)]),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(args),
+        within_group: Vec::new(),
+        filter: None,
+        null_treatment: None,
+        over: None,
+    })
+}
+
 fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     Expr::Nested(Box::new(Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }))
 }
@@ -146,14 +185,7 @@ impl Rewriter<'_> {
         if left.len() != right.len() || left.is_empty() || left.len() > super::MAX_NESTING {
             return Err(Error::Invalid("rows that are compared must be short, and of one length".into()));
         }
-        let ControlFlow::<Infallible>::Continue(()) =
-            visit_expressions(&[&**left, &**right].concat(), |_| {
-                self.copied += 1;
-                ControlFlow::Continue(())
-            });
-        if self.copied > MAX_COPIED {
-            return Err(Error::Invalid("the query compares too many rows of values".into()));
-        }
+        left.iter().chain(&*right).try_for_each(|value| self.copies.of(value).map(drop))?;
         let (op, mut pairs) = (op.clone(), take(left).into_iter().zip(take(right)).rev());
         let last = pairs.next().map(|(left, right)| binary(left, op.clone(), right));
         let rewritten = pairs.fold(last.expect("the rows are not empty"), |rest, (left, right)| {

@@ -73,7 +73,10 @@ impl Constants {
     pub fn interval(self, expr: &Expr) -> Option<ScalarValue> {
         match self.value(expr)? {
             interval @ ScalarValue::IntervalMonthDayNano(_) => Some(interval),
-            other if other.try_as_str().is_some() || matches!(other.data_type(), DataType::Interval(_)) => {
+            text if text.try_as_str().is_some() => Some(ScalarValue::IntervalMonthDayNano(Some(
+                crate::mend::parse_interval(text.try_as_str()??).ok()?,
+            ))),
+            other if matches!(other.data_type(), DataType::Interval(_)) => {
                 other.cast_to(&DataType::Interval(IntervalUnit::MonthDayNano)).ok()
             }
             _ => None,

@@ -13,9 +13,9 @@ use crate::table::TIME;
 /// Every integer of smaller magnitude is exactly a float, and stays in order when converted.
 const EXACT_INTEGERS: f64 = (1u64 << 52) as f64;
 
-/// The times that pass `term`, if it limits the column `name` to one range and does nothing else.
-pub(crate) fn time_range(term: &Expr, name: &str, constants: Constants) -> Option<TimeRange> {
-    let is_time = |expr: &Expr| matches!(expr, Expr::Column(column) if column.name == name);
+/// The times that pass `term`, if it limits `time` to one range and does nothing else.
+fn time_range(term: &Expr, constants: Constants) -> Option<TimeRange> {
+    let is_time = |expr: &Expr| matches!(expr, Expr::Column(column) if column.name == TIME);
     let (op, bound) = match term {
         Expr::Between(Between { expr, negated: false, low, high }) if is_time(expr) => {
             return Some(TimeRange { min: constants.time(low)?, max: constants.time(high)? });
@@ -44,7 +44,7 @@ impl Pusher<'_> {
     /// Makes `scan` return only rows that pass `term`.
     pub(super) fn restrict(&self, scan: &mut Scan, term: &Expr) -> Option<()> {
         for term in split_binary(term, Operator::And) {
-            match time_range(term, TIME, self.constants) {
+            match time_range(term, self.constants) {
                 Some(range) => scan.time = scan.time.intersect(range),
                 None => scan.filters.push(self.predicate(term, false, 0)?),
             }

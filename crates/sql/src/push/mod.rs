@@ -12,7 +12,7 @@ mod output;
 
 pub(crate) use constant::Constants;
 use datafusion::logical_expr::Expr;
-pub(crate) use filter::{time_range, times_that_pass};
+pub(crate) use filter::times_that_pass;
 pub use grain::zone_grain;
 pub(crate) use grain::{DAY, HOUR, MINUTE, SECOND};
 pub(crate) use output::{MAX_TOP_ROWS, Order, Pick, Wanted};

@@ -7,7 +7,7 @@ use crate::fake::Database;
 const BIG: i64 = 9_000_000_000_000_000_000;
 
 /// Each query's rows, joined by spaces, or a part of its refusal after `!`.
-async fn check(lines: &str, cases: &[(&str, &str)]) {
+pub(crate) async fn check(lines: &str, cases: &[(&str, &str)]) {
     let (database, mut wrong) = (Database::new(lines), Vec::new());
     for route in [Route::Best, Route::General, Route::Unassisted] {
         let database = Database { engine: database.engine.with_route(route), ..database.clone() };

@@ -4,6 +4,7 @@ mod answers;
 mod fake;
 mod formats;
 mod limits;
+mod mended;
 mod parts;
 mod push_down;
 mod quick;

@@ -1,0 +1,163 @@
+//! Intervals that are read from text, or picked by their length and then returned as they were.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray};
+use arrow::compute::kernels::cast_utils::{
+    IntervalParseConfig, IntervalUnit as Unit, parse_interval_month_day_nano_config,
+};
+use arrow::compute::kernels::cmp::eq;
+use arrow::compute::{cast, nullif};
+use arrow::datatypes::{
+    DataType, Decimal256Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, i256,
+};
+use arrow::error::ArrowError;
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::functions_aggregate::expr_fn::min;
+use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, lit};
+
+use super::comparisons::{DAYS_IN_MONTH, by_length, comparable, is_interval};
+use super::sets::columns_of;
+use super::{aggregate_call, kernel, replace_calls, type_of, with_arguments};
+use crate::push::DAY;
+
+pub(super) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+/// A number without a unit is seconds, as in `interval '600'`. To a cast it would be months.
+pub(crate) fn parse(text: &str) -> Result<IntervalMonthDayNano, ArrowError> {
+    parse_interval_month_day_nano_config(text, IntervalParseConfig::new(Unit::Second))
+}
+
+/// Coercion would read such text itself, and leave no cast for [`from_text`].
+pub(super) fn quoted_width(expr: &Expr, _: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::ScalarFunction(call) = expr else { return Ok(None) };
+    let (true, [Expr::Literal(width, _), rest @ ..]) = (call.name().starts_with("date_bin"), &call.args[..])
+    else {
+        return Ok(None);
+    };
+    let width = width.try_as_str().flatten().and_then(|text| parse(text).ok());
+    Ok(width.map(|width| {
+        with_arguments(expr, [&[lit(ScalarValue::IntervalMonthDayNano(Some(width)))], rest].concat())
+    }))
+}
+
+pub(super) fn from_text(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let (text, to, name) = match expr {
+        Expr::Cast(cast) => (&cast.expr, cast.field.data_type(), "to_interval"),
+        Expr::TryCast(cast) => (&cast.expr, cast.field.data_type(), "try_to_interval"),
+        _ => return Ok(None),
+    };
+    let may_fail = matches!(expr, Expr::Cast(_));
+    let run = move |texts: &[ArrayRef], _: &DataType| {
+        let each = |text: Option<&str>| match text.map(parse).transpose() {
+            Err(_) if !may_fail => Ok(None),
+            other => other,
+        };
+        let texts = cast(&texts[0], &DataType::Utf8)?;
+        let spans: Result<IntervalMonthDayNanoArray, _> = texts.as_string::<i32>().iter().map(each).collect();
+        Ok(Arc::new(spans?) as _)
+    };
+    let applies = is_interval(to) && type_of(text, schema).is_string();
+    // A kernel may give NULL only if an argument can be NULL.
+    let arguments = || [(**text).clone()].into_iter().chain((!may_fail).then(Expr::default)).collect();
+    Ok(applies.then(|| kernel(name, INTERVAL, run, arguments())))
+}
+
+/// A number that sorts as the interval's length does, with its months and days in the lowest 64 bits.
+fn packed(span: Expr) -> Expr {
+    let pack = |IntervalMonthDayNano { months, days, nanoseconds }| {
+        let parts = u64::from(months as u32) << 32 | u64::from(days as u32);
+        let length = nanos_of(months, days) + i128::from(nanoseconds);
+        (i256::from_i128(length) << 64) | i256::from_i128(parts.into())
+    };
+    let run = move |spans: &[ArrayRef], kind: &DataType| {
+        let numbers = spans[0].as_primitive::<IntervalMonthDayNanoType>().unary::<_, Decimal256Type>(pack);
+        Ok(Arc::new(numbers.with_data_type(kind.clone())) as _)
+    };
+    kernel("pack_interval", DataType::Decimal256(76, 0), run, vec![span])
+}
+
+fn unpacked(number: Expr) -> Expr {
+    let unpack = |number: i256| {
+        let (months, days) = ((number.as_i128() >> 32) as i32, number.as_i128() as i32);
+        IntervalMonthDayNano::new(months, days, ((number >> 64u8).as_i128() - nanos_of(months, days)) as i64)
+    };
+    let run = move |numbers: &[ArrayRef], _: &DataType| {
+        Ok(Arc::new(numbers[0].as_primitive::<Decimal256Type>().unary::<_, IntervalMonthDayNanoType>(unpack))
+            as _)
+    };
+    kernel("unpack_interval", INTERVAL, run, vec![number])
+}
+
+fn nanos_of(months: i32, days: i32) -> i128 {
+    (i128::from(months) * i128::from(DAYS_IN_MONTH) + i128::from(days)) * i128::from(DAY)
+}
+
+/// `greatest`, `least` and `nullif`.
+pub(super) fn picked(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::ScalarFunction(call) = expr else { return Ok(None) };
+    if !matches!(call.name(), "greatest" | "least" | "nullif") || !is_interval(&type_of(expr, schema)) {
+        return Ok(None);
+    }
+    let unless_equal =
+        |of: &[ArrayRef], _: &DataType| Ok(nullif(&of[0], &eq(&comparable(&of[0])?, &comparable(&of[1])?)?)?);
+    Ok(Some(match call.name() {
+        // A kernel may give NULL only if an argument can be NULL.
+        "nullif" => {
+            kernel("unless_as_long", INTERVAL, unless_equal, [&call.args[..], &[Expr::default()]].concat())
+        }
+        _ => unpacked(with_arguments(expr, call.args.iter().cloned().map(packed).collect())),
+    }))
+}
+
+/// `min`, `max`, `GROUP BY` and `DISTINCT`.
+pub(super) fn in_groups(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if !node.schema().fields().iter().any(|field| is_interval(field.data_type())) {
+        return Ok(Transformed::no(node));
+    }
+    let node = match &node {
+        LogicalPlan::Distinct(Distinct::All(rows)) => {
+            LogicalPlan::Aggregate(Aggregate::try_new(rows.clone(), columns_of(rows), Vec::new())?)
+        }
+        LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => node,
+        _ => return Ok(Transformed::no(node)),
+    };
+    let extremes = replace_calls(node, |call, schema, calls| {
+        let ("min" | "max", [span]) = aggregate_call(call)? else { return None };
+        is_interval(&type_of(span, schema))
+            .then(|| unpacked(calls.add(with_arguments(call, vec![packed(span.clone())]))))
+    })?;
+    let mended = match extremes.data {
+        above if extremes.transformed => {
+            above.with_new_exprs(above.expressions(), vec![by_lengths(above.inputs()[0].clone())?])?
+        }
+        node => by_lengths(node)?,
+    };
+    Ok(Transformed::yes(mended))
+}
+
+/// Groups by the length of each key that is an interval, and returns one of the intervals of that length.
+fn by_lengths(node: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Aggregate(by) = &node else { return Ok(node) };
+    let (mut keys, mut calls, mut outputs) = (Vec::new(), by.aggr_expr.clone(), columns_of(&node));
+    for (index, key) in by.group_expr.iter().enumerate() {
+        if matches!(key, Expr::GroupingSet(_)) || !is_interval(&type_of(key, by.input.schema())) {
+            keys.push(key.clone());
+            continue;
+        }
+        let (span, shown, (table, name)) =
+            (key.clone().unalias(), format!("__span_{index}"), key.qualified_name());
+        keys.push(by_length(span.clone()).alias(format!("__length_{index}")));
+        calls.push(min(packed(span)).alias(&shown));
+        let own = Expr::Column(Column::new(table.clone(), &name));
+        if let Some(output) = outputs.iter_mut().find(|output| **output == own) {
+            *output = unpacked(Expr::Column(Column::new_unqualified(shown))).alias_qualified(table, name);
+        }
+    }
+    if calls.len() == by.aggr_expr.len() {
+        return Ok(node);
+    }
+    let groups = LogicalPlan::Aggregate(Aggregate::try_new(by.input.clone(), keys, calls)?);
+    LogicalPlanBuilder::new(groups).project(outputs)?.build()
+}

@@ -1,0 +1,102 @@
+//! Expressions that lose a part of their meaning in the planner, in words that keep it.
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArguments, TimezoneInfo, TypedString, UnaryOperator, Value,
+};
+
+use super::last_part;
+use super::rewrite::{call, number};
+
+/// The most that a decimal of 128 bits holds.
+const MAX_DIGITS: usize = 38;
+
+pub(super) fn respell(expr: &mut Expr) {
+    let take = |expr: &mut Expr| std::mem::replace(expr, number(0));
+    match expr {
+        // A number with a point would pass through a float.
+        Expr::Cast { expr: value, data_type: DataType::Decimal(_) | DataType::Numeric(_), .. } => {
+            if let Some(digits) = digits_of(value).filter(|it| it.len() > f64::DIGITS as usize) {
+                **value = Expr::value(Value::SingleQuotedString(digits));
+            }
+        }
+        // To the planner these have no zone, so it would take them for local times.
+        Expr::AtTimeZone { timestamp, time_zone } if is_instant(timestamp) => {
+            *expr = call("tz", [take(timestamp), take(time_zone)]);
+        }
+        // The planner's `ANY` is false where it should be NULL, and its `IN` and `ALL` are right.
+        Expr::AnyOp { left, compare_op, right, .. } => match (&mut **right, opposite(compare_op)) {
+            (Expr::Subquery(_), _) | (_, None) => {}
+            (Expr::Array(list), Some(BinaryOperator::NotEq)) if !list.elem.is_empty() => {
+                *expr = Expr::InList {
+                    expr: take(left).into(),
+                    list: std::mem::take(&mut list.elem),
+                    negated: false,
+                };
+            }
+            (_, Some(compare_op)) => {
+                let all = Expr::AllOp { left: take(left).into(), compare_op, right: take(right).into() };
+                *expr = Expr::UnaryOp { op: UnaryOperator::Not, expr: Expr::Nested(all.into()).into() };
+            }
+        },
+        // The planner makes a float of an integer that fits no 64 bits.
+        _ => {
+            let is_long = |digits: &String| {
+                digits.parse::<i64>().is_err()
+                    && digits.parse::<u64>().is_err()
+                    && digits
+                        .parse::<i128>()
+                        .is_ok_and(|it| it.unsigned_abs() < 10u128.pow(MAX_DIGITS as u32))
+            };
+            if let Some(digits) = digits_of(expr).filter(is_long) {
+                *expr = Expr::Cast {
+                    kind: CastKind::Cast,
+                    expr: Expr::value(Value::SingleQuotedString(digits)).into(),
+                    data_type: DataType::Decimal(ExactNumberInfo::Precision(MAX_DIGITS as u64)),
+                    format: None,
+                };
+            }
+        }
+    }
+}
+
+/// A number that is written without an exponent, with its sign.
+fn digits_of(expr: &Expr) -> Option<String> {
+    let (sign, value) = match expr {
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => ("-", &**expr),
+        other => ("", other),
+    };
+    let Expr::Value(value) = value else { return None };
+    let Value::Number(digits, _) = &value.value else { return None };
+    (!digits.contains(['e', 'E'])).then(|| format!("{sign}{digits}"))
+}
+
+fn opposite(op: &BinaryOperator) -> Option<BinaryOperator> {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let pairs = [(Eq, NotEq), (NotEq, Eq), (Lt, GtEq), (GtEq, Lt), (Gt, LtEq), (LtEq, Gt)];
+    pairs.into_iter().find(|(one, _)| one == op).map(|(_, other)| other)
+}
+
+/// Whether `time` is `now()` or a `timestamptz`, or is computed from one.
+fn is_instant(time: &Expr) -> bool {
+    match time {
+        Expr::Nested(inner) => is_instant(inner),
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+            matches!(data_type, DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone))
+        }
+        Expr::BinaryOp { left, op: BinaryOperator::Plus, right } => is_instant(right) || is_instant(left),
+        Expr::BinaryOp { left, op: BinaryOperator::Minus, .. } => is_instant(left),
+        Expr::Function(call) => match (&*last_part(&call.name).unwrap_or_default(), &call.args) {
+            ("now" | "current_timestamp", _) => true,
+            (
+                "date_trunc" | "date_bin" | "coalesce" | "greatest" | "least" | "min" | "max",
+                FunctionArguments::List(list),
+            ) => list
+                .args
+                .iter()
+                .any(|it| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) if is_instant(it))),
+            _ => false,
+        },
+        _ => false,
+    }
+}
