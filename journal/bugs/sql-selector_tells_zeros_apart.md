@@ -10,4 +10,6 @@ Script: `tests/bugs/sql/bug_selector_tells_zeros_apart.py`. Found by an independ
 goes by the sign. SQL's selectors and the tallies of rollups do the same. No format changes. Rollups that are already stored, and owners of
 an older release, keep their pick.
 
+The first version made the zeros equal in top lists too. The segments' property test caught it, and those keep their order.
+
 **Tests.** The script.

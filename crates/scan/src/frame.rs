@@ -76,6 +76,14 @@ impl Datum<'_> {
             {
                 Ordering::Equal
             }
+            _ => self.total_compare(other, kind),
+        }
+    }
+
+    /// The same with `-0.0` below `0.0`, for where the order of arrival would decide otherwise.
+    #[inline]
+    pub(crate) fn total_compare(self, other: Datum<'_>, kind: ColumnKind) -> Ordering {
+        match (self, other) {
             (Self::Word(left), Datum::Word(right)) => rank(kind, left).cmp(&rank(kind, right)),
             (Self::Text(left), Datum::Text(right)) => left.cmp(right),
             _ => (self != Self::Null).cmp(&(other != Datum::Null)),

@@ -313,13 +313,8 @@ impl States {
     fn select(&mut self, function: Function, slot: usize, value: Datum<'_>, time: i64) {
         let (held, held_time) = (self.get(slot), self.times.get(slot).copied().flatten());
         let later = held_time.map_or(Ordering::Equal, |held| time.cmp(&held));
-        let order = match (value, held) {
-            // If nothing else decides, the sign of a zero does, and not the order of arrival.
-            (Datum::Word(new), Datum::Word(old)) if later.is_eq() => {
-                crate::rank(self.kind, new).cmp(&crate::rank(self.kind, old))
-            }
-            _ => value.compare(held, self.kind),
-        };
+        let order =
+            if later.is_eq() { value.total_compare(held, self.kind) } else { value.compare(held, self.kind) };
         if !function.prefers(order, later) && (held != Datum::Null || held_time.is_some()) {
             return;
         }

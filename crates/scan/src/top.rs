@@ -55,7 +55,7 @@ impl TopRows {
             }
             _ => self.descending,
         };
-        let order = left.compare(right, self.key_kind);
+        let order = left.total_compare(right, self.key_kind);
         if reversed { order.reverse() } else { order }
     }
 
