@@ -1,16 +1,16 @@
-"""After the catalog's last entry is lost, no node starts, yet `verify` and `repair --accept-loss` say "the bucket is sound" and change nothing.
+"""After the catalog's last entry is lost, no node ever starts again, and `repair --accept-loss` cannot give that entry up.
 
 Kind: outage
-Promise: O8, O9, W7
+Promise: O9, W7
 Takes: rare faults
 Shows: always
 Trigger: One table is flushed, and a row is written to a new one. The node is killed and its folder wiped, and the store loses the entry that made
     the new table. There is no backup. The control loses nothing.
-Expected: `verify` names the missing entry. After `repair --accept-loss` the node starts and shows the first table, as it did on release 0.5.0.
-Got: Both commands exit with 0. The node exits with "put it back from a backup" at every start, so all the other data is out of reach.
-Cause: crates/cluster/src/admission.rs:59 is the only caller of `newest_stamp`. The audit does not compare the slots' stamps with the log's end,
-    and `repair` has no step that gives those slots up.
-Siblings: `backup` copies such a bucket with status 0, and no node would start on its restore.
+Expected: After `repair --accept-loss` the node starts and shows the first table, as it did on release 0.5.0.
+Got: The repair exits with 1 and asks for a backup. The node exits with "put it back from a backup" at every start, so all other data is out of reach.
+Cause: crates/cluster/src/admission.rs:59 refuses a log that ends before a slot's stamp, and `repair` has no step that gives up the rows under the
+    lost entries. A backup seldom has the very last entry.
+Siblings: Likely `windlass store --accept-loss`, when the group that it gives up held the last entry.
 """
 
 from cluster import wait_for
