@@ -32,7 +32,7 @@ fn resume(mut roll: Roll) -> Vec<Vec<u8>> {
             Action::Restart(_) => Outcome::Restarted { untouched: Vec::new(), faults: Vec::new() },
             Action::Check(_) => Outcome::Checked { faults: Vec::new() },
             Action::Finish => Outcome::Finished { faults: Vec::new() },
-            Action::Undo(names) => Outcome::Undone(names),
+            Action::Undo(names) => Outcome::Undone { back: names, stuck: Vec::new() },
             Action::End => return states,
         };
         roll.summary();

@@ -12,25 +12,10 @@
 use futures::future::join_all;
 
 use super::Group;
-use crate::codec::codec;
 use crate::layout::Slot;
+pub use crate::peer::message::Account;
 use crate::peer::message::{Ask, Reply, Request, ToGroup};
 use crate::raft::{LogId, ORIGIN, Vote, VoteRequest};
-
-/// What a replica says of its own disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Account {
-    pub vote: Vote,
-    /// The end of its log.
-    pub last: LogId,
-    /// The latest entry that it knows it had. This is past `last` if its log is damaged.
-    pub had: LogId,
-    /// The latest entry that it knows to be committed.
-    pub committed: LogId,
-    /// Whether it may have acknowledged entries past `had`.
-    pub forgetful: bool,
-}
-codec!(struct Account { vote, last, had, committed, forgetful });
 
 impl Account {
     /// An empty replica is new only in the first process that ever filled its slot.

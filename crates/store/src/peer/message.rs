@@ -5,12 +5,26 @@ use crate::body::Body;
 use crate::codec::codec;
 use crate::command::{ChunkId, Operation, Outcome, Refusal};
 use crate::disk::replay::EntryHead;
-use crate::group::survey::Account;
 use crate::layout::{GroupId, Slot};
 use crate::raft::{Append, LogId, Vote, VoteRequest, VoteResponse};
 use crate::roster::Roster;
 use crate::seating::Seating;
 use crate::state::State;
+
+/// What a replica says of its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Account {
+    pub vote: Vote,
+    /// The end of its log.
+    pub last: LogId,
+    /// The latest entry that it knows it had. This is past `last` if its log is damaged.
+    pub had: LogId,
+    /// The latest entry that it knows to be committed.
+    pub committed: LogId,
+    /// Whether it may have acknowledged entries past `had`.
+    pub forgetful: bool,
+}
+codec!(struct Account { vote, last, had, committed, forgetful });
 
 /// How a process is doing, by its own account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
