@@ -25,6 +25,9 @@ struct Note {
     /// Whether a roll that has yet to pass has restarted it. The catalog may not know: an old node stores no roll.
     #[serde(default)]
     is_on_trial: bool,
+    /// The version that that roll installs.
+    #[serde(default)]
+    to: String,
 }
 
 impl Binaries {
@@ -34,24 +37,25 @@ impl Binaries {
         Self { folder, notes: list.and_then(|list| serde_json::from_slice(&list).ok()).unwrap_or_default() }
     }
 
-    /// Notes what each process runs now, as what a bad verdict goes back to. One that is on trial keeps its note
-    /// if it `can_return` to that binary.
+    /// Notes what each process runs now, as what a bad verdict goes back to. Each comes with the version that it is to
+    /// run. One that is on trial for that very version keeps its note, if it `can_return` to that binary.
     pub fn note(
         &mut self,
-        processes: &[Process],
+        processes: &[(Process, String)],
         can_return: impl Fn(&Process, &Path) -> bool,
     ) -> Result<()> {
         std::fs::create_dir_all(&self.folder)?;
-        for process in processes {
+        for (process, to) in processes {
             if !self
                 .notes
                 .get(&process.name)
-                .is_some_and(|it| it.is_on_trial && can_return(process, &it.earlier))
+                .is_some_and(|it| it.is_on_trial && it.to == *to && can_return(process, &it.earlier))
             {
                 let path = self.installed(process);
                 let earlier =
                     copy_if_replaced(process, &self.folder)?.unwrap_or(PathBuf::from(&process.argv[0]));
-                self.notes.insert(process.name.clone(), Note { path, earlier, is_on_trial: false });
+                self.notes
+                    .insert(process.name.clone(), Note { path, earlier, is_on_trial: false, to: to.clone() });
             }
         }
         for file in std::fs::read_dir(&self.folder)? {

@@ -50,9 +50,10 @@ impl Ledger {
         let is_pinned = view.nodes.iter().any(|node| node.level <= view.committed_level);
         let is_vacuous = roll.phase == Phase::Passed && !roll.was_compared && is_doubted;
         let mut stored = roll.clone();
-        // A roll back needs the hold until one of its own nodes keeps the level down. And a node of 0.5.0 would take
-        // any pass for an acquittal.
-        if (is_going_back && !is_pinned) || (is_vacuous && view.upgrade.newest_level > view.committed_level) {
+        // A roll back needs the hold to its end, since the old nodes that keep the level down may go down themselves.
+        // And a node of 0.5.0 would take any pass for an acquittal.
+        let could_rise = view.upgrade.newest_level > view.committed_level;
+        if could_rise && (is_vacuous || (is_going_back && !(is_last_word && is_pinned))) {
             stored.phase = Phase::Rolling;
         }
         let is_forgotten = is_last_word || (is_vacuous && stored.phase == Phase::Rolling);
@@ -81,10 +82,13 @@ impl Ledger {
         Ok(is_saved)
     }
 
-    /// Release 0.4.0 knows no named hold, and would lock out a 0.3.0 that the roll may have to turn back to.
+    /// Release 0.4.0 knows no named hold, and would lock out a 0.3.0 that the roll may have to turn back to. And
+    /// a lone old node leaves nobody to keep the level down once it has restarted.
     async fn hold_for_older_releases(&self, fleet: &mut Fleet, roll: &Roll) -> Result<()> {
         let mut heedless = fleet.view.nodes.iter().filter(|node| !knows_rolls(&node.version));
-        if roll.holds_level() && !fleet.view.held && heedless.any(|node| node.level > self.floor) {
+        let is_alone = fleet.view.nodes.len() == 1 && roll.phase == Phase::Rolling;
+        if roll.holds_level() && !fleet.view.held && heedless.any(|node| is_alone || node.level > self.floor)
+        {
             fleet.hold().await?;
             println!(
                 "releases before 0.5.0 know no hold but yours, so the level is held until `windlass upgrade resume`"

@@ -67,20 +67,22 @@ impl Local {
         let committed = Levels { database: view.committed_level, store: self.store_level().await };
         let processes = [self.all(Role::Node), self.serving_stores().await].concat();
         let (mut versions, mut releases) = (BTreeMap::new(), BTreeSet::new());
-        for process in &processes {
-            let version = match versions.entry(self.binary_of(process, Release::New)) {
+        let mut due = Vec::new();
+        for process in processes {
+            let version = match versions.entry(self.binary_of(&process, Release::New)) {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(unknown) => {
                     let version = version_of(unknown.key())?;
                     unknown.insert(version)
                 }
             };
-            check_level(version, process, committed)?;
+            check_level(version, &process, committed)?;
             if process.role == Role::Node {
                 releases.insert(Levels::of(version).and(version.split_whitespace().next().map(String::from)));
             }
+            due.push((process, version.clone()));
         }
-        self.binaries.lock().note(&processes, |process, earlier| {
+        self.binaries.lock().note(&due, |process, earlier| {
             version_of(earlier).is_ok_and(|version| check_level(&version, process, committed).is_ok())
         })?;
         Ok(releases.pop_first().flatten().filter(|_| releases.is_empty()))

@@ -300,8 +300,8 @@ impl Driver<'_> {
         window.crashed.extend(lost);
         let (view, judges) = (&self.fleet.view, !self.args.no_judge && self.roll.phase == Phase::Rolling);
         let mut measured = view.nodes.iter().filter(|node| window.nodes.contains_key(&node.name));
-        self.roll.was_compared |= judges && measured.any(|node| node.level <= view.committed_level);
         if !on_trial.is_empty() && judges {
+            self.roll.was_compared |= measured.any(|node| node.level <= view.committed_level);
             self.was_judged = true;
             judge(&window, on_trial, &self.roll.before)
                 .iter()
@@ -420,6 +420,7 @@ impl Driver<'_> {
         if names.iter().any(|name| self.fleet.member(name).is_some()) {
             names = self.safe_to_turn_back(names).await?;
         }
+        let down: Vec<_> = names.iter().filter(|name| self.fleet.member(name).is_none()).cloned().collect();
         let fared = self.restarter.restart(&mut self.fleet, &names, Release::Earlier, self.patience).await;
         let (mut back, mut stuck) = (Vec::new(), Vec::new());
         for (name, fared) in names.into_iter().zip(fared) {
@@ -433,7 +434,8 @@ impl Driver<'_> {
                     println!("{name}: turned back to {version}, ready again after {took:.1?}");
                     back.push(name);
                 }
-                Restart::Untouched(why) if !self.roll.on_trial.contains(&name) => {
+                // Its machine may be gone, which is no reason to leave the others on the rejected release.
+                Restart::Untouched(why) | Restart::Failed(why) if down.contains(&name) => {
                     println!("{name}: is still down: {why}");
                     stuck.push(name);
                 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::judge::some_of;
+use crate::step::goes_back;
 use crate::{Baseline, Strikes, Window};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +67,7 @@ pub struct Roll {
 }
 
 impl Roll {
-    /// Whether the level must stay where it is. A roll back needs no hold: its own nodes keep the level down.
+    /// Whether the level must stay where it is. A roll back that needs the hold is stored as [`Phase::Rolling`].
     pub fn holds_level(&self) -> bool {
         !matches!(self.phase, Phase::Passed | Phase::RollingBack)
     }
@@ -83,6 +84,8 @@ impl Roll {
             && self.expires_at.is_some_and(|at| at <= now)
         {
             self.phase = Phase::Stopped;
+        } else if self.phase == Phase::Rolling && goes_back(&self) {
+            self.phase = Phase::RollingBack;
         }
         self
     }
