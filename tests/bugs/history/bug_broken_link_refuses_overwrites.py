@@ -11,7 +11,8 @@ Got: 503 after 4 s, "a shard or its stream is moving to another node".
 Cause: crates/stream/src/awaited.rs:64. The writer asks the receiver directly whether its client waits, though the batch came through a peer, and
     takes silence for a no. Each resend is contested anew, by the points of its own refused copy (crates/stream/src/writer/append.rs:245), and
     holds all later slots for 250 ms.
-Siblings: history/slow_link_refuses_overwrites.
+Siblings: history/slow_link_refuses_overwrites. A new point fails too, if the stream has taken more rows since that node's last write than the
+    writer remembers: 1.2 million were enough with the default memory.
 """
 
 import time
