@@ -9,6 +9,7 @@ use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 use windlass_local::{Cluster, Lifetime, Process, Role, Signal, http_client};
+use windlass_store::orders::RETIRED;
 
 use crate::client::Client;
 
@@ -127,7 +128,18 @@ impl Supervisor {
 async fn all_ready(processes: &[Process]) -> Result<()> {
     let client = http_client();
     for process in processes {
-        process.wait_ready(&client, START_PATIENCE, || false).await?;
+        tokio::select! {
+            ready = process.wait_ready(&client, START_PATIENCE, || false) => ready?,
+            () = until_retired(&client, process), if process.role == Role::Store => {}
+        }
     }
     Ok(())
+}
+
+/// A store process that has been retired never gets ready, and nothing depends on it.
+async fn until_retired(client: &reqwest::Client, store: &Process) {
+    let reason = async || client.get(format!("{}/ready", store.url)).send().await?.text().await;
+    while !reason().await.is_ok_and(|text| text.starts_with(RETIRED)) {
+        sleep(POLL).await;
+    }
 }

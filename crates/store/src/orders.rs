@@ -25,7 +25,8 @@ pub const RAISE: &str = ".store/raise";
 /// A put to this prefix and an index has that process give up its groups.
 pub const RETIRE: &str = ".store/retire/";
 
-const RETIRED: &str = "retired";
+/// The state of a process that has given up its groups, and the first word of its `/ready`.
+pub const RETIRED: &str = "retired";
 
 /// Carries out the order that a put to `key` stands for. Each can be repeated.
 pub(crate) async fn obey(router: &Router, key: &str) -> anyhow::Result<()> {
