@@ -12,7 +12,8 @@ done this (`balance/remap.rs`):
 1. Put the era into the seating's version, at which every process forgets its routes.
 2. Read each group's state, and log blank entries until the root's index has passed every fence and ticket.
 3. End half-done moves by what the groups show, since the root may have lost the verdict.
-4. Place each directory and slice where its keys are. Of two groups with keys in one slice, the later ticket wins, and the other's copies go.
+4. Place each directory and slice where its keys are. Of two groups with keys in one slice, the later ticket won at first. That
+   [deleted sound keys](store-accept_loss_deletes_keys_on_intact_disks.md), and they are now merged.
 5. Mark the seating's version as sound.
 
 All of these are entries of level 2. Jumping the index would have spared the blank entries, but is not safe with two processes that accept the loss.
@@ -22,8 +23,7 @@ would have made the loser the winner when the work was repeated after a crash, s
 
 **Cost.** Directories whose route is not cached get 503 until every group answers. There is at most one blank entry for each that was lost.
 
-**Limits.** A store at level 1 does not do this. Nor does a root leader of 0.5.0 or earlier, and what clients put into a lost directory under such
-a leader can lose against the older keys in step 4.
+**Limits.** A store at level 1 does not do this. Nor does a root leader of 0.5.0 or earlier.
 
 **Tests.** The script, and `keys_that_moved_are_found_after_the_root_group_has_lost_the_moves` in `crates/store/tests/store/moving.rs`. No test
 is sure to reach step 3.

@@ -12,7 +12,8 @@ Its neighbours store the new generation before they answer its survey, and from 
 code for that. A replacement's generation rises by a random step of up to 4,096, so two that start at once nearly always differ, and the
 higher one replaces the other. No test shows that last race.
 
-**Cost.** None in format. Respelling a process's own address counts as a move.
+**Cost.** None in format. Respelling a process's own address counts as a move. The first version let
+[a replaced disk oust its replacement](store-replaced_machine_ousts_its_replacement.md).
 
 **Not fixed.** A copy that starts under the *same* address, while the original still runs somewhere, is not told apart. A new generation at
 every start would do that, but then either an old disk must exit, or a replaced machine that reboots takes its index back. Nor is a

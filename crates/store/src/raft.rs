@@ -20,8 +20,10 @@ impl Ballot {
     }
 
     /// In an era after both its own and `known`.
-    pub fn in_era_after(self, known: u64) -> Self {
-        Self { term: (self.era().max(known) + 1) << u32::BITS, ..self }
+    ///
+    /// It names the process that begins the era. A leader of 0.4.0 or earlier does not step down for a ballot in its own name.
+    pub fn in_era_after(self, known: u64, node_id: Slot) -> Self {
+        Self { term: (self.era().max(known) + 1) << u32::BITS, node_id }
     }
 }
 

@@ -119,9 +119,18 @@ impl Roster {
     /// Forgets the last rings while none of their processes has joined, but keeps the first `kept` processes. A ring is
     /// there for good, and one that was only named in some `--peers` may never start.
     pub fn drop_unstarted_rings(&mut self, kept: usize) {
-        let joined = self.members.iter().rposition(|it| it.generation > Generation(0)).map_or(0, |at| at + 1);
-        self.layout.shorten_to(kept.max(joined));
+        self.layout.shorten_to(kept.max(self.end_of_joined()));
         self.members.truncate(self.layout.slots().count());
+    }
+
+    /// The index after that of the last process that has joined.
+    pub fn end_of_joined(&self) -> usize {
+        self.members.iter().rposition(|it| it.generation > Generation(0)).map_or(0, |at| at + 1)
+    }
+
+    /// Whether any process that `group` began on is known to have joined.
+    pub fn has_started(&self, group: GroupId) -> bool {
+        self.layout.replicas(group).into_iter().any(|slot| self.generation(slot) > Generation(0))
     }
 
     pub fn check_level(&self) -> anyhow::Result<()> {

@@ -36,7 +36,9 @@ pub struct Snapshot(BTreeMap<GroupId, State>);
 
 impl Snapshot {
     async fn take(router: &Router) -> Result<Self, Refusal> {
-        let groups: Vec<GroupId> = router.peers.roster().layout.groups().collect();
+        let roster = router.peers.roster();
+        let groups: Vec<GroupId> =
+            roster.layout.groups().filter(|group| roster.has_started(*group)).collect();
         let ask_all = |operation: Operation| {
             join_all(groups.iter().map(move |id| router.execute(*id, operation.clone())))
         };

@@ -9,13 +9,16 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Balancer;
-use super::sizes;
-use crate::command::{ChunkId, Command, Operation, Outcome, Query, Refusal};
+use super::sizes::{self, Sizes};
+use super::transfer::{CONCURRENT_COPIES, copy_object, objects};
+use crate::command::{ChunkId, Command, Condition, Object, Operation, Outcome, Query, Refusal};
 use crate::group::Group;
 use crate::group::storage::blocking;
 use crate::layout::GroupId;
+use crate::peer::Unfetched;
 use crate::peer::message::{Ask, Reply};
 use crate::seating::Seating;
 use crate::state::State;
@@ -28,18 +31,32 @@ const PADDING: u64 = 1024;
 /// What one group holds.
 struct Contents {
     gate: Gate,
-    /// For each directory, the slices that have keys.
-    slices: BTreeMap<String, u128>,
+    /// Whether it has never accepted a loss, and so cannot have got back keys that it gave away or deleted.
+    is_sound: bool,
+    sizes: Sizes,
 }
 
 impl Contents {
+    /// The slices of `directory` that have keys.
     fn slices_of(&self, directory: &str) -> u128 {
-        self.slices.get(directory).copied().unwrap_or(0)
+        self.sizes.get(directory).map_or(0, |size| size.slices.keys().fold(0, |all, slice| all | 1 << slice))
     }
 
-    /// If two groups have keys in one slice, one has lost the move between them. It is the one with the earlier ticket.
-    fn outranks(&self, other: &Self) -> bool {
-        self.gate.ticket.id > other.gate.ticket.id
+    /// Of the groups that have keys in a slice, the highest keeps it. This only spares copying: see `give_up`.
+    fn rank(&self, directory: &str, slice: usize) -> Option<(bool, u64)> {
+        let size = self.sizes.get(directory).filter(|size| size.slices.contains_key(&(slice as u8)))?;
+        Some((self.is_sound, size.bytes_in(slice)))
+    }
+
+    /// Whether the keys that `other` has in a slice of this group are from before a move that it has lost. Tickets
+    /// alone do not show that: each is of a group's last move of any directory, and a placement gives none.
+    fn supersedes(&self, other: &Self) -> bool {
+        self.is_sound && !other.is_sound && self.gate.ticket.id > other.gate.ticket.id
+    }
+
+    /// Of two values of one key, the higher stays. The clock decides only where nothing else can.
+    fn weight(&self, object: &Object) -> (bool, u64) {
+        (self.is_sound, object.meta.modified)
     }
 }
 
@@ -67,7 +84,7 @@ impl Balancer {
             return Ok(false);
         }
         let mut groups = Groups::new();
-        for group in peers.roster().layout.groups().filter(|group| *group != GroupId::ROOT) {
+        for group in peers.groups_that_may_have_run().into_iter().filter(|group| *group != GroupId::ROOT) {
             groups.insert(group, self.contents(group).await?);
         }
         let needed = groups.values().map(|it| it.gate.fence.max(it.gate.ticket.id)).max().unwrap_or(0);
@@ -82,12 +99,14 @@ impl Balancer {
             return Ok(true);
         }
         for (group, contents) in &groups {
-            for directory in contents.slices.keys() {
+            for directory in contents.sizes.keys() {
                 claim(root, &groups, *group, directory).await?;
             }
         }
         for group in groups.keys() {
-            self.drop_stale(root, &groups, *group).await?;
+            if self.give_up(root, &groups, *group).await? {
+                return Ok(true);
+            }
         }
         tracing::info!("the map of directories has been made again from the groups' keys");
         announce(Seating::first_sound_version_of(era)).await
@@ -104,23 +123,21 @@ impl Balancer {
         if state.applied.index < index {
             return Err(Refusal::NotLeader(None));
         }
-        let bits = |size: sizes::Size| size.slices.keys().fold(0, |all, slice| all | 1 << slice);
-        let count = move || {
-            let slices = sizes::count(&state).into_iter().map(|(name, size)| (name, bits(size))).collect();
-            Contents { gate: state.gate, slices }
-        };
+        let is_sound = state.applied.leader_id.era() == 0;
+        let count = move || Contents { sizes: sizes::count(&state), is_sound, gate: state.gate };
         Ok(blocking(count).await)
     }
 
-    /// Hidden copies are incomplete, and go. A frozen source gives way to a target that shows the keys, which may have
-    /// taken puts since. Returns whether there was any of these.
+    /// Hidden copies are incomplete, and go. A frozen source gives way to the target of that very move if it shows the
+    /// keys, since it may have taken puts and deletes. Returns whether there was any of these.
     async fn end_half_moves(&self, root: &Group, groups: &Groups) -> Result<bool, Refusal> {
-        let is_shown = |part: &Part, by: &Contents| {
-            by.gate.hidden.is_none()
-                && by.gate.frozen.is_none()
-                && by.slices_of(&part.directory) & part.slices != 0
-        };
-        for (group, Contents { gate, .. }) in groups {
+        for (group, own @ Contents { gate, .. }) in groups {
+            let is_shown = |part: &Part, by: &Contents| {
+                by.gate.ticket.id == gate.ticket.id
+                    && by.gate.hidden.is_none()
+                    && by.gate.frozen.is_none()
+                    && by.slices_of(&part.directory) & own.slices_of(&part.directory) & part.slices != 0
+            };
             let step = match (gate.hidden.clone(), gate.frozen.clone()) {
                 (Some(part), _) => GateStep::Drop { part, fence: 0 },
                 (_, Some(part)) if groups.values().any(|it| is_shown(&part, it)) => {
@@ -134,21 +151,52 @@ impl Balancer {
         Ok(false)
     }
 
-    /// A group that has lost a move still has the keys that it gave away. Lists and snapshots would show them.
-    async fn drop_stale(&self, root: &Group, groups: &Groups, group: GroupId) -> Result<(), Refusal> {
+    /// Takes from `group` its keys in slices that are another's, which lists and snapshots would show. Unless they are
+    /// superseded, that group first gets those that it lacks. Returns whether there were any.
+    async fn give_up(&self, root: &Group, groups: &Groups, group: GroupId) -> Result<bool, Refusal> {
         let (map, own) = (root.storage.applied.lock().state.map.clone(), &groups[&group]);
         let mut ticket = own.gate.ticket;
-        for (directory, held) in &own.slices {
-            let Some(route) = map.route(directory, 0) else { continue };
-            let has_lost =
-                |slice| groups.get(&route.group_of_slice(slice)).is_some_and(|it| it.outranks(own));
-            let part = Part { directory: directory.clone(), slices: held & slices_where(has_lost) };
-            if part.slices != 0 {
+        for directory in own.sizes.keys() {
+            let route = map.route(directory, 0).ok_or(Refusal::Moving)?;
+            let held = own.slices_of(directory);
+            for holder in route.groups_of(held).into_iter().filter(|holder| *holder != group) {
+                let slices = held & slices_where(|slice| route.group_of_slice(slice) == holder);
+                let part = Part { directory: directory.clone(), slices };
+                if !groups.get(&holder).ok_or(Refusal::Moving)?.supersedes(own) {
+                    self.merge(groups, &part, group, holder).await?;
+                }
                 ticket = ticket.next();
                 self.change_gate(group, ticket, GateStep::Drop { part, fence: position(root) }).await?;
             }
         }
-        Ok(())
+        Ok(ticket != own.gate.ticket)
+    }
+
+    /// Copies the objects of `part` that `to` lacks, or has an earlier value of.
+    async fn merge(&self, groups: &Groups, part: &Part, from: GroupId, to: GroupId) -> Result<(), Refusal> {
+        let (router, source, target) = (&*self.router, &groups[&from], &groups[&to]);
+        let (offered, held) = tokio::try_join!(objects(router, from, part), objects(router, to, part))?;
+        let mut due = Vec::new();
+        for (key, object) in offered {
+            match held.get(&key) {
+                None => due.push((key, Condition::Absent, object)),
+                Some(rival) if source.weight(&object) > target.weight(rival) => {
+                    due.push((key, Condition::Matches(rival.meta.etag), object));
+                }
+                Some(_) => {}
+            }
+        }
+        let copy = |(key, condition, object): (String, Condition, Object)| async move {
+            match copy_object(router, from, (to, target.gate.ticket), key.clone(), condition, object).await? {
+                Ok(Outcome::Done) => {}
+                Err(Unfetched::Nowhere) => {
+                    tracing::error!("{key:?} is damaged on every disk of group {from}, and is given up")
+                }
+                _ => return Err(Refusal::Moving),
+            }
+            Ok(())
+        };
+        stream::iter(due).map(copy).buffer_unordered(CONCURRENT_COPIES).try_collect().await
     }
 
     async fn change_gate(&self, group: GroupId, ticket: Ticket, step: GateStep) -> Result<(), Refusal> {
@@ -171,12 +219,8 @@ async fn claim(root: &Group, groups: &Groups, group: GroupId, directory: &str) -
         let place = Command::Place { directory: directory.into(), candidates: vec![group] };
         return root.write(place.into()).await.map(drop);
     };
-    let own = &groups[&group];
-    let is_due = |slice: usize| {
-        let holds = |it: &&Contents| it.slices_of(directory) >> slice & 1 == 1;
-        let rival = groups.get(&route.group_of_slice(slice)).filter(holds);
-        holds(&own) && rival.is_none_or(|it| own.outranks(it))
-    };
+    let rank = |group, slice| groups.get(&group).and_then(|it| it.rank(directory, slice));
+    let is_due = |slice| rank(group, slice) > rank(route.group_of_slice(slice), slice);
     let slices = slices_where(is_due);
     let begin = MapStep::Begin { part: Part { directory: directory.into(), slices }, to: Some(group) };
     if slices != 0 {

@@ -19,6 +19,7 @@ use crate::body::Body;
 use crate::command::{Command, Condition, Object, Operation, Outcome, Proposal, Query, Refusal};
 use crate::layout::GroupId;
 use crate::metrics::METRICS;
+use crate::peer::Unfetched;
 use crate::router::Router;
 use crate::state::gate::{GateStep, Ticket};
 use crate::state::routes::{MapStep, Move, Part, Verdict};
@@ -30,7 +31,7 @@ const QUIET_OBJECTS: usize = 512;
 const MAX_ROUNDS: u32 = 12;
 
 /// Objects that are copied at once, each with one chunk in memory.
-const CONCURRENT_COPIES: usize = 8;
+pub const CONCURRENT_COPIES: usize = 8;
 
 /// The steps of a ticket that come after the rounds.
 const OPEN: u32 = u32::MAX - 1;
@@ -95,20 +96,10 @@ struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
-    async fn write(
-        &self,
-        group: GroupId,
-        step: u32,
-        action: GateStep,
-        body: Body,
-    ) -> Result<Outcome, Refusal> {
-        let command = Command::Gate(Ticket { id: self.moving.id, step }, action);
-        self.router.execute(group, Operation::Write(Proposal { command, body })).await
-    }
-
     /// Returns false if the group has gone past this step.
     async fn step(&self, group: GroupId, step: u32, action: GateStep) -> Result<bool, Refusal> {
-        Ok(self.write(group, step, action, Body::default()).await? == Outcome::Done)
+        let command = Command::Gate(Ticket { id: self.moving.id, step }, action);
+        Ok(self.router.execute(group, Operation::Write(command.into())).await? == Outcome::Done)
     }
 
     async fn freeze(&self) -> Result<bool, Refusal> {
@@ -120,23 +111,10 @@ impl Transfer<'_> {
         Ok(true)
     }
 
-    async fn objects(&self, group: GroupId) -> Result<BTreeMap<String, Object>, Refusal> {
-        let (mut objects, mut next) = (BTreeMap::new(), Some(String::new()));
-        while let Some(after) = next {
-            let query = Query::Page { part: self.moving.part.clone(), after };
-            let Outcome::Page(page, more) = self.router.execute(group, Operation::Read(query)).await? else {
-                return Err(Refusal::Unknown);
-            };
-            objects.extend(page);
-            next = more;
-        }
-        Ok(objects)
-    }
-
     async fn is_empty(&self) -> Result<bool, Refusal> {
         let mut is_empty = self.freeze().await?;
         for group in &self.moving.from {
-            is_empty = is_empty && self.objects(*group).await?.is_empty();
+            is_empty = is_empty && objects(self.router, *group, &self.moving.part).await?.is_empty();
         }
         Ok(is_empty)
     }
@@ -153,7 +131,8 @@ impl Transfer<'_> {
             if is_quiet && !std::mem::replace(&mut is_frozen, true) && !self.freeze().await? {
                 return Ok(false);
             }
-            let (mut missing, mut extra) = tokio::try_join!(self.objects(from), self.objects(to))?;
+            let held_by = |group| objects(self.router, group, &self.moving.part);
+            let (mut missing, mut extra) = tokio::try_join!(held_by(from), held_by(to))?;
             missing.retain(|key, object| extra.remove(key).is_none_or(|copy| copy.meta != object.meta));
             if is_frozen && missing.is_empty() && extra.is_empty() {
                 return self.step(to, OPEN, GateStep::Open).await;
@@ -164,11 +143,13 @@ impl Transfer<'_> {
                 let delete = Command::Delete { keys: extra.into_keys().collect() };
                 self.step(to, round, GateStep::Copy(delete.into())).await?;
             }
-            let copies =
-                stream::iter(missing).map(|(key, object)| self.copy_object(from, to, round, key, object));
-            let copied: Vec<bool> = copies.buffer_unordered(CONCURRENT_COPIES).try_collect().await?;
+            let ticket = Ticket { id: self.moving.id, step: round };
+            let copies = stream::iter(missing).map(|(key, object)| {
+                copy_object(self.router, from, (to, ticket), key, Condition::Always, object)
+            });
+            let copied: Vec<_> = copies.buffer_unordered(CONCURRENT_COPIES).try_collect().await?;
             // Clients must not wait for an object that cannot be read. One that was only deleted is gone next round.
-            if copied.contains(&false) {
+            if copied.iter().any(|outcome| *outcome != Ok(Outcome::Done)) {
                 if is_frozen {
                     return Ok(false);
                 }
@@ -177,30 +158,52 @@ impl Transfer<'_> {
         }
         Ok(false)
     }
+}
 
-    /// Returns false if the object can no longer be read.
-    async fn copy_object(
-        &self,
-        from: GroupId,
-        to: GroupId,
-        round: u32,
-        key: String,
-        object: Object,
-    ) -> Result<bool, Refusal> {
-        let (mut parts, mut body) = (Vec::new(), Body::default());
-        for (at, chunk) in object.chunks.iter().enumerate() {
-            if at > 0 {
-                let stage = Operation::Write(Proposal { command: Command::Stage, body });
-                let Outcome::Staged(part) = self.router.execute(to, stage).await? else { return Ok(false) };
-                parts.push(part);
-            }
-            let Ok(bytes) = self.router.read(from, chunk.id, 0..chunk.len as usize).await else {
-                return Ok(false);
-            };
-            METRICS.balanced_bytes.inc_by(bytes.len() as u64);
-            body = Body::new(bytes);
-        }
-        let put = Command::Put { key, condition: Condition::Always, meta: object.meta, parts };
-        Ok(self.write(to, round, GateStep::Copy(put.into()), body).await? == Outcome::Done)
+/// What `group` has of `part`, hidden or not.
+pub async fn objects(
+    router: &Router,
+    group: GroupId,
+    part: &Part,
+) -> Result<BTreeMap<String, Object>, Refusal> {
+    let (mut objects, mut next) = (BTreeMap::new(), Some(String::new()));
+    while let Some(after) = next {
+        let query = Query::Page { part: part.clone(), after };
+        let Outcome::Page(page, more) = router.execute(group, Operation::Read(query)).await? else {
+            return Err(Refusal::Unknown);
+        };
+        objects.extend(page);
+        next = more;
     }
+    Ok(objects)
+}
+
+/// Returns what the target answered, unless the object cannot be read. `ticket` must be the target's latest.
+pub async fn copy_object(
+    router: &Router,
+    from: GroupId,
+    (to, ticket): (GroupId, Ticket),
+    key: String,
+    condition: Condition,
+    object: Object,
+) -> Result<Result<Outcome, Unfetched>, Refusal> {
+    let (mut parts, mut body) = (Vec::new(), Body::default());
+    for (at, chunk) in object.chunks.iter().enumerate() {
+        if at > 0 {
+            let stage = Operation::Write(Proposal { command: Command::Stage, body });
+            match router.execute(to, stage).await? {
+                Outcome::Staged(part) => parts.push(part),
+                other => return Ok(Ok(other)),
+            }
+        }
+        let bytes = match router.read(from, chunk.id, 0..chunk.len as usize).await {
+            Ok(bytes) => bytes,
+            Err(unfetched) => return Ok(Err(unfetched)),
+        };
+        METRICS.balanced_bytes.inc_by(bytes.len() as u64);
+        body = Body::new(bytes);
+    }
+    let put = Command::Put { key, condition, meta: object.meta, parts };
+    let command = Command::Gate(ticket, GateStep::Copy(put.into()));
+    router.execute(to, Operation::Write(Proposal { command, body })).await.map(Ok)
 }

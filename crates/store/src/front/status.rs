@@ -8,6 +8,7 @@ use s3s::Body;
 
 use crate::group::Group;
 use crate::metrics::METRICS;
+use crate::orders::RETIRED;
 use crate::peer::Disk;
 use crate::router::Router;
 
@@ -37,7 +38,7 @@ fn why_not_ready(router: &Router) -> String {
         return "draining\n".into();
     }
     if peers.is_retired(peers.me) {
-        return "retired; this process can be switched off\n".into();
+        return format!("{RETIRED}; this process can be switched off\n");
     }
     if peers.disk() == Disk::Hung {
         return if peers.is_out_of_space() { "the disk is full\n" } else { "the disk is hung\n" }.into();
@@ -45,8 +46,10 @@ fn why_not_ready(router: &Router) -> String {
     if let Some(trouble) = router.groups.all().iter().find_map(|group| group.trouble()) {
         return format!("in {trouble}\n");
     }
-    if router.groups.all().iter().any(|group| group.doubts_map()) {
-        return "making the map of directories again, for which every group must be running\n".into();
+    if router.groups.all().iter().any(|group| group.is_remapping()) {
+        return "making the map of directories again, which needs every group in --peers to be running, \
+                and a root leader of 0.6.0 or later\n"
+            .into();
     }
     let absent = |group: Arc<Group>| {
         let witness = peers.change_of(group.id).filter(|_| !group.is_caught_up()).map(|change| change.from);

@@ -63,6 +63,15 @@ impl Group {
         self.id == GroupId::ROOT && self.peers.level() > 1 && self.storage.applied.lock().state.doubts_map()
     }
 
+    /// Whether that work keeps routes from being given. A leader of 0.5.0 or earlier never begins it, and gives them.
+    pub fn is_remapping(&self) -> bool {
+        let has_begun = || {
+            let state = &self.storage.applied.lock().state;
+            state.seating.era() == state.applied.leader_id.era()
+        };
+        self.doubts_map() && (self.as_leader().is_some() || has_begun())
+    }
+
     async fn pause(&self) -> Result<Outcome, Refusal> {
         self.leading()?;
         let no_writes = timeout(LONGEST_PAUSE, self.writing.clone().write_owned()).await;

@@ -107,7 +107,7 @@ impl Group {
             }
             if self.peers.accepts_loss && others.iter().all(|other| other.last < vouched) {
                 tracing::warn!(group = %self.id, "going on without the entries that no replica has");
-                let ballot = self.storage.vote().leader_id.in_era_after(self.peers.era());
+                let ballot = self.storage.vote().leader_id.in_era_after(self.peers.era(), self.peers.me);
                 self.storage.log.lock().yield_to(ballot);
                 let end = others.iter().map(|other| other.had).fold(own.had, Ord::max);
                 return self

@@ -142,10 +142,11 @@ async fn no_two_replicas_apply_different_entries() {
 #[tokio::test]
 async fn a_log_from_before_an_accepted_loss_takes_nothing_but_a_snapshot() {
     let old = Ballot { term: 5, node_id: Slot(1) };
-    let (vote, id) = (Vote { leader_id: old.in_era_after(0), committed: true }, |leader_id, index| LogId {
-        leader_id,
-        index,
-    });
+    let (vote, id) =
+        (Vote { leader_id: old.in_era_after(0, old.node_id), committed: true }, |leader_id, index| LogId {
+            leader_id,
+            index,
+        });
     let (writer, _disk) = LogWriter::detached();
     let mut log = Log::new(writer, Vote { leader_id: old, committed: true }, id(old, 50), Default::default());
     let after = |previous| Append { vote, previous: Some(previous), committed: None, entries: Vec::new() };

@@ -86,8 +86,11 @@ impl Group {
         *self.floor.lock() = floor;
         let accounts = survey.accounts().chain(survey.witness).chain([self.own_account()]);
         let ballot = accounts.map(|account| account.vote.leader_id).fold(floor.leader_id, Ord::max);
-        let ballot =
-            if self.most_have_forgotten(&survey) { ballot.in_era_after(self.peers.era()) } else { ballot };
+        let ballot = if self.most_have_forgotten(&survey) {
+            ballot.in_era_after(self.peers.era(), self.peers.me)
+        } else {
+            ballot
+        };
         // Not committed: if that ballot made this replica the leader, it must not resume as one, since it
         // may have forgotten entries that it sent out.
         let voted = self.storage.log.lock().set_vote(Vote { leader_id: ballot, committed: false });

@@ -73,7 +73,7 @@ impl Group {
     }
 
     /// Moves the lead off this process while it is unfit, or back to the group's usual leader, which keeps the
-    /// work spread evenly.
+    /// work spread evenly. That one may run a release that cannot make the map again, so it waits until that is done.
     pub(super) async fn place_lead(&self) -> ! {
         let usual = self.replicas()[0];
         let (mut good_looks, mut rest, mut rest_until) = (0, FIRST_REST, Instant::now());
@@ -87,7 +87,7 @@ impl Group {
                 if let Some(successor) = self.successor().filter(|_| !self.peers.is_stopping()) {
                     self.hand_over(successor).await;
                 }
-            } else if good_looks >= GOOD_LOOKS && Instant::now() >= rest_until {
+            } else if good_looks >= GOOD_LOOKS && Instant::now() >= rest_until && !self.doubts_map() {
                 rest = if self.hand_over(usual).await { FIRST_REST } else { LONGEST_REST.min(2 * rest) };
                 rest_until = Instant::now() + rest;
             }

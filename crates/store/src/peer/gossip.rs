@@ -21,7 +21,7 @@ use crate::beat::next_beat;
 use crate::disk::sealed::{self, Loaded};
 use crate::disk::{report_damage, stamp};
 use crate::layout::{Layout, Slot};
-use crate::roster::{Generation, Roster, Stored};
+use crate::roster::{Generation, Member, Roster, Stored};
 use crate::seating::Seating;
 use crate::tls::Tls;
 use crate::{Args, LEVEL, halt};
@@ -85,10 +85,11 @@ impl Peers {
         ensure!(slot == me, "{dir} holds the data of --index {slot}");
         roster.check_level()?;
         // At a new address this may be a copy of the disk, whose original can wake. So it joins as a replacement does.
-        let (mut last_generation, mut listed) = (0, HashMap::new());
+        let (named, mut moved_from, mut listed) = (addresses.len(), None, HashMap::new());
         if roster.members[me.index()].address != addresses[me.index()] {
-            if replicated {
-                last_generation = std::mem::take(&mut roster.members[me.index()].generation).0;
+            if replicated && roster.generation(me) > Generation(0) {
+                moved_from = Some(roster.members[me.index()].clone());
+                roster.members[me.index()].generation = Generation(0);
             }
             // A whole store may have moved, or been copied, and must not reach the processes at its old addresses.
             roster.members.iter_mut().zip(addresses).for_each(|(member, address)| member.address = address);
@@ -128,7 +129,9 @@ impl Peers {
             news: watch::Sender::default(),
             leader_needed: watch::Sender::default(),
             pools: Mutex::default(),
-            last_generation: last_generation.into(),
+            last_generation: moved_from.as_ref().map_or(0, |it| it.generation.0).into(),
+            moved_from,
+            named,
             listed: Mutex::new(listed),
             snapshots: Mutex::default(),
             newcomers: Mutex::default(),
@@ -288,7 +291,8 @@ impl Peers {
             known.address.clone_from(&sender.address);
             self.listed.lock().remove(&from);
         }
-        let own = roster.generation(self.me);
+        // A disk that has been replaced stays so, wherever it turns up.
+        let own = self.own_member(&roster).generation;
         if own == Generation(0) {
             self.last_generation.fetch_max(merged.generation(self.me).0, Ordering::Relaxed);
         } else if merged.generation(self.me) > own {
@@ -327,6 +331,14 @@ impl Peers {
     }
 
     fn save(&self, roster: &Roster) -> io::Result<()> {
-        sealed::store(&self.roster_path, roster.level.min(LEVEL), &Stored(self.me, roster.clone()))
+        let mut stored = roster.clone();
+        stored.members[self.me.index()] = self.own_member(roster).clone();
+        sealed::store(&self.roster_path, roster.level.min(LEVEL), &Stored(self.me, stored))
+    }
+
+    /// Who this disk is. One that has moved is who it was until it has joined, also if it restarts meanwhile.
+    fn own_member<'a>(&'a self, roster: &'a Roster) -> &'a Member {
+        let member = &roster.members[self.me.index()];
+        self.moved_from.as_ref().filter(|_| member.generation == Generation(0)).unwrap_or(member)
     }
 }

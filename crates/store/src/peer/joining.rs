@@ -25,9 +25,12 @@ impl Peers {
     pub fn hears_enough_to_join(&self) -> anyhow::Result<bool> {
         let roster = self.roster();
         if roster.store.is_some() && roster.members.iter().any(|it| it.generation > Generation(0)) {
-            let mut neighbours =
-                roster.groups_on(self.me).into_iter().flat_map(|group| roster.replicas(group));
-            return Ok(neighbours.all(|slot| self.is_up(slot)));
+            let groups = roster.groups_on(self.me);
+            let is_heard = |group: &_| roster.replicas(*group).into_iter().all(|slot| self.is_up(slot));
+            // One that has moved has its roster, and any whole group would tell it of a replacement.
+            return Ok(
+                groups.iter().all(is_heard) || self.moved_from.is_some() && groups.iter().any(is_heard)
+            );
         }
         // An answer may have brought a seating since the roster was read.
         let hears_all = roster.serving().all(|slot| self.is_up(slot)) && self.roster() == roster;

@@ -27,7 +27,7 @@ use crate::body::BLOCK;
 use crate::command::{ChunkId, Operation};
 use crate::disk::stamp::Stamp;
 use crate::layout::{GroupId, Slot};
-use crate::roster::{Generation, Roster};
+use crate::roster::{Generation, Member, Roster};
 use crate::seating::Change;
 use crate::tls::Tls;
 
@@ -111,6 +111,10 @@ pub struct Peers {
     snapshots: Mutex<HashMap<Slot, Instant>>,
     /// While this process has no generation, the highest that others remember for its slot.
     last_generation: AtomicU32,
+    /// What the roster on this disk said of this process, if that was at another address.
+    moved_from: Option<Member>,
+    /// How many processes `--peers` names.
+    named: usize,
     /// The processes that had no generation at their latest greeting.
     newcomers: Mutex<HashSet<Slot>>,
     /// The version of the seating in each process's first reply to a greeting of this one.
@@ -124,6 +128,16 @@ impl Peers {
 
     pub fn replicas(&self, group: GroupId) -> Vec<Slot> {
         self.roster.lock().replicas(group)
+    }
+
+    /// Leaves out rings that never started. The last ones in `--peers` count anyway, since the disks that knew of their
+    /// start may be the ones that are lost.
+    pub fn groups_that_may_have_run(&self) -> Vec<GroupId> {
+        let roster = self.roster.lock();
+        let unheard = roster.end_of_joined()..self.named;
+        let is_unheard =
+            |group| roster.layout.replicas(group).iter().any(|slot| unheard.contains(&slot.index()));
+        roster.layout.groups().filter(|group| roster.has_started(*group) || is_unheard(*group)).collect()
     }
 
     /// The change of seats that is under way in `group`.

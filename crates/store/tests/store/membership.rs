@@ -106,6 +106,15 @@ async fn a_copy_of_a_disk_at_a_new_address_replaces_its_original() {
     assert!(!cluster.exited(0).await.success());
     assert!(cluster.log(0).contains("another process has taken --index 0"));
     check_samples(&bucket_at(&cluster.args([new])), 0..12).await;
+
+    // The original stays replaced when `--peers` gives it another address.
+    let third = cluster.add(0);
+    copy_folder(&cluster.processes[0].dir, &cluster.processes[third].dir);
+    cluster.peers = cluster.peers.replace(&cluster.address(0), &cluster.address(third));
+    cluster.start(third);
+    assert!(!cluster.exited(third).await.success());
+    assert!(cluster.log(third).contains("another process has taken --index 0"));
+    check_samples(&bucket_at(&cluster.args([new])), 0..12).await;
 }
 
 #[tokio::test]
@@ -120,6 +129,20 @@ async fn a_copy_of_a_whole_store_runs_at_new_addresses_and_leaves_the_original_a
     check_samples(&copy.bucket(), 0..12).await;
     assert!(original.bucket().get("catalog/copy").await.unwrap().is_none());
     original.kill_all().await;
+}
+
+#[tokio::test]
+async fn a_store_that_moves_without_one_process_serves_the_groups_that_are_whole() {
+    let (mut original, mut moved) = (Cluster::running(6).await, Cluster::new(6));
+    original.bucket().put("catalog/key", "x".into()).await.unwrap();
+    original.kill_all().await;
+    for at in [0, 1, 2, 3, 5] {
+        copy_folder(&original.processes[at].dir, &moved.processes[at].dir);
+        moved.start(at);
+    }
+    let bucket = bucket_at(&moved.args([0]));
+    eventually("the root group serves", async || matches!(bucket.get("catalog/key").await, Ok(Some(_))))
+        .await;
 }
 
 #[tokio::test]

@@ -87,6 +87,15 @@ async fn one_directory_spreads_over_all_disks_and_moves_to_new_ones() {
 
 #[tokio::test]
 async fn keys_that_moved_are_found_after_the_root_group_has_lost_the_moves() {
+    lose_the_moves(false).await;
+}
+
+#[tokio::test]
+async fn keys_that_moved_are_merged_if_both_of_their_groups_have_accepted_a_loss() {
+    lose_the_moves(true).await;
+}
+
+async fn lose_the_moves(target_has_lost_disks: bool) {
     let mut cluster = Cluster::running(3).await;
     put_nested(&cluster).await;
     cluster.at_rest().await;
@@ -101,6 +110,19 @@ async fn keys_that_moved_are_found_after_the_root_group_has_lost_the_moves() {
         bucket.put(&key, "new".into()).await.unwrap();
     }
     let moved = NESTED_OBJECTS - cluster.metric(0, "objects").await as u64;
+    if target_has_lost_disks {
+        // Process 3 is to have every put, so that its groups begin an era but lose nothing.
+        let is_even = async || {
+            let held = join_all((3..6).map(|at| cluster.metric(at, "live_bytes"))).await;
+            held.iter().all(|bytes| *bytes == held[0])
+        };
+        eventually("the new disks hold the same", is_even).await;
+        for at in 4..6 {
+            cluster.kill(at).await;
+            fs::remove_dir_all(&cluster.processes[at].dir).unwrap();
+            cluster.processes[at].flags = vec!["--accept-loss".into()];
+        }
+    }
     for at in 0..3 {
         cluster.kill(at).await;
         fs::remove_dir_all(&cluster.processes[at].dir).unwrap();
