@@ -122,7 +122,8 @@ async fn a_store_that_is_loaded_until_full_makes_room_by_deletes() {
     let saved: Vec<u64> = outcomes.iter().filter(|(_, put)| put.is_ok()).map(|(n, _)| *n).collect();
     assert!((30..96).contains(&saved.len()), "{} were saved", saved.len());
     until_refused(&cluster).await;
-    assert!(cluster.log(0).contains("the disk is full"));
+    // Process 0 may be behind, and not yet full, when another refuses.
+    assert!((0..3).any(|at| cluster.log(at).contains("the disk is full")));
 
     for vital in ["catalog/log/1", "cluster/heartbeat", "shard/0/manifest"] {
         cluster.bucket().put(vital, "2".into()).await.unwrap();
