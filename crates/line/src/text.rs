@@ -2,7 +2,7 @@
 //!
 //! Reads past the end of the body see newlines, so the last line needs no special case.
 
-use memchr::{memchr, memchr2};
+use memchr::{memchr, memchr2, memrchr};
 
 use crate::number::BadValue;
 use crate::time::line_break;
@@ -61,8 +61,8 @@ pub fn next_line(body: &[u8], mut at: usize) -> Option<usize> {
 
 /// Where the line that begins at `start` ends, whether or not it is well formed.
 ///
-/// A string counts only if it closes and a delimiter follows, and one that holds a newline only if the rest of a
-/// line follows. So a stray quote costs one line and not the rest of the batch, while text inside a true string is
+/// A string counts only if it closes and a delimiter follows, and one that holds a newline only if its closing quote
+/// is not a later line's. So a stray quote costs one line and not the rest of the batch, while text inside a true string is
 /// never mistaken for a line.
 pub fn skip_line(body: &[u8], start: usize) -> usize {
     line_end(body, start).0
@@ -111,12 +111,19 @@ pub(crate) fn is_unclosed(body: &[u8], at: usize) -> bool {
 
 /// Whether the quote that would close the text from `start` on belongs to a later line.
 fn is_stray(body: &[u8], start: usize, quote: usize) -> bool {
-    if memchr(b'\n', &body[start..quote]).is_none() {
-        return false;
-    }
+    let Some(newline) = memrchr(b'\n', &body[start..quote]) else { return false };
     // Looking no further than this keeps a body of such strings from being read again for each line.
     let rest = &body[quote + 1..];
-    !is_rest_of_line(&rest[..memchr(b'\n', rest).unwrap_or(rest.len())])
+    let rest = &rest[..memchr(b'\n', rest).unwrap_or(rest.len())];
+    !ends_value(rest, 0) || may_precede_quote(&body[start + newline..quote]) && !is_rest_of_line(rest)
+}
+
+/// Whether a line that starts with `text` may go on with a quote: in a comment, in its tags, or to open a string.
+fn may_precede_quote(text: &[u8]) -> bool {
+    let text = text.trim_ascii_start();
+    let has_fields = text.windows(2).any(|pair| pair[0] != b'\\' && pair[1] == b' ');
+    let has_tags = text.contains(&b',') && text.contains(&b'=');
+    text.starts_with(b"#") || if has_fields { text.ends_with(b"=") } else { has_tags }
 }
 
 /// Whether `text` has the shape of more fields and a timestamp, even if their values are bad.

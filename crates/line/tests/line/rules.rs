@@ -92,7 +92,9 @@ fn a_later_lines_quote_does_not_close_a_stray_one() {
         assert_eq!(times(&body), [None, Some(2), Some(3)], "{later}");
         assert_eq!(read(&body)[0].as_ref().err(), Some(&UnclosedString("s".into())), "{later}");
     }
-    for rest in [",f=NaN 2", ",z=\"b\nm f=1 9\n\",f=+1 2", " 2025-03-01 12:00"] {
+    for rest in
+        [",f=NaN 2", ",z=\"b\nm f=1 9\n\",f=+1 2", " 2025-03-01 12:00", ",a b=1 2", ",s=a b,f=1 2", ",f=1, 2"]
+    {
         assert_eq!(times(&format!("m s=\"a\nm f=1 1\n\"{rest}\nm f=1 3")), [None, Some(3)], "{rest}");
     }
 }
