@@ -47,6 +47,7 @@ pub struct Converter<'a> {
     valueless: Occurrences,
     comments: Occurrences,
     nameless: Occurrences,
+    multiline: Occurrences,
     repeats: Occurrences,
 }
 
@@ -93,6 +94,7 @@ impl<'a> Converter<'a> {
             valueless: Occurrences::default(),
             comments: Occurrences::default(),
             nameless: Occurrences::default(),
+            multiline: Occurrences::default(),
             repeats: Occurrences::default(),
         })
     }
@@ -111,6 +113,9 @@ impl<'a> Converter<'a> {
             let lines = if self.has_strings { newlines(&self.text[start..]) } else { 1 };
             self.numbers.extend(std::iter::repeat_n(line, lines as usize));
             self.rows += 1;
+            if lines > 1 {
+                self.multiline.add(line);
+            }
             return if self.text.len() >= self.chunk_bytes() { self.flush() } else { Ok(()) };
         }
         self.text.truncate(start);
@@ -215,6 +220,7 @@ impl<'a> Converter<'a> {
             (self.markers, "cells such as NaN or N/A, which were taken as empty"),
             (self.valueless, "rows without any value, which were passed over"),
             (self.nameless, "rows with a value in a column without a name, which was not saved"),
+            (self.multiline, "rows with a text of several lines, which was saved as one value"),
             (
                 self.repeats,
                 "rows that overwrite an earlier one of the same time and tags (is --tags or --zone missing?)",

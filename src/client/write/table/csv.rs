@@ -6,6 +6,7 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 
 use super::layout::{Layout, is_hashed, names};
+use super::number::is_number;
 use super::records::{NOT_TEXT, Records, plain_rows};
 use super::row::{Fate, Row};
 use super::time::AnyOrder;
@@ -30,12 +31,22 @@ impl<'a> Csv<'a> {
         Ok(Self { path, args, layout, header })
     }
 
-    /// Two stray quotes can enclose whole rows. They show by the first line and a later one being rows by themselves.
+    /// Two stray quotes can enclose whole rows, and so make good CSV. But lines of text may start with dates too, so
+    /// the lines of both quotes must be rows by themselves, spell their times alike, and agree in some other column.
     fn is_one_row(&self, row: &Row, text: &[u8], times: &mut AnyOrder) -> bool {
         let layout = &self.layout;
-        let mut are_rows = plain_rows(text, layout.delimiter)
-            .map(|line| layout.fits(&line) && times.reads(&line.time(&layout.time)));
-        layout.fits(row) && !(are_rows.next() == Some(true) && are_rows.any(|is_row| is_row))
+        let mut lines = plain_rows(text, layout.delimiter).filter(|line| !line.is_blank());
+        let (Some(first), Some(last)) = (lines.next(), lines.last()) else { return layout.fits(row) };
+        let spelling = |line: &Row| line.time(&layout.time).replace(char::is_alphanumeric, "");
+        let agree = |at: usize| {
+            let (one, other) = (first.word(at), last.word(at));
+            !layout.time.contains(&at)
+                && (!one.is_empty() && one == other || is_number(one) && is_number(other))
+        };
+        let are_rows =
+            [&first, &last].iter().all(|line| layout.fits(line) && times.reads(&line.time(&layout.time)));
+        layout.fits(row)
+            && !(are_rows && spelling(&first) == spelling(&last) && (0..first.width()).any(agree))
     }
 
     /// Whether a line without a time is a comment, and not a row in which a spreadsheet put `#REF!` or the like for it.

@@ -1,12 +1,14 @@
 //! Finding the header and the delimiter of a CSV file, and the shape that each of its rows must then have.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 
+use super::number::{is_missing, is_number};
 use super::records::{NOT_TEXT, Records};
 use super::row::{Fate, Row};
 use super::time::AnyOrder;
@@ -17,6 +19,7 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const HEAD_BYTES: u64 = 2 << 20;
 const HEAD_LINES: usize = 200;
 
+#[derive(Clone)]
 pub struct Layout {
     pub delimiter: u8,
     pub header: Row,
@@ -31,6 +34,7 @@ pub struct Layout {
 
 impl Layout {
     /// The header is above the first row, which is the first line that has a time where an earlier one names the column.
+    /// A title block has no rows.
     pub fn find(path: &Path, args: &Args) -> Result<Self> {
         let heads = DELIMITERS.map(|delimiter| head(path, args, delimiter));
         let heads = heads.into_iter().collect::<Result<Vec<_>>>()?;
@@ -49,10 +53,15 @@ impl Layout {
                 let count = |width| below.iter().filter(|row| row.width() == width).count();
                 let widths = below.iter().map(|row| row.width()).chain([header.width()]);
                 layout.width = widths.max_by_key(|&width| count(width)).unwrap_or(named);
-                candidates.push((below.first().map_or(u64::MAX, |row| row.line), layout));
+                candidates.push((below, layout));
             }
         }
-        let best = candidates.into_iter().min_by_key(|(first_row, layout)| {
+        let is_title = |(rows, block): &(Vec<_>, Self)| {
+            candidates.iter().any(|(below, table)| below.len() > 1 && block.is_title_of(rows, table))
+        };
+        let tables = candidates.iter().filter(|candidate| !is_title(candidate));
+        let tables = tables.map(|(below, layout)| (below.first().map_or(u64::MAX, |row| row.line), layout));
+        let best = tables.min_by_key(|(first_row, layout)| {
             let names = layout.header.words().filter(|name| !name.is_empty()).count();
             // Where no row can be read, the wider line may well be one of them.
             let place = (*first_row == u64::MAX).then_some(layout.header.line);
@@ -71,7 +80,26 @@ impl Layout {
         if let Fate::Bad(reason) = &layout.header.fate {
             bail!("line {}: {reason}", layout.header.line);
         }
-        Ok(layout)
+        Ok(layout.clone())
+    }
+
+    /// Whether this is a block such as `Date,Operator` over a wider table, and not an earlier table: it has one row, which
+    /// is text or stands apart, and none of the table's columns but the time.
+    fn is_title_of(&self, rows: &[&Row], table: &Self) -> bool {
+        let [row] = rows[..rows.partition_point(|row| row.line < table.header.line)] else { return false };
+        self.named < table.named
+            && !self.others(&self.header).any(|name| table.has_name(name))
+            && (row.line + 1 < table.header.line || !self.others(row).any(is_number))
+    }
+
+    /// The cells that are not empty, outside the columns of the time.
+    fn others<'a>(&self, row: &'a Row) -> impl Iterator<Item = &'a str> {
+        let others = (0..row.width()).filter(|at| !self.time.contains(at));
+        others.map(|at| row.word(at)).filter(|word| !word.is_empty())
+    }
+
+    fn has_name(&self, word: &str) -> bool {
+        self.header.words().any(|name| name == word)
     }
 
     /// Whether the row has a cell for each name, and no value past the header.
@@ -89,16 +117,28 @@ impl Layout {
         (0..row.width().max(self.named)).all(|at| row.word(at).eq_ignore_ascii_case(self.header.word(at)))
     }
 
-    /// Whether a line without a time names columns: that of the times in its place, or one of the header's elsewhere.
+    /// Whether a line without a time names columns, and is not a row of units or one that has lost its time.
     pub fn is_replaced_by(&self, row: &Row) -> bool {
+        if is_hashed(row) && !is_hashed(&self.header) {
+            return false;
+        }
         let is_in_place = |at: usize| row.word(at).eq_ignore_ascii_case(self.header.word(at));
-        let has_moved = |(at, word): (usize, &str)| {
-            !word.is_empty() && !is_in_place(at) && self.header.words().any(|name| name == word)
-        };
-        let has_values = || row.words().any(|word| word.parse::<f64>().is_ok());
-        (!is_hashed(row) || is_hashed(&self.header))
-            && (self.time.iter().all(|&at| is_in_place(at))
-                || !has_values() && row.words().enumerate().any(has_moved))
+        let may_be_units = row.line == self.header.line + 1 && self.fits(row);
+        if may_be_units && BTreeSet::from_iter(self.others(row)).len() < self.others(row).count() {
+            return false;
+        }
+        if self.time.iter().all(|&at| is_in_place(at)) {
+            return !may_be_units || self.others(row).any(|word| self.has_name(word));
+        }
+        let moved = (0..row.width()).filter(|&at| !is_in_place(at)).map(|at| row.word(at));
+        let moved: BTreeSet<_> = moved.filter(|word| !word.is_empty() && self.has_name(word)).collect();
+        // One cell may equal a name by chance, so the time must have a name too, its own or another.
+        let names_time = self.time.iter().any(|&at| {
+            let word = row.word(at);
+            moved.contains(self.header.word(at))
+                || word.starts_with(|first: char| first.is_alphabetic() || first == '_') && !is_missing(word)
+        });
+        moved.len() + usize::from(names_time) > 1 && !row.words().any(is_number)
     }
 }
 

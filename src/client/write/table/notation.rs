@@ -10,6 +10,9 @@ use super::number::{Decimal, boolean, is_missing};
 
 const MARKS: [Decimal; 2] = [Decimal::Point, Decimal::Comma];
 
+/// A cell is taken for mistyped if this many of its column and this many of the file stand against it.
+const OUTWEIGHING: u64 = 10;
+
 /// Each pair is by [`Decimal`].
 #[derive(Clone, Default)]
 pub struct Tally {
@@ -21,6 +24,8 @@ pub struct Tally {
     numbers: [u64; 2],
     /// Numbers that only this mark explains.
     only: [u64; 2],
+    /// Whether one of these has the other mark between its thousands, as `1.234,5` and `1,250,000` do.
+    has_groups: [bool; 2],
     /// Those such as `1.250.000`. They speak against the point, but may be versions, and so not for the comma.
     dotted: u64,
     /// Those such as `1.250`, which have a fraction if this is the mark and thousands if not.
@@ -48,8 +53,11 @@ impl Tally {
             [None, None] => self.booleans += u64::from(boolean(cell).is_some()),
             [None, Some(_)] if cell.parse::<Ipv4Addr>().is_ok() => self.addresses += 1,
             [None, Some(_)] if !cell.contains(',') => self.dotted += 1,
-            [None, Some(_)] => self.only[1] += 1,
-            [Some(_), None] => self.only[0] += 1,
+            [point, None] | [point @ None, _] => {
+                let mark = usize::from(point.is_none());
+                self.only[mark] += 1;
+                self.has_groups[mark] |= cell.contains([',', '.'][mark]);
+            }
             [point, comma] if point != comma => {
                 self.doubtful[usize::from(cell.contains(','))] += 1;
                 self.example.get_or_insert_with(|| (line, cell.into()));
@@ -84,9 +92,16 @@ pub fn mark(columns: &[&Tally], has_semicolons: bool) -> Result<Decimal> {
         let Some((line, text)) = &column.example else { continue };
         let (own, against) = (column.only[this], column.only[other] + [column.dotted, 0][this]);
         let is_settled = match column.doubtful[other] {
-            0 => own >= against && (is_usual || shown[this] > 0),
+            0 if own >= against => is_usual || shown[this] > 0,
+            0 => {
+                let may_be_typos = against == column.only[other] && !column.has_groups[other];
+                is_usual && may_be_typos && OUTWEIGHING * against <= shown[this].min(column.doubtful[this])
+            }
             // Neither one odd cell nor another column makes these 1,000 times larger, against the delimiter's custom.
-            thousands => shown[other] == 0 && (own >= thousands || is_usual && shown[this] > own.min(1)),
+            thousands => {
+                let is_shown = column.has_groups[this] && (is_usual || own > 1);
+                shown[other] == 0 && (own >= thousands || is_shown || is_usual && shown[this] > own.min(1))
+            }
         };
         if !is_settled {
             bail!(

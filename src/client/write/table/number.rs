@@ -18,6 +18,11 @@ pub fn boolean(cell: &str) -> Option<bool> {
     [true, false].into_iter().find(|&flag| cell.eq_ignore_ascii_case(if flag { "true" } else { "false" }))
 }
 
+/// With either mark.
+pub fn is_number(cell: &str) -> bool {
+    [Decimal::Point, Decimal::Comma].iter().any(|mark| mark.append(cell, &mut Vec::new()).is_some())
+}
+
 impl Decimal {
     /// Appends the number as line protocol has it, and says where its whole part ends. If `cell` is no number, some of
     /// it may have been appended.

@@ -91,6 +91,9 @@ fn the_whole_file_decides_and_only_its_rows_of_numbers_do() {
         (";", &["1.250|7,5"], Some("1250")),
         (";", &["50.012|7.5"], Some("50.012")),
         ("\t", &["50,012|7,5"], Some("50.012")),
+        ("\t", &["1.250|1", "1.250|1", "1.250|1", "980,5|1", "1.234,5|1"], Some("1250")),
+        ("\t", &["50.012|1", "50.013|1", "1.234,5|1"], None),
+        ("\t", &["1.250|7.5", "1.250|7.5", "980,5|7.5"], None),
         ("\t", &["50.012|3,7"], None),
         (";", &["50.012|1", "50.013|1", "3,7|1"], None),
         ("\t", &["1.250|1", "980|1", "1.250.000|1"], None),
@@ -212,5 +215,42 @@ fn an_hour_that_clocks_repeat_keeps_both_passes_in_either_order() {
             );
         }
         assert!(loaded.ends_with("8: clocks in Europe/Oslo skipped this time\n"));
+    }
+}
+
+#[test]
+fn gaps_in_hourly_rows_do_not_move_the_second_pass() {
+    let (early, late) = (1_761_436_800, 1_761_440_400);
+    for (rows, time) in [
+        (&["2:00,a,,", "2:00,a,7,"][..], late),
+        (&["1:00,a,1,1", "2:00,a,,1", "2:00,a,7,"], late),
+        (&["3:00,a,1,1", "2:00,a,,", "2:00,a,7,", "1:00,a,1,1"], early),
+        (&["1:00,a,1,", "1:00,a,,1", "2:00,a,,", "2:00,a,,1", "2:00,a,7,", "2:00,a,,1"], late),
+        (&["1:00,a,,1", "1:00,a,1,", "2:00,a,,", "2:00,a,7,", "2:00,a,,1", "2:00,a,1,"], early),
+        (&["1:00,a,,1", "1:00,a,1,", "2:00,a,,1", "2:00,a,7,"], early),
+    ] {
+        let file =
+            rows.iter().fold("time,id,v,w\n".to_owned(), |file, row| file + "2025-10-26 0" + row + "\n");
+        let loaded = load(file, &["--zone=Europe/Oslo"]).unwrap();
+        assert!(loaded.contains(&format!("v=7 {time}000000000\n")), "{rows:?}: {loaded}");
+    }
+}
+
+#[test]
+fn a_later_header_is_told_from_units_and_from_a_row_without_its_time() {
+    let row = "2025-01-01,a,1,2\n";
+    for (before, line, is_header) in [
+        ("", "time,id,rpm,kw", true),
+        ("", "time,id,kw,volts", true),
+        (row, "time,site,volts,amps", true),
+        (row, "stamp,id,volts,kw", true),
+        (row, ",time,volts,amps", true),
+        (row, ",id,rpm,kw", true),
+        ("", "time,name,W,1/min", false),
+        ("", "UTC,,rpm,rpm", false),
+        (row, "N/A,rpm,,", false),
+    ] {
+        let loaded = load(format!("time,id,kw,rpm\n{before}{line}\n{row}"), &[]).unwrap();
+        assert_eq!(loaded.contains("header with other columns"), is_header, "{line}: {loaded}");
     }
 }
