@@ -97,9 +97,9 @@ impl Export {
         Ok(())
     }
 
-    /// Whether the next points are for the default policy of [`Self::database`], as the file names a database and no policy.
-    pub fn means_default(&self) -> bool {
-        self.database.is_some() && self.policy.as_deref().is_none_or(str::is_empty)
+    /// Whether the next points are for the default policy of `database`: the file names a database, and nothing a policy.
+    pub fn means_default(&self, database: &str) -> bool {
+        self.database.is_some() && !database.contains('/') && self.policy.as_deref().is_none_or(str::is_empty)
     }
 
     /// Where the next points go.

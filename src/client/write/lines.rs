@@ -11,28 +11,30 @@ use windlass_line::{
 
 use super::export::Export;
 use super::input::{Block, Input, blocks};
-use super::rewrite::{Rewriter, Unfit};
+use super::rewrite::{Rewriter, Stamps, Unfit, timestamp};
 use super::{Args, CHUNK_BYTES, Chunk, Numbers, Step, Steps};
 
 /// A quote that is still open after this much text is a stray one: the longest string, with every character escaped.
 const LOOKAHEAD_BYTES: usize = 2 * MAX_STRING_BYTES + 16;
 /// The longest that a line of a slow pipe waits for others to share its request.
 const LINGER: Duration = Duration::from_millis(200);
-/// A quote that has kept a well-formed line of a pipe waiting for this long is a stray one too.
+/// A quote that has kept the points of a pipe waiting for this long is a stray one too.
 const QUOTE_PATIENCE: Duration = Duration::from_secs(2);
+/// Fewer points than this may be chance, since text such as `exit code=1` is one.
+const TELLING_POINTS: usize = 3;
 /// For parsing a line whose time is of no interest.
 const NO_CLOCK: Clock = Clock { precision: Precision::Nanoseconds, now: 0 };
 /// How much of a refused line is shown.
 const SHOWN_BYTES: usize = 256;
 
 /// Gives `steps` the whole input, in chunks of about `target_bytes`.
-pub fn cut(args: &Args, input: Input, target_bytes: usize, steps: Steps) -> Result<()> {
-    Cutter::new(args, target_bytes, steps).run(input, |_| false)
+pub fn cut(args: &Args, stamps: &mut Stamps, input: Input, target_bytes: usize, steps: Steps) -> Result<()> {
+    Cutter::new(args, stamps, target_bytes, steps).run(input, |_| false)
 }
 
 /// Reads the input without sending it, so that one with timestamps of several units leaves nothing behind.
 pub fn check_units(args: &Args, input: Input) -> Result<()> {
-    Cutter::new(args, CHUNK_BYTES, &mut |_| Ok(())).run(input, Export::has_heading)
+    Cutter::new(args, &mut Stamps::default(), CHUNK_BYTES, &mut |_| Ok(())).run(input, Export::has_heading)
 }
 
 struct Cutter<'a> {
@@ -56,8 +58,8 @@ struct Cutter<'a> {
 }
 
 impl<'a> Cutter<'a> {
-    fn new(args: &'a Args, target_bytes: usize, steps: Steps<'a>) -> Self {
-        let (export, rewriter) = (Export::default(), Rewriter::new(&args.floats, args.precision()));
+    fn new(args: &'a Args, stamps: &'a mut Stamps, target_bytes: usize, steps: Steps<'a>) -> Self {
+        let (export, rewriter) = (Export::default(), Rewriter::new(&args.floats, args.precision(), stamps));
         Self {
             args,
             target_bytes,
@@ -121,7 +123,7 @@ impl<'a> Cutter<'a> {
         let taken = self.take_lines(&held, ended)?;
         held.drain(..taken);
         self.quote_due = match self.quote_due.filter(|_| taken == 0) {
-            None if has_later_point(&held) => Some(Instant::now() + QUOTE_PATIENCE),
+            None if later_lines(&held).any(is_point) => Some(Instant::now() + QUOTE_PATIENCE),
             due => due,
         };
         self.held = held;
@@ -131,8 +133,8 @@ impl<'a> Cutter<'a> {
     /// The line does not go to a node, where a quote of the same chunk might yet close its string.
     fn give_up_on_quote(&mut self) -> Result<()> {
         let end = skip_line(&self.held, 0);
-        // The last string of a line may still be arriving.
-        if end == self.held.len() {
+        // A string may still be arriving.
+        if end == self.held.len() || !goes_on_with_points(&self.held) {
             self.quote_due = None;
             return Ok(());
         }
@@ -233,7 +235,7 @@ impl<'a> Cutter<'a> {
         self.text.reserve(text.len());
         let precision = self.rewriter.precision().name().into();
         let database = self.export.database(self.args)?;
-        let step = if self.export.means_default() { Step::WriteToDefault } else { Step::Write };
+        let step = if self.export.means_default(&database) { Step::WriteToDefault } else { Step::Write };
         (self.steps)(step(Chunk {
             may_overtake: false,
             database,
@@ -245,10 +247,22 @@ impl<'a> Cutter<'a> {
     }
 }
 
-/// Whether a whole line after the first would be a point by itself.
-fn has_later_point(text: &[u8]) -> bool {
-    let mut lines = text.split_inclusive(|&byte| byte == b'\n').skip(1).filter(|line| line.ends_with(b"\n"));
-    lines.any(|line| Line::parse(line.trim_ascii_start(), 0, NO_CLOCK).is_ok())
+/// The lines after the first that are neither blank nor comments. The last may not be whole.
+fn later_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let lines = text.split_inclusive(|&byte| byte == b'\n').skip(1).map(<[u8]>::trim_ascii_start);
+    lines.filter(|line| !line.is_empty() && !line.starts_with(b"#"))
+}
+
+fn is_point(line: &[u8]) -> bool {
+    line.ends_with(b"\n") && Line::parse(line, 0, NO_CLOCK).is_ok()
+}
+
+/// Whether the lines after the first are points rather than text: most must be, and several unless all have timestamps.
+fn goes_on_with_points(text: &[u8]) -> bool {
+    let points = later_lines(text).filter(|line| is_point(line)).count();
+    2 * points > later_lines(text).count()
+        && (points >= TELLING_POINTS
+            || later_lines(text).all(|line| is_point(line) && timestamp(line).is_some()))
 }
 
 pub fn newlines(text: &[u8]) -> u64 {
@@ -271,7 +285,7 @@ mod tests {
 
     fn chunks_of(flags: &[&str], input: Input, target_bytes: usize) -> Result<Vec<Chunk>> {
         let (args, mut chunks) = (Command::parse_from([&["write"], flags].concat()).args, Vec::new());
-        cut(&args, input, target_bytes, &mut |step| {
+        cut(&args, &mut Stamps::default(), input, target_bytes, &mut |step| {
             if let Step::Write(chunk) | Step::WriteToDefault(chunk) = step {
                 chunks.push(chunk);
             }
@@ -308,7 +322,7 @@ mod tests {
     fn steps_of(flags: &[&str], input: Input, mut on_step: impl FnMut()) -> (Vec<String>, Result<()>) {
         let (args, mut steps) =
             (Command::parse_from([&["write", "--db=d"], flags].concat()).args, Vec::new());
-        let result = cut(&args, input, 1 << 20, &mut |step| {
+        let result = cut(&args, &mut Stamps::default(), input, 1 << 20, &mut |step| {
             steps.push(match step {
                 Step::Write(it) | Step::WriteToDefault(it) => {
                     format!("{} {} {}", it.numbers.of(0), it.precision, it.text.escape_ascii())
@@ -337,6 +351,17 @@ mod tests {
         let mut writer = Some(writer);
         let (steps, _) = steps_of(&[], Box::new(reader), || writer = None);
         assert_eq!(steps, ["refused 1", r"2 auto b v=2 2\n"]);
+    }
+
+    #[test]
+    fn text_that_happens_to_be_a_point_does_not_end_a_string() {
+        for text in ["exit code=1\n", "exit code=1\nsee ", "b v=2 2\nb v=", "a\nb\nc\nb v=1\nb v=2\nb v=3\n"]
+        {
+            assert!(!goes_on_with_points(format!("a s=\"x\n{text}").as_bytes()), "{text}");
+        }
+        for text in ["# next\n\nb v=2 2\n", "b v=1\nbad\nb v=2\nb v=3\nb v"] {
+            assert!(goes_on_with_points(format!("a s=\"x\n{text}").as_bytes()), "{text}");
+        }
     }
 
     #[test]
@@ -378,7 +403,7 @@ mod tests {
             }
             Ok(writer.take().map_or(Ok(()), |mut writer| writer.write_all(b"\" 2\n"))?)
         };
-        cut(&args, Box::new(reader), 1 << 20, &mut send).unwrap();
+        cut(&args, &mut Stamps::default(), Box::new(reader), 1 << 20, &mut send).unwrap();
         assert_eq!(sent, ["a v=1 1\n", "b s=\"x\nc v=3 3\n\" 2\n"]);
     }
 

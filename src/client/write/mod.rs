@@ -21,6 +21,7 @@ use indicatif::ProgressBar;
 use tokio::sync::mpsc;
 use windlass_line::Precision;
 
+use self::rewrite::Stamps;
 pub use self::send::Load;
 use super::Connection;
 
@@ -119,12 +120,19 @@ pub struct Chunk {
 /// Takes each step of an input, and fails once no more are wanted.
 type Steps<'a> = &'a mut dyn FnMut(Step) -> Result<()>;
 
+/// What is remembered of a command's earlier inputs.
+#[derive(Default)]
+struct Earlier {
+    repeats: table::Repeats,
+    stamps: Stamps,
+}
+
 pub async fn run(args: Args) -> Result<()> {
     let (started, args) = (Instant::now(), Arc::new(args));
     // Clearing huge pages that it would barely use took a quarter of a small load.
     windlass_quota::allow_huge_pages(false);
     let mut load = Load::new(args.connection.open()?);
-    let mut repeats = table::Repeats::default();
+    let mut earlier = Earlier::default();
     for path in &args.files {
         let name = if path == "-" { "stdin".into() } else { path.display().to_string() };
         let known = match &args.table.table {
@@ -136,15 +144,15 @@ pub async fn run(args: Args) -> Result<()> {
         let (args, path, bar) = (args.clone(), path.clone(), progress.clone());
         let reader = std::thread::spawn(move || {
             let mut send = |step| sender.blocking_send(Ok(step)).ok().context("the load has stopped");
-            if let Err(error) = read(&args, &known, &mut repeats, &path, &bar, &mut send) {
+            if let Err(error) = read(&args, &known, &mut earlier, &path, &bar, &mut send) {
                 _ = sender.blocking_send(Err(error));
             }
-            repeats
+            earlier
         });
         let loaded = load.file(&name, steps, &progress).await;
         progress.finish_and_clear();
         loaded.context(name)?;
-        repeats = reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        earlier = reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
     }
     load.finish(started.elapsed())
 }
@@ -152,13 +160,13 @@ pub async fn run(args: Args) -> Result<()> {
 fn read(
     args: &Args,
     known: &table::Known,
-    repeats: &mut table::Repeats,
+    earlier: &mut Earlier,
     path: &Path,
     progress: &ProgressBar,
     steps: Steps,
 ) -> Result<()> {
     if args.table.table.is_some() {
-        return table::read(args, known, repeats, path, progress, steps);
+        return table::read(args, known, &mut earlier.repeats, path, progress, steps);
     }
     let name = path.to_string_lossy().to_lowercase();
     let is_table = [".csv", ".csv.gz", ".tsv", ".parquet"].iter().any(|extension| name.ends_with(extension));
@@ -166,5 +174,5 @@ fn read(
     if args.precision() == Precision::Auto && input::can_be_read_twice(path) {
         lines::check_units(args, input::open(path, progress)?)?;
     }
-    lines::cut(args, input::open(path, progress)?, CHUNK_BYTES, steps)
+    lines::cut(args, &mut earlier.stamps, input::open(path, progress)?, CHUNK_BYTES, steps)
 }

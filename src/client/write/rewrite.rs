@@ -22,10 +22,21 @@ pub struct Rewriter<'a> {
     least_telling: u64,
     /// Timestamps go out in nanoseconds, whatever they came in.
     gives_nanos: bool,
+    stamps: &'a mut Stamps,
+}
+
+/// The times that lines without one were given, in all the inputs of a command.
+pub struct Stamps {
     /// The time of a line that has none. A resent line must be the same point, so the node's clock will not do.
-    stamp: i64,
-    /// A hash of the series and field of each value that was given `stamp`.
-    stamped: HashSet<u64>,
+    time: i64,
+    /// A hash of the series and field of each value that was given `time`.
+    readings: HashSet<u64>,
+}
+
+impl Default for Stamps {
+    fn default() -> Self {
+        Self { time: i64::MIN, readings: HashSet::new() }
+    }
 }
 
 /// Why a line was not appended.
@@ -38,9 +49,8 @@ pub enum Unfit {
 }
 
 impl<'a> Rewriter<'a> {
-    pub fn new(floats: &'a [String], precision: Precision) -> Self {
-        let stamped = HashSet::new();
-        Self { floats, precision, unit: None, least_telling: 1, gives_nanos: false, stamp: i64::MIN, stamped }
+    pub fn new(floats: &'a [String], precision: Precision, stamps: &'a mut Stamps) -> Self {
+        Self { floats, precision, unit: None, least_telling: 1, gives_nanos: false, stamps }
     }
 
     /// Ends the guessing of units. Unless `is_certain`, a timestamp that looks like another unit's is still unfit.
@@ -67,9 +77,9 @@ impl<'a> Rewriter<'a> {
     /// Says when the next lines arrived.
     pub fn set_time(&mut self, now: i64) {
         let now = now - now % self.precision.unit(i64::MAX);
-        if now > self.stamp {
-            self.stamp = now;
-            self.stamped.clear();
+        if now > self.stamps.time {
+            self.stamps.time = now;
+            self.stamps.readings.clear();
         }
     }
 
@@ -123,18 +133,19 @@ impl<'a> Rewriter<'a> {
         let series =
             unescaped.split(|&byte| byte == b',').map(|it| hasher.hash_one(it)).fold(0, u64::wrapping_add);
         let readings = fields.iter().map(|field| hasher.hash_one((series, &field.name)));
-        if self.stamped.len() >= MAX_STAMPED_READINGS || readings.clone().any(|it| self.stamped.contains(&it))
+        if self.stamps.readings.len() >= MAX_STAMPED_READINGS
+            || readings.clone().any(|it| self.stamps.readings.contains(&it))
         {
-            self.stamp += 1;
-            self.stamped.clear();
+            self.stamps.time += 1;
+            self.stamps.readings.clear();
         }
-        self.stamped.extend(readings);
-        self.stamp
+        self.stamps.readings.extend(readings);
+        self.stamps.time
     }
 }
 
 /// The last word of a line, if it is an integer. No field ends in a space and digits, so this needs no parsing.
-fn timestamp(line: &[u8]) -> Option<i64> {
+pub fn timestamp(line: &[u8]) -> Option<i64> {
     let line = line.trim_ascii_end();
     str::from_utf8(&line[memchr::memrchr(b' ', line)? + 1..]).ok()?.parse().ok()
 }
@@ -143,8 +154,9 @@ fn timestamp(line: &[u8]) -> Option<i64> {
 mod tests {
     use super::*;
 
-    fn rewritten(mut rewriter: Rewriter, lines: &[&str]) -> String {
-        let mut out = Vec::new();
+    fn rewritten(floats: &[String], lines: &[&str]) -> String {
+        let (mut stamps, mut out) = (Stamps::default(), Vec::new());
+        let mut rewriter = Rewriter::new(floats, Precision::Auto, &mut stamps);
         rewriter.set_time(5_000_000_000);
         lines.iter().for_each(|line| rewriter.append(line.as_bytes(), &mut out).unwrap());
         String::from_utf8(out).unwrap()
@@ -155,17 +167,17 @@ mod tests {
         let lines = ["a,id=1 v=1\n", "a,id=2 v=1\r\n", "a,id=1 w=\"x 6\"\n", "a,id=1 v=2", "not a line\n"];
         let expected = "a,id=1 v=1 5000000000\na,id=2 v=1 5000000000\na,id=1 w=\"x 6\" 5000000000\n\
                         a,id=1 v=2 5000000001\nnot a line\n";
-        assert_eq!(rewritten(Rewriter::new(&[], Precision::Auto), &lines), expected);
+        assert_eq!(rewritten(&[], &lines), expected);
         let lines = ["a,i=1,j=x=y u=1,v=1", "a,j=x\\=y,i=1 v=2"];
         let expected = "a,i=1,j=x=y u=1,v=1 5000000000\na,j=x\\=y,i=1 v=2 5000000001\n";
-        assert_eq!(rewritten(Rewriter::new(&[], Precision::Auto), &lines), expected);
+        assert_eq!(rewritten(&[], &lines), expected);
     }
 
     #[test]
     fn only_the_named_integers_become_floats() {
         let (line, floats) =
             (["a,v=1i k\\ w=-7i,n=2i,s=\"3i\",u=4u 9\n"], ["k w".into(), "u".into(), "s".into()]);
-        let changed = |floats| rewritten(Rewriter::new(floats, Precision::Auto), &line);
+        let changed = |floats| rewritten(floats, &line);
         assert_eq!(changed(&floats), "a,v=1i k\\ w=-7,n=2i,s=\"3i\",u=4 9\n");
         assert_eq!(changed(&["*".into()]), "a,v=1i k\\ w=-7,n=2,s=\"3i\",u=4 9\n");
     }
