@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Command, FromArgMatches};
 use futures::TryStreamExt;
 use windlass_base::{ClusterId, Env, Level, Sequence};
 use windlass_blob::Bucket;
@@ -16,15 +18,39 @@ const ENTRIES_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 #[command(mut_arg("store", |store| store.required(false)))]
-// Without --store these would be dropped, and the command would act on the local cluster's bucket.
-#[command(mut_arg("store-bucket", |it| it.requires("store")), mut_arg("store-region", |it| it.requires("store")))]
-#[command(mut_arg("store-ca", |it| it.requires("store")))]
 pub struct WhichBucket {
     /// The folder of a cluster started by `windlass up`, used if --store is not given
     #[arg(long, default_value = ".windlass")]
     dir: PathBuf,
+    // Before `store`, whose parser takes its values out of the matches.
+    #[command(flatten)]
+    of_another: OfAnotherStore,
     #[command(flatten)]
     store: S3Args,
+}
+
+/// A flag that was given, and that the bucket of a local cluster would not follow.
+struct OfAnotherStore(Option<&'static str>);
+
+impl FromArgMatches for OfAnotherStore {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let given = |id: &&str| matches.value_source(id).is_some_and(|it| it != ValueSource::DefaultValue);
+        Ok(Self(["store-bucket", "store-region", "store-ca"].into_iter().find(given)))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|it| *self = it)
+    }
+}
+
+impl clap::Args for OfAnotherStore {
+    fn augment_args(command: Command) -> Command {
+        command
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        command
+    }
 }
 
 #[derive(clap::Args)]
@@ -37,7 +63,11 @@ pub struct WhichBuckets {
 
 impl WhichBucket {
     pub fn store(&self) -> Result<S3Args> {
-        if self.store.endpoints.is_empty() { local_store(&self.dir) } else { Ok(self.store.clone()) }
+        match self.of_another.0 {
+            _ if !self.store.endpoints.is_empty() => Ok(self.store.clone()),
+            Some(flag) => bail!("--{flag}, given as a flag or a variable, needs --store"),
+            None => local_store(&self.dir),
+        }
     }
 
     pub fn connect(&self) -> Result<Bucket> {

@@ -6,7 +6,7 @@ Found by an independent test of the operator's tools, during this round. `tests/
 
 **Cause.** Without `--store`, every flag of the store was dropped in favour of `cluster.json`.
 
-**Fix.** A bucket, a region or a certificate is refused without `--store`, and so is a bucket without `--segment-store`.
+**Fix.** A bucket, a region or a certificate is refused without `--store` when the command opens a bucket, and so is a bucket without `--segment-store`.
 
 **Cost.** A shell that sets only `WINDLASS_STORE_BUCKET` must unset it for a local cluster.
 

@@ -41,7 +41,15 @@ pub async fn restore(
     let (env, started) = (Env::system(), Instant::now());
     let session = open(&env, Backup::open(place).await?).await?;
     let catalog = session.log.current();
-    let (members, mut left_out) = members(&catalog, database, name)?;
+    let (members, mut left_out) = match without_autogen(database) {
+        Some(meant) if catalog.database_named(database).is_none() => {
+            let source = catalog
+                .database_named(meant)
+                .with_context(|| format!("the backup has no database {meant}"))?;
+            (vec![(source.clone(), without_autogen(name).unwrap_or(name).to_owned())], Vec::new())
+        }
+        _ => members(&catalog, database, name)?,
+    };
     for other in catalog.databases().filter(|other| members.iter().all(|(source, _)| source.id != other.id)) {
         session.log.commit(Change::DropDatabase { database: other.id }).await?;
     }
@@ -116,10 +124,14 @@ fn members(catalog: &Catalog, database: &str, name: &str) -> Result<(Vec<Member>
         }
     }
     ensure!(!members.is_empty(), "the backup has no database {database}");
-    if let Some(meant) = name.strip_suffix(AUTOGEN).and_then(|it| it.strip_suffix('/')) {
+    if let Some(meant) = without_autogen(name) {
         bail!("{name} means {meant}; --as gives the copy another name");
     }
     Ok((members, left_out))
+}
+
+fn without_autogen(name: &str) -> Option<&str> {
+    name.strip_suffix(AUTOGEN)?.strip_suffix('/')
 }
 
 /// Asked first, so that a refusal leaves nothing behind.
@@ -135,6 +147,11 @@ async fn check_cluster(env: &Env, client: &Client, copies: &[Copy<'_>]) -> Resul
     );
     let listed: Vec<Value> = answer.json().await?;
     match copies.iter().find(|copy| listed.iter().any(|row| row["iox::database"] == copy.name)) {
+        Some(copy) if copy.name != copies[0].name => bail!(
+            "database {} already exists; --as gives the copy another name, and --db {}/{AUTOGEN} leaves the policies out",
+            copy.name,
+            copies[0].source.name
+        ),
         Some(copy) => bail!("database {} already exists; --as gives the copy another name", copy.name),
         None => Ok(()),
     }

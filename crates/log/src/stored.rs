@@ -26,6 +26,16 @@ pub fn entry_key(sequence: Sequence) -> String {
     format!("{LOG_DIRECTORY}{:020}", sequence.0)
 }
 
+/// Whether `key` is that of an entry, of a pack of entries or of the root. Each has a seal of its own.
+pub fn is_sealed(key: &str) -> bool {
+    key == ROOT_KEY || is_key_of(key, entry_key) || is_key_of(key, history_key)
+}
+
+fn is_key_of(key: &str, key_of: fn(Sequence) -> String) -> bool {
+    let sequence = key.rsplit_once('/').and_then(|(_, number)| number.parse().ok());
+    sequence.is_some_and(|sequence| key_of(Sequence(sequence)) == key)
+}
+
 /// The key of one of a run's packs.
 pub fn pack_key(run: RunId, pack: u32) -> String {
     format!("{PACK_DIRECTORY}{:012}-{:016x}-{pack}", run.generation, run.nonce)
@@ -137,12 +147,9 @@ pub async fn replay_whole(
 
 /// The log's last key, if it lies past this entry's. One that is neither an entry's nor a restore's says nothing.
 pub(crate) async fn last_key_after(bucket: &Bucket, entry: Sequence) -> Result<Option<String>, LogError> {
-    let is_entry = |key: &str| {
-        let sequence = key.strip_prefix(LOG_DIRECTORY).and_then(|number| number.parse().ok());
-        sequence.is_some_and(|sequence| entry_key(Sequence(sequence)) == key)
-    };
     let listed = bucket.list(LOG_DIRECTORY, Some(&entry_key(entry))).await?;
-    let mut keys = listed.into_iter().map(|it| it.key).filter(|key| key == RESTORE_MARKER || is_entry(key));
+    let mut keys =
+        listed.into_iter().map(|it| it.key).filter(|key| key == RESTORE_MARKER || is_key_of(key, entry_key));
     Ok(match keys.next_back() {
         Some(last) if last == RESTORE_MARKER && !is_being_restored(bucket).await? => keys.next_back(),
         last => last,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use windlass_base::{ClusterId, Env, Seal, ShardId};
 use windlass_blob::Bucket;
-use windlass_log::stored::{DIRECTORY, PACK_DIRECTORY};
+use windlass_log::stored::is_sealed;
 use windlass_log::{Halt, LogError};
 use windlass_manifest::{FileId, Manifest};
 use windlass_stream::slot::{self, SlotId};
@@ -69,7 +69,7 @@ pub fn fault_in(cluster: ClusterId, key: &str, object: &Bytes) -> Option<String>
     } else if let Some((incarnation, slot)) = parse_wal_key(key) {
         (!logs::is_sound(Identity { cluster, incarnation, slot }, object))
             .then(|| "a checksum does not match".into())
-    } else if key.starts_with(DIRECTORY) && !key.starts_with(PACK_DIRECTORY) {
+    } else if is_sealed(key) {
         let magic = object.first_chunk();
         Seal::inspect(magic.copied().unwrap_or_default(), object).err().map(|it| it.to_string())
     } else {
