@@ -79,7 +79,10 @@ impl StoredSegment {
     pub(super) async fn restore_alone(&self) -> Result<(), StoreError> {
         let _alone = self.cache.examining.lock().await;
         if let Some(copy) = self.cached_copy().await {
-            self.cache.bucket.segments().put(&self.key, copy).await?;
+            // The main bucket takes what the segment store cannot, as in a flush.
+            if self.cache.bucket.segments().put(&self.key, copy.clone()).await.is_err() {
+                self.cache.bucket.put(&self.key, copy).await?;
+            }
             tracing::warn!(key = self.key, "a lost or damaged segment was written again from the cache");
         }
         Ok(())
