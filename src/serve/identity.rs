@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use windlass_base::ClusterId;
 
+const FILE: &str = "cluster-id";
+
 /// The cluster that this node must find in its bucket, if any.
 pub struct Identity {
     pub expected: Option<ClusterId>,
@@ -29,7 +31,7 @@ pub fn parse(text: &str) -> Result<ClusterId> {
 impl Identity {
     /// The operator's word comes before the node's memory.
     pub fn recall(given: Option<ClusterId>, dir: Option<&Path>) -> Self {
-        let file = dir.map(|dir| dir.join("cluster-id"));
+        let file = dir.map(|dir| dir.join(FILE));
         let Some(path) = file.as_deref().filter(|_| given.is_none()) else {
             let noted = file.iter().map(|file| format!(", which counts in place of {}", file.display()));
             let advice = format!("check --store and --cluster-id{}", noted.collect::<String>());
@@ -60,6 +62,11 @@ impl Identity {
             tracing::warn!(%error, file = %file.display(), "cannot note the cluster's ID; set --cluster-id");
         }
     }
+}
+
+/// The cluster that the node with this folder has joined.
+pub fn noted_cluster(dir: &Path) -> Option<ClusterId> {
+    read(&dir.join(FILE)).ok()?
 }
 
 fn read(file: &Path) -> Result<Option<ClusterId>> {

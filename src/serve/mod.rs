@@ -26,6 +26,7 @@ use windlass_tls::{Certificates, MIN_SECRET_BYTES};
 
 pub use self::args::Args;
 use self::identity::Identity;
+pub use self::identity::noted_cluster;
 use self::known_schemas::KnownSchemas;
 use self::memory::Memory;
 

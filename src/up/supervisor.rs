@@ -5,17 +5,17 @@ use std::process::Child;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 use windlass_local::{Cluster, Lifetime, Process, Role, Signal, http_client};
 use windlass_store::orders::RETIRED;
 
-use crate::client::Client;
+use crate::serve::noted_cluster;
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
 /// For each role. A node that cannot flush in this time is killed, and its WAL is replayed at the next start.
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
+const NOTE_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(10);
 
 pub struct Supervisor {
@@ -57,10 +57,20 @@ impl Supervisor {
     /// A node that is restarted from cluster.json then founds no second cluster, even if every folder is empty.
     async fn note_cluster_id(&mut self) -> Result<()> {
         let node = self.cluster.with_role(Role::Node).next().context("the cluster has no node")?;
-        let view: Value = Client::local(&node.url, &self.cluster.token).get("/api/cluster").await?;
-        let id = view["cluster_id"].as_str().context("a node does not name its cluster")?;
+        // From its folder, since the flags for the nodes may have replaced the token. It is noted as the node gets ready.
+        let deadline = Instant::now() + NOTE_PATIENCE;
+        let id = loop {
+            match noted_cluster(&node.dir) {
+                Some(id) => break id.to_string(),
+                None if Instant::now() < deadline => sleep(POLL).await,
+                None => {
+                    eprintln!("{} has not noted the cluster's ID, so cluster.json lacks it", node.name);
+                    return Ok(());
+                }
+            }
+        };
         for node in self.cluster.processes.iter_mut().filter(|process| process.role == Role::Node) {
-            node.env.insert("WINDLASS_CLUSTER_ID".into(), id.into());
+            node.env.insert("WINDLASS_CLUSTER_ID".into(), id.clone());
         }
         self.cluster.write(&self.dir)
     }
