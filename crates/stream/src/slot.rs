@@ -16,6 +16,7 @@
 //! form adds the [`Trail`], which tells whose rows a longer run of lost slots held.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Reader, SEAL_HEADER_BYTES, Seal};
@@ -33,6 +34,8 @@ const HEAD_AT: usize = SEAL_HEADER_BYTES + size_of::<u32>();
 /// Enough of a slot to hold its head, nearly always, and the same for a summary.
 const USUAL_HEAD_BYTES: u64 = 8 << 10;
 const USUAL_SUMMARY_BYTES: u64 = 48 << 10;
+/// How long a get of a listed slot may fail before a second listing is asked instead.
+pub(crate) const ROT_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Which object this is. It is stored inside, so that one filed under the wrong key is noticed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,6 +137,19 @@ impl SlotId {
 
     pub(crate) async fn is_stored(self, bucket: &Bucket) -> Result<bool, StoreError> {
         Ok(self.read(bucket, 0..1).await?.is_some())
+    }
+
+    /// Whether a listing has invented the slot. Of one that has rotted, MinIO answers each get with an error.
+    pub(crate) async fn is_denied(self, bucket: &Bucket) -> Result<bool, StoreError> {
+        match self.is_stored(&bucket.with_patience(ROT_PATIENCE)).await {
+            Ok(is_stored) => Ok(!is_stored),
+            Err(_) => Ok(!self.is_listed(bucket).await?),
+        }
+    }
+
+    pub(crate) async fn is_listed(self, bucket: &Bucket) -> Result<bool, StoreError> {
+        let (key, before) = (self.key(), self.slot.checked_sub(1).map(|slot| Self { slot, ..self }.key()));
+        Ok(bucket.list(&directory(self.stream), before.as_deref()).await?.iter().any(|it| it.key == key))
     }
 
     /// Reads the slot's head, and no more of it than that takes.

@@ -117,8 +117,10 @@ async fn seal(node: &Node, catalog: &Catalog, stream: &Stream, settled: u64) -> 
     // stepped over, and then count as lost.
     slots.sort_unstable();
     let last = slots.split_off(slots.len().saturating_sub(LAST_LISTED));
-    let are_stored = try_join_all(last.iter().map(|&slot| id(slot).is_stored(&node.bucket))).await?;
-    slots.extend(last.into_iter().zip(are_stored).filter_map(|(slot, is_stored)| is_stored.then_some(slot)));
+    let are_denied = try_join_all(last.iter().map(|&slot| id(slot).is_denied(&node.bucket))).await?;
+    slots.extend(
+        last.into_iter().zip(are_denied).filter_map(|(slot, is_denied)| (!is_denied).then_some(slot)),
+    );
     let first_hole = |from| (from..).find(|slot| slots.binary_search(slot).is_err()).expect("the list ends");
     next = first_hole(next.max(flushed));
     // A slot that the store has lost looks like a hole, and a seal there would cut off all that came after it.

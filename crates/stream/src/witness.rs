@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use windlass_base::{ClusterId, Sequence};
 use windlass_blob::{Bucket, StoreError};
 
-use crate::slot::{SEAL_BYTES, STREAMS, SlotId, WAL};
+use crate::slot::{ROT_PATIENCE, SEAL_BYTES, STREAMS, SlotId, WAL};
 use crate::succession::HEADS_TRIED;
 
 /// The newest entry under which a slot was cut, with that slot's key. This goes by the bucket alone, since the catalog
@@ -27,7 +27,13 @@ pub async fn newest_stamp(
     }
     let last_stamp = |slots: Vec<SlotId>| async move {
         for id in slots.into_iter().rev().take(HEADS_TRIED) {
-            if let Ok(head) = id.read_head(bucket, cluster).await?
+            let hasty = bucket.with_patience(ROT_PATIENCE);
+            let mut head = id.read_head(&hasty, cluster).await;
+            // A store that lists the slot and still fails its get has let it rot. That is as good as wrong bytes.
+            if head.is_err() && id.is_listed(bucket).await? {
+                head = id.read_head(&hasty, cluster).await;
+            }
+            if let Ok(Ok(head)) = head
                 && !head.salvaged
             {
                 return Ok(Some((head.own.stamp, id.key())));
