@@ -1,19 +1,25 @@
 //! Which of its batches a receiver still waits for, and how a writer asks it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use windlass_base::{HashSet, Incarnation, StreamId};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Member};
+use windlass_peer::CallError;
 
+use crate::config::{MAX_QUEUED, QUIET};
+use crate::link::HELPERS;
 use crate::message::{Ask, Reply, Request, bytes_of};
 use crate::streams::Node;
 
-/// How long a receiver may take to say. Later slots wait meanwhile.
-const PATIENCE: Duration = Duration::from_millis(250);
+/// How long a receiver may take to say. Later slots wait meanwhile. A batch that is sent again gets longer, as its
+/// link may be slow.
+const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 /// The releases that have streams, and do not know the question. Their batches count as awaited, since refusals would
 /// fail their racing overwrites during a roll.
 const CANNOT_SAY: [&str; 2] = ["0.4.", "0.5."];
@@ -47,24 +53,47 @@ impl Node {
     }
 
     /// Those of a receiver's batches that it was waiting for at some moment during the call. None if it is silent.
+    /// `waited` is the longest that one of their clients had waited when its batch was sent.
     pub async fn ask_awaited(
         &self,
         catalog: &Catalog,
         (stream, generation): (StreamId, u64),
         receiver: Incarnation,
         ids: Vec<u64>,
+        waited: Duration,
     ) -> Vec<u64> {
-        let is_old =
-            |member: &Arc<Member>| CANNOT_SAY.iter().any(|release| member.version.starts_with(release));
-        if catalog.member(receiver).is_some_and(is_old) {
+        if catalog.member(receiver).is_some_and(|member| cannot_say(member)) {
             return ids;
         }
-        let ask = Ask::Awaited { receiver, ids };
-        let request = bytes_of(&Request { stream, generation, sequence: catalog.sequence(), ask }, 0);
-        let reply = timeout(PATIENCE, self.send_to(catalog, receiver, request)).await;
-        match Reply::decode(&reply.ok().and_then(Result::ok).unwrap_or_default()) {
-            Ok(Reply::Awaited(ids)) => ids,
-            _ => Vec::new(),
-        }
+        let request = |ask| bytes_of(&Request { stream, generation, sequence: catalog.sequence(), ask }, 0);
+        let question = request(Ask::Awaited { receiver, ids });
+        let direct = async { awaited_in(self.send_to(catalog, receiver, question.clone()).await) };
+        // The batch may have come through a peer, past a broken link.
+        let through_peers = async {
+            sleep(QUIET).await;
+            let relay = request(Ask::Relay { to: receiver, request: &question });
+            let peers = catalog.possible_writers().into_iter().filter(|peer| !cannot_say(peer));
+            let peers = peers.map(|peer| peer.incarnation).filter(|&it| it != self.me && it != receiver);
+            let mut replies: FuturesUnordered<_> =
+                peers.take(HELPERS).map(|peer| self.send_to(catalog, peer, relay.clone())).collect();
+            while let Some(reply) = replies.next().await {
+                if let Some(ids) = awaited_in(reply) {
+                    return Some(ids);
+                }
+            }
+            None
+        };
+        let first_answer = async {
+            tokio::select! { biased; Some(ids) = direct => ids, Some(ids) = through_peers => ids, else => Vec::new() }
+        };
+        timeout((waited * 2).clamp(LEAST_PATIENCE, MAX_QUEUED), first_answer).await.unwrap_or_default()
     }
+}
+
+fn cannot_say(member: &Member) -> bool {
+    CANNOT_SAY.iter().any(|release| member.version.starts_with(release))
+}
+
+fn awaited_in(reply: Result<Bytes, CallError>) -> Option<Vec<u64>> {
+    if let Ok(Reply::Awaited(ids)) = Reply::decode(&reply.ok()?) { Some(ids) } else { None }
 }

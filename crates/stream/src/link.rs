@@ -28,7 +28,7 @@ use crate::window::Window;
 /// How long calls go through a peer before the writer is tried again.
 const DETOUR: Duration = Duration::from_secs(5);
 /// How many peers are appealed to in turn, and how long each has for its seal and its commit.
-const HELPERS: usize = 3;
+pub(crate) const HELPERS: usize = 3;
 const APPEAL_PATIENCE: Duration = Duration::from_millis(700);
 /// A writer that ends its own generation has answered every call, but the catalog's news may come first.
 const LAST_REPLIES: Duration = Duration::from_millis(10);

@@ -48,6 +48,8 @@ pub enum Ask<'a> {
     /// From a writer to a receiver, about batches that may have come too late. Answered with [`Reply::Awaited`], and
     /// sent to no member of a release before 0.6.0.
     Awaited { receiver: Incarnation, ids: Vec<u64> },
+    /// Asks a peer to pass an [`Self::Awaited`] on, and its reply back. It goes to no earlier release either.
+    Relay { to: Incarnation, request: &'a [u8] },
 }
 
 /// Rows of one database, saved all together or not at all.
@@ -153,6 +155,7 @@ wire_enum!(Ask<'a> {
     20 => Indexes,
     21 => Text { append, text },
     22 => Awaited { receiver, ids },
+    23 => Relay { to, request },
 });
 wire_enum!(Reply<'a> {
     1 => Judged { verdict, sequence, settled, congested },

@@ -203,6 +203,10 @@ impl Writers {
             Ask::Ping => Reply::Alive { load_percent: self.find(id, sequence).await?.load_percent() },
             Ask::Indexes => return self.state.lock().writers.get(&id).map(|writer| writer.indexes()),
             Ask::Awaited { receiver, ids } => node.awaited_of(receiver, ids),
+            Ask::Relay { to, request } => {
+                let catalog = node.log.catch_up(sequence).await.ok()?;
+                return node.send_to(&catalog, to, message.slice_ref(request)).await.ok();
+            }
             Ask::Appeal { settled } => {
                 node.log.catch_up(sequence).await.ok()?;
                 node.hear_appeal(id, settled).await

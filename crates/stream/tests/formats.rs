@@ -86,6 +86,7 @@ fn the_question_to_a_receiver_keeps_its_bytes() {
         hex::encode(Ask::Awaited { receiver: Incarnation(1), ids: vec![2, 3] }.encode()),
         "1601020203"
     );
+    assert_eq!(hex::encode(Ask::Relay { to: Incarnation(1), request: &[2] }.encode()), "17010102");
     assert_eq!(hex::encode(Reply::Awaited(vec![3]).encode()), "150103");
 }
 

@@ -291,6 +291,15 @@ async fn racing_overwrites_of_one_point_are_all_saved_at_once() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn racing_overwrites_are_saved_though_the_writer_cannot_call_their_receiver() {
+    let (cluster, _nodes, table) = trio(Config::default()).await;
+    cluster.hub.cut("b", "client");
+    for race in Vec::from_iter((0..20).map(|reading| cluster.append(table, &[(1, 0, reading)]))) {
+        assert_eq!(race.await.unwrap(), Verdict::Saved);
+    }
+}
+
 /// Ends every node of a trio, and gives a table to a new one.
 async fn start_cold(cluster: &Cluster, nodes: &[Node; 3], table: Table) -> [Node; 2] {
     nodes.iter().for_each(|node| node.env.cancel());

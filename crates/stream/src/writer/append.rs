@@ -240,10 +240,7 @@ impl Writer {
                         continue;
                     }
                     let mut batches = intake.queue.take(now, MAX_SLOT_BYTES);
-                    for batch in &mut batches {
-                        let points = std::mem::take(&mut batch.points);
-                        batch.shares_point = written.enter(&points, batch.not_before, intake.next_slot);
-                    }
+                    written.line_up(&mut batches, intake.next_slot);
                     pace.pacing = self.pacing();
                     pace.began(now);
                     in_flight.push_back((now, batches.iter().map(|batch| batch.memory.bytes()).sum()));
@@ -271,10 +268,14 @@ impl Writer {
                     self.settle(slot.index, &slot.plain_bytes, slot.object);
                     slot.judges.into_iter().for_each(|judge| _ = judge.send(Verdict::Saved));
                 }
-                Some((read, batches)) = reads.next() => match cutter.cut(self, read, batches) {
-                    Some(slot) => puts.push_back(self.put(&hedge, slot)),
-                    None => drop(in_flight.remove(puts.len())),
-                },
+                Some((read, batches)) = reads.next() => {
+                    let (mut batches, slot): (Vec<_>, _) = (batches, self.intake.lock().next_slot);
+                    written.decide(&mut batches, slot);
+                    match cutter.cut(self, read, batches) {
+                        Some(slot) => puts.push_back(self.put(&hedge, slot)),
+                        None => drop(in_flight.remove(puts.len())),
+                    }
+                }
                 () = self.stirred.notified() => {}
                 () = sleep_until(wake.unwrap_or(now)), if wake.is_some() => {}
                 () = sleep_until(blank_due.unwrap_or(now)), if blank_due.is_some() && in_flight.is_empty() => {

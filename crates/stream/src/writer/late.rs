@@ -9,8 +9,9 @@
 //! been erased since that catalog. It keeps its place while its receiver is asked whether the client still waits. If so,
 //! all that lies before it was sent during that wait, and any order is right. If not, it is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use futures::future::join_all;
 use windlass_base::{HashMap, HashSet, Hasher, TableId, obeys};
@@ -28,6 +29,9 @@ pub(super) struct Written {
     capacity: usize,
     /// The last slot of a point that is in neither.
     forgotten: Option<u64>,
+    /// For each slot that is not cut yet, the points of its contested batches. They are noted only if they pass, or a
+    /// refused batch would contest its own next copy.
+    undecided: VecDeque<HashSet<u64>>,
 }
 
 /// Fingerprints, each with the slot that was next to be cut when it last came.
@@ -58,14 +62,40 @@ impl Points {
 
 impl Written {
     pub fn new(capacity: usize) -> Self {
-        Self { newer: Points::default(), older: Points::default(), capacity, forgotten: None }
+        let (newer, older, undecided) = Default::default();
+        Self { newer, older, capacity, forgotten: None, undecided }
     }
 
-    /// Notes the points of the next batch in order, which is bound for `slot` or a later one. Returns whether one of them
-    /// may have come before, since `not_before` was the first unsettled slot.
-    pub fn enter(&mut self, points: &[u64], not_before: u64, slot: u64) -> bool {
+    /// Gives the batches of the next slot their places. That is `slot` or a later one.
+    pub fn line_up(&mut self, batches: &mut [Waiting], slot: u64) {
+        self.undecided.push_back(HashSet::default());
+        for batch in batches {
+            batch.shares_point = self.enter(&batch.points, batch.not_before, slot);
+            if !batch.shares_point {
+                batch.points = Vec::new();
+            }
+        }
+    }
+
+    /// Notes which have passed, of the batches that were lined up first.
+    pub fn decide(&mut self, passed: &mut [Waiting], slot: u64) {
+        self.undecided.pop_front();
+        passed.iter_mut().for_each(|batch| self.note(&std::mem::take(&mut batch.points), slot));
+    }
+
+    /// Whether one of a batch's points may have come before, since `not_before` was the first unsettled slot.
+    fn enter(&mut self, points: &[u64], not_before: u64, slot: u64) -> bool {
         let is_contested = self.forgotten >= Some(not_before)
-            || [&self.newer, &self.older].iter().any(|known| known.has_any(points, not_before));
+            || [&self.newer, &self.older].iter().any(|known| known.has_any(points, not_before))
+            || self.undecided.iter().any(|set| !set.is_empty() && points.iter().any(|it| set.contains(it)));
+        match self.undecided.back_mut().filter(|_| is_contested) {
+            Some(undecided) => undecided.extend(points),
+            None => self.note(points, slot),
+        }
+        is_contested
+    }
+
+    fn note(&mut self, points: &[u64], slot: u64) {
         for &point in points {
             if self.newer.slots.len() >= self.capacity {
                 std::mem::swap(&mut self.newer, &mut self.older);
@@ -75,7 +105,6 @@ impl Written {
             self.newer.slots.insert(point, slot);
             self.newer.last = Some(slot);
         }
-        is_contested
     }
 }
 
@@ -87,12 +116,14 @@ impl Writer {
             (batch.shares_point || catalog.invalidated_since(batch.database, batch.awaited_at))
                 && obeys("A contested batch is saved only while its client waits")
         };
-        let mut contested = BTreeMap::<_, Vec<_>>::new();
+        let mut contested = BTreeMap::<_, (Vec<_>, Duration)>::new();
         for batch in batches.iter().filter(|batch| is_contested(batch)) {
-            contested.entry(batch.receiver).or_default().push(batch.id);
+            let (ids, waited) = contested.entry(batch.receiver).or_default();
+            ids.push(batch.id);
+            *waited = (batch.arrived - batch.began).max(*waited);
         }
-        let ask = |(receiver, ids)| {
-            let ids = self.node.ask_awaited(&catalog, self.id(), receiver, ids);
+        let ask = |(receiver, (ids, waited))| {
+            let ids = self.node.ask_awaited(&catalog, self.id(), receiver, ids, waited);
             async move { ids.await.into_iter().map(move |id| (receiver, id)) }
         };
         let awaited: HashSet<_> =
@@ -138,5 +169,16 @@ mod tests {
         assert!(!written.enter(&[3], 0, 8));
         assert!(written.enter(&[4], 5, 9));
         assert!(!written.enter(&[5], 6, 9));
+    }
+
+    #[test]
+    fn a_contested_batch_is_a_rival_until_it_is_refused() {
+        let mut written = Written::new(8);
+        written.line_up(&mut [], 5);
+        assert!(!written.enter(&[1], 0, 5));
+        assert!(written.enter(&[1, 2], 5, 6));
+        assert!(written.enter(&[2], 6, 6));
+        written.decide(&mut [], 6);
+        assert!(!written.enter(&[1, 2], 6, 6));
     }
 }

@@ -23,7 +23,7 @@ pub(super) struct Waiting {
     pub not_before: u64,
     pub awaited_at: Sequence,
     pub parts: Vec<(ShardRange, Packed)>,
-    /// The fingerprints of its rows, until it has its place.
+    /// The fingerprints of its rows, until they are noted.
     pub points: Vec<u64>,
     /// Whether one of those may have been written from `not_before` on.
     pub shares_point: bool,
