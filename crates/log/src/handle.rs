@@ -150,7 +150,7 @@ impl Log {
             return Ok(());
         }
         let why = format!(
-            "{} is missing, yet {witness} was written under entry {sequence}; put it back from a backup",
+            "{} is missing, yet {witness} was written under entry {sequence}; `windlass repair` puts it back from a backup, or says what giving it up would cost",
             entry_key(end.next())
         );
         Err(self.0.chain.stop(Halt::Damaged(why)))

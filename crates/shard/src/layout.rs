@@ -10,6 +10,7 @@ use windlass_base::{DatabaseId, Incarnation, ShardId};
 pub(crate) use windlass_manifest::{FileId, Slot};
 
 pub(crate) const WAL_ROOT: &str = "wal/";
+pub(crate) const SHARD_ROOT: &str = "shard/";
 
 pub(crate) fn wal_directory(incarnation: Incarnation) -> String {
     format!("{WAL_ROOT}{incarnation}/")
@@ -31,7 +32,7 @@ pub(crate) fn database_directory(database: DatabaseId) -> String {
 
 /// The database of a manifest's or a segment's key.
 pub(crate) fn database_of(key: &str) -> Option<DatabaseId> {
-    Some(DatabaseId(key.strip_prefix("shard/")?.split_once('/')?.0.parse().ok()?))
+    Some(DatabaseId(key.strip_prefix(SHARD_ROOT)?.split_once('/')?.0.parse().ok()?))
 }
 
 pub(crate) fn shard_directory(database: DatabaseId, shard: ShardId) -> String {

@@ -32,6 +32,8 @@ pub(super) struct Census {
     pub catalog_fault: Option<String>,
     /// Whether the log has a hole or has lost its end, so that `catalog` does not say what the objects hold.
     pub is_behind: bool,
+    /// Whether that is all that is wrong with the catalog, and no later entry is left.
+    pub has_lost_end: bool,
     /// The newest entry under which a manifest was claimed, or a segment or a slot written.
     pub named: Sequence,
     /// The segments that have been read and found intact, which a later check passes over.
@@ -68,6 +70,7 @@ impl Census {
             catalog,
             catalog_fault,
             is_behind: false,
+            has_lost_end: false,
             named: Sequence(0),
             intact,
             was_tiered,
@@ -107,6 +110,7 @@ impl Census {
         self.named = cut.map_or(self.named, |(stamp, _)| stamp.max(self.named));
         // The log may have grown since it was read.
         if self.named > end && history::entry(&self.bucket, self.named).await?.is_none() {
+            self.has_lost_end |= self.catalog_fault.is_none();
             self.catalog_fault.get_or_insert(format!(
                 "the log lacks entry {}, which a manifest or a slot names",
                 self.named

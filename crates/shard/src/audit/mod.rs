@@ -9,6 +9,7 @@ mod copies;
 mod give_up;
 mod history;
 mod logs;
+mod lost_end;
 mod needs;
 mod reading;
 mod rebuild;

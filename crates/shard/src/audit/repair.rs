@@ -11,7 +11,9 @@ use super::census::Census;
 use super::copies::Copies;
 use super::reading::{Read, folder_of};
 use super::rebuild::{self, Rebuilt};
-use super::{Depth, Finding, Object, Report, Unfinished, give_up, logs, segments, slots, verify_with};
+use super::{
+    Depth, Finding, Object, Report, Unfinished, give_up, logs, lost_end, segments, slots, verify_with,
+};
 use crate::Error;
 use crate::layout::manifest_key;
 
@@ -54,6 +56,10 @@ impl Repair<'_> {
             copies = Some(Copies::open(self.bucket, backup).await?);
         }
         let (mut census, mut tried) = (Census::take(self.env, self.bucket).await?, BTreeSet::new());
+        if census.has_lost_end {
+            lost_end::give_up(&mut census, self.accept_loss, &mut tell).await?;
+            census = Census::take(self.env, self.bucket).await?;
+        }
         // A manifest or a volume that is back names further objects, which may be lost too.
         loop {
             let (report, mut has_changed) = (verify_with(&mut census, self.depth).await?, false);
