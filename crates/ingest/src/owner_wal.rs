@@ -193,6 +193,11 @@ fn was_erased(
     if catalog.is_table_dropped(database, row.table()) {
         return (found.invalidated <= sequence).then_some(true);
     }
+    // It lies in a table that was renamed, or dropped and can be brought back. The write may have been sent before that
+    // or after, and writing it again could save it twice.
+    if catalog.is_table_gone_since(database, row.table(), stamp) {
+        return None;
+    }
     let (rules, time) = (found.rules(row.table()), row.time());
     let takes = |delete: &RowDelete| delete.rows.matches(time, |tag| SeriesKey::tag(row.key(), tag));
     let erased = rules.deletes_after(stamp).iter().any(|delete| delete.sequence <= sequence && takes(delete))
