@@ -64,6 +64,8 @@ struct State {
     /// The batches that were sent, less those known not to have been taken.
     exposed: usize,
     added_schema: bool,
+    /// The offsets, in order, of lines for which no attempt has made a row or asked for a column.
+    untouched: Vec<usize>,
     /// A catalog that is as new as the request, once the log's tail has been read.
     tail: Option<Sequence>,
     obstacle: Obstacle,
@@ -75,6 +77,7 @@ impl Progress {
         let state = State {
             exposed: 0,
             added_schema: false,
+            untouched: Vec::new(),
             tail: None,
             obstacle: Obstacle::ReceiverOverloaded,
             backoff: Backoff::new(FIRST_PAUSE, LONGEST_PAUSE),
@@ -118,6 +121,16 @@ impl Progress {
 
     pub fn has_added_schema(&self) -> bool {
         self.state.lock().added_schema
+    }
+
+    pub fn note_untouched(&self, lines: Vec<usize>) {
+        self.state.lock().untouched = lines;
+    }
+
+    /// Whether an earlier attempt may have left a column or a row of the line at this offset.
+    pub fn may_have_left(&self, line: usize) -> bool {
+        let state = self.state.lock();
+        (state.added_schema || state.exposed > 0) && state.untouched.binary_search(&line).is_err()
     }
 
     pub async fn read_tail(&self, log: &Log) -> Result<(), LogError> {

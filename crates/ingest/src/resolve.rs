@@ -73,8 +73,8 @@ struct Deferred {
     /// How many rows the first pass had made before it.
     place: usize,
     state: State,
-    /// It may have made columns, so it must not be refused for expiring afterwards.
-    has_asked: bool,
+    /// It may have made columns, or a row in an earlier attempt, so it must not be refused for expiring afterwards.
+    has_begun: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,8 +106,6 @@ struct Resolution<'a> {
     rests_on_terms: bool,
     /// The cluster's time as of before that read, once a line has looked expired.
     cluster_time: Option<i64>,
-    /// An earlier attempt may have left columns or rows, and which lines did is not known.
-    is_repeat: bool,
     /// Set once the catalog refuses a line. Lines that counted on that one must then ask for
     /// themselves, or a thousand alike would take a round each to fail.
     ask_for_each: bool,
@@ -137,7 +135,6 @@ impl<'a> Resolution<'a> {
             read_tail: false,
             rests_on_terms: request.means_default,
             cluster_time: None,
-            is_repeat: progress.has_added_schema() || progress.is_exposed(),
             ask_for_each: false,
             encoder: Encoder::default(),
             rows: RowsBuilder::with_capacity(request.body.len() / 2 + request.lines * SMALLEST_ROW_BYTES),
@@ -150,15 +147,11 @@ impl<'a> Resolution<'a> {
 
     async fn run(mut self) -> Result<Resolved, Dropped> {
         self.first_pass().await;
-        while !self.is_void() && self.waiting().next().is_some() {
-            self.progress.note(Obstacle::Catalog);
-            if let Err(error) = self.round().await? {
-                tracing::debug!(%error, "a write is waiting for the catalog");
-                sleep(self.progress.next_pause(&self.shared.env)).await;
-            }
-            self.settled +=
-                self.deferred[self.settled..].iter().take_while(|it| it.state != State::Waiting).count();
-        }
+        let settled = self.settle_deferred().await;
+        let untouched =
+            self.deferred.iter().filter(|it| !it.has_begun && !matches!(it.state, State::Encoded(_)));
+        self.progress.note_untouched(untouched.map(|it| it.start).collect());
+        settled?;
         self.advance()?;
         let void = self.is_void();
         let rows = splice(self.rows.finish(), &self.late_rows.finish(), &self.deferred);
@@ -187,7 +180,7 @@ impl<'a> Resolution<'a> {
                             start,
                             place,
                             state: State::Waiting,
-                            has_asked: false,
+                            has_begun: self.progress.may_have_left(start),
                         });
                     }
                     Err(error) => self.refusals.add(start, error),
@@ -204,6 +197,19 @@ impl<'a> Resolution<'a> {
         if !self.deferred.is_empty() {
             self.shared.counters.deferred_lines.inc_by(self.deferred.len() as u64);
         }
+    }
+
+    async fn settle_deferred(&mut self) -> Result<(), Dropped> {
+        while !self.is_void() && self.waiting().next().is_some() {
+            self.progress.note(Obstacle::Catalog);
+            if let Err(error) = self.round().await? {
+                tracing::debug!(%error, "a write is waiting for the catalog");
+                sleep(self.progress.next_pause(&self.shared.env)).await;
+            }
+            self.settled +=
+                self.deferred[self.settled..].iter().take_while(|it| it.state != State::Waiting).count();
+        }
+        Ok(())
     }
 
     /// Settles some of the waiting lines, or learns or commits something that lets the next round do so.
@@ -304,7 +310,7 @@ impl<'a> Resolution<'a> {
             if index % DEFERRED_LINES_PER_TURN == DEFERRED_LINES_PER_TURN - 1 {
                 yield_now().await;
             }
-            layouts.waived_since = (self.is_repeat || deferred.has_asked).then_some(first_catalog);
+            layouts.waived_since = deferred.has_begun.then_some(first_catalog);
             let offset = self.late_rows.byte_len();
             if self.encoder.encode(body, deferred.start, clock, layouts, &mut self.late_rows).is_some() {
                 deferred.state = State::Encoded(offset);
@@ -343,7 +349,7 @@ impl<'a> Resolution<'a> {
                 }
                 Need::Rival(_) | Need::Covered | Need::Columns => {
                     asks.add(deferred.start, &line);
-                    deferred.has_asked = true;
+                    deferred.has_begun = true;
                     continue;
                 }
             };
