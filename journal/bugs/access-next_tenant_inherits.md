@@ -9,10 +9,10 @@ ones.
 in several commits.
 
 **Fix.** One function, `drop_family`, serves HTTP and InfluxQL with one intent. The coordinator itself takes along every policy and every grant under
-the name (`draft/family.rs`). The first plan was to have the sender list them, and send the intent back if one had been made meanwhile. That does not
+the name (`draft/family.rs`), if the intent [is marked for that](upgrade-old_node_drops_policies_unsaid.md). The first plan was to have the sender list them, and send the intent back if one had been made meanwhile. That does not
 work: the outbox resends the same stale list. The sender still lists those that it knows, so that a coordinator of 0.5.0 drops them too.
 
-A plain `DropDatabase` takes no policies along, because `restore --db` uses it to clear the other databases out of its sandbox.
+An unmarked `DropDatabase` takes no policies along, because `restore --db` uses it to clear the other databases out of its sandbox.
 
 Policies and grants can exist without their database, and a drop goes by an ID. The database is then created first, empty, so an undrop brings that
 back as well.

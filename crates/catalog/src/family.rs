@@ -1,18 +1,74 @@
 //! A database and its policies, which are dropped and brought back as one.
 //!
-//! The coordinator takes the policies along by itself, so that none which is made meanwhile stays behind. The changes
-//! here name them all the same, for a coordinator before release 0.6.0.
+//! A drop means one database, as nodes before release 0.6.0 expect, unless its intent has the [mark](Change::whole_family).
+//! Then the coordinator takes the policies along by itself, so that none which is made meanwhile stays behind. The changes
+//! here spell out all that the sender knows of, for an older coordinator, to which the mark means nothing.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use windlass_base::DatabaseId;
 
-use crate::records::PEER_V2;
-use crate::{AUTOGEN, Catalog, Change, Database, Hidden, Refusal, Scope, family_of};
+use crate::records::{DROPPED_WITH, PEER_V2};
+use crate::wire::Wire;
+use crate::{
+    AUTOGEN, Catalog, Change, Database, Grant, Hidden, Record, Refusal, Scope, TokenHash, family_of,
+    wire_enum,
+};
 
 /// Whether `name` is `database` or one of its policies.
 pub fn goes_with(name: &str, database: &str) -> bool {
     name == database || family_of(name) == database
+}
+
+/// What a drop took that its belongings cannot hold. Each is a note on the dropped database, with the drop's `until`,
+/// since an older coordinator leaves the notes when it undoes the drop.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Taken {
+    /// On a policy that had no database. Among the belongings, older releases would return it as one on the database.
+    Grant { token: TokenHash, grant: Grant },
+    /// The dropped policy was the default of this database.
+    DefaultOf { database: DatabaseId },
+}
+
+wire_enum!(Taken { 1 => Grant { token, grant }, 2 => DefaultOf { database } });
+
+impl Taken {
+    pub fn note(self, scope: Scope, until: i64, number: u64) -> Record {
+        let (key, body) = ((until, number).encode().into(), (until, self).encode().into());
+        Record { id: DROPPED_WITH, skip_safe: true, tombstone: false, scope, key, body }
+    }
+
+    /// What the drop with this `until` took.
+    pub fn with(database: &Database, until: i64) -> impl Iterator<Item = Self> {
+        let notes = database.attachments.of_type(DROPPED_WITH);
+        let decoded = notes.filter_map(|note| <(i64, Self)>::decode(&note.body).ok());
+        decoded.filter_map(move |(of, taken)| (of == until).then_some(taken))
+    }
+}
+
+impl Change {
+    /// Marks an intent whose drop of `database` is to take along its policies, the grants on them and its being the
+    /// default. It deletes a note that never exists, which every release accepts.
+    fn whole_family(database: DatabaseId) -> Self {
+        let (scope, key, body) = (Scope::Cluster, database.encode().into(), Bytes::new());
+        Self::Attach(Record { id: DROPPED_WITH, skip_safe: true, tombstone: true, scope, key, body })
+    }
+
+    /// Whether it only serves a drop in the same intent.
+    pub fn is_bookkeeping(&self) -> bool {
+        matches!(self, Self::Attach(Record { id: DROPPED_WITH, .. }))
+    }
+
+    /// If this is the [mark](Self::whole_family), its database.
+    pub(crate) fn marked_family(&self) -> Option<DatabaseId> {
+        match self {
+            Self::Attach(Record { id: DROPPED_WITH, scope: Scope::Cluster, key, .. }) => {
+                DatabaseId::decode(key).ok()
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Catalog {
@@ -45,13 +101,32 @@ impl Catalog {
             true => Change::DropDatabase { database: database.id },
             false => Change::DropDatabaseAndGrants { database: database.id },
         };
-        let mut changes: Vec<_> = self.family(name).map(drop).collect();
-        // The coordinator does this too, if it is of this release.
-        let is_mixed =
-            self.members().zip(self.members().skip(1)).any(|(one, next)| one.version != next.version);
-        let defaulting = self.defaulting_to(name).and_then(|database| self.database_named(database));
-        changes.extend(defaulting.filter(|_| is_mixed).map(|it| Change::set_default_policy(it.id, AUTOGEN)));
-        Ok(changes)
+        let mark = self.database_named(name).map(|database| Change::whole_family(database.id));
+        let default = self.default_to_end(name).map(|database| Change::set_default_policy(database, AUTOGEN));
+        Ok(mark.into_iter().chain(self.family(name).map(drop)).chain(default).collect())
+    }
+
+    /// Whether the coordinator may be of an older release.
+    fn is_mixed(&self) -> bool {
+        self.members().zip(self.members().skip(1)).any(|(one, next)| one.version != next.version)
+    }
+
+    /// The database whose default is `name`, if the coordinator may not end that by itself.
+    fn default_to_end(&self, name: &str) -> Option<DatabaseId> {
+        Some(self.database_named(self.defaulting_to(name).filter(|_| self.is_mixed())?)?.id)
+    }
+
+    /// The note that such a coordinator would not write either, for a drop of `policy` that can be undone.
+    pub(crate) fn note_of_default(&self, policy: DatabaseId, until: i64) -> Option<Change> {
+        let database = self.default_to_end(&self.database(policy)?.name)?;
+        Some(Change::Attach(Taken::DefaultOf { database }.note(Scope::Database(policy), until, 0)))
+    }
+
+    /// Makes a policy the default of `database` again, if it returns under its own name and no other has become that.
+    pub(crate) fn return_default(&self, database: DatabaseId, former: &str, name: &str) -> Option<Change> {
+        let (family, policy) = name.split_once('/').filter(|_| name == former)?;
+        (self.database_named(family)?.id == database && self.default_policy(family) == Some(AUTOGEN))
+            .then(|| Change::set_default_policy(database, policy))
     }
 
     /// The changes that bring a dropped database back as `name`, with the policies that were dropped with it.
@@ -59,6 +134,12 @@ impl Catalog {
         let scope = Scope::Database(id);
         let mut changes = vec![Change::Unhide { scope, name: name.into() }];
         let (Some(database), Some(hidden)) = (self.database(id), self.hidden(scope)) else { return changes };
+        changes.extend(Taken::with(database, hidden.until).filter_map(|taken| match taken {
+            Taken::DefaultOf { database } if self.is_mixed() => {
+                self.return_default(database, &hidden.name, name)
+            }
+            _ => None,
+        }));
         let dropped_at = self.drop_order(scope);
         let earlier = self.dropped_databases().filter_map(|(scope, policy)| {
             let policy = policy.name.strip_prefix(&*hidden.name)?.strip_prefix('/')?;

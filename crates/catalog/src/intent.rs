@@ -50,8 +50,8 @@ pub enum Change {
     DropDatabase {
         database: DatabaseId,
     },
-    /// Also drops the database's policies, and takes its name and theirs out of every token, so that nothing reaches
-    /// the next database of that name.
+    /// Also takes its name out of every token, so that none reaches the next database of that name.
+    /// [`Catalog::drop_family`] makes the intent that drops its policies too.
     DropDatabaseAndGrants {
         database: DatabaseId,
     },
@@ -159,8 +159,8 @@ pub enum Change {
         database: DatabaseId,
         through: Sequence,
     },
-    /// Drops a database, table or field, and keeps its data until the wall time `until`. A database's policies
-    /// go with it, and the names are taken out of the tokens unless `keep_tokens`. [`Catalog::undoable`] makes these.
+    /// Drops a database, table or field, and keeps its data until the wall time `until`. A database's
+    /// name is taken out of the tokens unless `keep_tokens`. [`Catalog::undoable`] makes these.
     Hide {
         scope: Scope,
         until: i64,

@@ -278,10 +278,11 @@ impl RollupChange {
 }
 
 impl Catalog {
-    /// The database and rollup that `name` stands for, if it is `database/rollup`, as InfluxDB 1's policies are.
-    pub(crate) fn rollup_as_policy(&self, name: &str) -> Option<(&Arc<Database>, &Arc<Rollup>)> {
-        let (database, policy) = name.split_once('/')?;
-        let database = self.database_named(database)?;
-        Some((database, database.rollup_named(policy)?))
+    /// The databases with a rollup that a database `name` would hide: for `db/rp`, those among `db` and its policies that
+    /// have a rollup `rp`.
+    pub(crate) fn rollup_holders<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Arc<Database>> {
+        name.split_once('/').into_iter().flat_map(|(database, policy)| {
+            self.family(database).filter(move |holder| holder.rollup_named(policy).is_some())
+        })
     }
 }

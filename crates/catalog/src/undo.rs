@@ -175,6 +175,10 @@ impl Catalog {
     /// Changes with the effect of `change` that can be undone until the wall time `until`. `None` if it destroys
     /// nothing, or has to be final.
     pub fn undoable(&self, change: &Change, until: i64) -> Option<Vec<Change>> {
+        if let Some(database) = change.marked_family() {
+            self.undoable(&Change::DropDatabase { database }, until)?;
+            return Some([change.clone()].into_iter().chain(self.note_of_default(database, until)).collect());
+        }
         let hide = |scope, keep_tokens| Change::Hide { scope, until, keep_tokens };
         let changes = match *change {
             Change::DropDatabase { database } => vec![hide(Scope::Database(database), true)],

@@ -6,29 +6,17 @@ use bytes::Bytes;
 use windlass_base::{DatabaseId, Sequence};
 
 use super::{Draft, Step};
+use crate::family::Taken;
 use crate::records::{DROPPED_WITH, DropDatabase, Hide, Unhide};
 use crate::undo::Belongings;
-use crate::wire::Wire;
 use crate::{
-    AUTOGEN, Change, Grant, Hidden, Record, Refusal, Scope, TokenHash, family_of, goes_with, wire_enum,
+    AUTOGEN, Change, Database, Grant, Hidden, Record, Refusal, Scope, TokenHash, family_of, goes_with,
 };
 
-/// What a drop took that [`Belongings`] cannot hold. Each is a note on the dropped database, with the drop's `until`,
-/// since an older coordinator leaves the notes when it undoes the drop.
-#[derive(Clone, Debug, PartialEq, Eq)]
-enum Taken {
-    /// On a policy that had no database. Among the belongings, older releases would return it as one on the database.
-    Grant { token: TokenHash, grant: Grant },
-    /// The dropped policy was the default of this database.
-    DefaultOf { database: DatabaseId },
-}
-
-wire_enum!(Taken { 1 => Grant { token, grant }, 2 => DefaultOf { database } });
-
 impl Draft<'_> {
-    pub(super) fn drop_database(&mut self, database: DatabaseId) -> Step {
+    pub(super) fn drop_database(&mut self, database: DatabaseId, keep_tokens: bool) -> Step {
         if let Some(name) = self.catalog.database(database).map(|found| found.name.clone()) {
-            self.end_default(&name)?;
+            self.take_back_grants(|granted| !keep_tokens && *granted == *name)?;
             self.write(Scope::Database(database), &DropDatabase {});
         } else if !self.catalog.is_database_dropped(database) {
             return Err(Refusal::NotFound(Scope::Database(database).to_string()).into());
@@ -36,36 +24,56 @@ impl Draft<'_> {
         Ok(())
     }
 
-    pub(super) fn drop_family(&mut self, database: DatabaseId) -> Step {
-        let Some(name) = self.catalog.database(database).map(|found| found.name.clone()) else {
-            return self.drop_database(database);
-        };
-        self.take_back_grants(|granted| goes_with(granted, &name))?;
-        self.drop_database(database)?;
-        self.policies_of(&name).into_iter().try_for_each(|(_, policy)| self.drop_database(policy))
+    pub(super) fn hide_database(&mut self, database: DatabaseId, until: i64, keep_tokens: bool) -> Step {
+        let name = self.database(database)?.name.clone();
+        let grants = self.take_back_grants(|granted| !keep_tokens && *granted == *name)?;
+        let hidden = Hidden { name, until, belongings: Belongings::Database { grants } };
+        self.write(Scope::Database(database), &Hide { hidden });
+        Ok(())
     }
 
-    pub(super) fn hide_family(&mut self, database: DatabaseId, until: i64, keep_tokens: bool) -> Step {
+    /// Makes a change of an intent that is marked to drop all of `head`'s family.
+    pub(super) fn change_family(&mut self, head: DatabaseId, change: &Change) -> Step {
+        let is_listed = self.catalog.database(head).is_some_and(|found| !found.is_hidden());
+        match *change {
+            _ if change.marked_family().is_some() => Ok(()),
+            _ if !is_listed => self.change(change),
+            Change::DropDatabase { database } if database == head => self.drop_family(head, true),
+            Change::DropDatabaseAndGrants { database } if database == head => self.drop_family(head, false),
+            Change::Hide { scope, until, keep_tokens } if scope == Scope::Database(head) => {
+                self.hide_family(head, until, keep_tokens)
+            }
+            _ => self.change(change),
+        }
+    }
+
+    fn drop_family(&mut self, database: DatabaseId, keep_tokens: bool) -> Step {
+        let name = self.database(database)?.name.clone();
+        self.take_back_grants(|granted| !keep_tokens && goes_with(granted, &name))?;
+        self.end_default(&name)?;
+        self.drop_database(database, true)?;
+        self.policies_of(&name).into_iter().try_for_each(|(_, policy)| self.drop_database(policy, true))
+    }
+
+    fn hide_family(&mut self, database: DatabaseId, until: i64, keep_tokens: bool) -> Step {
         let (scope, name) = (Scope::Database(database), self.database(database)?.name.clone());
         let policies = self.policies_of(&name);
-        let grants = self.take_back_grants(|granted| !keep_tokens && *granted == *name)?;
-        let is_unused =
-            |granted: &str| goes_with(granted, &name) && policies.iter().all(|it| *it.0 != *granted);
+        let is_unused = |granted: &str| {
+            family_of(granted) == &*name && *granted != *name && policies.iter().all(|it| *it.0 != *granted)
+        };
         let unused = self.take_back_grants(|granted| !keep_tokens && is_unused(granted))?;
         let default = self.end_default(&name)?.map(|database| Taken::DefaultOf { database });
         let taken = unused.into_iter().map(|(token, grant)| Taken::Grant { token, grant }).chain(default);
-        for (taken, number) in taken.zip(0u64..) {
-            let (key, body) = (number.encode().into(), (until, taken).encode().into());
-            self.attach(
-                &Record { id: DROPPED_WITH, skip_safe: true, tombstone: false, scope, key, body }.as_raw(),
-            )?;
+        for (taken, number) in taken.zip(0..) {
+            self.attach(&taken.note(scope, until, number).as_raw())?;
         }
-        // Before its policies, so that it keeps its default.
-        self.write(
-            scope,
-            &Hide { hidden: Hidden { name, until, belongings: Belongings::Database { grants } } },
-        );
-        policies.into_iter().try_for_each(|(_, policy)| self.hide_family(policy, until, keep_tokens))
+        self.hide_database(database, until, keep_tokens)?;
+        policies.into_iter().try_for_each(|(_, policy)| self.hide_database(policy, until, keep_tokens))
+    }
+
+    /// Whether an undrop has brought it back in this entry.
+    pub(super) fn has_just_returned(&self, database: &Database) -> bool {
+        database.renamed_since(None, Sequence(self.catalog.sequence.0 - 1))
     }
 
     /// Its policies come back by changes of their own.
@@ -78,26 +86,23 @@ impl Draft<'_> {
     ) -> Step {
         let database = self.database(id)?;
         // One that was named `db/autogen` up to release 0.3.0 may be so again, also as `db` returns under a new name.
-        let last_entry = Sequence(self.catalog.sequence.0 - 1);
         let follows =
-            self.catalog.database_named(family_of(name)).is_some_and(|it| it.renamed_since(None, last_entry));
+            self.catalog.database_named(family_of(name)).is_some_and(|it| self.has_just_returned(it));
         let was_apart = hidden.name.ends_with(&format!("/{AUTOGEN}")) && (*hidden.name == *name || follows);
         self.check_free_name(name, was_apart)?;
-        if let Some((policy, _)) =
-            self.catalog.policies(name).find(|(it, _)| database.rollup_named(it).is_some())
-        {
+        let clashes = |(policy, it): &(&str, &Arc<Database>)| {
+            database.rollup_named(policy).is_some() && !self.has_just_returned(it)
+        };
+        if let Some((_, policy)) = self.catalog.policies(family_of(name)).find(clashes) {
             return Err(
-                Refusal::Exists(format!("a policy '{name}/{policy}' with the name of its rollup")).into()
+                Refusal::Exists(format!("a policy '{}' with the name of its rollup", policy.name)).into()
             );
         }
         self.write(Scope::Database(id), &Unhide { name, kind: None });
         grants.iter().try_for_each(|(token, grant)| self.return_grant(token, grant, name.into()))?;
+        Taken::with(&database, hidden.until)
+            .try_for_each(|taken| self.return_taken(taken, &hidden.name, name))?;
         for note in database.attachments.of_type(DROPPED_WITH) {
-            if let Ok((until, taken)) = <(i64, Taken)>::decode(&note.body)
-                && until == hidden.until
-            {
-                self.return_taken(taken, &hidden.name, name)?;
-            }
             self.attach(&Record { tombstone: true, body: Bytes::new(), ..note.clone() }.as_raw())?;
         }
         Ok(())
@@ -112,16 +117,9 @@ impl Draft<'_> {
                 let renamed = policy.map(|policy| format!("{name}{policy}")).filter(is_free);
                 renamed.map_or(Ok(()), |renamed| self.return_grant(&token, &grant, renamed))
             }
-            Taken::DefaultOf { database } => match name.split_once('/') {
-                Some((family, policy))
-                    if name == former
-                        && self.catalog.database_named(family).is_some_and(|found| found.id == database)
-                        && self.catalog.default_policy(family) == Some(AUTOGEN) =>
-                {
-                    self.change(&Change::set_default_policy(database, policy))
-                }
-                _ => Ok(()),
-            },
+            Taken::DefaultOf { database } => {
+                self.catalog.return_default(database, former, name).map_or(Ok(()), |it| self.change(&it))
+            }
         }
     }
 

@@ -168,6 +168,9 @@ impl<'a> Draft<'a> {
 
     /// Makes changes in order, with what each has created for [those that follow](crate::creation).
     fn changes(&mut self, changes: &[Change]) -> Step {
+        if let Some(head) = changes.iter().find_map(Change::marked_family) {
+            return changes.iter().try_for_each(|change| self.change_family(head, change));
+        }
         let (mut wanted, mut created) = ("", None);
         for change in changes {
             if change.is_for_created() {
@@ -198,8 +201,8 @@ impl<'a> Draft<'a> {
             Change::EnsureTable { ref database, ref table, ref columns } => {
                 self.ensure_table(database, table, columns)
             }
-            Change::DropDatabase { database } => self.drop_database(database),
-            Change::DropDatabaseAndGrants { database } => self.drop_family(database),
+            Change::DropDatabase { database } => self.drop_database(database, true),
+            Change::DropDatabaseAndGrants { database } => self.drop_database(database, false),
             Change::DropFields { database, table, ref columns } => self.drop_fields(database, table, columns),
             Change::DropTable { database, table } => self.drop_table(database, table),
             Change::Join { ref node, follows, level, joined_at, nonce } => {

@@ -12,7 +12,7 @@ use crate::records::{DropRollup, PutRollup, VOLUMES};
 use crate::rollup::Horizon;
 use crate::{
     AUTOGEN, Database, MAX_ROLLUPS, ROLLUP_WIDTHS, Refusal, Rollup, RollupChange, RollupTerms, RowFilter,
-    Scope,
+    Scope, family_of, policy_database,
 };
 
 /// What SQL and InfluxQL already mean by a schema or a retention policy.
@@ -110,8 +110,8 @@ impl Draft<'_> {
             let rule = format!("use letters, digits, '_' and '-', and none of {}", RESERVED_NAMES.join(", "));
             return Err(Refusal::Invalid(format!("invalid rollup name {name:?}: {rule}")));
         }
-        let is_default = database.default_policy() == Some(name);
-        if is_default || self.catalog.database_named(&format!("{}/{name}", database.name)).is_some() {
+        let is_default = self.catalog.default_policy(family_of(&database.name)) == Some(name);
+        if is_default || self.catalog.database_named(&policy_database(&database.name, name)).is_some() {
             return Err(Refusal::Exists(format!("the retention policy '{name}'")));
         }
         database.rollup_named(name).map_or(Ok(()), |_| Err(Refusal::Exists(format!("rollup '{name}'"))))

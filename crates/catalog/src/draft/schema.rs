@@ -14,8 +14,8 @@ impl Draft<'_> {
         if let Some(database) = self.catalog.database_named(name) {
             return Ok(database.id);
         }
-        if self.catalog.rollup_as_policy(name).is_some() {
-            let why = format!("{name} is a rollup, which follows its database and cannot be written to");
+        if let Some(holder) = self.catalog.rollup_holders(name).next() {
+            let why = format!("{name} is a rollup, which follows {} and cannot be written to", holder.name);
             return Err(Refusal::Invalid(why).into());
         }
         self.check_free_name(name, false)?;
@@ -70,7 +70,8 @@ impl Draft<'_> {
         self.catalog.check_new_database(name)?;
         if self.catalog.database_named(name).is_some() {
             Err(Refusal::Exists(format!("another database '{name}'")))
-        } else if self.catalog.rollup_as_policy(name).is_some() {
+        } else if self.catalog.rollup_holders(name).any(|holder| !self.has_just_returned(holder)) {
+            // Before release 0.6.0 a policy's rollup could have another policy's name, and those come back together.
             Err(Refusal::Exists(format!("a rollup '{name}'")))
         } else if let Some(database) = self.catalog.alias_of(name).filter(|_| !may_be_apart) {
             // Not `Invalid`: a write that was resolved below the level must be resolved again, and not be dropped.

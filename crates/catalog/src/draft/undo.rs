@@ -16,7 +16,7 @@ impl Draft<'_> {
         }
         let (name, belongings) = match scope {
             Scope::Cluster => return Err(Refusal::Invalid("the cluster cannot be dropped".into()).into()),
-            Scope::Database(database) => return self.hide_family(database, until, keep_tokens),
+            Scope::Database(database) => return self.hide_database(database, until, keep_tokens),
             Scope::Table(database, table) => {
                 (self.existing_table(database, table)?.name.clone(), Belongings::Table)
             }
@@ -61,7 +61,7 @@ impl Draft<'_> {
             return Ok(());
         }
         let Some((database, table)) = scope.table() else {
-            return scope.database().map_or(Ok(()), |database| self.drop_database(database));
+            return scope.database().map_or(Ok(()), |database| self.drop_database(database, true));
         };
         self.existing_table(database, table)?;
         self.write(scope, &Purge {});

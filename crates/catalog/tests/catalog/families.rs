@@ -48,6 +48,13 @@ fn grants(model: &Model) -> Vec<String> {
     names
 }
 
+/// Drops as a node of this release does.
+fn hide_family(model: &mut Model, name: &str) {
+    let changes = model.catalog.drop_family(name, false).unwrap();
+    let undoable = |it: &Change| model.catalog.undoable(it, 9).unwrap_or_else(|| vec![it.clone()]);
+    model.commit(changes.iter().flat_map(undoable).collect::<Vec<_>>()).unwrap();
+}
+
 fn undrop(model: &mut Model, database: DatabaseId, name: &str) -> Result<(), Refusal> {
     model.commit(model.catalog.undrop_family(database, name))
 }
@@ -67,11 +74,49 @@ fn a_drop_takes_all_policies_and_grants_even_those_that_its_sender_did_not_know(
 }
 
 #[test]
+fn the_drop_of_an_older_node_takes_one_database_and_the_grants_on_its_name() {
+    for drop in [hide, |database| Change::DropDatabaseAndGrants { database }] {
+        let mut model = tenant();
+        model.commit(drop(PLANT)).unwrap();
+        assert_eq!(names(&model), ["plant/week", "plantain"]);
+        assert_eq!(grants(&model), ["plant/unused", "plant/week", "plantain"]);
+    }
+}
+
+#[test]
+fn the_default_returns_after_an_older_node_dropped_a_family_one_by_one() {
+    let mut model = tenant();
+    model.commit(hide(WEEK)).unwrap();
+    model.commit(hide(PLANT)).unwrap();
+    undrop(&mut model, PLANT, "plant").unwrap();
+    assert_eq!(names(&model), ["plant", "plant/week", "plantain"]);
+    assert_eq!(model.catalog.resolve("plant", None), "plant/week");
+}
+
+#[test]
+fn the_rollup_of_a_policy_never_shares_its_name_with_another_policy() {
+    let rollup = |name| {
+        let Change::Rollup { change, .. } = create_rollup(name, 10, &[], 0) else { unreachable!() };
+        Change::Rollup { database: WEEK, change }
+    };
+    let mut model = tenant();
+    model.commit(create("plant/ten")).unwrap();
+    assert!(matches!(model.commit(rollup("ten")), Err(Refusal::Exists(_))));
+    model.commit(hide(DatabaseId(4))).unwrap();
+    model.commit(rollup("ten")).unwrap();
+    assert!(matches!(model.commit(ensure("plant/ten", "t", &[])), Err(Refusal::Invalid(_))));
+    assert!(matches!(undrop(&mut model, DatabaseId(4), "plant/ten"), Err(Refusal::Exists(_))));
+    model.commit(hide(WEEK)).unwrap();
+    model.commit(create("plant/ten")).unwrap();
+    assert!(matches!(undrop(&mut model, WEEK, "plant/week"), Err(Refusal::Exists(_))));
+}
+
+#[test]
 fn an_undrop_returns_what_that_drop_took_under_the_new_name() {
     let mut model = tenant();
     model.commit(create("plant/earlier")).unwrap();
     model.commit(hide(DatabaseId(4))).unwrap();
-    model.commit(hide(PLANT)).unwrap();
+    hide_family(&mut model, "plant");
     let note = model.catalog.database(PLANT).unwrap().attachments.of_type(DROPPED_WITH).next().unwrap();
     let grant = Grant { database: Some("plant/unused".into()), read: true, write: false };
     assert_eq!(note.body, [&[18, 1][..], &[1u8; 32].encode(), &grant.encode()].concat());
@@ -87,11 +132,12 @@ fn an_undrop_returns_what_that_drop_took_under_the_new_name() {
 #[test]
 fn the_default_ends_with_its_policy_and_returns_with_it() {
     let mut model = tenant();
-    model.commit(hide(WEEK)).unwrap();
+    hide_family(&mut model, "plant/week");
     assert_eq!(model.catalog.resolve("plant", None), "plant");
     undrop(&mut model, WEEK, "plant/week").unwrap();
     assert_eq!(model.catalog.resolve("plant", None), "plant/week");
-    model.commit(vec![Change::DropDatabase { database: WEEK }, create("plant/week")]).unwrap();
+    model.commit(model.catalog.drop_family("plant/week", true).unwrap()).unwrap();
+    model.commit(create("plant/week")).unwrap();
     assert!(!model.catalog.is_granted("plant/week", |name| name == "plant"));
 }
 
@@ -100,7 +146,8 @@ fn a_drop_that_cannot_take_grants_back_is_refused() {
     let mut model = Model::new(Level(32), &[("a", SUPPORTED_LEVEL)]);
     model.commit(vec![create("plant"), token(&["plant/week"])]).unwrap();
     assert!(model.catalog.drop_family("plant", false).is_err());
-    assert_eq!(model.catalog.drop_family("plant", true), Ok(vec![Change::DropDatabase { database: PLANT }]));
+    model.commit(model.catalog.drop_family("plant", true).unwrap()).unwrap();
+    assert_eq!((names(&model), grants(&model)), (vec![], vec!["plant/week".into()]));
 }
 
 #[test]
@@ -128,7 +175,7 @@ fn an_autogen_from_before_the_level_stays_within_reach() {
     assert!(model.catalog.is_granted("plant/autogen", |name| name == "plant"));
     assert!(!model.catalog.is_granted("plant", |name| name == "plant/autogen"));
     for name in ["plant", "old"] {
-        model.commit(hide(PLANT)).unwrap();
+        hide_family(&mut model, "plant");
         undrop(&mut model, PLANT, name).unwrap();
         assert_eq!(names(&model), [name, &format!("{name}/autogen")]);
     }

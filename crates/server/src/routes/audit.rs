@@ -50,7 +50,7 @@ pub(super) async fn sign(log: &Log, mut intent: Intent) -> Intent {
     else {
         return intent;
     };
-    for change in &intent.changes {
+    for change in intent.changes.iter().filter(|change| !change.is_bookkeeping()) {
         let Described { action, scope, detail } = describe(change, &catalog);
         let [database, table, column] = match change {
             Change::EnsureDatabase { name } => [name.clone(), String::new(), String::new()],
