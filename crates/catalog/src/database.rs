@@ -29,6 +29,8 @@ pub struct Database {
     pub(crate) undo: Undo,
     pub(crate) expiries: Vec<Expiry>,
     pub(crate) rules: OrdMap<TableId, Arc<TableRules>>,
+    /// The row deletions in all of `rules`.
+    pub(crate) delete_count: usize,
     pub(crate) rollups: Vec<Arc<Rollup>>,
     /// In range order, covering every position once.
     pub(crate) shards: Arc<Vec<Arc<Shard>>>,
@@ -81,7 +83,7 @@ impl Database {
 
     /// How many row deletions are in force, in all its tables.
     pub fn delete_count(&self) -> usize {
-        self.rules.values().map(|rules| rules.deletes.len()).sum()
+        self.delete_count
     }
 
     /// The tables with a row deletion in force from entry `through` or earlier.
@@ -128,7 +130,9 @@ impl Database {
 
     pub(crate) fn edit_rules(&mut self, table: TableId, edit: impl FnOnce(&mut TableRules)) {
         let mut rules = self.rules.remove(&table).unwrap_or_default();
+        self.delete_count -= rules.deletes.len();
         edit(Arc::make_mut(&mut rules));
+        self.delete_count += rules.deletes.len();
         if *rules != *TableRules::NONE {
             self.rules.insert(table, rules);
         }

@@ -107,7 +107,7 @@ impl Catalog {
     }
 
     /// Whether the coordinator may be of an older release.
-    fn is_mixed(&self) -> bool {
+    pub fn is_mixed(&self) -> bool {
         self.members().zip(self.members().skip(1)).any(|(one, next)| one.version != next.version)
     }
 

@@ -8,8 +8,8 @@ use windlass_base::{
 };
 
 use crate::{
-    ColumnSet, Deed, Handoff, NodeInfo, Position, Record, RollupChange, RowFilter, Scope, Shortening, Terms,
-    Token, TokenHash,
+    ColumnSet, Deed, Handoff, NodeInfo, Part, Position, Record, RollupChange, RowFilter, Scope, Shortening,
+    Terms, Token, TokenHash,
 };
 
 /// Changes that are granted together, in order, in one log entry, or refused together.
@@ -31,6 +31,22 @@ impl From<Change> for Intent {
 impl From<Vec<Change>> for Intent {
     fn from(changes: Vec<Change>) -> Self {
         Self { changes }
+    }
+}
+
+impl Intent {
+    /// The tables that it erases from, or brings back. One statement can name thousands, so they are loaded together.
+    pub fn erased_tables(&self) -> impl Iterator<Item = Part> {
+        let tables = self.changes.iter().filter_map(|change| match *change {
+            Change::DeleteRows { database, table, .. } | Change::DropTable { database, table } => {
+                Some((database, table))
+            }
+            Change::Hide { scope, .. } | Change::Unhide { scope, .. } | Change::Purge { scope, .. } => {
+                scope.table()
+            }
+            _ => None,
+        });
+        tables.map(|(database, table)| Part::table(database, table))
     }
 }
 

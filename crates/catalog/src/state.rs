@@ -277,7 +277,7 @@ impl Catalog {
         self.dropped_tables.insert(table);
         let found = self.database_mut(database)?;
         found.invalidated = sequence;
-        found.rules.remove(&table);
+        found.delete_count -= found.rules.remove(&table).map_or(0, |rules| rules.deletes.len());
         found.births.with_period.remove(&Some(table));
         found.undo.renamed.remove(&Scope::Table(database, table));
         for column in found.hidden_fields(table).collect::<Vec<_>>() {

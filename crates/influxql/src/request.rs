@@ -153,9 +153,7 @@ impl Runner {
                 let now = if is_relative { self.host.present_time().await? } else { job.now() };
                 let changes =
                     job.run(async move { erase::changes(&statement, &databases, now).await }).await?;
-                if !changes.is_empty() {
-                    self.host.commit(changes).await?;
-                }
+                erase::commit(&changes, &*self.host).await?;
                 Prepared::Fixed(Layout::default(), None)
             }
             Statement::Read(Read::Select(select)) if select.into.is_some() => {

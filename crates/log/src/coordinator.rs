@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::metrics::{Counter, Histogram};
@@ -200,7 +201,7 @@ impl Committer<'_> {
             let loads = missing
                 .into_iter()
                 .map(|part| async move { Ok::<_, LogError>((part, self.replica.load(part).await?)) });
-            held.extend(futures::future::try_join_all(loads).await?);
+            held.extend(stream::iter(loads).buffer_unordered(ENTRY_INTENTS).try_collect::<Vec<_>>().await?);
             if self.replica.chain.sequence() != base.sequence() {
                 return Ok(None);
             }
@@ -227,7 +228,7 @@ impl Committer<'_> {
                 verdicts.push(vec![Outcome::Outdated; intents.len()]);
                 continue;
             }
-            let judge = |(index, intent)| {
+            let judge = |(index, intent): (_, &Intent)| {
                 if seen.as_ref().is_some_and(|seen| !wish::is_current(intent, seen[index], draft.catalog())) {
                     return Outcome::Outdated;
                 }
@@ -236,6 +237,8 @@ impl Committer<'_> {
                     Verdict::Refused(refusal) => Outcome::Refused(refusal),
                     Verdict::Needs(part) => {
                         missing.push(part);
+                        // Or the draft would begin again for each of them.
+                        missing.extend(intent.erased_tables().filter(|part| !held.contains_key(part)));
                         Outcome::Granted
                     }
                 }

@@ -122,6 +122,8 @@ impl Draft<'_> {
         })?;
         let all = found.delete_count();
         within(all - covered + 1, MAX_DELETES_PER_DATABASE, || what(format!("database '{}'", found.name)))?;
+        // While these are held, each record would copy the schema and all earlier deletions.
+        drop((schema, found));
         self.write(Scope::Table(database, table), &DeleteRows { rows, nonce });
         Ok(())
     }

@@ -36,6 +36,7 @@ impl Event for CreateDatabase {
             undo: Default::default(),
             expiries: Vec::new(),
             rules: Default::default(),
+            delete_count: 0,
             rollups: Vec::new(),
             shards: Arc::new(vec![Arc::new(shard)]),
         })

@@ -170,6 +170,7 @@ impl Event for DatabaseRules {
         let database = catalog.database_mut(database)?;
         database.retention = self.retention;
         database.expiries = self.expiries;
+        database.delete_count = self.tables.iter().map(|(_, rules)| rules.deletes.len()).sum();
         database.rules = self.tables.into_iter().map(|(table, rules)| (table, Arc::new(rules))).collect();
         Ok(())
     }

@@ -172,6 +172,7 @@ impl Event for DatabaseState {
             undo: Default::default(),
             expiries: Vec::new(),
             rules: Default::default(),
+            delete_count: 0,
             rollups: Vec::new(),
             shards: Arc::new(self.shards.into_iter().map(Arc::new).collect()),
         })

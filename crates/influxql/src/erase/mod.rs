@@ -12,10 +12,13 @@ use windlass_sql::Result;
 
 use self::filters::row_filters;
 use self::terms::{MEASUREMENT, TagTest, tag_tests};
-use crate::invalid;
 use crate::read::{Databases, Policies, Table};
 use crate::syntax::Erase;
 use crate::time::Clock;
+use crate::{Host, Outcome, invalid};
+
+/// The most changes in an intent that a coordinator before release 0.6.0 may get. Its work grows with their square.
+const MIXED_CHANGES: usize = 256;
 
 /// All that a statement erases. They must be committed together, since the catalog may yet refuse any of them.
 pub(crate) async fn changes(erase: &Erase, databases: &Databases, now: i64) -> Result<Vec<Change>> {
@@ -43,6 +46,23 @@ pub(crate) async fn changes(erase: &Erase, databases: &Databases, now: i64) -> R
         }
     }
     Ok(changes)
+}
+
+/// In one commit, unless they are many and releases are mixed.
+pub(crate) async fn commit(changes: &[Change], host: &dyn Host) -> Outcome<()> {
+    let in_parts = changes.len() > MIXED_CHANGES && host.catalog().await?.is_mixed();
+    for (done, part) in changes.chunks(if in_parts { MIXED_CHANGES } else { usize::MAX }).enumerate() {
+        if let Err(mut failure) = host.commit(part.to_vec()).await {
+            if done > 0 {
+                failure.message = format!(
+                    "during an upgrade a large statement is carried out in parts, of which {done} erased their rows; of the next, {}",
+                    failure.message
+                );
+            }
+            return Err(failure);
+        }
+    }
+    Ok(())
 }
 
 /// Each once.
