@@ -19,4 +19,4 @@ A final drop with `--keep-tokens` is marked too, so it now also takes a policy t
 dropped comes back through an older one by one undrop for each name, which `docs/upgrading.md` says.
 
 **Tests.** The script, and `the_drop_of_an_older_node_takes_one_database_and_the_grants_on_its_name` in `crates/catalog/tests/catalog/families.rs`.
-Four tests there sent a bare change and expected the wider meaning, and one compared the intent itself. They now commit what `drop_family` makes.
+Three tests there sent a bare change and expected the wider meaning, and one compared the intent itself. They now commit what `drop_family` makes.
