@@ -105,3 +105,18 @@ async fn a_move_is_refused_while_a_node_runs_and_goes_through_after_a_crash() {
     new.launch("node1").await.unwrap();
     assert_eq!(new.count(0, "plant", "t").await, 3);
 }
+
+#[tokio::test]
+async fn the_backup_of_another_cluster_is_neither_replaced_nor_repaired_from() {
+    let (own, other) = tokio::join!(Fixture::start(1, &[]), Fixture::start(1, &[]));
+    let place = own.dir().join("saved").display().to_string();
+    own.write(0, "plant", "t v=1 1").await.expect(204);
+    other.write(0, "plant", "t v=2 1").await.expect(204);
+    windlass(&own, &["backup", &place]).await.ok();
+    for command in [&["backup", &place][..], &["repair", "--backup", &place]] {
+        let refusal = windlass(&other, command).await.failed();
+        assert!(refusal.contains("another cluster") && !refusal.contains("history"), "{refusal}");
+    }
+    own.command(&["restore", &place, "--db", "plant", "--as", "copy"], b"").await.ok();
+    assert_eq!(own.sql(0, "copy", "SELECT v FROM t").await.json(), serde_json::json!([{"v": 1.0}]));
+}
