@@ -6,8 +6,8 @@ Script: `tests/bugs/influxql/bug_slimit_picks_other_series.py`. Found by an inde
 
 **Cause.** Series were numbered as they were sent, which is in reverse.
 
-**Fix.** They are numbered from the first, by the count of the measurement's series. That count must be known beforehand, so such a
-statement is not read in slices: without a LIMIT, one whose raw rows pass the query's memory now gets 400.
+**Fix.** They are numbered from the first, so all must be known beforehand. The first form of this
+[stopped reading in slices](influxql-newest_first_with_slimit_runs_out_of_memory.md).
 
 **Tests.** The script, which does not depend on timing.
 

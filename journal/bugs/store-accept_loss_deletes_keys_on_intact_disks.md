@@ -20,6 +20,8 @@ if its era is 0, which means that it has never accepted a loss.
 The same mistake was in the step that ends half-done moves: a frozen source gave way to *any* group that showed keys of the part. That could be
 a group that had gone back, or another source of a directory that was being removed. It now gives way only to the target of its own move.
 
+The last two rules lost keys in turn, and were [replaced](store-second_accept_loss_prefers_forgotten_keys.md).
+
 **Designs that were not built.** Letting the sound group win and dropping the rest would pass the script. But an era says only that a group
 accepted a loss at some time, and a loss under 0.5.0 began none, so that too can delete the only copy. Always merging would bring back deleted
 keys after every lost move.

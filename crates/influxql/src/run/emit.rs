@@ -1,6 +1,6 @@
 //! The last steps of every row: `SLIMIT`, what stands in for a missing value, and arithmetic.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use windlass_base::ColumnKind;
 use windlass_sql::Result;
@@ -8,7 +8,7 @@ use windlass_sql::Result;
 use crate::output::{Key, Series, Sink};
 use crate::plan::Plan;
 use crate::syntax::{Fill, Window};
-use crate::value::{Text, Value, text};
+use crate::value::{Value, text};
 
 /// About how many values are handed on at a time.
 const CHUNK_VALUES: usize = 16_384;
@@ -20,8 +20,8 @@ pub(super) struct Emitter<'a> {
     series: Option<Series>,
     /// Its place among those of its measurement.
     number: usize,
-    /// How many series each measurement has, if they come in reverse and not all are shown.
-    totals: BTreeMap<Text, usize>,
+    /// The series to show, if they come in reverse and not all are shown.
+    chosen: BTreeSet<Key>,
     /// How many rows it has had.
     pub rows: usize,
     slots: Vec<Value>,
@@ -51,7 +51,7 @@ impl<'a> Emitter<'a> {
             sink,
             series: None,
             number: 0,
-            totals: BTreeMap::new(),
+            chosen: BTreeSet::new(),
             rows: 0,
             slots: vec![Value::Null; stand_ins.len()],
             stand_ins,
@@ -59,20 +59,24 @@ impl<'a> Emitter<'a> {
     }
 
     /// `SLIMIT` counts from the first series, whatever the order of time.
-    pub fn needs_all_keys(&self) -> bool {
+    fn needs_all_keys(&self) -> bool {
         self.plan.descending && self.plan.series != Window::default()
     }
 
     /// Takes all the series of the measurements that come next.
     pub fn expect<'k>(&mut self, keys: impl Iterator<Item = &'k Key>) {
         if self.needs_all_keys() {
-            keys.for_each(|key| *self.totals.entry(key.name.clone()).or_default() += 1);
+            let keys = Vec::from_iter(BTreeSet::from_iter(keys));
+            let numbered =
+                keys.chunk_by(|one, next| one.name == next.name).flat_map(|keys| keys.iter().enumerate());
+            let shown = numbered.filter(|(number, _)| self.plan.series.contains(*number));
+            self.chosen = shown.map(|(_, &key)| key.clone()).collect();
         }
     }
 
     /// Begins a series, or goes on with the current one. Says whether it is shown.
     pub async fn enter(&mut self, key: Key) -> Result<bool> {
-        let total = self.totals.get(&key.name).copied();
+        let is_chosen = self.needs_all_keys().then(|| self.chosen.contains(&key));
         if self.series.as_ref().is_none_or(|series| series.key != key) {
             self.flush().await?;
             let follows = self.series.as_ref().is_some_and(|series| series.key.name == key.name);
@@ -80,7 +84,7 @@ impl<'a> Emitter<'a> {
             self.slots.fill(Value::Null);
             self.series = Some(Series { key, times: Vec::new(), values: Vec::new() });
         }
-        Ok(self.plan.series.contains(total.map_or(self.number, |total| total - 1 - self.number)))
+        Ok(is_chosen.unwrap_or_else(|| self.plan.series.contains(self.number)))
     }
 
     #[inline]

@@ -103,8 +103,7 @@ impl Run<'_> {
     pub(super) async fn plain(self, emitter: &mut Emitter<'_>) -> Result<()> {
         let columns = &self.plan.plain;
         let wanted = Wanted { tags: self.tags, columns, required: columns.len(), is_ordered: true };
-        let can_slice =
-            self.tables.len() == 1 && self.plan.subqueries.is_empty() && !emitter.needs_all_keys();
+        let can_slice = self.tables.len() == 1 && self.plan.subqueries.is_empty();
         let mut rows = self.no_rows(None, if can_slice { SLICE_BYTES } else { usize::MAX });
         for table in self.tables {
             let read = self.read_rows(table, &wanted, &mut rows).await;
@@ -116,6 +115,7 @@ impl Run<'_> {
             read?;
         }
         self.subqueries(self.range, &wanted, &mut rows).await?;
+        emitter.expect(rows.series.keys_unless(|held| held.places.is_empty()));
         self.emit(rows, emitter).await
     }
 
@@ -141,7 +141,6 @@ impl Run<'_> {
     }
 
     async fn emit(self, rows: Rows, emitter: &mut Emitter<'_>) -> Result<()> {
-        emitter.expect(rows.series.keys_unless(|held| held.places.is_empty()));
         for (key, mut held) in rows.series.into_ordered(rows.descending) {
             if held.places.is_empty() || !emitter.enter(key).await? {
                 continue;
@@ -172,6 +171,7 @@ impl Run<'_> {
     ) -> Result<()> {
         let filter = table.filter(&self.plan.condition, self.range).await?;
         let slices = self.slices(table, &table.requiring(&filter, wanted), fitting as u64).await?;
+        emitter.expect(slices.iter().flat_map(|slice| &slice.keys));
         let mut complete = None;
         for slice in in_order(slices.into_iter(), self.plan.descending) {
             let keys = slice.keys[0].clone()..=slice.keys[slice.keys.len() - 1].clone();

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use windlass_base::{Env, Sequence, ShardId};
-use windlass_blob::{Bucket, OUTDATED};
+use windlass_blob::{Bucket, Created, OUTDATED};
 use windlass_catalog::{Entry, Shard};
 use windlass_log::stored::{DIRECTORY, PACK_DIRECTORY, ROOT_KEY, entry_key};
 use windlass_log::{Halt, LogError};
 use windlass_manifest::{FileId, Inheritance, Manifest, Part, Rank};
-use windlass_stream::slot::Head;
+use windlass_stream::slot::{Head, SlotId};
 
 use super::census::Census;
 use super::history::{self, Kinship, sequence_in, vouches_for};
@@ -69,6 +69,26 @@ impl<'a> Copies<'a> {
             Object::Seal => false,
         };
         Ok(is_right.then_some(copy))
+    }
+
+    /// Puts back the slots that the backup has past the end of each stream, and returns their keys. The bucket alone
+    /// does not show that they are lost.
+    pub async fn mend_stream_ends(&self, census: &Census) -> Result<Vec<String>, Error> {
+        let mut mended = Vec::new();
+        for stream in census.catalog.streams().filter(|_| self.is_of_same_history() && !census.is_behind) {
+            for slot in slots::known_end(census, stream).await?.. {
+                let id = SlotId::of(stream, slot);
+                let copy = self.get(&id.key()).await?;
+                let is_sound = |copy: &Bytes| slots::read(census.catalog.cluster(), id, copy).is_ok();
+                let Some(copy) = copy.filter(is_sound) else { break };
+                // A seal that has taken the key stays.
+                if !matches!(census.bucket.create(&id.key(), copy).await?, Created::Won(_)) {
+                    break;
+                }
+                mended.push(id.key());
+            }
+        }
+        Ok(mended)
     }
 
     /// Whether what the backup has of the time of entry `stamp` is of the bucket's history.

@@ -48,7 +48,7 @@ pub(super) async fn check(
 }
 
 /// Every slot before this must exist: those that a later one or a manifest says have settled, and those that follow with no gap.
-async fn known_end(census: &Census, stream: &Stream) -> Result<u64, Error> {
+pub(super) async fn known_end(census: &Census, stream: &Stream) -> Result<u64, Error> {
     let open = stream.current();
     let listed = census.bucket.list(&slot::directory(stream.id), None).await?;
     let slots =

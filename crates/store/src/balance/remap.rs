@@ -48,15 +48,15 @@ impl Contents {
         Some((self.is_sound, size.bytes_in(slice)))
     }
 
-    /// Whether the keys that `other` has in a slice of this group are from before a move that it has lost. Tickets
-    /// alone do not show that: each is of a group's last move of any directory, and a placement gives none.
-    fn supersedes(&self, other: &Self) -> bool {
+    /// Whether `other` may have lost a move to this group. Nothing proves it: a ticket is of a group's last move of
+    /// any directory, a placement gives none, and a map can forget keys on a sound group.
+    fn may_supersede(&self, other: &Self) -> bool {
         self.is_sound && !other.is_sound && self.gate.ticket.id > other.gate.ticket.id
     }
 
-    /// Of two values of one key, the higher stays. The clock decides only where nothing else can.
-    fn weight(&self, object: &Object) -> (bool, u64) {
-        (self.is_sound, object.meta.modified)
+    /// Of two values of one key, the higher stays. Either group may have taken the last put.
+    fn weight(&self, object: &Object) -> (u64, bool) {
+        (object.meta.modified, self.is_sound)
     }
 }
 
@@ -151,8 +151,8 @@ impl Balancer {
         Ok(false)
     }
 
-    /// Takes from `group` its keys in slices that are another's, which lists and snapshots would show. Unless they are
-    /// superseded, that group first gets those that it lacks. Returns whether there were any.
+    /// Takes from `group` its keys in slices that are another's, which lists and snapshots would show. That group
+    /// first gets those that it lacks. Returns whether there were any.
     async fn give_up(&self, root: &Group, groups: &Groups, group: GroupId) -> Result<bool, Refusal> {
         let (map, own) = (root.storage.applied.lock().state.map.clone(), &groups[&group]);
         let mut ticket = own.gate.ticket;
@@ -162,9 +162,7 @@ impl Balancer {
             for holder in route.groups_of(held).into_iter().filter(|holder| *holder != group) {
                 let slices = held & slices_where(|slice| route.group_of_slice(slice) == holder);
                 let part = Part { directory: directory.clone(), slices };
-                if !groups.get(&holder).ok_or(Refusal::Moving)?.supersedes(own) {
-                    self.merge(groups, &part, group, holder).await?;
-                }
+                self.merge(groups, &part, group, holder).await?;
                 ticket = ticket.next();
                 self.change_gate(group, ticket, GateStep::Drop { part, fence: position(root) }).await?;
             }
@@ -174,11 +172,16 @@ impl Balancer {
 
     /// Copies the objects of `part` that `to` lacks, or has an earlier value of.
     async fn merge(&self, groups: &Groups, part: &Part, from: GroupId, to: GroupId) -> Result<(), Refusal> {
-        let (router, source, target) = (&*self.router, &groups[&from], &groups[&to]);
+        let (router, source, target) =
+            (&*self.router, &groups[&from], groups.get(&to).ok_or(Refusal::Moving)?);
         let (offered, held) = tokio::try_join!(objects(router, from, part), objects(router, to, part))?;
+        // A key that a move brought and that is gone was deleted since. No move brought what is newer than all it has.
+        let newest = held.values().map(|object| object.meta.modified).max();
+        let moved_until = newest.filter(|_| target.may_supersede(source));
         let mut due = Vec::new();
         for (key, object) in offered {
             match held.get(&key) {
+                None if Some(object.meta.modified) < moved_until => {}
                 None => due.push((key, Condition::Absent, object)),
                 Some(rival) if source.weight(&object) > target.weight(rival) => {
                     due.push((key, Condition::Matches(rival.meta.etag), object));
@@ -186,6 +189,9 @@ impl Balancer {
                 Some(_) => {}
             }
         }
+        // Oldest first and one at a time, or a merge that is taken up again would pass over what is left.
+        due.sort_by_key(|(_, _, object)| object.meta.modified);
+        let at_once = if target.may_supersede(source) { 1 } else { CONCURRENT_COPIES };
         let copy = |(key, condition, object): (String, Condition, Object)| async move {
             match copy_object(router, from, (to, target.gate.ticket), key.clone(), condition, object).await? {
                 Ok(Outcome::Done) => {}
@@ -196,7 +202,7 @@ impl Balancer {
             }
             Ok(())
         };
-        stream::iter(due).map(copy).buffer_unordered(CONCURRENT_COPIES).try_collect().await
+        stream::iter(due).map(copy).buffer_unordered(at_once).try_collect().await
     }
 
     async fn change_gate(&self, group: GroupId, ticket: Ticket, step: GateStep) -> Result<(), Refusal> {
