@@ -42,7 +42,7 @@ pub enum Outcome {
 }
 
 impl Repair<'_> {
-    /// Calls `tell` with each object that it has dealt with, and a finding unless it is the catalog's. Returns what a
+    /// Calls `tell` with each object that it has dealt with, and a finding if a check has made one. Returns what a
     /// check after the last change has found.
     pub async fn run(
         &self,
@@ -59,6 +59,11 @@ impl Repair<'_> {
         if census.has_lost_end {
             lost_end::give_up(&mut census, self.accept_loss, &mut tell).await?;
             census = Census::take(self.env, self.bucket).await?;
+        }
+        if let Some(copies) = &copies {
+            for key in copies.mend_stream_ends(&census).await? {
+                tell(&key, None, &Outcome::FromBackup);
+            }
         }
         // A manifest or a volume that is back names further objects, which may be lost too.
         loop {
