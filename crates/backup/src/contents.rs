@@ -40,7 +40,7 @@ pub struct Contents {
 /// What a cluster would need of a backup.
 #[derive(Default)]
 pub struct Needs {
-    /// Of segments, manifests and WAL objects.
+    /// Of segments and WAL objects.
     pub keys: BTreeSet<String>,
     /// The objects that it would not find, or not be able to use, each with what is wrong.
     pub faults: BTreeMap<String, String>,
@@ -80,7 +80,7 @@ impl Run {
         // A WAL object that only an unfinished run has copied may be of a history that was then abandoned.
         let is_spare = |key: &str| is_segment(key) || key.starts_with(WAL) && self.last.get(key).is_some();
         let mut doubtful: BTreeSet<String> =
-            self.failures.keys().filter(|key| holds_rows(key) || is_manifest(key)).cloned().collect();
+            self.failures.keys().filter(|key| holds_rows(key)).cloned().collect();
         for (key, entry) in self.held.0.iter().filter(|(key, _)| is_spare(key)) {
             if !index.0.contains_key(key) {
                 index.0.insert(key.clone(), *entry);

@@ -13,12 +13,12 @@ use windlass_stream::slot::{self, SlotId};
 use super::census::Census;
 use super::{Depth, Object, Unfinished, check, is_segment, logs, slots};
 use crate::Error;
-use crate::layout::{WAL_ROOT, database_directory, database_of, manifest_key, parse_wal_key};
+use crate::layout::{WAL_ROOT, database_directory, database_of, parse_wal_key};
 use crate::wal::format::Identity;
 
 #[derive(Debug, Default)]
 pub struct Needs {
-    /// The segments, manifests and WAL objects that a cluster would read.
+    /// The segments and WAL objects that a cluster would read.
     pub keys: BTreeSet<String>,
     /// The objects that it would not find, or not be able to use, each with what is wrong.
     pub faults: BTreeMap<String, String>,
@@ -41,11 +41,6 @@ pub async fn needs(env: &Env, bucket: &Bucket) -> Result<Needs, Unfinished> {
     let report = check(&census, Depth::Listings, None).await?;
     let mut needs = report.catalog_fault.map(unknown).unwrap_or_default();
     (needs.keys, needs.has_members) = (report.needed, census.catalog.members().next().is_some());
-    let have_own: BTreeSet<ShardId> = census.sound().map(|(_, manifest)| manifest.shard).collect();
-    for shard in census.catalog.shards() {
-        let ancestors = shard.ancestors.iter().filter(|_| !have_own.contains(&shard.id));
-        needs.keys.extend(ancestors.chain([&shard.id]).map(|&id| manifest_key(shard.database, id)));
-    }
     for finding in report.findings {
         let lists_others = match &finding.object {
             Object::Manifest(_) => {
