@@ -10,3 +10,7 @@ Script: `tests/bugs/influxql/bug_subquery_counts_gap_between_ranges.py`. Found b
 the asking node, as they do for such a condition without a subquery.
 
 **Tests.** The script, which does not depend on timing.
+
+This fix was itself corrected: see [influxql-subquery_difference_spans_ranges](influxql-subquery_difference_spans_ranges.md).
+
+This fix was itself corrected: see [influxql-rollup_subquery_of_two_ranges_refused](influxql-rollup_subquery_of_two_ranges_refused.md).

@@ -13,3 +13,5 @@ A bound that a subquery gives is not known while planning. If no constant bounds
 data. Filling up to it would need bounds at run time, which were not built.
 
 **Tests.** The script.
+
+This fix was itself corrected: see [sql-gapfill_of_latest_hours_refused](sql-gapfill_of_latest_hours_refused.md).

@@ -11,3 +11,5 @@ to a date. It looks into parentheses and grouping sets, where it copies the expr
 beside such a bucket is still refused.
 
 **Tests.** The script.
+
+This fix was itself corrected: see [sql-bucket_with_format_column_not_grouped](sql-bucket_with_format_column_not_grouped.md).

@@ -10,3 +10,5 @@ Script: `tests/bugs/sql/bug_long_number_is_rounded.py`. Found by an independent 
 decimal as text. Longer integers stay floats.
 
 **Tests.** The script, and `crates/sql/tests/sql/mended.rs`.
+
+This fix was itself corrected: see [sql-long_number_makes_floats_decimal](sql-long_number_makes_floats_decimal.md).

@@ -10,3 +10,5 @@ Script: `tests/bugs/sql/bug_not_any_passes_unknown.py`. Found by an independent 
 a computed array.
 
 **Tests.** The script, and `crates/sql/tests/sql/mended.rs`.
+
+This fix was itself corrected: see [stress-chain_of_any_grows_without_end](stress-chain_of_any_grows_without_end.md).

@@ -13,3 +13,5 @@ A test expected `ifnull(u, '0') / 4` to work too. It is still refused, as before
 runs.
 
 **Tests.** The script, and `crates/sql/tests/sql/mended.rs` and the DuckDB comparison.
+
+This fix was itself corrected: see [sql-quoted_label_loses_its_zeros](sql-quoted_label_loses_its_zeros.md).

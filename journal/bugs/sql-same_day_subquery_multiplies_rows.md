@@ -14,3 +14,5 @@ A LATERAL subquery with DISTINCT or GROUP BY over any other correlated test is r
 for it.
 
 **Tests.** The script, and `a_subquery_that_is_matched_by_a_cast_groups_by_the_cast` in `crates/sql/tests/sql/answers.rs`.
+
+This fix was itself corrected: see [sql-lateral_distinct_refused](sql-lateral_distinct_refused.md).

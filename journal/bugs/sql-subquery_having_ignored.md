@@ -10,3 +10,5 @@ Script: `tests/bugs/sql/bug_subquery_having_ignored.py`. Found by an independent
 examined.
 
 **Tests.** The script, and `crates/sql/tests/sql/mended.rs`.
+
+This fix was itself corrected: see [sql-having_of_outer_column_refused](sql-having_of_outer_column_refused.md).

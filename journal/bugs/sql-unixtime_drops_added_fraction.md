@@ -10,3 +10,5 @@ Script: `tests/bugs/sql/bug_unixtime_drops_added_fraction.py`. Found by an indep
 `date_bin`.
 
 **Tests.** The script.
+
+This fix was itself corrected: see [sql-unixtime_sum_changes_unit](sql-unixtime_sum_changes_unit.md).

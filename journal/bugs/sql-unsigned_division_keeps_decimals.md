@@ -18,3 +18,5 @@ The cost is that answers change: `sum(u) / count(*)` is 13 where it was 13.5. A 
 reference, still counts as a decimal.
 
 **Tests.** The script, and `crates/sql/tests/sql/mended.rs` and the DuckDB comparison.
+
+This fix was itself corrected: see [sql-decimal_of_selector_loses_places](sql-decimal_of_selector_loses_places.md).

@@ -9,3 +9,5 @@ Script: `tests/bugs/sql/bug_using_key_lost_in_brackets.py`. Found by an independ
 **Fix.** The search for USING enters parentheses that have no alias, and `mend/using.rs` plans as-of joins too.
 
 **Tests.** The script.
+
+This fix was itself corrected: see [sql-using_in_brackets_refused](sql-using_in_brackets_refused.md).

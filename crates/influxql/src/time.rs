@@ -164,6 +164,18 @@ impl Buckets {
         local.map_or_else(fixed, |start| start.saturating_add(self.offset))
     }
 
+    /// Whether each bucket passes `times`, which [`times_in`] gave, whole or not at all.
+    pub fn align_with(self, times: &Expr) -> bool {
+        let is_edge = |time: i64| self.start(time) == time;
+        match *times {
+            Expr::During(min, max) => {
+                (min == i64::MIN || is_edge(min)) && max.checked_add(1).is_none_or(is_edge)
+            }
+            Expr::Binary(ref left, _, ref right) => self.align_with(left) && self.align_with(right),
+            _ => false,
+        }
+    }
+
     fn local_start(self, zone: Tz, time: i64) -> Option<i64> {
         let shown = zone.timestamp_nanos(time).naive_local().and_utc().timestamp_nanos_opt()?;
         let edge = shown.checked_sub(shown.rem_euclid(self.width))?;

@@ -143,9 +143,20 @@ impl Plan {
         Ok(plan)
     }
 
-    /// Leaves out the rows between the ranges of time that a statement around this one names.
+    /// Leaves out the rows between the ranges of time that a statement around this one names. A function of
+    /// neighbouring points needs them, or it would take the end of one range for the point before the next.
     fn restrict(&mut self, times: &Expr) {
-        if !self.tables.is_empty() {
+        let mut transforms = self.calls.iter().flat_map(|planned| &planned.call.transforms);
+        if transforms.any(|transform| *transform != Transform::CumulativeSum) {
+            return;
+        }
+        // The outer statement can drop whole buckets itself, and a rollup has no rows to test.
+        let has_buckets_apart = self.buckets.is_some_and(|buckets| buckets.align_with(times))
+            && !self.calls.is_empty()
+            && self.calls.iter().all(|planned| planned.call.transforms.is_empty())
+            && !matches!(self.fill, Fill::Previous | Fill::Linear)
+            && [self.rows, self.series] == [Window::default(); 2];
+        if !self.tables.is_empty() && !has_buckets_apart {
             self.condition.rest = both(self.condition.rest.take(), Operator::And, Some(times.clone()));
         }
         self.subqueries.iter_mut().for_each(|inner| inner.restrict(times));

@@ -11,7 +11,7 @@ use arrow::array::{
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{SortColumn, cast, concat_batches, lexsort_to_indices, partition, take_record_batch};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, Float64Type, SchemaRef, TimestampNanosecondType,
+    ArrowPrimitiveType, DataType, Decimal128Type, Float64Type, Int64Type, SchemaRef, TimestampNanosecondType,
 };
 use datafusion::common::{Result, exec_err};
 use datafusion::execution::SendableRecordBatchStream;
@@ -70,7 +70,10 @@ impl Filler {
         if times.null_count() > 0 {
             return exec_err!("cannot fill gaps around rows whose time is NULL");
         }
-        let starts = bucket_starts(&spec, times.values())?;
+        let computed = |role| with_role(&rows, role).first()?.as_primitive::<Int64Type>().iter().next()?;
+        let (from, to) =
+            (spec.from.max(computed(Role::From)), spec.to.into_iter().chain(computed(Role::To)).min());
+        let starts = bucket_starts(&spec, from, to, times.values())?;
         Ok((Self { spec, rows, times, starts }, series))
     }
 
@@ -85,7 +88,7 @@ impl Filler {
         let found: UInt32Array = found.collect();
         let column = |(input, role): (&ArrayRef, &Role)| -> Result<ArrayRef> {
             Ok(match role {
-                Role::Key => {
+                Role::Key | Role::From | Role::To => {
                     let first = series.iter().flat_map(|rows| self.starts.iter().map(|_| rows.start as u32));
                     take(input, &UInt32Array::from_iter_values(first))?
                 }
@@ -114,10 +117,10 @@ fn take(values: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
 }
 
 /// The buckets between the bounds, together with any others that hold data.
-fn bucket_starts(spec: &Spec, seen: &[i64]) -> Result<Vec<i64>> {
+fn bucket_starts(spec: &Spec, from: Option<i64>, to: Option<i64>, seen: &[i64]) -> Result<Vec<i64>> {
     let buckets = Buckets::new(&spec.width, spec.origin, spec.zone.as_deref())?;
-    let last = spec.to.or(seen.iter().copied().max());
-    let first = spec.from.and_then(|from| buckets.floor(from)).or(seen.iter().copied().min());
+    let last = to.or(seen.iter().copied().max());
+    let first = from.and_then(|from| buckets.floor(from)).or(seen.iter().copied().min());
     let all =
         std::iter::successors(first, |&start| buckets.next(start)).take_while(|&start| Some(start) <= last);
     let mut starts: Vec<i64> = all.take(MAX_BUCKETS + 1).collect();

@@ -13,6 +13,7 @@
 //! The aggregate that is left is an ordinary one, so it is pushed down to the shard owners like any other.
 
 mod bounds;
+mod ends;
 mod fill;
 mod node;
 mod rewrite;

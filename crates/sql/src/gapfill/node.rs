@@ -22,6 +22,9 @@ pub(super) enum Role {
     Aggregate(ScalarValue),
     Locf,
     Interpolate,
+    /// The first or the last time asked for, in nanoseconds, as a subquery gives it. It is the same in every row.
+    From,
+    To,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]

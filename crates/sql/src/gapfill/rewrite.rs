@@ -123,14 +123,27 @@ fn fill_aggregate(aggregate: &Aggregate, fills: &Fills, constants: Constants) ->
         }));
     }
     roles.extend(fills.0.iter().map(|(role, _)| role.clone()));
-    let spec = spec(marker.expect("fills_gaps found one"), &aggregate.input, roles, constants)?;
+    let marker = marker.expect("fills_gaps found one");
+    let ends = bounds(&marker.args[1], &aggregate.input, constants);
+    let mut computed = Vec::new();
+    for (end, (role, name)) in
+        ends.computed.iter().zip([(Role::From, "__fill_from"), (Role::To, "__fill_to")])
+    {
+        if let Some(end) = end {
+            computed.push(end.clone().alias(name));
+            roles.push(role);
+        }
+    }
+    let spec = spec(marker, &aggregate.input, roles, ends.constants(), constants)?;
 
     let plain = Aggregate::try_new(aggregate.input.clone(), keys, aggregate.aggr_expr.clone())?;
     let columns = plain.schema.columns().into_iter().map(Expr::Column);
     let arguments =
         fills.0.iter().enumerate().map(|(index, (_, value))| value.clone().alias(Fills::name(index)));
-    let input =
-        Projection::try_new(columns.chain(arguments).collect(), Arc::new(LogicalPlan::Aggregate(plain)))?;
+    let input = Projection::try_new(
+        columns.chain(arguments).chain(computed).collect(),
+        Arc::new(LogicalPlan::Aggregate(plain)),
+    )?;
     let nullable = input
         .schema
         .iter()
@@ -144,6 +157,7 @@ fn spec(
     marker: &ScalarFunction,
     input: &LogicalPlan,
     roles: Vec<Role>,
+    [from, to]: [Option<i64>; 2],
     constants: Constants,
 ) -> Result<Spec> {
     let origin = marker.args.get(2).map_or(Some(0), |origin| constants.time(origin));
@@ -155,6 +169,5 @@ fn spec(
         other => return plan_err!("the second argument of {} must be a time, not {other}", marker.name()),
     };
     Buckets::new(&width, origin, zone.as_deref())?;
-    let (from, to) = bounds(&marker.args[1], input, constants)?;
     Ok(Spec { width, origin, zone, from, to, roles })
 }

@@ -4,33 +4,59 @@
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, plan_err};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, when};
+use datafusion::logical_expr::{
+    BinaryExpr, Distinct, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, scalar_subquery, when,
+};
 
 use super::sets::columns_of;
+use super::unaliased;
 
-/// The `HAVING` of a correlated subquery without `GROUP BY` is lost if it would hold for no rows.
-pub(super) fn having_as_case(expr: &Expr, _: &DFSchema) -> Result<Option<Expr>> {
+/// DataFusion loses the `HAVING` of a correlated subquery without `GROUP BY` if it would hold for no rows.
+pub(super) fn having_as_case(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     let Expr::ScalarSubquery(inner) = expr else { return Ok(None) };
     if inner.outer_ref_columns.is_empty() {
         return Ok(None);
     }
-    Ok(without_having(&inner.subquery)?.map(|plan| Expr::ScalarSubquery(inner.with_plan(plan.into()))))
+    let mut outer_test = None;
+    let Some(plan) = without_having(&inner.subquery, &mut outer_test)? else { return Ok(None) };
+    let Some(Filter { predicate, input: row, .. }) = outer_test else {
+        return Ok(Some(scalar_subquery(plan.into())));
+    };
+    // A subquery's select list cannot name the outer row. So the test is made outside, of a subquery for each aggregate.
+    let outside = predicate.transform_up(|part| {
+        Ok(match part {
+            Expr::Column(_) => {
+                let value = LogicalPlanBuilder::new_from_arc(row.clone()).project([part])?.build()?;
+                Transformed::yes(scalar_subquery(value.into()))
+            }
+            Expr::OuterReferenceColumn(_, column) if schema.has_column(&column) => {
+                Transformed::yes(Expr::Column(column))
+            }
+            other => Transformed::no(other),
+        })
+    })?;
+    when(outside.data, scalar_subquery(plan.into())).end().map(Some)
 }
 
-fn without_having(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+/// Puts the test into the value or, if it names the outer row, into `outer_test`.
+fn without_having(plan: &LogicalPlan, outer_test: &mut Option<Filter>) -> Result<Option<LogicalPlan>> {
     if let LogicalPlan::Projection(select) = plan
         && let ([value], LogicalPlan::Filter(having)) = (&select.expr[..], &*select.input)
         && matches!(&*having.input, LogicalPlan::Aggregate(by) if by.group_expr.is_empty())
     {
         let (table, field) = select.schema.qualified_field(0);
-        let value = when(having.predicate.clone(), value.clone().unalias()).end()?;
+        let mut value = value.clone().unalias();
+        match having.predicate.contains_outer() {
+            true => *outer_test = Some(having.clone()),
+            false => value = when(having.predicate.clone(), value).end()?,
+        }
         let row = LogicalPlanBuilder::new_from_arc(having.input.clone());
         return row.project([value.alias_qualified(table.cloned(), field.name())])?.build().map(Some);
     }
     let (LogicalPlan::Limit(_) | LogicalPlan::Sort(_) | LogicalPlan::Distinct(_)) = plan else {
         return Ok(None);
     };
-    without_having(plan.inputs()[0])?
+    without_having(plan.inputs()[0], outer_test)?
         .map(|below| plan.with_new_exprs(plan.expressions(), vec![below]))
         .transpose()
 }
@@ -80,22 +106,46 @@ fn with_keys_computed(filter: Filter) -> Result<Transformed<LogicalPlan>> {
     kept.project(columns)?.build().map(Transformed::yes)
 }
 
-/// Under any other test, a `DISTINCT` would be taken for each value of the tested column. Only `EXISTS` and `IN` do
-/// not mind the copies.
-fn check_lateral(join: &LogicalPlan) -> Result<()> {
-    let is_loose = |node: &LogicalPlan| {
-        let LogicalPlan::Filter(filter) = node else { return Ok(false) };
-        let is_loose =
-            |term: &&Expr| term.contains_outer() && term.any_column_refs() && sides(term).is_none();
-        Ok(split_conjunction(&filter.predicate).iter().any(is_loose))
+/// Whether a correlated test in `plan`, other than `=`, is of a column that is not among the `keys` of its output.
+fn tests_other_than(keys: &[&Expr], plan: &LogicalPlan) -> bool {
+    let keys =
+        keys.iter().filter_map(|key| plan.schema().maybe_index_of_column(unaliased(key).try_as_col()?));
+    let (keys, columns): (Vec<_>, _) = (keys.collect(), columns_of(plan));
+    let below = |values: &[Expr], input| {
+        tests_other_than(&Vec::from_iter(keys.iter().filter_map(|&key| values.get(key))), input)
     };
-    let check = |node: &LogicalPlan| match node {
-        LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_) if node.exists(is_loose)? => {
-            plan_err!(
-                "below DISTINCT or GROUP BY, a LATERAL subquery can be matched to the outer row only by ="
-            )
+    let is_key =
+        |column: &Column| plan.schema().maybe_index_of_column(column).is_some_and(|it| keys.contains(&it));
+    let is_loose = |term: &&Expr| {
+        term.contains_outer() && sides(term).is_none() && !term.column_refs().into_iter().all(is_key)
+    };
+    match plan {
+        LogicalPlan::Filter(filter) if split_conjunction(&filter.predicate).iter().any(is_loose) => true,
+        LogicalPlan::Projection(select) => below(&select.expr, &select.input),
+        LogicalPlan::Distinct(Distinct::On(on)) => below(&on.select_expr, &on.input),
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+            plan.inputs().into_iter().any(|input| below(&columns_of(input), input))
         }
-        _ => Ok(TreeNodeRecursion::Continue),
+        _ => plan.inputs().into_iter().any(|input| below(&columns, input)),
+    }
+}
+
+/// Under any other test, a `DISTINCT` would be taken for each value of the tested column, which matters unless that is
+/// a key already. Only `EXISTS` and `IN` do not mind the copies.
+fn check_lateral(join: &LogicalPlan) -> Result<()> {
+    let check = |node: &LogicalPlan| {
+        let (keys, input) = match node {
+            LogicalPlan::Aggregate(by) => (by.group_expr.clone(), &by.input),
+            LogicalPlan::Distinct(Distinct::All(input)) => (columns_of(input), input),
+            LogicalPlan::Distinct(Distinct::On(on)) => (on.on_expr.clone(), &on.input),
+            _ => return Ok(TreeNodeRecursion::Continue),
+        };
+        if tests_other_than(&Vec::from_iter(&keys), input) {
+            return plan_err!(
+                "below DISTINCT or GROUP BY, a LATERAL subquery can be matched to the outer row only by =, or by its keys"
+            );
+        }
+        Ok(TreeNodeRecursion::Continue)
     };
     join.inputs().into_iter().try_for_each(|input| match input {
         LogicalPlan::Subquery(lateral) => lateral.subquery.apply(check).map(drop),

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions::expr_fn::coalesce;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Union, lit};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, Union, cast, lit};
 
 use super::{type_of, unaliased};
 
@@ -17,9 +17,12 @@ pub(super) fn exact_ifnull(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr
     Ok(applies.then(|| coalesce(call.args.clone())))
 }
 
-/// The number that `expr` has in quotes, as Grafana writes a variable.
+/// The number that `expr` has in quotes, as Grafana writes a variable. With a zero or a plus in front, it is a code.
 fn quoted_number(expr: &Expr) -> Option<Expr> {
     let text = unaliased(expr).as_literal()?.try_as_str()??;
+    if let [b'+', ..] | [b'0', b'0'..=b'9', ..] = text.trim_start_matches('-').as_bytes() {
+        return None;
+    }
     let whole = text.parse::<i64>().map(lit).or_else(|_| text.parse::<u64>().map(lit));
     whole.ok().or_else(|| text.parse::<f64>().ok().filter(|it| it.is_finite()).map(lit))
 }
@@ -68,23 +71,65 @@ pub(super) fn in_union(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Union(Union { mut inputs, schema }) = node else { return Ok(Transformed::no(node)) };
     let mut has_changed = false;
     for index in 0..schema.fields().len() {
-        let number_in = |branch: &LogicalPlan| match branch {
-            LogicalPlan::Projection(select) => quoted_number(&select.expr[index]),
-            _ => None,
-        };
-        if !are_numbers(inputs.iter().map(|it| (number_in(it), it.schema().field(index).data_type().clone())))
-        {
-            continue;
-        }
-        for branch in &mut inputs {
-            if let (Some(number), LogicalPlan::Projection(select)) = (number_in(branch), &**branch) {
-                let mut values = select.expr.clone();
-                values[index] = number.alias(select.schema.field(index).name());
-                *branch =
-                    Arc::new(LogicalPlan::Projection(Projection::try_new(values, select.input.clone())?));
-                has_changed = true;
+        if are_numbers(
+            inputs.iter().map(|it| (number_in(it, index), it.schema().field(index).data_type().clone())),
+        ) {
+            for branch in &mut inputs {
+                *branch = Arc::new(replace_quoted((**branch).clone(), index, |_, number| number)?.data);
             }
+            has_changed = true;
         }
     }
     Ok(Transformed::new_transformed(LogicalPlan::Union(Union { inputs, schema }), has_changed))
+}
+
+/// A chain of unions is planned in pairs. If any of its branches has other text in a column, this hides the quoted
+/// numbers there from [`in_union`], which sees one pair at a time.
+pub(super) fn keep_labels(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    fn hide(plan: LogicalPlan, index: usize) -> Result<Transformed<LogicalPlan>> {
+        match is_chain(&plan) {
+            true => plan.map_children(|branch| hide(branch, index)),
+            false => replace_quoted(plan, index, |text, _| cast(text.clone(), DataType::Utf8)),
+        }
+    }
+    if !matches!(node, LogicalPlan::Union(_)) {
+        return Ok(Transformed::no(node));
+    }
+    let (mut branches, mut rest) = (Vec::new(), vec![&node]);
+    while let Some(plan) = rest.pop() {
+        if is_chain(plan) { rest.extend(plan.inputs()) } else { branches.push(plan) }
+    }
+    let is_mixed = |&index: &usize| {
+        let is_text = |branch: &LogicalPlan| match branch.schema().field(index).data_type() {
+            DataType::Dictionary(_, values) => values.is_string(),
+            kind => kind.is_string(),
+        };
+        branches.iter().any(|it| number_in(it, index).is_some())
+            && branches.iter().any(|it| is_text(it) && number_in(it, index).is_none())
+    };
+    let mixed: Vec<_> = (0..node.schema().fields().len()).filter(is_mixed).collect();
+    mixed.into_iter().try_fold(Transformed::no(node), |node, index| node.transform_data(|it| hide(it, index)))
+}
+
+fn is_chain(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Union(_) | LogicalPlan::Distinct(Distinct::All(_)))
+}
+
+fn number_in(branch: &LogicalPlan, index: usize) -> Option<Expr> {
+    let LogicalPlan::Projection(select) = branch else { return None };
+    quoted_number(&select.expr[index])
+}
+
+/// If that column of `branch` is a number in quotes, puts there what `with` makes of the text and the number.
+fn replace_quoted(
+    branch: LogicalPlan,
+    index: usize,
+    with: fn(&Expr, Expr) -> Expr,
+) -> Result<Transformed<LogicalPlan>> {
+    let (Some(number), LogicalPlan::Projection(select)) = (number_in(&branch, index), &branch) else {
+        return Ok(Transformed::no(branch));
+    };
+    let mut values = select.expr.clone();
+    values[index] = with(unaliased(&values[index]), number).alias(select.schema.field(index).name());
+    Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(values, select.input.clone())?)))
 }

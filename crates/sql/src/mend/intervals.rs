@@ -9,13 +9,15 @@ use arrow::compute::kernels::cast_utils::{
 use arrow::compute::kernels::cmp::eq;
 use arrow::compute::{cast, nullif};
 use arrow::datatypes::{
-    DataType, Decimal256Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, i256,
+    DataType, Decimal256Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit, i256,
 };
 use arrow::error::ArrowError;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::min;
-use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::logical_expr::{
+    self as logical, Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, lit,
+};
 
 use super::comparisons::{DAYS_IN_MONTH, by_length, comparable, is_interval};
 use super::sets::columns_of;
@@ -29,16 +31,24 @@ pub(crate) fn parse(text: &str) -> Result<IntervalMonthDayNano, ArrowError> {
     parse_interval_month_day_nano_config(text, IntervalParseConfig::new(Unit::Second))
 }
 
-/// Coercion would read such text itself, and leave no cast for [`from_text`].
-pub(super) fn quoted_width(expr: &Expr, _: &DFSchema) -> Result<Option<Expr>> {
+/// Coercion would read such text itself, and leave no cast for [`from_text`]. It would also take the time to
+/// nanoseconds.
+pub(super) fn quoted_width(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     let Expr::ScalarFunction(call) = expr else { return Ok(None) };
-    let (true, [Expr::Literal(width, _), rest @ ..]) = (call.name().starts_with("date_bin"), &call.args[..])
+    let (true, [Expr::Literal(width, _), time, rest @ ..]) =
+        (call.name().starts_with("date_bin"), &call.args[..])
     else {
         return Ok(None);
     };
     let width = width.try_as_str().flatten().and_then(|text| parse(text).ok());
     Ok(width.map(|width| {
-        with_arguments(expr, [&[lit(ScalarValue::IntervalMonthDayNano(Some(width)))], rest].concat())
+        let time = match type_of(time, schema) {
+            DataType::Timestamp(unit, zone) if unit != TimeUnit::Nanosecond => {
+                logical::cast(time.clone(), DataType::Timestamp(TimeUnit::Nanosecond, zone))
+            }
+            _ => time.clone(),
+        };
+        with_arguments(expr, [&[lit(ScalarValue::IntervalMonthDayNano(Some(width))), time], rest].concat())
     }))
 }
 

@@ -11,6 +11,7 @@ mod ends;
 mod integers;
 mod intervals;
 mod kernel;
+mod long_numbers;
 mod moving;
 mod operators;
 mod percentile;
@@ -38,6 +39,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Window};
 pub(crate) use intervals::parse as parse_interval;
 pub(crate) use kernel::kernel;
+pub(crate) use long_numbers::spell as spell_long_number;
 pub(crate) use operators::Operators;
 pub(crate) use percentile::Overflow;
 pub(crate) use sliding::Wrapped;
@@ -49,13 +51,16 @@ type Rule = fn(&Expr, &DFSchema) -> Result<Option<Expr>>;
 
 /// For types as they were written. These may change an expression's type.
 const BEFORE_COERCION: &[Rule] = &[
-    operators::quoted_booleans,
+    // First, so that `analyse` can leave it out.
     defaults::quoted_numbers,
+    operators::quoted_booleans,
+    long_numbers::exact,
     defaults::exact_ifnull,
     unsigned::difference,
     intervals::quoted_width,
     times::date_plus_hours,
     times::finer_unit,
+    times::count_of_own_unit,
     times::distant_bound,
     times::text_in_utc,
     times::written_zone_cast,
@@ -82,24 +87,34 @@ const AFTER_PUSH_DOWN: &[Rule] =
 
 /// Takes a plan from the SQL planner to one whose types all fit.
 pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    let plan = each_node(plan, &|node| {
-        using::unmark(node)?
-            .transform_data(retype::outer_references)?
-            .transform_data(defaults::in_union)?
-            .transform_data(retype::union)?
-            .transform_data(|node| apply(node, BEFORE_COERCION))?
-            .transform_data(unsigned::as_integers)?
-            .transform_data(sets::count_copies)?
-            .transform_data(subqueries::first_row_as_join)?
-            .transform_data(windows::computed_default)
-    })?;
-    let plan = state.analyzer().execute_and_check(plan.data, state.config_options(), |_, _| {})?;
+    // Numbers in quotes are text to a query that makes sense only so, as with `ifnull(n, '0') LIKE '2%'`.
+    let plan = coerce(plan.clone(), state, true).or_else(|_| coerce(plan, state, false))?;
     let mend = |node| {
         apply(node, AFTER_COERCION)?
             .transform_data(correlated::compare_columns)?
             .transform_data(|node| comparisons::keys(node, comparisons::is_interval))
     };
     Ok(each_node(plan, &mend)?.data)
+}
+
+fn coerce(mut plan: LogicalPlan, state: &SessionState, unquotes: bool) -> Result<LogicalPlan> {
+    if unquotes {
+        plan = upwards(plan, &mut defaults::keep_labels)?.data;
+    }
+    let plan = each_node(plan, &|node| {
+        using::unmark(node)?
+            .transform_data(retype::outer_references)?
+            .transform_data(
+                |node| if unquotes { defaults::in_union(node) } else { Ok(Transformed::no(node)) },
+            )?
+            .transform_data(retype::union)?
+            .transform_data(|node| apply(node, &BEFORE_COERCION[usize::from(!unquotes)..]))?
+            .transform_data(unsigned::as_integers)?
+            .transform_data(sets::count_copies)?
+            .transform_data(subqueries::first_row_as_join)?
+            .transform_data(windows::computed_default)
+    })?;
+    state.analyzer().execute_and_check(plan.data, state.config_options(), |_, _| {})
 }
 
 /// Comes after gap filling, which looks for groups and aggregates as they were written.

@@ -17,6 +17,8 @@ use super::{kernel, type_of};
 use crate::parse::MAX_NESTING;
 use crate::push::DAY;
 
+pub(super) const MULTIPLY_SPAN: &str = "multiply_span";
+
 #[derive(Debug)]
 pub(crate) struct Operators;
 
@@ -95,7 +97,7 @@ fn scaled(span: &Expr, number: &Expr, divides: bool, schema: &DFSchema) -> Optio
     let operands = vec![span.clone(), logical::cast(number.clone(), DataType::Float64)];
     Some(match divides {
         true => kernel("divide_span", kind, |of, kind| scale(of, kind, true), operands),
-        false => kernel("multiply_span", kind, |of, kind| scale(of, kind, false), operands),
+        false => kernel(MULTIPLY_SPAN, kind, |of, kind| scale(of, kind, false), operands),
     })
 }
 

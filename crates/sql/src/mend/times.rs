@@ -5,19 +5,23 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Float64Type, TimeUnit, TimestampNanosecondType};
+use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit, TimestampNanosecondType};
 use arrow::error::ArrowError;
 use chrono::Utc;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Between, BinaryExpr, Expr, Operator, binary_expr, cast, lit};
+use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, Operator, binary_expr, cast, lit};
 
 use super::comparisons::{compares, is_interval};
+use super::operators::MULTIPLY_SPAN;
 use super::{kernel, type_of, with_arguments};
 use crate::push::SECOND;
 use crate::table::TIME_TYPE;
 
 pub(super) const AS_LOCAL: &str = "as_local";
 pub(super) const IN_ZONE: &str = "in_zone";
+/// Names the casts that [`finer_unit`] adds.
+const FINER: &str = "finer";
 /// From about here on, a float of seconds has no digits for nanoseconds.
 const COARSE_SECONDS: f64 = 1e6;
 
@@ -46,13 +50,14 @@ pub(super) fn date_plus_hours(expr: &Expr, schema: &DFSchema) -> Result<Option<E
 
 /// A sum with an interval, and a bucket, are cut to the unit of the time, which for `from_unixtime` is the second.
 pub(super) fn finer_unit(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
-    let may_have_fraction = |span: &Expr| match span.as_literal() {
-        Some(ScalarValue::IntervalMonthDayNano(Some(span))) => span.nanoseconds % SECOND != 0,
-        _ => matches!(type_of(span, schema), DataType::Interval(_) | DataType::Duration(_) | DataType::Utf8),
+    let may_have_fraction = |span: &Expr| {
+        matches!(type_of(span, schema), DataType::Interval(_) | DataType::Duration(_) | DataType::Utf8)
+            && !is_whole_seconds(span, schema)
     };
     let in_nanos = |time: &Expr| match type_of(time, schema) {
         DataType::Timestamp(unit, zone) if unit != TimeUnit::Nanosecond => {
-            Some(cast(time.clone(), DataType::Timestamp(TimeUnit::Nanosecond, zone)))
+            let to = Field::new(FINER, DataType::Timestamp(TimeUnit::Nanosecond, zone), true);
+            Some(Expr::Cast(Cast::new_from_field(time.clone().into(), to.into())))
         }
         _ => None,
     };
@@ -73,6 +78,44 @@ pub(super) fn finer_unit(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>>
         },
         _ => None,
     })
+}
+
+fn is_whole_seconds(span: &Expr, schema: &DFSchema) -> bool {
+    match span {
+        Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(span)), _) => span.nanoseconds % SECOND == 0,
+        Expr::Negative(span) => is_whole_seconds(span, schema),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) => {
+            is_whole_seconds(right, schema) && is_whole_seconds(left, schema)
+        }
+        Expr::ScalarFunction(call) if call.name() == MULTIPLY_SPAN => {
+            matches!(&call.args[1], Expr::Cast(times) if type_of(&times.expr, schema).is_integer())
+                && is_whole_seconds(&call.args[0], schema)
+        }
+        _ => false,
+    }
+}
+
+/// A time that is cast to a number counts the unit that it had before [`finer_unit`].
+pub(super) fn count_of_own_unit(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    fn coarse(time: &Expr) -> Option<&Expr> {
+        match time {
+            Expr::Cast(cast) if cast.field.name() == FINER => Some(&cast.expr),
+            Expr::BinaryExpr(it) => coarse(&it.left).or_else(|| coarse(&it.right)),
+            Expr::ScalarFunction(call) if matches!(call.name(), "date_bin" | "date_trunc") => {
+                coarse(call.args.get(1)?)
+            }
+            _ => None,
+        }
+    }
+    let (time, to) = match expr {
+        Expr::Cast(cast) => (&cast.expr, cast.field.data_type()),
+        Expr::TryCast(cast) => (&cast.expr, cast.field.data_type()),
+        _ => return Ok(None),
+    };
+    let is_count = |_: &&Expr| to.is_numeric() && matches!(type_of(time, schema), DataType::Timestamp(..));
+    let Some(own) = coarse(time).filter(is_count) else { return Ok(None) };
+    let in_own_unit = |time| Ok(Transformed::yes(cast(time, type_of(own, schema))));
+    Ok(Some(expr.clone().map_children(in_own_unit)?.data))
 }
 
 /// Text that a time without a zone is compared with is in UTC, even if another bound or item has a zone.

@@ -92,7 +92,7 @@ fn quotient(operands: &[ArrayRef], kind: &DataType) -> Result<ArrayRef> {
 fn is_asked_for(expr: &Expr, schema: &DFSchema, asked: &dyn Fn(&Column) -> bool) -> bool {
     let mut found = false;
     _ = expr.apply(|part| {
-        let is_decimal = || type_of(part, schema).is_decimal();
+        let is_decimal = || holds_decimals(&type_of(part, schema));
         found = match part {
             Expr::Alias(_) | Expr::BinaryExpr(_) => false,
             _ if !is_decimal() => return Ok(TreeNodeRecursion::Jump),
@@ -108,7 +108,18 @@ fn is_asked_for(expr: &Expr, schema: &DFSchema, asked: &dyn Fn(&Column) -> bool)
 }
 
 fn has_decimals(plan: &LogicalPlan) -> bool {
-    plan.schema().fields().iter().any(|field| field.data_type().is_decimal())
+    plan.schema().fields().iter().any(|field| holds_decimals(field.data_type()))
+}
+
+fn holds_decimals(kind: &DataType) -> bool {
+    match kind {
+        DataType::Struct(fields) => fields.iter().any(|field| holds_decimals(field.data_type())),
+        DataType::List(item)
+        | DataType::LargeList(item)
+        | DataType::FixedSizeList(item, _)
+        | DataType::Map(item, _) => holds_decimals(item.data_type()),
+        _ => kind.is_decimal(),
+    }
 }
 
 /// The columns of `plan` for which [`is_asked_for`] holds.

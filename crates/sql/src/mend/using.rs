@@ -1,12 +1,13 @@
 //! `JOIN … USING` and `NATURAL JOIN`, whose key DataFusion takes from one side even where that side has no row.
 //!
 //! `parse` wraps each such join in brackets with the alias [`MERGED_KEYS`]. It is planned here as a join on
-//! conditions, with one more column for each key, under that qualifier.
+//! conditions, with one more column for each key, under that qualifier. Where two such joins would both give a key of
+//! one name, the later one is wrapped again, with a number after that alias and those keys as its columns.
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Column, JoinConstraint, JoinType, Result, plan_err};
+use datafusion::common::{Column, JoinConstraint, JoinType, Result, TableReference, plan_err};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
@@ -49,6 +50,15 @@ impl RelationPlanner for UsingJoins {
             {
                 *table_with_joins
             }
+            TableFactor::NestedJoin { table_with_joins, alias: Some(alias) }
+                if alias.name.value.strip_prefix(MERGED_KEYS).is_some_and(|number| !number.is_empty()) =>
+            {
+                let plan = set_apart(
+                    context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?,
+                    &alias,
+                )?;
+                return Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))));
+            }
             other => return Ok(RelationPlanning::Original(Box::new(other))),
         };
         let join = sides.joins.remove(0);
@@ -81,7 +91,23 @@ impl RelationPlanner for UsingJoins {
 }
 
 fn is_merged(column: &Column) -> bool {
-    column.relation.as_ref().is_some_and(|table| table.table() == MERGED_KEYS)
+    column.relation.as_ref().is_some_and(|table| table.table().starts_with(MERGED_KEYS))
+}
+
+/// Moves the merged keys that `alias` lists, or else all, under its name.
+fn set_apart(plan: LogicalPlan, alias: &ast::TableAlias) -> Result<LogicalPlan> {
+    let is_listed =
+        |name: &str| alias.columns.is_empty() || alias.columns.iter().any(|it| it.name.value == name);
+    let outputs = plan.schema().columns().into_iter().map(|column| {
+        let name = column.name.clone();
+        match column.relation.as_ref().is_some_and(|it| it.table() == MERGED_KEYS) && is_listed(&name) {
+            true => {
+                Expr::Column(column).alias_qualified(Some(TableReference::bare(&*alias.name.value)), name)
+            }
+            false => Expr::Column(column),
+        }
+    });
+    mark(LogicalPlanBuilder::new(plan).project(outputs)?.build()?)
 }
 
 /// A subquery without an alias has columns without a qualifier, which could not stand beside the merged ones.
@@ -126,7 +152,8 @@ fn merged(
             };
             outputs.push(value.alias_qualified(Some(MERGED_KEYS), &column.name));
         }
-        outputs.extend((pair.is_none() || !is_merged(&column)).then_some(Expr::Column(column)));
+        let is_key = pair.is_some() || pairs.iter().any(|(_, right)| *right == column);
+        outputs.extend((!is_key || !is_merged(&column)).then_some(Expr::Column(column)));
     }
     mark(joined.project(outputs)?.build()?)
 }

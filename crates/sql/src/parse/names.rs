@@ -6,9 +6,10 @@ use std::ops::ControlFlow;
 use datafusion::common::JoinType;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
-    DataType, Distinct, Expr, GroupByExpr, Ident, Join, JoinConstraint, OrderBy, OrderByKind, Query,
-    ReplaceSelectElement, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableAlias,
-    TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
+    DataType, Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
+    Join, JoinConstraint, OrderBy, OrderByKind, Query, ReplaceSelectElement, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableAliasColumnDef, TableFactor, TableWithJoins,
+    Value, VisitMut, VisitorMut,
 };
 use windlass_base::HashMap;
 
@@ -130,6 +131,17 @@ fn is_bucket(expr: &Expr, functions: &SessionState) -> bool {
     own_exprs(&mut rest, |part| {
         is_of_rows |=
             is_aggregate(part, functions) || matches!(part, Expr::Function(call) if call.over.is_some());
+        // A pattern or a zone says only how a bucket is shown.
+        if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = part
+            && last_part(name).is_some_and(|name| matches!(&*name, "to_char" | "date_format" | "tz"))
+            && let [_, FunctionArg::Unnamed(FunctionArgExpr::Expr(style))] = &mut list.args[..]
+        {
+            own_exprs(style, |part| {
+                if is_column(part) {
+                    *part = number(0);
+                }
+            });
+        }
         let divides_time = match part {
             Expr::Cast { data_type, .. } => *data_type == DataType::Date,
             Expr::Function(call) => last_part(&call.name).is_some_and(|name| {
@@ -273,7 +285,86 @@ pub(super) fn merge_using_keys(select: &mut Select) {
     qualify(&mut select.group_by, &table, &keys);
     qualify(&mut select.having, &table, &keys);
     qualify(&mut select.qualify, &table, &keys);
-    select.from = std::mem::take(&mut select.from).into_iter().map(bracket_using_joins).collect();
+    group_by_both_names(select);
+    let (mut earlier, mut count) = (Vec::new(), 0);
+    for from in &mut select.from {
+        let own = keys_of(joins_of(from));
+        *from = apart_from(&earlier, &own, bracket_using_joins(from.clone(), &mut count), &mut count);
+        earlier.extend(own);
+    }
+}
+
+/// Unless a join may lack its left row, its key is the left table's column, and to group by one is to group by both.
+fn group_by_both_names(select: &mut Select) {
+    let ([from], GroupByExpr::Expressions(groups, _)) = (&select.from[..], &mut select.group_by) else {
+        return;
+    };
+    let mut kinds = joins_of(from).into_iter().filter_map(|join| UsingJoins::kind_of(&join.join_operator));
+    if kinds.any(|(kind, _)| !matches!(kind, JoinType::Inner | JoinType::Left)) {
+        return;
+    }
+    let mut first = from;
+    while let TableFactor::NestedJoin { table_with_joins, alias: None } = &first.relation {
+        first = table_with_joins;
+    }
+    let table = match &first.relation {
+        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
+            fold_case(&alias.name)
+        }
+        TableFactor::Table { name, .. } => last_part(name).unwrap_or_default(),
+        _ => return,
+    };
+    for key in keys_of(first.joins.first()).into_iter().flatten() {
+        let is_grouped = |table: &str| {
+            groups.iter().any(|it| matches!(it, Expr::CompoundIdentifier(parts) if parts.iter().map(fold_case).eq([table, &key])))
+        };
+        let missing = match (is_grouped(&table), is_grouped(MERGED_KEYS)) {
+            (true, false) => MERGED_KEYS,
+            (false, true) => &table,
+            _ => continue,
+        };
+        groups.push(Expr::CompoundIdentifier(vec![quoted(missing), quoted(key)]));
+    }
+}
+
+/// `None` stands for those of a natural join, which only the planner knows.
+fn keys_of<'j>(joins: impl IntoIterator<Item = &'j Join>) -> Vec<Option<String>> {
+    let constraints = joins.into_iter().filter_map(|join| UsingJoins::kind_of(&join.join_operator));
+    let keys = constraints.flat_map(|(_, constraint)| match constraint {
+        JoinConstraint::Using(names) => names.iter().map(last_part).collect(),
+        _ => vec![None],
+    });
+    keys.collect()
+}
+
+/// Gives those of the `own` keys of `joins` another qualifier that `earlier` joins have too. `count` numbers them.
+fn apart_from(
+    earlier: &[Option<String>],
+    own: &[Option<String>],
+    joins: TableWithJoins,
+    count: &mut usize,
+) -> TableWithJoins {
+    let may_clash =
+        |key: &&Option<String>| earlier.iter().any(|it| it == *key || it.is_none() || key.is_none());
+    let clashing: Vec<_> = own.iter().filter(may_clash).cloned().collect();
+    if clashing.is_empty() {
+        return joins;
+    }
+    *count += 1;
+    let names = clashing.into_iter().collect::<Option<Vec<_>>>().unwrap_or_default();
+    let columns = names.into_iter().map(|name| TableAliasColumnDef { name: quoted(name), data_type: None });
+    bracket(joins, Some(alias(format!("{MERGED_KEYS}{count}"), columns.collect())))
+}
+
+fn alias(name: String, columns: Vec<TableAliasColumnDef>) -> TableAlias {
+    TableAlias { explicit: true, name: quoted(name), columns, at: None }
+}
+
+fn bracket(inner: TableWithJoins, alias: Option<TableAlias>) -> TableWithJoins {
+    TableWithJoins {
+        relation: TableFactor::NestedJoin { table_with_joins: Box::new(inner), alias },
+        joins: Vec::new(),
+    }
 }
 
 /// Also those in parentheses, unless an alias hides their columns.
@@ -286,17 +377,21 @@ fn joins_of(from: &TableWithJoins) -> Vec<&Join> {
     inner.chain(&from.joins).collect()
 }
 
-fn bracket_using_joins(mut from: TableWithJoins) -> TableWithJoins {
-    for table in [&mut from.relation].into_iter().chain(from.joins.iter_mut().map(|join| &mut join.relation))
-    {
-        if let TableFactor::NestedJoin { table_with_joins, alias: None } = table {
-            **table_with_joins = bracket_using_joins((**table_with_joins).clone());
+fn bracket_using_joins(mut from: TableWithJoins, count: &mut usize) -> TableWithJoins {
+    let mut earlier = Vec::new();
+    let mut descend = |table: &mut TableFactor, keys_of_join: Vec<Option<String>>| {
+        if let TableFactor::NestedJoin { table_with_joins: inner, alias: None } = table {
+            let own = keys_of(joins_of(inner));
+            **inner = apart_from(&earlier, &own, bracket_using_joins((**inner).clone(), count), count);
+            earlier.extend(own);
         }
-    }
-    let bracket = |inner: TableWithJoins, alias| TableWithJoins {
-        relation: TableFactor::NestedJoin { table_with_joins: Box::new(inner), alias },
-        joins: Vec::new(),
+        earlier.extend(keys_of_join);
     };
+    descend(&mut from.relation, Vec::new());
+    for join in &mut from.joins {
+        let keys = keys_of([&*join]);
+        descend(&mut join.relation, keys);
+    }
     let start = TableWithJoins { relation: from.relation, joins: Vec::new() };
     from.joins.into_iter().fold(start, |mut left, join| {
         let has_keys = UsingJoins::kind_of(&join.join_operator).is_some();
@@ -304,8 +399,6 @@ fn bracket_using_joins(mut from: TableWithJoins) -> TableWithJoins {
             left = bracket(left, None);
         }
         left.joins.push(join);
-        let alias =
-            || TableAlias { explicit: true, name: quoted(MERGED_KEYS), columns: Vec::new(), at: None };
-        if has_keys { bracket(left, Some(alias())) } else { left }
+        if has_keys { bracket(left, Some(alias(MERGED_KEYS.into(), Vec::new()))) } else { left }
     })
 }

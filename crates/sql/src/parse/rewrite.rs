@@ -84,7 +84,7 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(check_type_names(expr))?;
-        spellings::respell(expr);
+        flow(spellings::respell(expr))?;
         match self.alias_in(expr) {
             Some((name, own)) if self.aliases == MAX_NESTED_ALIASES => *name = quoted(own).into(),
             found => self.aliases += usize::from(found.is_some()),

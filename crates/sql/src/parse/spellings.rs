@@ -1,17 +1,31 @@
 //! Expressions that lose a part of their meaning in the planner, in words that keep it.
 
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
-    FunctionArguments, TimezoneInfo, TypedString, UnaryOperator, Value,
+    FunctionArguments, TimezoneInfo, TypedString, UnaryOperator, Value, Visit, Visitor,
 };
 
 use super::last_part;
 use super::rewrite::{call, number};
+use crate::mend::spell_long_number;
+use crate::{Error, Result};
 
-/// The most that a decimal of 128 bits holds.
-const MAX_DIGITS: usize = 38;
+/// The planner copies the operands of `ANY` and `ALL` of an array about five times, and so again at each level.
+const MAX_NESTED_QUANTIFIERS: usize = 3;
 
-pub(super) fn respell(expr: &mut Expr) {
+pub(super) fn respell(expr: &mut Expr) -> Result<()> {
+    if is_quantifier(expr) && nested_quantifiers(expr) > MAX_NESTED_QUANTIFIERS {
+        return match expr {
+            // Left as it is, this one copies nothing.
+            Expr::AnyOp { compare_op: BinaryOperator::Eq, .. } => Ok(()),
+            _ => Err(Error::Invalid(format!(
+                "ANY and ALL of arrays nest at most {MAX_NESTED_QUANTIFIERS} deep"
+            ))),
+        };
+    }
     let take = |expr: &mut Expr| std::mem::replace(expr, number(0));
     match expr {
         // A number with a point would pass through a float.
@@ -39,30 +53,54 @@ pub(super) fn respell(expr: &mut Expr) {
                 *expr = Expr::UnaryOp { op: UnaryOperator::Not, expr: Expr::Nested(all.into()).into() };
             }
         },
-        // The planner makes a float of an integer that fits no 64 bits.
+        // The planner makes a float of an integer that fits no 64 bits, and forgets its digits.
         _ => {
-            let is_long = |digits: &String| {
-                digits.parse::<i64>().is_err()
-                    && digits.parse::<u64>().is_err()
-                    && digits
-                        .parse::<i128>()
-                        .is_ok_and(|it| it.unsigned_abs() < 10u128.pow(MAX_DIGITS as u32))
-            };
-            if let Some(digits) = digits_of(expr).filter(is_long) {
+            if let Some(digits) = digits_of(expr).and_then(|digits| spell_long_number(&digits)) {
                 *expr = Expr::Cast {
                     kind: CastKind::Cast,
                     expr: Expr::value(Value::SingleQuotedString(digits)).into(),
-                    data_type: DataType::Decimal(ExactNumberInfo::Precision(MAX_DIGITS as u64)),
+                    data_type: DataType::Double(ExactNumberInfo::None),
                     format: None,
                 };
             }
         }
     }
+    Ok(())
+}
+
+fn is_quantifier(expr: &Expr) -> bool {
+    matches!(expr, Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } if !matches!(**right, Expr::Subquery(_)))
+}
+
+fn nested_quantifiers(expr: &Expr) -> usize {
+    #[derive(Default)]
+    struct Depth {
+        current: usize,
+        most: usize,
+    }
+    impl Visitor for Depth {
+        type Break = Infallible;
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Infallible> {
+            self.current += usize::from(is_quantifier(expr));
+            self.most = self.most.max(self.current);
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Infallible> {
+            self.current -= usize::from(is_quantifier(expr));
+            ControlFlow::Continue(())
+        }
+    }
+    let mut depth = Depth::default();
+    let ControlFlow::Continue(()) = expr.visit(&mut depth);
+    depth.most
 }
 
 /// A number that is written without an exponent, with its sign.
 fn digits_of(expr: &Expr) -> Option<String> {
     let (sign, value) = match expr {
+        Expr::Nested(inner) => return digits_of(inner),
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => ("-", &**expr),
         other => ("", other),
     };

@@ -25,7 +25,7 @@ async fn unsigned_and_signed_integers_together_are_integers() {
 async fn long_numbers_keep_their_digits() {
     #[rustfmt::skip]
     check("t v=1.5,n=1i 0\nt v=2.5,n=2i 1", &[
-        ("SELECT CAST(1234567890123456.789 AS DECIMAL(38, 3)), -9223372036854775809 + 1", "1234567890123456.789,-9223372036854775808"),
+        ("SELECT CAST(1234567890123456.789 AS DECIMAL(38, 3)), -9223372036854775809 + 1::decimal(1)", "1234567890123456.789,-9223372036854775808"),
         ("SELECT max(v * 100000000000000000000) > 2e20, max(v / 100000000000000000000) > 0 FROM t WHERE v < 100000000000000000000", "true,true"),
         ("SELECT sum(n * CAST('9e37' AS double)::decimal(38)) FROM t", "!"),
         ("SELECT sum(n::decimal(38, 1)), avg(n::decimal(38)), sum(DISTINCT n::decimal(38)) FROM t", "3.0,1.5000,3"),
@@ -79,8 +79,90 @@ async fn unknown_stays_unknown() {
     #[rustfmt::skip]
     check("t,id=a n=1i 0\nt,id=a n=2i 1\nt,id=b n=3i 0", &[
         ("SELECT 1 > ANY([2, NULL]), 1 = ANY(make_array(2, NULL)), 3 > ANY([2, NULL]), 1 = ANY(make_array(2))", ",,true,false"),
+        (&format!("SELECT true{}", " = ANY(make_array(true))".repeat(20)), "true"),
+        (&format!("SELECT true{}", " = ALL(make_array(true))".repeat(20)), "!nest at most"),
         ("SELECT count(*) FROM t WHERE id = ANY(string_to_array('a,c', ','))", "2"),
         ("SELECT (SELECT count(*) FROM t b WHERE b.id = a.id HAVING count(*) < 2) FROM t a ORDER BY n", r#""" "" 1"#),
         ("SELECT t.* REPLACE (n * 2 AS N) FROM t WHERE id = 'b'", "b,6,00:00:00"),
     ]).await;
+}
+
+#[tokio::test]
+async fn long_numbers_are_exact_only_beside_exact_numbers() {
+    #[rustfmt::skip]
+    check(&format!("t v=2e-18,n=5i,u={}u 0", u64::MAX), &[
+        ("SELECT n / 1000000000000000000000 > 0, least(v, 1000000000000000000000000000000) = v FROM t", "true,true"),
+        ("SELECT u < 18446744073709551616, u IN (18446744073709551616, 1) FROM t", "true,false"),
+        ("SELECT count(*) FROM t WHERE v < 1000000000000000000000000000000 - 1", "1"),
+        ("SELECT 100000000000000000001 - n::decimal(38) FROM t", "99999999999999999996"),
+    ]).await;
+}
+
+#[tokio::test]
+async fn text_and_times_keep_their_form() {
+    #[rustfmt::skip]
+    check("t,id=a n=2i 0", &[
+        ("SELECT x FROM (SELECT '1.50' AS x UNION SELECT n FROM t UNION SELECT 'total') ORDER BY x", "1.50 2 total"),
+        ("SELECT CASE WHEN n = 2 THEN '007' ELSE n END FROM t", "007"),
+        ("SELECT upper(x) FROM (SELECT ifnull(n, '0') AS x FROM t)", "2"),
+        ("SELECT x::bigint FROM (SELECT from_unixtime(60) + n * interval '1 second' AS x FROM t)", "62"),
+        ("SELECT (from_unixtime(60) + n * interval '500 milliseconds')::bigint FROM t", "61"),
+        ("SELECT date_bin('1 minute', from_unixtime(n + 60))::bigint FROM t", "60000000000"),
+    ]).await;
+}
+
+#[tokio::test]
+async fn subqueries_may_test_the_outer_row() {
+    #[rustfmt::skip]
+    check("t,id=a n=1i 0\nt,id=a n=9i 1\nt,id=b n=9i 0\nm,id=a cap=2i 0\nm,id=b cap=20i 0\nm,id=c cap=1i 0", &[
+        ("SELECT id, (SELECT max(n) FROM t WHERE t.id = m.id HAVING max(n) > m.cap) FROM m ORDER BY id", "a,9 b, c,"),
+        ("SELECT id, (SELECT count(*) FROM t WHERE t.id = m.id HAVING count(*) < m.cap) FROM m ORDER BY id", "a, b,1 c,0"),
+        ("SELECT id FROM m WHERE (SELECT max(n) FROM t HAVING max(n) > m.cap) = 9 ORDER BY id", "a c"),
+        ("SELECT m.id, x.n FROM m, LATERAL (SELECT DISTINCT n FROM t WHERE n > m.cap) x ORDER BY 1", "a,9 c,9"),
+        ("SELECT m.id, x.n FROM m, LATERAL (SELECT n FROM t WHERE n > m.cap GROUP BY n) x ORDER BY 1", "a,9 c,9"),
+        ("SELECT 1 FROM m, LATERAL (SELECT DISTINCT t.id FROM t WHERE n > m.cap) x", "!only by ="),
+    ]).await;
+}
+
+#[tokio::test]
+async fn keys_of_joins_in_parentheses_are_merged() {
+    let with =
+        "WITH a(id) AS (VALUES (1)), b(id) AS (VALUES (2)), c(id) AS (VALUES (3)), d(id) AS (VALUES (4))";
+    let cases = [
+        ("* FROM a FULL JOIN (b FULL JOIN c USING (id)) USING (id) ORDER BY 1", "1 2 3"),
+        (
+            "id FROM (a FULL JOIN b USING (id)) FULL JOIN (c FULL JOIN d USING (id)) USING (id) ORDER BY 1",
+            "1 2 3 4",
+        ),
+        ("* FROM (a NATURAL LEFT JOIN b) NATURAL FULL JOIN (c NATURAL LEFT JOIN d) ORDER BY 1", "1 3"),
+        ("* FROM (a LEFT JOIN b USING (id)) JOIN (c RIGHT JOIN d USING (id)) ON true", "1,4"),
+        ("* FROM (a LEFT JOIN b USING (id)), (c RIGHT JOIN d USING (id))", "1,4"),
+        ("a.id, count(*) FROM (a LEFT JOIN b USING (id)) GROUP BY id", "1,1"),
+    ]
+    .map(|(sql, expected)| (format!("{with} SELECT {sql}"), expected));
+    check("t v=1 0", &cases.each_ref().map(|(sql, expected)| (&**sql, *expected))).await;
+}
+
+#[tokio::test]
+async fn gaps_are_filled_to_the_bounds_that_subqueries_give() {
+    let (first, last) = ("(SELECT min(time) FROM t)", "(SELECT max(time) FROM t)");
+    let cases = [
+        (
+            "time",
+            format!("time >= {first} - interval '2 seconds' AND time < {last} + interval '2 seconds'"),
+            "8",
+        ),
+        ("time", format!("time >= {first} AND time > '2000-01-01'"), "5"),
+        ("time", format!("time >= {first} - interval '1 day' AND time >= '2025-03-01T00:00:09'"), "6"),
+        ("time", format!("time = {first} OR time BETWEEN {last} AND {last} + interval '3 seconds'"), "8"),
+        ("time + interval '1 hour'", format!("time <= {last} + interval '1 second'"), "6"),
+        ("tz(time, 'Asia/Tokyo')", format!("time <= tz({last}, 'Europe/Oslo') + interval '1 second'"), "6"),
+        ("time", "time >= (SELECT min(time) FROM t WHERE v > 9)".into(), "0"),
+    ]
+    .map(|(time, test, expected)| {
+        let buckets =
+            format!("SELECT date_bin_gapfill(interval '1 second', {time}) AS b, locf(max(v)) FROM t");
+        (format!("SELECT count(*) FROM ({buckets} WHERE {test} GROUP BY b)"), expected)
+    });
+    check("t v=1 10\nt v=2 14", &cases.each_ref().map(|(sql, expected)| (&**sql, *expected))).await;
 }
