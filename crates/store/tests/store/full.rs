@@ -123,7 +123,7 @@ async fn a_store_that_is_loaded_until_full_makes_room_by_deletes() {
     assert!((30..96).contains(&saved.len()), "{} were saved", saved.len());
     until_refused(&cluster).await;
     // Process 0 may be behind, and not yet full, when another refuses.
-    assert!((0..3).any(|at| cluster.log(at).contains("the disk is full")));
+    eventually("process 0 says so", async || cluster.log(0).contains("the disk is full")).await;
 
     for vital in ["catalog/log/1", "cluster/heartbeat", "shard/0/manifest"] {
         cluster.bucket().put(vital, "2".into()).await.unwrap();

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use windlass_base::TableId;
+use windlass_blob::BackendError;
 use windlass_catalog::{Change, Position};
 use windlass_peer::Service;
 use windlass_sim::Sim;
@@ -354,5 +355,20 @@ fn a_fields_drop_is_acknowledged_only_once_the_owners_know() {
         };
         assert!(tokio::join!(it.remove(ADMIN, TABLE, Target::Field("rpm")), write_and_die).0);
         it.look().await;
+    });
+}
+
+/// A gateway in front of the store answers every other request itself.
+#[test]
+fn an_odd_reply_is_taken_for_no_missing_key_and_no_empty_folder() {
+    play(async |sim| {
+        let it = Stage::manual(sim).await;
+        let (store, key) = (it.world.backend(A), it.world.store.keys("catalog/log/").await.remove(0));
+        it.world.weather().odd_reply = 0.5;
+        for _ in 0..100 {
+            assert!(!matches!(store.get(&key, None).await, Err(BackendError::NotFound)));
+            assert!(!store.list("catalog/log/", None).await.is_ok_and(|listed| listed.is_empty()));
+        }
+        it.world.weather().odd_reply = 0.0;
     });
 }

@@ -346,6 +346,28 @@ fn a_deletion_is_not_retired_past_a_slot_in_flight() {
     });
 }
 
+/// The same, while no seal can take that slot's place either.
+#[test]
+fn a_deletion_waits_for_a_slot_that_nobody_can_seal() {
+    play(async |sim| {
+        sim.config.lock().shards.flush_interval = Duration::from_millis(200);
+        let it = Stage::streaming(sim).await;
+        let put = it.world.trap(WRITER, Before, Step::Put, "wal/s");
+        let seals = [A, B, RECEIVER, ADMIN].map(|node| it.world.trap(node, Before, Step::Put, "wal/s"));
+        let write = it.send(RECEIVER, 1);
+        put.sprung().await;
+        assert!(it.remove(ADMIN, TABLE, Target::Rows { series: None, times: 0..=9 }).await);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(it.count("delete_retirements"), 0);
+        drop(put);
+        settle().await;
+        drop(seals);
+        write.await.unwrap();
+        it.until(|| it.count("delete_retirements") > 0).await;
+        it.look().await;
+    });
+}
+
 /// A batch's slot lands and its writer is deposed. The point is shown and overwritten before the receiver asks again.
 /// If that slot is gone by then, nobody can tell.
 #[test]
