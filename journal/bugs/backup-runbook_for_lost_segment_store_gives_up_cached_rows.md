@@ -8,7 +8,7 @@ Script: `tests/bugs/backup/bug_runbook_for_lost_segment_store_gives_up_cached_ro
 **Cause.** A node knows only the old segment store until it restarts, and it put a segment from its cache nowhere else.
 
 **Fix.** Such a segment goes to the main bucket when the segment store does not take it. Reads look there first, and the owner carries it
-across later. It is not held to `--segment-backlog`, but it cannot be more than the cache.
+across after its restart. It is not held to `--segment-backlog`, but it cannot be more than the cache.
 
 Telling operators to restart first was considered. That loses the cache of a node without `--dir`.
 
