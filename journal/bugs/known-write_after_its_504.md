@@ -39,7 +39,8 @@ No step trusts a clock: the timer only turns silence into a refusal. A late batc
 
 ## Cost
 
-- The writer unpacks each batch once more and makes one hash-table insert for each row. That cost is unmeasured.
+- The writer unpacks each batch once more and makes one hash-table insert for each row. That cost was not measured alone.
+  [All the fixes together](../cost-of-the-fixes-in-0.6.0.md), up to `9eff48f`, take 9% off the points per CPU-second at saturation.
 - Its fingerprints take up to about an eighth of its cache of slots again, for each stream that it writes.
 - A slot with a contested batch waits for one round trip, and for 250 ms if that receiver is silent. A bulk load that outruns the
   fingerprints pays the round trip for every slot.
