@@ -19,13 +19,15 @@ use windlass_blob::{Bucket, Object, StoreError};
 use windlass_catalog::{Catalog, Member};
 use windlass_log::{Log, LogError};
 
-use self::sources::{NEAR, Sources, TOLERANCE, distance};
+use self::sources::{NEAR, Sources, Steady, TOLERANCE, distance};
 
 const KEY: &str = "cluster/time";
 /// With [`RECORD_EVERY`], this keeps the record within [`TOLERANCE`] of the present.
 const READ_EVERY: Duration = Duration::from_secs(30);
 /// The whole cluster puts the record about this often at most.
 const RECORD_EVERY: Duration = Duration::from_secs(10);
+/// A wall clock that has moved this much more or less than the monotonic one was set, or the machine has slept.
+const STEP: Duration = Duration::from_secs(1);
 
 /// The record is moved for a joiner after each of these, since it is not known when that first reads it.
 const GREETING_PAUSES: [Duration; 3] =
@@ -60,10 +62,20 @@ struct State {
     /// What `demands` was when the last complete reading began.
     met: Option<u64>,
     read_at: Option<Instant>,
+    /// This node's wall clock when the last complete reading began.
+    wall: Option<Steady>,
     /// This node's wall clock when it first read the record.
     first_read: Option<i64>,
     /// A recorded time, after which the catalog's tail was read.
     destroyable: Option<i64>,
+}
+
+impl State {
+    /// Whether there is a reading, and the wall clock has not stepped since. After a step, the store's clock and the
+    /// count are no witnesses against it: they go on by the monotonic clock, which stands while a machine sleeps.
+    fn has_reading_for(&self, wall: i64) -> bool {
+        self.wall.is_some_and(|steady| distance(steady.now(), wall) <= STEP)
+    }
 }
 
 impl Clock {
@@ -154,16 +166,23 @@ impl Clock {
         Ok(self.state.lock().sources.present(self.env.wall_nanos()))
     }
 
-    /// The time by which tokens expire. It is this node's own until the store's clock has been heard.
+    /// The time by which tokens expire. Until [`Self::check_wall`] has returned, it is the latest that it may be.
     pub fn for_tokens(&self) -> i64 {
-        let wall = self.env.wall_nanos();
-        self.state.lock().sources.exact(wall).unwrap_or(wall)
+        let (state, wall) = (self.state.lock(), self.env.wall_nanos());
+        let exact = state.sources.exact(wall).unwrap_or(wall);
+        if state.has_reading_for(wall) { exact } else { exact.max(wall) }
     }
 
-    /// Returns once there has been a reading. After a node's first moments that is at once.
-    pub async fn first_reading(&self) -> Result<(), Error> {
-        let has_read = self.state.lock().read_at.is_some();
-        if has_read { Ok(()) } else { self.catch_up().await }
+    /// Returns once there has been a reading since this node's wall clock last stepped. Mostly that is at once.
+    pub async fn check_wall(&self) -> Result<(), Error> {
+        let is_checked = || self.state.lock().has_reading_for(self.env.wall_nanos());
+        if !is_checked() {
+            let _alone = self.reading.lock().await;
+            if !is_checked() {
+                self.read().await?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes a new reading unless the last is recent. Only a reading moves [`Self::for_destroying`].
@@ -181,7 +200,7 @@ impl Clock {
 
     /// Moves the record if it is older than `age`.
     async fn read_and_record(&self, age: Duration) -> Result<(), Error> {
-        let demands = self.state.lock().demands;
+        let (demands, wall) = (self.state.lock().demands, Steady::new(self.env.wall_nanos()));
         let mut object = self.bucket.get(KEY).await?;
         let store = self.state.lock().sources.store();
         if store.is_none_or(|store| distance(store, self.env.wall_nanos()) > NEAR) {
@@ -202,8 +221,8 @@ impl Clock {
             self.log.fresh().await?;
         }
         let mut state = self.state.lock();
-        (state.met, state.read_at, state.destroyable) =
-            (Some(demands), Some(Instant::now()), recorded.min(settled));
+        (state.met, state.read_at, state.wall, state.destroyable) =
+            (Some(demands), Some(Instant::now()), Some(wall), recorded.min(settled));
         Ok(())
     }
 

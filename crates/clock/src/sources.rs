@@ -24,17 +24,17 @@ const LONGEST_DOUBT: Duration = Duration::from_secs(6 * 3600);
 
 /// A time, in nanoseconds since 1970, that goes on by the monotonic clock.
 #[derive(Clone, Copy)]
-struct Steady {
+pub(super) struct Steady {
     nanos: i64,
     at: Instant,
 }
 
 impl Steady {
-    fn new(nanos: i64) -> Self {
+    pub fn new(nanos: i64) -> Self {
         Self { nanos, at: Instant::now() }
     }
 
-    fn now(self) -> i64 {
+    pub fn now(self) -> i64 {
         self.nanos.saturating_add(self.at.elapsed().as_nanos() as i64)
     }
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use sha2::{Digest, Sha256};
+use tokio::time::Instant;
 use windlass_catalog::{Catalog, Token, TokenHash};
 use windlass_node::Session;
 
@@ -112,7 +113,7 @@ impl Caller {
 /// The time by which tokens are made and expire, whatever this node's own clock says.
 pub(crate) async fn token_time(session: &Session) -> ApiResult<i64> {
     let clock = session.shards.clock();
-    match tokio::time::timeout(CATALOG_PATIENCE, clock.first_reading()).await {
+    match tokio::time::timeout(CATALOG_PATIENCE, clock.check_wall()).await {
         Ok(Ok(())) => Ok(clock.for_tokens()),
         Ok(Err(error)) => Err(ApiError::unavailable(format!("the time cannot be confirmed: {error}"))),
         Err(_) => Err(ApiError::unavailable("the time cannot be confirmed: the store is not answering")),
@@ -154,18 +155,30 @@ fn forbidden(token: &Token, action: &str) -> ApiError {
 /// One write's leave, which the receiver asks for in each catalog by which it resolves the database's name.
 pub(crate) struct WritePermit<'a> {
     caller: &'a Caller,
+    /// When the request's own read of the tail ended.
+    confirmed: Option<Instant>,
     was_refused: AtomicBool,
 }
 
 impl<'a> WritePermit<'a> {
     pub fn new(caller: &'a Caller) -> Self {
-        Self { caller, was_refused: false.into() }
+        Self { caller, confirmed: None, was_refused: false.into() }
+    }
+
+    /// For a caller that has just passed [`Confirm::Now`]. However long that read took, another would be no fresher.
+    pub fn just_confirmed(caller: &'a Caller) -> Self {
+        Self { confirmed: Some(Instant::now()), ..Self::new(caller) }
     }
 
     /// For [`windlass_ingest::Permit`].
     pub async fn in_session(&self, session: &Session) -> ApiResult<impl Fn(&Catalog, &str) -> bool + Sync> {
-        if let Caller::Scoped(_) = self.caller {
-            patiently(session.log.recent(CONFIRMED_FOR)).await?;
+        if let Caller::Scoped(token) = self.caller {
+            if self.confirmed.is_none_or(|at| at.elapsed() > CONFIRMED_FOR) {
+                patiently(session.log.recent(CONFIRMED_FOR)).await?;
+            }
+            if token.terms.expires_at.is_some() {
+                token_time(session).await?;
+            }
         }
         Ok(move |catalog: &Catalog, database: &str| {
             let checked =

@@ -1,17 +1,19 @@
 //! Ending the running queries of tokens that have expired, been revoked or lost a grant.
 //!
 //! A push can be missed, so while such queries run the node reads the log's tail. If it cannot, it does not know whether
-//! their tokens hold. They then hand out nothing, and end unless it soon can: a failover in the store only delays them.
+//! their tokens hold. They then hand out nothing, and each ends once it has waited for [`CATALOG_PATIENCE`]:
+//! a failover in the store only delays them.
 
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::access::Caller;
+use crate::access::{Caller, token_time};
 use crate::error::ApiResult;
-use crate::{Server, patiently};
+use crate::{CATALOG_PATIENCE, Server, patiently};
 
 /// Twice this and [`DOUBT_AFTER`] are together under the second in which a revocation must take hold.
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -20,20 +22,25 @@ const DOUBT_AFTER: Duration = Duration::from_millis(400);
 pub(crate) async fn end_revoked_queries(server: &Server) -> Infallible {
     loop {
         server.env.doze(INTERVAL).await;
-        if !server.engine.runs_for_tokens() {
+        let (began, cause) = (Instant::now(), watch::Sender::new("the store is not answering".to_owned()));
+        let mut reviewed = pin!(async {
+            while server.engine.runs_for_token(|_| true)
+                && let Err(failure) = review(server).await
+            {
+                cause.send_replace(failure.message);
+                sleep(INTERVAL).await;
+            }
+        });
+        if timeout(DOUBT_AFTER, &mut reviewed).await.is_ok() {
             continue;
         }
-        let mut review = pin!(review(server));
-        let reviewed = match timeout(DOUBT_AFTER, &mut review).await {
-            Ok(reviewed) => reviewed,
-            Err(_) => {
-                server.engine.doubt_tokens(true);
-                review.await
+        server.engine.doubt_tokens(true);
+        while timeout(INTERVAL, &mut reviewed).await.is_err() {
+            if began.elapsed() >= CATALOG_PATIENCE {
+                let why =
+                    format!("this node cannot tell whether the query's token holds: {}", *cause.borrow());
+                server.engine.end_older_than(CATALOG_PATIENCE, &windlass_sql::Error::Unavailable(why));
             }
-        };
-        if let Err(failure) = reviewed {
-            let why = format!("this node cannot tell whether the query's token holds: {}", failure.message);
-            server.engine.end_unless(|_, _| Err(windlass_sql::Error::Unavailable(why.clone())));
         }
         server.engine.doubt_tokens(false);
     }
@@ -42,6 +49,9 @@ pub(crate) async fn end_revoked_queries(server: &Server) -> Infallible {
 async fn review(server: &Server) -> ApiResult<()> {
     let session = server.session().await?;
     patiently(session.log.recent(INTERVAL)).await?;
+    if server.engine.runs_for_token(|token| token.terms.expires_at.is_some()) {
+        token_time(&session).await?;
+    }
     server.engine.end_unless(|token, databases| {
         // Taken for each query in turn, so that it is no older than that query's token and views.
         let catalog = session.log.current();

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -136,14 +137,23 @@ impl Engine {
         serde_json::to_vec(&report).expect("it is plain data").into()
     }
 
-    /// Whether any query is running under a token that the catalog could take away.
-    pub fn runs_for_tokens(&self) -> bool {
-        self.shared.running.list().iter().any(|entry| entry.origin.token.is_some())
+    /// Whether any query is running under a token that the catalog could take away, and that `is_meant`.
+    pub fn runs_for_token(&self, is_meant: impl Fn(&Token) -> bool) -> bool {
+        self.shared.running.list().iter().any(|entry| entry.origin.token.as_deref().is_some_and(&is_meant))
     }
 
     /// While this is set, such queries hand out nothing.
     pub fn doubt_tokens(&self, is_in_doubt: bool) {
         self.shared.running.doubt.send_if_modified(|was| std::mem::replace(was, is_in_doubt) != is_in_doubt);
+    }
+
+    /// Ends each such query that has run for `age`.
+    pub fn end_older_than(&self, age: Duration, why: &Error) {
+        for entry in self.shared.running.list() {
+            if entry.origin.token.is_some() && entry.since.elapsed() >= age {
+                entry.end(why.clone());
+            }
+        }
     }
 
     /// Ends each such query that `check` refuses, given its token and the databases that it has opened.

@@ -70,7 +70,7 @@ pub(super) async fn respond(
         let policy = if api == Api::V1 { Policy::of(rp.as_deref()) } else { Policy::InName };
         let database = write_target(server, &caller, &named, policy).await?;
         let means_default = matches!(policy, Policy::Default) && database == named;
-        let (mut usage, permit) = (WriteUsage::default(), WritePermit::new(&caller));
+        let (mut usage, permit) = (WriteUsage::default(), WritePermit::just_confirmed(&caller));
         let write =
             Write { api, head, exchange, permit: &permit, database: &database, means_default, options };
         let saved = write.save(server, body, &mut usage).await;
