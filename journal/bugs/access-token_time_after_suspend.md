@@ -11,7 +11,7 @@ So do a write whose body comes later and the review of running queries. A check 
 
 Always taking the later time would pass the script, but a node whose clock is fast would then refuse good tokens and make long ones again.
 
-**Cost.** One reading after each step, which requests share. If the store is down then, tokens that expire get 503, as all of the catalog's do. If a clock is wrongly set forward,
+**Cost.** One reading after each step, which requests share. The wait for it [is bounded](access-unreadable_time_refuses_tokens.md). If a clock is wrongly set forward,
 a request that is under way at that moment can get 401.
 
 **Tests.** The script.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use windlass_base::metrics::Gauge;
 use windlass_base::{ClusterId, Env, Incarnation, Level, Reader, Seal, Writer, insist};
 use windlass_blob::{Bucket, Object, StoreError};
@@ -28,6 +28,8 @@ const READ_EVERY: Duration = Duration::from_secs(30);
 const RECORD_EVERY: Duration = Duration::from_secs(10);
 /// A wall clock that has moved this much more or less than the monotonic one was set, or the machine has slept.
 const STEP: Duration = Duration::from_secs(1);
+/// How long tokens wait for a reading, from when the first of them needs it.
+const WALL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The record is moved for a joiner after each of these, since it is not known when that first reads it.
 const GREETING_PAUSES: [Duration; 3] =
@@ -64,6 +66,8 @@ struct State {
     read_at: Option<Instant>,
     /// This node's wall clock when the last complete reading began.
     wall: Option<Steady>,
+    /// Since when tokens have needed a newer reading.
+    wall_doubted: Option<Instant>,
     /// This node's wall clock when it first read the record.
     first_read: Option<i64>,
     /// A recorded time, after which the catalog's tail was read.
@@ -166,23 +170,28 @@ impl Clock {
         Ok(self.state.lock().sources.present(self.env.wall_nanos()))
     }
 
-    /// The time by which tokens expire. Until [`Self::check_wall`] has returned, it is the latest that it may be.
+    /// The time by which tokens expire. While the wall clock is unchecked, it is the latest that any source shows.
     pub fn for_tokens(&self) -> i64 {
         let (state, wall) = (self.state.lock(), self.env.wall_nanos());
         let exact = state.sources.exact(wall).unwrap_or(wall);
         if state.has_reading_for(wall) { exact } else { exact.max(wall) }
     }
 
-    /// Returns once there has been a reading since this node's wall clock last stepped. Mostly that is at once.
-    pub async fn check_wall(&self) -> Result<(), Error> {
+    /// Takes a reading unless there has been one since this node's wall clock last stepped, as there mostly has. If none
+    /// can be had soon, the clock stays unchecked until the regular readings succeed: tokens do not depend on the record.
+    pub async fn check_wall(&self) {
         let is_checked = || self.state.lock().has_reading_for(self.env.wall_nanos());
-        if !is_checked() {
-            let _alone = self.reading.lock().await;
-            if !is_checked() {
-                self.read().await?;
-            }
+        if is_checked() {
+            return;
         }
-        Ok(())
+        let deadline = *self.state.lock().wall_doubted.get_or_insert_with(Instant::now) + WALL_PATIENCE;
+        let read = async {
+            let _alone = self.reading.lock().await;
+            if is_checked() { Ok(()) } else { self.read().await }
+        };
+        if Instant::now() < deadline {
+            let _ = timeout_at(deadline, read).await;
+        }
     }
 
     /// Takes a new reading unless the last is recent. Only a reading moves [`Self::for_destroying`].
@@ -223,6 +232,7 @@ impl Clock {
         let mut state = self.state.lock();
         (state.met, state.read_at, state.wall, state.destroyable) =
             (Some(demands), Some(Instant::now()), Some(wall), recorded.min(settled));
+        state.wall_doubted = None;
         Ok(())
     }
 

@@ -20,7 +20,7 @@ use windlass_catalog::{Catalog, Token, TokenHash};
 use windlass_node::Session;
 
 use crate::error::{ApiError, ApiResult};
-use crate::{CATALOG_PATIENCE, Server, auth, patiently};
+use crate::{Server, auth, patiently};
 
 /// Begins every scoped token, so that other wrong tokens are refused without a read of the store.
 const SCOPED_PREFIX: &str = "wl_";
@@ -70,7 +70,7 @@ impl Caller {
             _ => server.fresh().await?.1.token(&hash),
         };
         let token = token.ok_or_else(|| refuse(NOT_VALID))?;
-        if token.terms.expires_at.is_some() && token.has_expired(token_time(&*server.session().await?).await?)
+        if token.terms.expires_at.is_some() && token.has_expired(token_time(&*server.session().await?).await)
         {
             return Err(refuse(EXPIRED));
         }
@@ -111,13 +111,10 @@ impl Caller {
 }
 
 /// The time by which tokens are made and expire, whatever this node's own clock says.
-pub(crate) async fn token_time(session: &Session) -> ApiResult<i64> {
+pub(crate) async fn token_time(session: &Session) -> i64 {
     let clock = session.shards.clock();
-    match tokio::time::timeout(CATALOG_PATIENCE, clock.check_wall()).await {
-        Ok(Ok(())) => Ok(clock.for_tokens()),
-        Ok(Err(error)) => Err(ApiError::unavailable(format!("the time cannot be confirmed: {error}"))),
-        Err(_) => Err(ApiError::unavailable("the time cannot be confirmed: the store is not answering")),
-    }
+    clock.check_wall().await;
+    clock.for_tokens()
 }
 
 /// What one caller may do to the databases that names mean in one catalog.
@@ -177,7 +174,7 @@ impl<'a> WritePermit<'a> {
                 patiently(session.log.recent(CONFIRMED_FOR)).await?;
             }
             if token.terms.expires_at.is_some() {
-                token_time(session).await?;
+                session.shards.clock().check_wall().await;
             }
         }
         Ok(move |catalog: &Catalog, database: &str| {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::access::{Caller, token_time};
+use crate::access::Caller;
 use crate::error::ApiResult;
 use crate::{CATALOG_PATIENCE, Server, patiently};
 
@@ -50,7 +50,7 @@ async fn review(server: &Server) -> ApiResult<()> {
     let session = server.session().await?;
     patiently(session.log.recent(INTERVAL)).await?;
     if server.engine.runs_for_token(|token| token.terms.expires_at.is_some()) {
-        token_time(&session).await?;
+        session.shards.clock().check_wall().await;
     }
     server.engine.end_unless(|token, databases| {
         // Taken for each query in turn, so that it is no older than that query's token and views.

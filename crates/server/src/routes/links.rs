@@ -4,6 +4,7 @@
 //! link holds a code, which the node that made it exchanges for the token a single time.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Request, State};
@@ -14,12 +15,14 @@ use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 
 use super::Shared;
-use super::input::Document;
 use crate::auth;
 use crate::error::{ApiError, ApiResult};
 
 /// Past this many, the oldest is forgotten.
 const MAX_UNUSED: usize = 16;
+/// Anybody may send a sign-in, so its body is small, soon over, and takes none of the memory that writes share.
+const MAX_BODY_BYTES: usize = 512;
+const BODY_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The codes that have not been used, each with its token.
 #[derive(Default)]
@@ -39,7 +42,13 @@ pub(super) async fn make(State(server): Shared, request: Request) -> Json<Link> 
     Json(Link { code })
 }
 
-pub(super) async fn sign_in(State(server): Shared, Document(link): Document<Link>) -> ApiResult<Json<Value>> {
+pub(super) async fn sign_in(State(server): Shared, request: Request) -> ApiResult<Json<Value>> {
+    let body = tokio::time::timeout(BODY_PATIENCE, axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES))
+        .await
+        .map_err(|_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body did not arrive in time"))?
+        .map_err(|error| ApiError::invalid(format!("the body cannot be read: {error}")))?;
+    let link: Link = serde_json::from_slice(&body)
+        .map_err(|error| ApiError::invalid(format!("the body is not a link's code: {error}")))?;
     let mut unused = server.links.0.lock();
     let place = unused.iter().position(|(code, _)| code.as_bytes().ct_eq(link.code.as_bytes()).into());
     match place.and_then(|place| unused.remove(place)) {

@@ -97,7 +97,7 @@ pub(super) async fn create(
     }
     let ((secret, hash), session) = (access::mint(), server.session().await?);
     let grants = new.permissions.into_iter().flat_map(Permission::grants).collect();
-    let created_at = access::token_time(&session).await?;
+    let created_at = access::token_time(&session).await;
     let expires_at =
         new.expiry_secs.map(|seconds| created_at.saturating_add(i64::from(seconds) * 1_000_000_000));
     if let Caller::Scoped(maker) = &caller
