@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::Transformed;
+use arrow::datatypes::{DataType, Schema};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, LogicalPlan, Union};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::{provider_as_source, source_as_provider};
+use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableScan, Union};
 use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 
 use super::{apply, each_node, input_schema};
@@ -23,9 +27,21 @@ pub(super) fn union(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     Ok(Transformed::yes(LogicalPlan::Union(Union { inputs: inputs.clone(), schema: Arc::new(exact) })))
 }
 
-/// A subquery holds the types of the outer columns that it uses.
+/// A subquery holds the types of the outer columns that it uses, and a recursive one those of its own first rows.
 pub(super) fn outer_references(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let outer = input_schema(&node);
+    node.map_subqueries(|subquery| tell(subquery, &outer))?.transform_data(|node| match node {
+        LogicalPlan::Join(mut join) => {
+            let right = tell_laterals(Arc::unwrap_or_clone(join.right), join.left.schema())?;
+            join.right = Arc::new(right.data);
+            Ok(Transformed::new_transformed(LogicalPlan::Join(join), right.transformed))
+        }
+        LogicalPlan::RecursiveQuery(query) => recursive(query),
+        _ => Ok(Transformed::no(node)),
+    })
+}
+
+fn tell(subquery: LogicalPlan, outer: &DFSchema) -> Result<Transformed<LogicalPlan>> {
     let current = |expr: &Expr, _: &DFSchema| {
         let Expr::OuterReferenceColumn(noted, column) = expr else { return Ok(None) };
         let field = outer
@@ -34,5 +50,64 @@ pub(super) fn outer_references(node: LogicalPlan) -> Result<Transformed<LogicalP
             .filter(|it| it.data_type() != noted.data_type());
         Ok(field.map(|field| Expr::OuterReferenceColumn(field.clone(), column.clone())))
     };
-    node.map_subqueries(|subquery| each_node(subquery, &|node| apply(node, &[current])))
+    pass_on(each_node(subquery, &|node| apply(node, &[current]))?)
+}
+
+/// `side` is the right of a join, and `outer` the columns to its left.
+fn tell_laterals(side: LogicalPlan, outer: &DFSchema) -> Result<Transformed<LogicalPlan>> {
+    match side {
+        LogicalPlan::Subquery(_) => tell(side, outer),
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Join(_) => {
+            pass_on(side.map_children(|below| tell_laterals(below, outer))?)
+        }
+        _ => Ok(Transformed::no(side)),
+    }
+}
+
+/// What has changed within a plan may outdate its own unions and subqueries, whose nearest outer column counts.
+fn pass_on(plan: Transformed<LogicalPlan>) -> Result<Transformed<LogicalPlan>> {
+    if !plan.transformed {
+        return Ok(plan);
+    }
+    let renew = |node| Ok(Transformed::yes(outer_references(node)?.transform_data(union)?.data));
+    each_node(plan.data, &renew)
+}
+
+/// The rows that a recursive query reads back, and those that it adds, have the types of its first rows.
+fn recursive(query: RecursiveQuery) -> Result<Transformed<LogicalPlan>> {
+    let first = query.static_term.schema();
+    let is_outdated = |schema: &DFSchema| {
+        schema.fields().iter().zip(first.fields()).any(|(noted, now)| noted.data_type() != now.data_type())
+    };
+    let is_own = |scan: &TableScan| {
+        let table = source_as_provider(&scan.source);
+        table.is_ok_and(|it| it.downcast_ref::<CteWorkTable>().is_some_and(|it| it.name() == query.name))
+    };
+    let step = each_node((*query.recursive_term).clone(), &|node| match node {
+        LogicalPlan::TableScan(scan) if is_own(&scan) && is_outdated(&scan.projected_schema) => {
+            let fields = first.fields().iter().map(|field| (**field).clone().with_nullable(true));
+            let table = CteWorkTable::new(&query.name, Arc::new(Schema::new(fields.collect::<Vec<_>>())));
+            let scan = LogicalPlanBuilder::scan(scan.table_name, provider_as_source(Arc::new(table)), None)?;
+            scan.build().map(Transformed::yes)
+        }
+        _ => Ok(Transformed::no(node)),
+    })?;
+    if !step.transformed && !is_outdated(step.data.schema()) {
+        return Ok(Transformed::no(LogicalPlan::RecursiveQuery(query)));
+    }
+    let step = pass_on(step)?.data;
+    // The planner let the step give fractions while it took the first rows for floats.
+    let wide = first.iter().zip(step.schema().fields()).map(|((table, field), added)| {
+        let is_cut = added.data_type().is_floating() && !field.data_type().is_floating();
+        let kind = if is_cut { DataType::Float64 } else { field.data_type().clone() };
+        (table.cloned(), Arc::new((**field).clone().with_data_type(kind)))
+    });
+    let wide = DFSchema::new_with_metadata(wide.collect(), first.metadata().clone())?;
+    if is_outdated(&wide) {
+        let static_term = Arc::new(coerce_plan_expr_for_schema((*query.static_term).clone(), &wide)?);
+        return recursive(RecursiveQuery { static_term, ..query });
+    }
+    let step = Arc::new(coerce_plan_expr_for_schema(step, first)?);
+    let query = RecursiveQuery::try_new(query.name, query.static_term, step, query.is_distinct)?;
+    Ok(Transformed::yes(LogicalPlan::RecursiveQuery(query)))
 }
