@@ -18,7 +18,7 @@ use windlass_shard::Shards;
 
 use crate::node::{Phase, State};
 use crate::segment_store::SegmentStore;
-use crate::{Fatal, NodeConfig, Session};
+use crate::{Fatal, NodeConfig, Session, roll_back};
 
 /// The mean pause between two attempts to join.
 const REJOIN_PAUSE: Duration = Duration::from_millis(200);
@@ -85,6 +85,7 @@ impl Lifecycle {
         let membership = self.meet(&log);
         let _ = timeout(WARM_UP, log.preload(std::mem::take(&mut self.config.familiar))).await;
         let NodeConfig { name, url, version, .. } = &self.config;
+        let before = log.current();
         let joined = tokio::select! {
             biased;
             halt = log.stopped() => Err(LogError::Halted(halt).into()),
@@ -96,6 +97,7 @@ impl Lifecycle {
             }
             error => error.into(),
         })?;
+        roll_back::clear_finished(&log, before).await;
         segment_store.admit(true).await?;
         let shards = Shards::start(
             scope,
