@@ -29,10 +29,11 @@ use crate::push::{DAY, HOUR};
 const BY_THE_CLOCK: &str = "by_the_clock";
 
 /// Which argument of `call` is a time that its result rises with, if the others are constants.
+/// `to_local_time` has none, since it falls when the clocks go back.
 pub(crate) fn keeps_order(call: &ScalarFunction) -> Option<usize> {
     match call.name() {
         "date_bin" | "date_bin_wallclock" | "date_trunc" => Some(1),
-        "tz" | "to_local_time" | AS_LOCAL | IN_ZONE => Some(0),
+        "tz" | AS_LOCAL | IN_ZONE => Some(0),
         name if name.starts_with(BY_THE_CLOCK) => Some(0),
         _ => None,
     }
