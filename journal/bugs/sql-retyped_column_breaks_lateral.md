@@ -11,7 +11,7 @@ only the subqueries of expressions.
 recursive step is then cast to their types.
 
 **A wrong first try.** That cast alone would cut the fractions off `d * 0.5`, which the planner had allowed while it took `ifnull(u, 0)` for a
-float. So where the step gives floats, the first rows become DOUBLE.
+float. So where the step gives fractions, the first rows become DOUBLE. Looking for floats alone still rounded `d / 8`, which is a decimal.
 
 **Cost.** Another walk of a subquery whose types have changed.
 

@@ -98,7 +98,7 @@ fn recursive(query: RecursiveQuery) -> Result<Transformed<LogicalPlan>> {
     let step = pass_on(step)?.data;
     // The planner let the step give fractions while it took the first rows for floats.
     let wide = first.iter().zip(step.schema().fields()).map(|((table, field), added)| {
-        let is_cut = added.data_type().is_floating() && !field.data_type().is_floating();
+        let is_cut = has_fractions(added.data_type()) && !has_fractions(field.data_type());
         let kind = if is_cut { DataType::Float64 } else { field.data_type().clone() };
         (table.cloned(), Arc::new((**field).clone().with_data_type(kind)))
     });
@@ -110,4 +110,8 @@ fn recursive(query: RecursiveQuery) -> Result<Transformed<LogicalPlan>> {
     let step = Arc::new(coerce_plan_expr_for_schema(step, first)?);
     let query = RecursiveQuery::try_new(query.name, query.static_term, step, query.is_distinct)?;
     Ok(Transformed::yes(LogicalPlan::RecursiveQuery(query)))
+}
+
+fn has_fractions(kind: &DataType) -> bool {
+    kind.is_floating() || matches!(kind, DataType::Decimal128(_, 1..))
 }
