@@ -37,6 +37,15 @@ pub(super) async fn give_up(
         tell(&first, None, &Outcome::Unknown(why.into()));
         return Ok(());
     }
+    // A segment's stamp is that of its flush, and its rows may all be older. Nodes start all the same.
+    if later_slots(census, end).await?.is_empty() {
+        tell(
+            &first,
+            None,
+            &Outcome::Unknown("no slot was written under it, so no row is given up for it".into()),
+        );
+        return Ok(());
+    }
     let outcome = if accept_loss { Outcome::GivenUp } else { Outcome::Left };
     let finding = |key, holds, object| {
         let damage = Damage::unreadable(key, "it was written under an entry that is lost");

@@ -161,6 +161,8 @@ impl Upgrade<'_> {
     }
 
     async fn lineage_story(&mut self) -> Result<()> {
+        // The last release that a raise has left behind, and its level.
+        let mut outgrown = (self.old.clone(), self.old_level);
         for binary in self.args.through.iter().chain([&self.new.clone()]) {
             let node = &self.driver.rig.nodes[0];
             (self.old, self.new) = (self.driver.rig.binary(node)?, binary.canonicalize()?);
@@ -170,11 +172,13 @@ impl Upgrade<'_> {
             order(self.driver, "resume").await?;
             if level_of(&self.new).await? > self.old_level {
                 self.level_must_rise().await?;
+                outgrown = (self.old.clone(), self.old_level);
             }
             if !self.driver.rig.on_minio() {
                 self.raise_store().await?;
             }
         }
+        (self.old, self.old_level) = outgrown;
         features::use_all(self.driver, &self.driver.rig.nodes).await?;
         self.driver.workload.below_streams.store(false, Relaxed);
         self.faults().await
