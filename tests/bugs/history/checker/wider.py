@@ -32,6 +32,7 @@ class Wider(load.Load):
     def __init__(self, rig: Rig, args: argparse.Namespace) -> None:
         super().__init__(rig, args)
         self.epoch, self.raised, self.dropping = time.time() - self.now(), threading.Event(), threading.Lock()
+        self.is_raising = False
 
     def insist(self, method: str, path: str, body: object = None, fine: tuple = (200, 201, 409)) -> None:
         wait_for(path, lambda: random.choice(self.rig.nodes).call(method, path, body)[0] in fine, 120)
@@ -148,7 +149,8 @@ class Wider(load.Load):
         if not self.raised.is_set() and self.now() < self.args.seconds / 2:
             for node in dice.sample(nodes, 2):
                 self.change_binary(node, new if node.argv[0] != new or dice.random() < 0.3 else self.args.old)
-        elif not self.raised.is_set() and any(it.argv[0] != new for it in nodes):
+        elif not self.raised.is_set() and not self.is_raising:
+            self.is_raising = True
             for node in [it for it in nodes if it.argv[0] != new]:
                 self.change_binary(node, new)
             threading.Timer(dice.uniform(0, 1), self.raise_level).start()
