@@ -4,7 +4,7 @@ Kind: outage
 Promise: E4, B7
 Takes: operator's slip
 Shows: always
-Trigger: On 0.5.0, which WINDLASS_OLD_BINARY must name here, `plant/week` gets the rollup `hourly` beside the database `plant/hourly`.
+Trigger: On 0.5.0, `plant/week` gets the rollup `hourly` beside the database `plant/hourly`.
     After the upgrade, `plant` is restored as `copy` from a backup, and `plant/week` is dropped and undropped.
     In the control the rollup has another name.
 Expected: Both succeed, as they do on the earlier release.
@@ -15,9 +15,12 @@ Cause: crates/catalog/src/draft/rollups.rs and draft/family.rs (`clashes`) apply
 """
 
 import json
+import os
 
 from finding import CONTROL, conclude
-from rig import NEW, OLD, need, up
+from rig import NEW, need, up
+
+OLD = os.environ["WINDLASS_LAST_BINARY"]
 
 with up(OLD, nodes=1) as rig:
     for db in "plant", "plant/week", "plant/hourly":
