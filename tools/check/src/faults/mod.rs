@@ -74,7 +74,7 @@ impl Driver {
         let after = self.view().await?;
         let bystanders = before.nodes.iter().filter(|member| !victims.contains(&member.name));
         for member in bystanders.filter(|member| self.timely && !after.nodes.contains(member)) {
-            self.workload.history.broken(Promise::Bystanders, format!("{} was evicted", member.name));
+            self.workload.broken_unless_past(Promise::Bystanders, format!("{} was evicted", member.name));
         }
         Ok(())
     }
@@ -248,9 +248,10 @@ impl Driver {
         };
         match Rig::until(SERVES_WITHIN, serving).await {
             Some(took) => workload.history.note(format!("  the others serve after {took:.1?}")),
-            None => workload
-                .history
-                .broken(Promise::Recovery, format!("the others do not serve within {SERVES_WITHIN:?}")),
+            None => workload.broken_unless_past(
+                Promise::Recovery,
+                format!("the others do not serve within {SERVES_WITHIN:?}"),
+            ),
         }
     }
 

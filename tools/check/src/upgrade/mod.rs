@@ -163,7 +163,8 @@ impl Upgrade<'_> {
     async fn lineage_story(&mut self) -> Result<()> {
         // The last release that a raise has left behind, and its level.
         let mut outgrown = (self.old.clone(), self.old_level);
-        for binary in self.args.through.iter().chain([&self.new.clone()]) {
+        for (step, binary) in self.args.through.iter().chain([&self.new.clone()]).enumerate() {
+            self.driver.workload.only_past_releases.store(step < self.args.through.len(), Relaxed);
             let node = &self.driver.rig.nodes[0];
             (self.old, self.new) = (self.driver.rig.binary(node)?, binary.canonicalize()?);
             self.old_level = self.driver.view().await?.committed_level;

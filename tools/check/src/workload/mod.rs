@@ -24,6 +24,7 @@ use windlass_load::data::{Rng, hash};
 
 pub use self::erase::Erasure;
 use self::wire::{exchange, line_text, select};
+use crate::event::Promise;
 use crate::event::{Answer, Call, Event, Line, LineId, Outcome, Time, View};
 use crate::history::History;
 use crate::keys::{HOT_SLOTS, Table, database_name};
@@ -56,6 +57,8 @@ pub struct Workload {
     pub old_nodes: Mutex<BTreeSet<usize>>,
     /// Whether the level is still that of 0.3.0 in an upgrade. An erasure may then fail any write to its table.
     pub below_streams: AtomicBool,
+    /// Whether no process has yet run the binary under test, in the story `lineage`.
+    pub only_past_releases: AtomicBool,
     /// The same nodes, reached with a scoped token.
     scoped: OnceLock<Nodes>,
     rng: Mutex<Rng>,
@@ -67,6 +70,14 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// Reports a promise that releases up to 0.5.0 break by a known bug: a steward that is cut off can evict all the others.
+    pub fn broken_unless_past(&self, promise: Promise, what: String) {
+        match self.only_past_releases.load(Relaxed) {
+            true => self.history.note(format!("among past releases alone: {what}")),
+            false => self.history.broken(promise, what),
+        }
+    }
+
     pub fn new(nodes: Nodes, history: Arc<History>, seed: u64) -> Arc<Self> {
         let (rng, next_slot) = (Mutex::new(Rng::new(seed, 100)), std::array::from_fn(|_| HOT_SLOTS.into()));
         Arc::new(Self {
@@ -75,6 +86,7 @@ impl Workload {
             tasks: TaskTracker::new(),
             old_nodes: Mutex::default(),
             below_streams: false.into(),
+            only_past_releases: false.into(),
             scoped: OnceLock::new(),
             rng,
             next_id: 1.into(),
