@@ -156,6 +156,34 @@ registry! {
     68 LOWER           Event(Lower)            "lowering the level" => Undo::Nothing;
     69 REHEARSAL       Setting                 "a mark that rehearses a new level"
         => Undo::Clearing("POST /api/upgrade/rehearse with on=false");
+
+    // Readers.
+    70 PIN             Format                  "a pin" => Undo::Waiting;
+    71 FOLLOWERS       Format                  "a follower" => Undo::Waiting;
+    72 QUERY_ROLE      Format                  "a query node" => Undo::Waiting;
+
+    // Queries.
+    73 PUSHED_SCANS    Format                  "more work in a scan" => Undo::Waiting;
+
+    // Assets and views.
+    74 ASSET_TABLE     Format                  "a table without time" => Undo::Waiting;
+    75 VIEW            Format                  "a view" => Undo::Waiting;
+    76 ROLLUP_FORMULA  Format                  "a rollup with a condition or a formula" => Undo::Waiting;
+
+    // Series numbers.
+    77 NUMBERED_ROWS   Format                  "rows under series numbers" => Undo::Waiting;
+
+    // Segments.
+    78 KEYED_SEGMENT   Format                  "segments in key order" => Undo::Rewriting;
+
+    // Partitions.
+    79 PARTITION_STATE Format                  "partitions in a checkpoint" => Undo::Rewriting;
+    80 PARTITION       Format                  "partitions by a tag" => Undo::Rewriting;
+    81 KEYED_MANIFEST  Format                  "manifests of partitions" => Undo::Rewriting;
+
+    // Homes.
+    82 HOME            Format                  "a home for a partition" => Undo::Waiting;
+    83 PASSED_BODIES   Format                  "bodies passed to their home" => Undo::Waiting;
 }
 
 /// The ID of a named hold on the level.
