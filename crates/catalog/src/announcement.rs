@@ -163,6 +163,7 @@ impl Change {
                 | Self::CreateTokenWithTerms { .. }
                 | Self::RevokeToken { .. }
                 | Self::Forget { .. }
+                | Self::Asset { .. }
                 | Self::Record(_)
                 | Self::Attach(Record { id: ROLL, .. })
         );

@@ -254,6 +254,12 @@ pub enum Change {
         database: DatabaseId,
         change: RollupChange,
     },
+    /// Changes a view or a table without time.
+    Asset {
+        database: DatabaseId,
+        name: String,
+        change: crate::AssetChange,
+    },
     /// Removes a stream that carries nothing.
     CloseStream {
         stream: StreamId,

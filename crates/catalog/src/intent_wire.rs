@@ -4,7 +4,9 @@
 //! coordinator that might not know it.
 
 use crate::records::*;
-use crate::{Blocker, Change, Gate, Intent, NodeInfo, RecordId, Refusal, wire_enum, wire_struct};
+use crate::{
+    AssetChange, Blocker, Change, Gate, Intent, NodeInfo, RecordId, Refusal, wire_enum, wire_struct,
+};
 
 wire_struct!(Intent { changes });
 wire_struct!(NodeInfo { name, url, peer_address, version });
@@ -52,6 +54,7 @@ wire_enum!(Change {
     50 => Reshard { parents, forgotten, children },
     66 => Rollup { database, change },
     68 => Lower { level },
+    74 => Asset { database, name, change },
 });
 
 wire_enum!(Refusal {
@@ -89,6 +92,10 @@ impl Change {
             | Self::Resume => None,
             Self::Attach(record) => (!record.skip_safe).then_some(record.id),
             Self::Lower { .. } => Some(LOWER),
+            Self::Asset { change: AssetChange::PutView { .. } | AssetChange::DropView { .. }, .. } => {
+                Some(VIEW)
+            }
+            Self::Asset { .. } => Some(ASSET_TABLE),
             Self::Split { .. } => Some(SPLIT),
             Self::SetRetention { .. } => Some(SET_RETENTION),
             Self::DropField { .. } => Some(DROP_FIELD),

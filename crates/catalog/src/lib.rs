@@ -11,6 +11,7 @@
 //! This crate does no I/O and has no clock or randomness. `windlass-log` stores and moves its bytes.
 
 mod announcement;
+mod asset;
 mod attachments;
 mod audit;
 pub mod checkpoint;
@@ -49,6 +50,9 @@ mod whole;
 pub mod wire;
 
 pub use announcement::{Announcement, AnnouncementId, Threat};
+pub use asset::{
+    AssetChange, AssetColumn, AssetFile, AssetRows, AssetSchema, AssetTable, AssetType, StoredView, Turn,
+};
 pub use attachments::Attachments;
 pub use audit::{Deed, Fate, MAX_DEEDS, Receipt};
 pub use database::{Database, expiry_step};

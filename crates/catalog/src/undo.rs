@@ -132,9 +132,9 @@ impl Database {
         wanted.unwrap_or(Duration::MAX) < kept.unwrap_or(Duration::MAX)
     }
 
-    /// Whether it has any table, dropped ones included while they can be brought back.
+    /// Whether it has any table or view, dropped ones included while they can be brought back.
     pub fn has_tables(&self) -> bool {
-        self.table_count > 0 || !self.undo.hidden.is_empty()
+        self.table_count > 0 || !self.undo.hidden.is_empty() || self.definitions().next().is_some()
     }
 
     pub(crate) fn shortening_record(&self, table: Option<TableId>, shortening: Option<Shortening>) -> Record {

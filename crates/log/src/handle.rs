@@ -198,6 +198,11 @@ impl Log {
         self.0.chain.me().expect("the log has joined")
     }
 
+    /// The bucket that the log is in.
+    pub fn bucket(&self) -> &Bucket {
+        &self.0.bucket
+    }
+
     /// The highest level that this node supports.
     pub fn supported_level(&self) -> Level {
         self.0.config.level

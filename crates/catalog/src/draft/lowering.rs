@@ -3,8 +3,9 @@
 use windlass_base::Level;
 
 use super::{Draft, Step};
+use crate::asset::name_defined_by;
 use crate::records::{Lower, RecordType, TYPES, UNDOING, Undo};
-use crate::{LOWEST_LEVEL, Lowering, Refusal, Scope};
+use crate::{Attachments, LOWEST_LEVEL, Lowering, Refusal, Scope};
 
 /// A refusal names this many things that are in the way.
 const MAX_NAMED: usize = 20;
@@ -47,7 +48,13 @@ impl Draft<'_> {
                 let holders =
                     [("the cluster".into(), &self.catalog.attachments)].into_iter().chain(databases);
                 let using = holders.filter(|(_, settings)| settings.of_type(id).next().is_some());
-                using.map(|(name, _)| format!("{name} has {feature}, which {step} clears")).collect()
+                let describe = |(holder, settings): (String, &Attachments)| {
+                    let names = settings.of_type(id).filter_map(name_defined_by);
+                    let mut each: Vec<_> = names.map(|name| format!("{feature} '{name}'")).collect();
+                    each.extend(each.is_empty().then(|| feature.into()));
+                    each.into_iter().map(move |what| format!("{holder} has {what}, which {step} clears"))
+                };
+                using.flat_map(describe).collect()
             }
             Undo::Waiting | Undo::Rewriting | Undo::Never => {
                 vec![format!("this release cannot undo {feature}")]

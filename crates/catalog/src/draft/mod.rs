@@ -3,6 +3,7 @@
 //! Each record is applied to a copy of the state as it is written, by the same code that replays it. So an
 //! intent is judged after those before it in the entry, and a record that cannot be applied is never stored.
 
+mod assets;
 mod cluster;
 mod expiries;
 mod family;
@@ -267,6 +268,7 @@ impl<'a> Draft<'a> {
                 self.carry_out_shortening(database, table, until, now)
             }
             Change::Rollup { database, ref change } => self.change_rollups(database, change),
+            Change::Asset { database, ref name, ref change } => self.change_asset(database, name, change),
             Change::CreateToken(ref token) => self.create_token(token),
             Change::CreateTokenWithTerms { ref token, ref terms } => {
                 self.create_token(&Token { terms: terms.clone(), ..token.clone() })

@@ -51,7 +51,10 @@ impl Draft<'_> {
             (Belongings::Field { kind, notes }, _) => {
                 check_column_name(name).map(|()| ("column", Some(*kind), &notes[..]))
             }
-            _ => check_writable("table", name).map(|()| ("table", None, &[][..])),
+            _ => {
+                scope.database().map_or(Ok(()), |database| self.check_not_defined(database, name))?;
+                check_writable("table", name).map(|()| ("table", None, &[][..]))
+            }
         }?;
         if let Some(Scope::Table(database, table)) = self.holder_of(scope, name)?
             && let holder = self.existing_table(database, table)?

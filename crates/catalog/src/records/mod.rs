@@ -165,9 +165,10 @@ registry! {
     // Queries.
     73 PUSHED_SCANS    Format                  "more work in a scan" => Undo::Waiting;
 
-    // Assets and views.
-    74 ASSET_TABLE     Format                  "a table without time" => Undo::Waiting;
-    75 VIEW            Format                  "a view" => Undo::Waiting;
+    // Assets and views. They gain `CREATE TABLE` and `CREATE VIEW`, and are off only because they follow LOWER. Finish them
+    // with it. See journal/asset-tables.md and journal/views-and-other-databases.md.
+    74 ASSET_TABLE     Setting                 "a table without time" => Undo::Clearing("DROP TABLE");
+    75 VIEW            Setting                 "a view" => Undo::Clearing("DROP VIEW");
     76 ROLLUP_FORMULA  Format                  "a rollup with a condition or a formula" => Undo::Waiting;
 
     // Series numbers.

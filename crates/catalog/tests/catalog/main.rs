@@ -1,6 +1,7 @@
 //! The catalog as a state machine, with no I/O.
 
 mod announcements;
+mod assets;
 mod data_rules;
 mod families;
 mod hints;

@@ -1,9 +1,10 @@
 //! A catalog that commits for itself.
 
 use windlass_base::{ClusterId, ColumnKind, DatabaseId, Incarnation, Level, TableId};
+use windlass_catalog::records::TYPES;
 use windlass_catalog::{
     Author, Change, Draft, Entry, Intent, Limits, NodeInfo, Part, Refusal, ReplayError, RollupChange,
-    RollupTerms, SUPPORTED_LEVEL, Verdict, WholeCatalog,
+    RollupTerms, Verdict, WholeCatalog,
 };
 
 pub const CLUSTER: ClusterId = ClusterId(0x0123_4567_89ab_cdef);
@@ -39,7 +40,7 @@ impl Model {
     }
 
     pub fn apply(&mut self, entry: Entry) -> Result<(), ReplayError> {
-        self.whole.apply(&entry, SUPPORTED_LEVEL)?;
+        self.whole.apply(&entry, TYPES[TYPES.len() - 1].id.level())?;
         self.entries.push(entry);
         Ok(())
     }
