@@ -73,11 +73,12 @@ pub(crate) struct Found {
     pub fresh: bool,
 }
 
-/// How rows go to their owner.
+/// How rows go to their owner, or that they go to a follower.
 #[derive(Clone, Copy)]
 pub(crate) enum Way {
     Asked,
     Pushed,
+    Followed,
 }
 
 /// What one reply may still take.
@@ -213,6 +214,7 @@ impl Index {
         lanes.iter_mut().filter(|lane| lane.range.overlaps(&range)).for_each(|lane| match way {
             Way::Asked => lane.fetch_through(taken),
             Way::Pushed => lane.pushed = lane.pushed.max(taken),
+            Way::Followed => {}
         });
         (found, through)
     }

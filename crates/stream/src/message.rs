@@ -54,6 +54,8 @@ pub enum Ask<'a> {
     TryStore,
     /// From that writer: take my place. The slots before `settled` have.
     Relieve { settled: u64 },
+    /// Like [`Self::Fetch`], from a follower, so it says nothing of the owner's progress. Sent from the level of `FOLLOWERS` on.
+    Follow { wants: Vec<Want> },
 }
 
 /// Rows of one database, saved all together or not at all.
@@ -162,6 +164,7 @@ wire_enum!(Ask<'a> {
     23 => Relay { to, request },
     30 => TryStore,
     31 => Relieve { settled },
+    71 => Follow { wants },
 });
 wire_enum!(Reply<'a> {
     1 => Judged { verdict, sequence, settled, congested },

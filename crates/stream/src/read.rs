@@ -69,9 +69,29 @@ impl Streams {
         wants: &[Want],
         barrier: bool,
     ) -> Result<Fetched, Setback> {
+        self.ask_for_rows(catalog, stream, wants, Ask::Fetch { wants: wants.to_vec(), barrier }).await
+    }
+
+    /// [`Self::fetch`] for a follower, whose manifest must list every row that `catalog` has trimmed from its places on.
+    pub async fn follow(
+        &self,
+        catalog: &Catalog,
+        stream: &Stream,
+        wants: &[Want],
+    ) -> Result<Fetched, Setback> {
+        self.ask_for_rows(catalog, stream, wants, Ask::Follow { wants: wants.to_vec() }).await
+    }
+
+    async fn ask_for_rows(
+        &self,
+        catalog: &Catalog,
+        stream: &Stream,
+        wants: &[Want],
+        question: Ask<'_>,
+    ) -> Result<Fetched, Setback> {
         let node = &self.0;
         node.metrics.fetches.inc();
-        let request = ask(catalog, stream, Ask::Fetch { wants: wants.to_vec(), barrier }, 0);
+        let request = ask(catalog, stream, question, 0);
         let reply = timeout(FETCH_PATIENCE, node.call(catalog, stream, request)).await;
         self.read_reply(stream, wants, reply.ok().and_then(Result::ok).unwrap_or_default()).await
     }

@@ -202,6 +202,7 @@ impl Writers {
             Ask::Fetch { wants, barrier } => {
                 return self.find(id, sequence).await?.fetch(&wants, barrier, sequence).await;
             }
+            Ask::Follow { wants } => return self.find(id, sequence).await?.follow(&wants, sequence).await,
             Ask::Due { owner, report } => self.find(id, sequence).await?.due(owner, report).await?,
             Ask::Ping => Reply::Alive { load_percent: self.find(id, sequence).await?.load_percent() },
             Ask::Indexes => return self.state.lock().writers.get(&id).map(|writer| writer.indexes()),

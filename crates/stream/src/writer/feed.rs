@@ -130,12 +130,21 @@ impl Writer {
             let cut = self.intake.lock().next_slot;
             self.env.run(self.settled.subscribe().wait_for(|&settled| settled >= cut)).await?.ok()?;
         }
+        self.answer(wants, sequence, Way::Asked).await
+    }
+
+    /// The same for a follower. The rows still wait for their owner.
+    pub async fn follow(&self, wants: &[Want], sequence: Sequence) -> Option<Bytes> {
+        self.answer(wants, sequence, Way::Followed).await
+    }
+
+    async fn answer(&self, wants: &[Want], sequence: Sequence, way: Way) -> Option<Bytes> {
         let holes = match wants.iter().any(|want| want.from < self.generation.first_slot) {
             true => self.inherited().await?,
             false => Default::default(),
         };
         let hole = |want: &Want| holes.of(want.database, want.range, want.from).next();
-        Some(self.rows(wants, hole, sequence, Way::Asked))
+        Some(self.rows(wants, hole, sequence, way))
     }
 
     /// A slot, and the reply to a fetch of a range from there on. The owner has probably come that far.
