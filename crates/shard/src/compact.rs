@@ -15,7 +15,8 @@ use windlass_segment::{
 
 use crate::cache::{StoredSegment, warm};
 use crate::owner::Owner;
-use crate::tenure::{Phase, Tenure};
+use crate::tenure::Tenure;
+use crate::view::Phase;
 use crate::{Error, sweep, volume};
 use windlass_manifest::{Edit, Part, Rank};
 

@@ -45,6 +45,7 @@ mod takeover;
 mod tenure;
 mod tenures;
 mod tiers;
+mod view;
 mod volume;
 mod wal;
 

@@ -19,7 +19,8 @@ use windlass_segment::Effort;
 pub use self::load::ShardLoad;
 use crate::owner::Owner;
 use crate::stream::{self, Goal};
-use crate::tenure::{Phase, Tenure};
+use crate::tenure::Tenure;
+use crate::view::Phase;
 use crate::{Config, compact, damage, flush, reclaim, scan};
 use windlass_stream::Streams;
 

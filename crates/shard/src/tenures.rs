@@ -43,7 +43,7 @@ impl Owner {
         let ended = tenures.by_shard.extract_if(.., |_, tenure| !self.holds_in(&catalog, tenure.id()));
         ended.for_each(|(_, tenure)| tenure.end());
         let assigned = catalog.shards_of(self.me).filter(|shard| !tenures.by_shard.contains_key(&shard.id));
-        let new: Vec<_> = assigned.map(|shard| Arc::new(Tenure::new(&self.env, shard.clone()))).collect();
+        let new: Vec<_> = assigned.map(|shard| Arc::new(Tenure::new(self, shard.clone()))).collect();
         tenures.by_shard.extend(new.iter().map(|tenure| (tenure.shard.id, tenure.clone())));
         if !new.is_empty() {
             self.env.spawn(takeover::run(self.clone(), new));

@@ -21,7 +21,8 @@ use crate::Error;
 use crate::cache::StoredSegment;
 use crate::layout::shard_directory;
 use crate::owner::Owner;
-use crate::tenure::{Phase, Tenure};
+use crate::tenure::Tenure;
+use crate::view::Phase;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Each is whole in memory.

@@ -11,7 +11,7 @@ use windlass_base::ShardId;
 
 use super::Scans;
 use crate::owner::Owner;
-use crate::tenure::Buffer;
+use crate::view::Buffer;
 
 /// Most scans end within this, and none is broken off sooner.
 const GRACE: Duration = Duration::from_secs(1);

@@ -19,7 +19,8 @@ use crate::cache::StoredSegment;
 use crate::erase::erasures_for_queries;
 use crate::owner::Owner;
 use crate::stream::{self, Goal, Stuck};
-use crate::tenure::{Pin, Tenure};
+use crate::tenure::Tenure;
+use crate::view::ShardSnapshot;
 use crate::{Fault, flush, purge};
 use windlass_manifest::Part;
 
@@ -48,7 +49,7 @@ pub(super) struct Run {
 /// A snapshot, and a catalog sequence such that it has been purged of all deletions that were retired by then.
 #[derive(Clone)]
 pub(super) struct Pinned {
-    pin: Pin,
+    pin: ShardSnapshot,
     purged_at: Sequence,
 }
 
@@ -256,7 +257,7 @@ impl Pinned {
         let catalog = owner.log.current();
         let purged_at =
             if owner.holds_in(&catalog, tenure.id()) { catalog.sequence() } else { open.sequence };
-        Self { pin: tenure.pin(), purged_at }
+        Self { pin: tenure.snapshot(), purged_at }
     }
 
     /// Whether `catalog` is sure to have every deletion that the snapshot needs.
@@ -276,7 +277,7 @@ impl Run {
         if !pinned.suits(&catalog, scan.table) {
             return Err(Reply::Retry("rows were erased from the table as the scan began".into()));
         }
-        let Pin { shard, segments, memtables, stamp } = pinned.pin;
+        let ShardSnapshot { shard, segments, memtables, stamp } = pinned.pin;
         let is_dropped = |id| catalog.database(shard.database).is_none_or(|it| it.rollup(id).is_none());
         if catalog.is_table_dropped(shard.database, scan.table) || scan.rollup.is_some_and(is_dropped) {
             return Err(Reply::Dropped);

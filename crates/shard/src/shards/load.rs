@@ -5,7 +5,8 @@ use windlass_base::{Epoch, ShardId};
 
 use super::Shards;
 use crate::meter::Samples;
-use crate::tenure::{Phase, Tenure};
+use crate::tenure::Tenure;
+use crate::view::Phase;
 
 /// How much work a shard is.
 #[derive(Clone, Debug, PartialEq)]

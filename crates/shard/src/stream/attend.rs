@@ -9,7 +9,8 @@ use windlass_stream::Report;
 
 use super::follow::fetch_together;
 use crate::owner::Owner;
-use crate::tenure::{Phase, Tenure};
+use crate::tenure::Tenure;
+use crate::view::Phase;
 
 /// Shards share a fetch up to this many bytes, or this many shards. Their queries wait while it is applied.
 const SHARED_BYTES: u64 = 128 << 10;
@@ -93,7 +94,7 @@ fn fetch(owner: &Arc<Owner>, stream: StreamId, waiting: impl Iterator<Item = (Ar
     let (mut group, mut total) = (Vec::new(), 0);
     for (tenure, bytes) in waiting {
         if bytes >= SHARED_BYTES || tenure.phase() != Phase::Serving {
-            tenure.follower.poked.notify_one();
+            tenure.fetching.poked.notify_one();
             continue;
         }
         group.push(tenure);

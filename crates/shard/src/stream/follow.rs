@@ -1,4 +1,4 @@
-//! Fetching a tenure's rows and applying them.
+//! Fetching a view's rows and applying them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -16,7 +16,8 @@ use windlass_stream::{Piece, Push, Run, Setback, Want};
 use super::{poison, switch};
 use crate::damage::{Damage, Fault, LOOK_AGAIN};
 use crate::owner::Owner;
-use crate::tenure::{Contents, Tenure};
+use crate::tenure::Tenure;
+use crate::view::{Contents, View};
 
 /// Other tasks get a turn after this many bytes of rows: half a millisecond with cold caches.
 const BYTES_PER_TURN: usize = 64 << 10;
@@ -28,9 +29,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// Streamed rows rank above those of an earlier owner's WAL, and among themselves by the order in which they are applied.
 pub(super) const STREAMED: WriteOrder = WriteOrder { epoch: Epoch(1 << 62), slot: 0, position: 0 };
 
-/// One tenure's fetching.
+/// One view's fetching.
 #[derive(Default)]
-pub(crate) struct Follower {
+pub(crate) struct Fetching {
     /// Held from a fetch until its rows are applied.
     turn: tokio::sync::Mutex<()>,
     /// Catch-ups are numbered as they begin, and one serves every caller that came before it began.
@@ -42,7 +43,7 @@ pub(crate) struct Follower {
     pub poked: Notify,
 }
 
-/// Why a tenure is catching up.
+/// Why a view is catching up.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Goal {
     /// To have every write that was acknowledged before the call.
@@ -53,14 +54,14 @@ pub(crate) enum Goal {
     Purge,
 }
 
-/// Why a tenure cannot catch up.
+/// Why a view cannot catch up.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Stuck {
     Moved,
     Damaged(Damage),
 }
 
-impl Follower {
+impl Fetching {
     fn try_turn(&self) -> Option<MutexGuard<'_, ()>> {
         self.turn.try_lock().ok()
     }
@@ -76,7 +77,7 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
         }
         match caught_up {
             Ok(BUSY_BYTES..) => {}
-            Ok(_) => tenure.follower.poked.notified().await,
+            Ok(_) => tenure.fetching.poked.notified().await,
             Err(Stuck::Moved) => return,
             Err(Stuck::Damaged(damage)) => {
                 tenure.damaged(&owner, damage);
@@ -86,44 +87,44 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     }
 }
 
-/// Applies a serving tenure's rows as far as `goal` asks, and returns their bytes. This has no time limit, and may be
+/// Applies a serving view's rows as far as `goal` asks, and returns their bytes. This has no time limit, and may be
 /// dropped at any time.
 ///
 /// The writer that is asked may have been replaced. A query finds that out by its own read of the catalog's tail,
 /// and this node's catalog is at least as new as the query's.
-pub(crate) async fn catch_up(owner: &Owner, tenure: &Tenure, goal: Goal) -> Result<usize, Stuck> {
-    catch_up_from(owner, tenure, goal, &Bytes::new()).await
+pub(crate) async fn catch_up(owner: &Owner, view: &View, goal: Goal) -> Result<usize, Stuck> {
+    catch_up_from(owner, view, goal, &Bytes::new()).await
 }
 
 /// The same, where what the writer has `pushed` for the caller, if anything, may stand in for the first fetch.
 pub(crate) async fn catch_up_from(
     owner: &Owner,
-    tenure: &Tenure,
+    view: &View,
     goal: Goal,
     pushed: &Bytes,
 ) -> Result<usize, Stuck> {
-    let follower = &tenure.follower;
-    if owner.log.current().route(&tenure.shard).is_none() {
+    let fetching = &view.fetching;
+    if owner.log.current().route(&view.shard).is_none() {
         return Ok(0);
     }
     if goal == Goal::Upkeep {
-        wait_for_memory(owner, tenure, goal).await?;
+        wait_for_memory(owner, view, goal).await?;
     }
-    let wanted = follower.begun.load(SeqCst) + 1;
-    let _turn = follower.turn.lock().await;
-    if goal != Goal::Purge && follower.done.load(SeqCst) >= wanted {
+    let wanted = fetching.begun.load(SeqCst) + 1;
+    let _turn = fetching.turn.lock().await;
+    if goal != Goal::Purge && fetching.done.load(SeqCst) >= wanted {
         return Ok(0);
     }
-    let (number, mut mark, mut bytes) = (follower.begun.fetch_add(1, SeqCst) + 1, None, 0);
+    let (number, mut mark, mut bytes) = (fetching.begun.fetch_add(1, SeqCst) + 1, None, 0);
     let (mut push, mut is_own, mut has_rows) = (Push::read(pushed), false, false);
-    while mark.is_none_or(|mark| tenure.contents.lock().places.least() < mark) {
+    while mark.is_none_or(|mark| view.contents.lock().places.least() < mark) {
         // A shard with nothing to apply needs no memory, however much of it the others have taken.
-        if has_rows || tenure.has_ended() {
-            wait_for_memory(owner, tenure, Goal::Query).await?;
+        if has_rows || view.has_ended() {
+            wait_for_memory(owner, view, Goal::Query).await?;
         }
         let catalog = owner.log.current();
-        let (stream, wants) = next_wants(owner, &catalog, tenure)?;
-        let is_last = catalog.route(&tenure.shard).is_some_and(|route| route.stream == stream);
+        let (stream, wants) = next_wants(owner, &catalog, view)?;
+        let is_last = catalog.route(&view.shard).is_some_and(|route| route.stream == stream);
         let stream = catalog.stream(stream).expect("a stream stays open while a route uses it");
         let barrier = goal == Goal::Purge && mark.is_none();
         let fetched = match push.take().filter(|push| push.serves(stream, &wants)) {
@@ -141,15 +142,13 @@ pub(crate) async fn catch_up_from(
         mark = mark.or(is_last.then_some(StreamPosition { stream: stream.id, slot: fetched.settled }));
         for (want, run) in wants.iter().zip(fetched.runs) {
             match run {
-                Ok(run) => {
-                    bytes += apply(owner, tenure, stream.id, want, run).await.map_err(Stuck::Damaged)?
-                }
+                Ok(run) => bytes += apply(owner, view, stream.id, want, run).await.map_err(Stuck::Damaged)?,
                 Err(Setback::Passing(_)) => sleep(owner.env.jitter(RETRY_PAUSE)).await,
                 Err(Setback::Damaged { key, damage }) => {
                     // Before a query says so, since the writer is to refuse this shard's writes from then on.
                     let damage = Damage::of_slot(key, damage);
-                    tenure.damaged(owner, damage.clone());
-                    follower.poked.notify_one();
+                    view.damaged(owner, damage.clone());
+                    fetching.poked.notify_one();
                     return Err(Stuck::Damaged(damage));
                 }
             }
@@ -157,35 +156,35 @@ pub(crate) async fn catch_up_from(
     }
     // A pushed mark may be older than another caller.
     if !is_own {
-        follower.done.store(number, SeqCst);
+        fetching.done.store(number, SeqCst);
     }
-    follower.is_current.store(true, SeqCst);
+    fetching.is_current.store(true, SeqCst);
     Ok(bytes)
 }
 
 /// Fetches once for several serving tenures. Those that need more, or another stream, go on by themselves.
 pub(super) async fn fetch_together(owner: Arc<Owner>, stream: StreamId, tenures: Vec<Arc<Tenure>>) {
     if !has_memory(&owner, Goal::Upkeep) {
-        return tenures.iter().for_each(|tenure| tenure.follower.poked.notify_one());
+        return tenures.iter().for_each(|tenure| tenure.fetching.poked.notify_one());
     }
     let (catalog, mut joined, mut wants) = (owner.log.current(), Vec::new(), Vec::new());
     for tenure in &tenures {
-        match tenure.follower.try_turn().map(|turn| (turn, next_wants(&owner, &catalog, tenure))) {
+        match tenure.fetching.try_turn().map(|turn| (turn, next_wants(&owner, &catalog, tenure))) {
             Some((turn, Ok((next, own)))) if next == stream && own.len() == 1 => {
                 joined.push((tenure, turn));
                 wants.extend(own);
             }
-            _ => tenure.follower.poked.notify_one(),
+            _ => tenure.fetching.poked.notify_one(),
         }
     }
     let Some(stream) = catalog.stream(stream).filter(|_| !wants.is_empty()) else { return };
     let Ok(fetched) = owner.streams.fetch(&catalog, stream, &wants, false).await else {
-        return joined.iter().for_each(|(tenure, _)| tenure.follower.poked.notify_one());
+        return joined.iter().for_each(|(tenure, _)| tenure.fetching.poked.notify_one());
     };
     for (((tenure, _turn), want), run) in joined.into_iter().zip(&wants).zip(fetched.runs) {
         let is_last = catalog.route(&tenure.shard).is_some_and(|route| route.stream == stream.id);
         if !(is_last && run.as_ref().is_ok_and(|run| run.through >= fetched.settled)) {
-            tenure.follower.poked.notify_one();
+            tenure.fetching.poked.notify_one();
         }
         if let Ok(run) = run {
             let _ = apply(&owner, tenure, stream.id, want, run).await;
@@ -194,32 +193,26 @@ pub(super) async fn fetch_together(owner: Arc<Owner>, stream: StreamId, tenures:
 }
 
 /// The stream in which a tenure is furthest behind, and what it wants from there. The caller has the turn.
-fn next_wants(owner: &Owner, catalog: &Catalog, tenure: &Tenure) -> Result<(StreamId, Vec<Want>), Stuck> {
-    let lasts =
-        owner.holds_in(catalog, tenure.id()) || !obeys("Only a tenure that lasts passes over a floor");
-    let route = catalog.route(&tenure.shard).filter(|_| lasts).ok_or(Stuck::Moved)?;
-    let Contents { places, poison, .. } = &mut *tenure.contents.lock();
+fn next_wants(owner: &Owner, catalog: &Catalog, view: &View) -> Result<(StreamId, Vec<Want>), Stuck> {
+    let lasts = owner.holds_in(catalog, (view.shard.id, view.shard.epoch))
+        || !obeys("Only a tenure that lasts passes over a floor");
+    let route = catalog.route(&view.shard).filter(|_| lasts).ok_or(Stuck::Moved)?;
+    let Contents { places, poison, .. } = &mut *view.contents.lock();
     poison.clone().map_or(Ok(()), |poison| Err(Stuck::Damaged(poison)))?;
     places.skip_trimmed(catalog, route);
-    let (stream, database) = (places.least().stream, tenure.shard.database);
+    let (stream, database) = (places.least().stream, view.shard.database);
     let behind = places.applied().iter().filter(|(_, position)| position.stream == stream);
     Ok((stream, behind.map(|&(range, position)| Want { database, range, from: position.slot }).collect()))
 }
 
 /// Each slot is applied together with the move past it, so a flush or a cancellation never cuts one in two.
-async fn apply(
-    owner: &Owner,
-    tenure: &Tenure,
-    stream: StreamId,
-    want: &Want,
-    run: Run,
-) -> Result<usize, Damage> {
-    poison::screen(owner, tenure, stream, &run.pieces).await;
-    let (is_current, mut bytes, mut turn_ends) = (tenure.follower.is_current.load(SeqCst), 0, BYTES_PER_TURN);
+async fn apply(owner: &Owner, view: &View, stream: StreamId, want: &Want, run: Run) -> Result<usize, Damage> {
+    poison::screen(owner, view, stream, &run.pieces).await;
+    let (is_current, mut bytes, mut turn_ends) = (view.fetching.is_current.load(SeqCst), 0, BYTES_PER_TURN);
     let advance = |contents: &mut Contents, pieces: &[Piece], to| {
         for Piece { stamp, fresh, rows, .. } in pieces.iter().filter(|piece| !piece.rows.is_empty()) {
             (owner.config.on_apply)(rows.as_bytes().len());
-            tenure.add(owner, contents, STREAMED, *stamp, rows, is_current || *fresh);
+            view.add(owner, contents, STREAMED, *stamp, rows, is_current || *fresh);
         }
         contents.places.advance(want.range, to);
         if contents.buffers().next().is_none() {
@@ -228,19 +221,19 @@ async fn apply(
     };
     for pieces in run.pieces.chunk_by(|a, b| a.slot == b.slot) {
         let [at, next] = [0, 1].map(|step| StreamPosition { stream, slot: pieces[0].slot + step });
-        poison::guard_apply(owner, tenure, at, |contents| advance(contents, pieces, next))?;
+        poison::guard_apply(owner, view, at, |contents| advance(contents, pieces, next))?;
         bytes += pieces.iter().map(|piece| piece.rows.plain_bytes()).sum::<usize>();
         if bytes > turn_ends {
             turn_ends = bytes + BYTES_PER_TURN;
             yield_now().await;
             // Packed rows may take twenty times their size here, so room at the fetch says little.
-            if wait_for_memory(owner, tenure, Goal::Query).await.is_err() {
+            if wait_for_memory(owner, view, Goal::Query).await.is_err() {
                 return Ok(bytes);
             }
         }
     }
     let end = StreamPosition { stream, slot: run.through };
-    poison::guard_apply(owner, tenure, end, |contents| advance(contents, &[], end))?;
+    poison::guard_apply(owner, view, end, |contents| advance(contents, &[], end))?;
     owner.relieve_memory();
     Ok(bytes)
 }
@@ -252,8 +245,8 @@ fn has_memory(owner: &Owner, goal: Goal) -> bool {
 
 /// An owner that is short of memory just leaves its rows in the stream, whose writer then refuses more. A tenure that
 /// has ended does not wait: its own memtables may be what takes the memory.
-async fn wait_for_memory(owner: &Owner, tenure: &Tenure, goal: Goal) -> Result<(), Stuck> {
-    while !tenure.has_ended() || !obeys("Only a tenure that lasts passes over a floor") {
+async fn wait_for_memory(owner: &Owner, view: &View, goal: Goal) -> Result<(), Stuck> {
+    while !view.has_ended() || !obeys("Only a tenure that lasts passes over a floor") {
         if has_memory(owner, goal) {
             return Ok(());
         }

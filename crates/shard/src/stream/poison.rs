@@ -27,7 +27,8 @@ use crate::damage::{Damage, Fault};
 use crate::error::Fenced;
 use crate::layout::manifest_key;
 use crate::owner::Owner;
-use crate::tenure::{Contents, Tenure};
+use crate::tenure::Tenure;
+use crate::view::{Contents, View};
 
 /// A tenure is on probation if this many claims, its own included, have had no flush after them.
 pub(crate) const SUSPICIOUS_CLAIMS: u32 = 2;
@@ -72,15 +73,15 @@ async fn first_fatal(sandbox: &dyn Sandbox, pieces: &[Piece]) -> Option<(u64, St
 /// Runs `work` on the rows of a slot, and sets the shard aside if that panics.
 pub(super) fn guard_apply(
     owner: &Owner,
-    tenure: &Tenure,
+    view: &View,
     at: StreamPosition,
     work: impl FnOnce(&mut Contents),
 ) -> Result<(), Damage> {
-    let contents = &mut *tenure.contents.lock();
+    let contents = &mut *view.contents.lock();
     if contents.poison.is_none()
         && let Err(panic) = catch_unwind(AssertUnwindSafe(|| work(contents)))
     {
-        set_aside(owner, tenure, contents, at, message(&*panic));
+        set_aside(owner, view, contents, at, message(&*panic));
     }
     contents.poison.clone().map_or(Ok(()), Err)
 }
@@ -100,8 +101,8 @@ pub(crate) async fn guard_flush<T>(
 }
 
 /// Tries the rows of a tenure on probation, and sets the shard aside if they are fatal.
-pub(super) async fn screen(owner: &Owner, tenure: &Tenure, stream: StreamId, pieces: &[Piece]) {
-    let is_due = tenure.contents.lock().is_on_probation && pieces.iter().any(|piece| !piece.rows.is_empty());
+pub(super) async fn screen(owner: &Owner, view: &View, stream: StreamId, pieces: &[Piece]) {
+    let is_due = view.contents.lock().is_on_probation && pieces.iter().any(|piece| !piece.rows.is_empty());
     if let Some(sandbox) = owner.config.sandbox.as_deref().filter(|_| is_due) {
         owner
             .env
@@ -110,19 +111,19 @@ pub(super) async fn screen(owner: &Owner, tenure: &Tenure, stream: StreamId, pie
             .inc();
         match first_fatal(sandbox, pieces).await {
             Some((slot, how)) => {
-                set_aside(owner, tenure, &mut tenure.contents.lock(), StreamPosition { stream, slot }, how);
+                set_aside(owner, view, &mut view.contents.lock(), StreamPosition { stream, slot }, how);
             }
-            None => tenure.flush_wanted.notify_one(),
+            None => view.flush_wanted.notify_one(),
         }
     }
 }
 
-fn set_aside(owner: &Owner, tenure: &Tenure, contents: &mut Contents, at: StreamPosition, how: String) {
+fn set_aside(owner: &Owner, view: &View, contents: &mut Contents, at: StreamPosition, how: String) {
     let key = match owner.log.current().stream(at.stream) {
         Some(stream) => SlotId::of(stream, at.slot.max(stream.floor)).key(),
-        None => manifest_key(tenure.shard.database, tenure.shard.id),
+        None => manifest_key(view.shard.database, view.shard.id),
     };
-    tenure.damaged(owner, contents.poison.get_or_insert(Damage { key, fault: Fault::Poison(how) }).clone());
+    view.damaged(owner, contents.poison.get_or_insert(Damage { key, fault: Fault::Poison(how) }).clone());
 }
 
 fn message(panic: &(dyn Any + Send)) -> String {

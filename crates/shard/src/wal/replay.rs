@@ -90,7 +90,7 @@ impl Heir {
         };
         for (stamp, rows) in batches {
             owner.metrics.replayed_bytes.inc_by(rows.as_bytes().len() as u64);
-            self.tenure.replay(owner, stamp, &windlass_stream::within(&(&rows).into(), log.visible));
+            self.tenure.replay(stamp, &windlass_stream::within(&(&rows).into(), log.visible));
             self.is_kept = true;
         }
         self.left[0].from = slot.next();
