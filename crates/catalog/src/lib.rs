@@ -48,6 +48,7 @@ mod undo;
 mod unfit;
 mod whole;
 pub mod wire;
+mod zone;
 
 pub use announcement::{Announcement, AnnouncementId, Threat};
 pub use asset::{

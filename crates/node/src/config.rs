@@ -13,6 +13,7 @@ pub struct NodeConfig {
     /// Where clients reach the node.
     pub url: String,
     pub version: String,
+    pub zone: Option<String>,
     /// The schemas that its last run had in memory, to be loaded before it takes requests.
     pub familiar: Vec<Part>,
     pub log: LogConfig,
@@ -29,6 +30,7 @@ impl NodeConfig {
             name,
             url,
             version,
+            zone: None,
             familiar: Vec::new(),
             log: LogConfig { cache_bytes: eighth, ..LogConfig::default() },
             cluster: ClusterConfig::default(),

@@ -116,6 +116,10 @@ impl Lifecycle {
             self.config.shards.flush_interval,
         );
         membership.serve(scope, &log, incarnation, shards.clone());
+        let moved = log.current().note_zone(name, self.config.zone.as_deref());
+        if !moved.is_empty() {
+            log.commit(moved).await?;
+        }
         let neighbours = Neighbours { streams: shards.streams().clone(), time: cluster_time(shards.clone()) };
         let session = Session {
             incarnation,

@@ -209,6 +209,8 @@ pub const UNFIT_WRITER: RecordId = RecordId(32_777);
 pub const LOWERED: RecordId = RecordId(32_778);
 /// The ID of an erasure by a newer record, restated for the releases that cannot read that.
 pub const ERASURE: RecordId = RecordId(32_779);
+/// The ID of a node's zone.
+pub const ZONE: RecordId = RecordId(32_780);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -258,6 +260,7 @@ pub const NOTES: &[RecordType] = &[
         class: Class::Note,
         feature: "rows that a newer record erased",
     },
+    RecordType { id: ZONE, name: "ZONE", class: Class::Note, feature: "a node's zone" },
 ];
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.
