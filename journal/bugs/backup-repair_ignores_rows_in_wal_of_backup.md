@@ -10,9 +10,9 @@ restore of that backup shows, and 50 others showed the values that they had over
 **Fix.** Each such slot's rows of the shard become a segment in memory, after the backup's own, and [the comparison of rows](../recovering-lost-segments.md) does the
 rest, for a lost segment and for a rebuilt manifest. The backup's own catalog says which slots had settled. A slot that is damaged there is named among the doubts.
 
-**Cost.** The backup's catalog and manifests are read once more. Its unflushed slots are read whole for each lost segment or manifest, and one shard's rows of them are held in memory.
+**Cost.** The backup's catalog and manifests are read once more. Its unflushed slots are read whole, once for each shard that has lost something, and those shards' rows stay in memory, compressed.
 
-**What is left.** An owner's WAL, in a backup of a shard that had no stream, is not searched. Nor are the slots of a backup that is ahead of the bucket.
-A value that only a damaged slot would show to be overwritten passes for a later write.
+**What is left.** The slots of a backup that is ahead of the bucket are not searched. [Owners' WALs](backup-repair_ignores_owners_wal_of_old_backup.md) and
+[damaged slots](backup-rotten_slot_of_backup_hides_overwrites.md) were mended next.
 
 **Tests.** The script, and `crates/shard/tests/shard/audit/recovery.rs`.

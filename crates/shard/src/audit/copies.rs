@@ -14,7 +14,7 @@ use windlass_stream::slot::{Head, SlotId};
 use super::census::Census;
 use super::history::{self, Kinship, sequence_in, vouches_for};
 use super::rebuild::find_logs;
-use super::unflushed::Settled;
+use super::unflushed::Replays;
 use super::{Finding, Object, Unfinished, logs, segments, slots};
 use crate::Error;
 use crate::layout::{manifest_key, shard_directory};
@@ -25,8 +25,7 @@ pub(super) struct Copies<'a> {
     kinship: Kinship,
     /// The backup's last entry.
     newest: Option<Entry>,
-    /// Read when first needed.
-    pub settled: Settled,
+    pub replays: Replays,
 }
 
 impl<'a> Copies<'a> {
@@ -35,9 +34,12 @@ impl<'a> Copies<'a> {
             Kinship::Stranger => Err(Unfinished(
                 "the backup is of another cluster: it shares no entry or checkpoint with the bucket".into(),
             )),
-            kinship => {
-                Ok(Self { backup, kinship, newest: history::newest(backup).await?, settled: Settled::new() })
-            }
+            kinship => Ok(Self {
+                backup,
+                kinship,
+                newest: history::newest(backup).await?,
+                replays: Replays::default(),
+            }),
         }
     }
 

@@ -20,7 +20,7 @@ use super::give_up::{dependents, store};
 use super::reading::Read;
 use super::rebuild::may_share_rows;
 use super::segments::{self, intact_tables};
-use super::unflushed;
+use super::unflushed::{self, Replayed};
 use crate::Error;
 
 const FROM_INPUTS: &str = "the backup has earlier segments or slots that may have gone into it, whose rows are \
@@ -92,12 +92,14 @@ impl<'a> Search<'a> {
         if noted == Some(manifest.contents()) && self.copies.is_before_note(self.census, shard).await? {
             return Ok(());
         }
-        let unflushed = unflushed::segments(self.census, self.copies, shard, &mut self.notes).await?;
+        let unflushed = self.unflushed(shard).await?;
         let as_part = |it: &Segment| Part::new(shard.id, shard.epoch, Rank::NONE, it.summary.clone());
-        let Some(mut all) = missing.first().cloned().or(unflushed.first().map(as_part)) else {
+        let Some(mut all) = missing.first().cloned().or(unflushed.segments.first().map(as_part)) else {
             return Ok(());
         };
-        for summary in missing.iter().map(|it| &it.summary).chain(unflushed.iter().map(|it| &it.summary)) {
+        for summary in
+            missing.iter().map(|it| &it.summary).chain(unflushed.segments.iter().map(|it| &it.summary))
+        {
             let tables = &all.summary.tables;
             all.summary.tables =
                 *tables.start().min(summary.tables.start())..=*tables.end().max(summary.tables.end());
@@ -120,7 +122,7 @@ impl<'a> Search<'a> {
         shard: &Shard,
         backed_up: &[Part],
     ) -> Result<Option<String>, Error> {
-        let unflushed = unflushed::segments(self.census, self.copies, shard, &mut self.notes).await?;
+        let unflushed = self.unflushed(shard).await?;
         let mut done = Vec::new();
         // After a merge of shards, a segment may be listed once for each of several ranges.
         let is_due = |it: &Part, done: &[ShardRange]| it.file() == lost.file() && !done.contains(&it.visible);
@@ -142,6 +144,12 @@ impl<'a> Search<'a> {
         Ok(None)
     }
 
+    async fn unflushed(&mut self, shard: &Shard) -> Result<Arc<Replayed>, Error> {
+        let replayed = unflushed::of(self.census, self.copies, shard).await?;
+        self.notes.extend(replayed.gaps.iter().cloned());
+        Ok(replayed)
+    }
+
     async fn read(&self, holder: ShardId) -> Result<Option<(Version, Manifest)>, Error> {
         let Some(stored) = self.census.manifests(self.database).read(holder).await? else { return Ok(None) };
         let parts = self.census.volumes(self.database).flatten(stored.manifest.parts.clone()).await?;
@@ -154,15 +162,16 @@ impl<'a> Search<'a> {
         lost: &Part,
         (before, after): (&[Part], &[Part]),
         backed_up: &[Part],
-        unflushed: &[Segment],
+        unflushed: &Replayed,
     ) -> Result<(Surroundings, Option<String>), Error> {
         let is_near = |it: &&Part| may_share_rows(&it.summary, &lost.summary);
         let is_listed = |part: &Part| {
             before.iter().chain(after).any(|it| it.file() == part.file() && it.visible == part.visible)
         };
         let (mut around, mut unreadable) = (Surroundings::default(), None);
+        around.has_gaps = !unflushed.gaps.is_empty();
         let unflushed =
-            Vec::from_iter(unflushed.iter().filter(|it| may_share_rows(&it.summary, &lost.summary)));
+            Vec::from_iter(unflushed.segments.iter().filter(|it| may_share_rows(&it.summary, &lost.summary)));
         if unflushed.is_empty() && backed_up.iter().filter(is_near).all(is_listed) {
             return Ok((around, None));
         }

@@ -1,17 +1,20 @@
-//! The rows that a backup has only in its streams' slots, as segments that come after those of its manifests.
+//! The rows that a backup has only in owners' WALs and in its streams' slots, as segments that come after those of its manifests.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use windlass_base::StreamPosition;
+use windlass_base::{Sequence, ShardId, StreamPosition};
+use windlass_batch::Packed;
 use windlass_blob::Bucket;
-use windlass_catalog::{Shard, ShardRange};
+use windlass_catalog::Shard;
 use windlass_log::LogError;
+use windlass_manifest::{Manifest, Slot, Unflushed};
 use windlass_segment::{Memtable, Segment, WriteOrder};
-use windlass_stream::slot::{Head, SlotId};
+use windlass_stream::slot::{Head, SlotId, SlotIndex};
 use windlass_stream::within;
 
 use super::census::{Census, READS_AT_ONCE};
@@ -19,56 +22,58 @@ use super::copies::Copies;
 use super::give_up::engine;
 use super::slots::known_end;
 use crate::Error;
+use crate::layout::{parse_wal_key, wal_directory, wal_key};
 use crate::stream::Places;
+use crate::wal::format::{self, Identity};
+use crate::wal::replay::has_landed;
 
-const NO_CATALOG: &str = "the backup's catalog is damaged, so its unflushed rows are left out";
+const NO_CATALOG: &str = "the backup's catalog is damaged, so the rows of its streams are left out";
 
-/// The slots that a restore of the backup would replay, in write order. `None` if its catalog cannot tell.
-pub(super) type Settled = OnceCell<Option<Vec<SlotId>>>;
+/// What has been read of a backup's unflushed rows. Each piece is read when it is first needed.
+#[derive(Default)]
+pub(super) struct Replays {
+    /// The slots that a restore of the backup would replay, in write order. `None` if its catalog cannot tell.
+    settled: OnceCell<Option<Vec<SlotId>>>,
+    by_shard: Mutex<BTreeMap<ShardId, Arc<Replayed>>>,
+}
 
-/// One set of segments for each slot with rows of `shard` that the backup's manifest lacks, oldest first. They are in memory.
-///
-/// A flush takes whole slots, but may end at any. So each slot is kept apart, for a recovery to see which values it overwrote
-/// and which segments bear its trace. Each has its slot's stamp and its deleted rows, which the recovery leaves out.
-pub(super) async fn segments(
-    census: &Census,
-    copies: &Copies<'_>,
-    shard: &Shard,
-    notes: &mut BTreeSet<String>,
-) -> Result<Vec<Segment>, Error> {
-    let mut segments = Vec::new();
-    if !copies.is_continued() {
-        return Ok(segments);
+/// The rows of one shard that the backup's manifest lacks.
+#[derive(Default)]
+pub(super) struct Replayed {
+    /// One set for each object, oldest first. They are in memory.
+    ///
+    /// A flush takes whole objects, but may end at any. So each is kept apart, for a recovery to see which values it overwrote
+    /// and which segments bear its trace. Each has its rows' stamp and their deleted rows, which the recovery leaves out.
+    pub segments: Vec<Segment>,
+    /// Why some may be missing, for the operator.
+    pub gaps: Vec<String>,
+}
+
+pub(super) async fn of(census: &Census, copies: &Copies<'_>, shard: &Shard) -> Result<Arc<Replayed>, Error> {
+    let Replays { settled: slots, by_shard } = &copies.replays;
+    let known = by_shard.lock().get(&shard.id).cloned();
+    if known.is_some() || !copies.is_continued() {
+        return Ok(known.unwrap_or_default());
     }
-    let Some(slots) = copies.settled.get_or_try_init(|| settled(census, copies.bucket())).await? else {
-        notes.insert(NO_CATALOG.into());
-        return Ok(segments);
-    };
-    let streamed = copies.contents_of(census, shard).await?.map(|it| it.streamed).unwrap_or_default();
-    let (places, engine) = (Places::from_manifest(shard.range, &streamed), engine(census));
-    let wanted = slots.iter().copied().filter(|&id| position(id) >= places.least());
-    let reads: Vec<_> =
-        wanted.map(|id| async move { copies.remains(&id.key()).await.map(|copy| (id, copy)) }).collect();
-    let (mut reads, mut damaged) = (stream::iter(reads).buffered(READS_AT_ONCE), Vec::new());
-    while let Some((id, copy)) = reads.try_next().await? {
-        let ranges = places.applied().iter().filter(|it| it.1 <= position(id)).map(|it| it.0);
-        let (memtable, is_whole) =
-            replay(census, shard, &Vec::from_iter(ranges), id, &copy.unwrap_or_default());
-        damaged.extend((!is_whole).then_some(id));
-        if !memtable.is_empty() {
-            let mut flush = engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(0..=u64::MAX)));
-            while let Some(built) = flush.next().await {
-                segments.push(built.into());
-            }
-        }
+    let manifest = copies.contents_of(census, shard).await?.unwrap_or(Manifest::empty(shard.id));
+    let mut replay = Replay { census, copies, shard, segments: Vec::new(), damaged: Vec::new() };
+    for log in &manifest.logs {
+        replay.wal(log).await?;
     }
-    if let Some(first) = damaged.first() {
-        let (count, key) = (damaged.len(), first.key());
-        notes.insert(format!(
-            "it may have had rows of {count} slots that are not intact in the backup, from {key} on"
+    let mut gaps = Vec::new();
+    match slots.get_or_try_init(|| settled(census, copies.bucket())).await? {
+        Some(slots) => replay.slots(slots, &Places::from_manifest(shard.range, &manifest.streamed)).await?,
+        None => gaps.push(NO_CATALOG.into()),
+    }
+    if let Some(first) = replay.damaged.first() {
+        let count = replay.damaged.len();
+        gaps.push(format!(
+            "it may have had rows of {count} slots that are not intact in the backup, from {first} on"
         ));
     }
-    Ok(segments)
+    let replayed = Arc::new(Replayed { segments: replay.segments, gaps });
+    by_shard.lock().insert(shard.id, replayed.clone());
+    Ok(replayed)
 }
 
 /// The backup may also have slots that were trimmed, or that lie past a seal or a gap. Only its own catalog tells them apart.
@@ -87,28 +92,103 @@ async fn settled(census: &Census, backup: &Bucket) -> Result<Option<Vec<SlotId>>
     Ok(Some(slots))
 }
 
-/// The intact rows that a slot has in `ranges` of a shard, and whether those are all.
-fn replay(
-    census: &Census,
-    shard: &Shard,
-    ranges: &[ShardRange],
-    id: SlotId,
-    copy: &Bytes,
-) -> (Memtable, bool) {
-    let (memtable, mut is_whole) = (Memtable::default(), true);
-    let Ok(Head { own, .. }) = Head::decode(census.catalog.cluster(), id, copy) else {
-        return (memtable, false);
-    };
-    for (part, place) in own.places().filter(|(part, _)| part.database == shard.database) {
-        for &range in ranges.iter().filter(|range| range.overlaps(&part.range)) {
-            match part.rows_in(copy, place.clone()).map(|rows| within(&rows, range)) {
-                Ok(rows) if rows.is_empty() => {}
-                Ok(rows) => memtable.append_packed(WriteOrder::default(), own.stamp, &rows, |_| {}),
-                Err(_) => is_whole = false,
+struct Replay<'a> {
+    census: &'a Census,
+    copies: &'a Copies<'a>,
+    shard: &'a Shard,
+    segments: Vec<Segment>,
+    /// The keys of the objects that may have had more rows of the shard than could be read.
+    damaged: Vec<String>,
+}
+
+impl Replay<'_> {
+    /// By the rule of [`crate::wal::replay`], but past any damage.
+    async fn wal(&mut self, log: &Unflushed) -> Result<(), Error> {
+        let Some(range) = log.visible.intersect(self.shard.range) else { return Ok(()) };
+        let (cluster, incarnation) = (self.census.catalog.cluster(), log.incarnation);
+        let listed = self.copies.bucket().list(&wal_directory(incarnation), None).await?;
+        let slots =
+            listed.iter().filter_map(|it| Some(parse_wal_key(&it.key)?.1)).filter(|&it| it >= log.from);
+        let Some((first, last)) = slots.clone().min().zip(slots.max()) else { return Ok(()) };
+        let (until, mut is_kept) = (log.until.unwrap_or(last.next()), false);
+        let ids = (first.0..until.0).map(|slot| Identity { cluster, incarnation, slot: Slot(slot) });
+        let mut objects = read(self.copies, ids.map(|id| (id, wal_key(incarnation, id.slot))).collect());
+        while let Some((id, key, copy)) = objects.try_next().await? {
+            let Some(copy) = copy else {
+                self.damaged.extend((is_kept && has_landed(id.slot, until)).then_some(key));
+                continue;
+            };
+            let index = format::decode_index(id, &copy);
+            let own = index.iter().flatten().filter(|it| (it.shard, it.epoch) == (log.shard, log.epoch));
+            let (own, mut is_whole) = (Vec::from_iter(own), index.is_ok());
+            for entries in own.chunk_by(|a, b| a.stamp == b.stamp).collect::<Vec<_>>() {
+                let intact = entries.iter().filter_map(|entry| entry.rows(&copy).ok());
+                let rows = Vec::from_iter(intact.map(|rows| within(&(&rows).into(), range)));
+                is_whole &= rows.len() == entries.len();
+                self.add(entries[0].stamp, rows).await;
+            }
+            is_kept |= !own.is_empty();
+            self.damaged.extend((!is_whole).then_some(key));
+        }
+        Ok(())
+    }
+
+    async fn slots(&mut self, settled: &[SlotId], places: &Places) -> Result<(), Error> {
+        let wanted = settled.iter().filter(|&&id| position(id) >= places.least());
+        let mut objects = read(self.copies, wanted.map(|&id| (id, id.key())).collect());
+        while let Some((id, key, copy)) = objects.try_next().await? {
+            let copy = copy.unwrap_or_default();
+            let index = self.index(id, &copy).await?;
+            let (mut rows, mut is_whole) = (Vec::new(), index.is_some());
+            let parts = index.iter().flat_map(SlotIndex::places);
+            for (part, place) in parts.filter(|(part, _)| part.database == self.shard.database) {
+                let unflushed = places.applied().iter().filter(|it| it.1 <= position(id));
+                for &(range, _) in unflushed.filter(|it| it.0.overlaps(&part.range)) {
+                    match part.rows_in(&copy, place.clone()) {
+                        Ok(intact) => rows.push(within(&intact, range)),
+                        Err(_) => is_whole = false,
+                    }
+                }
+            }
+            self.add(index.unwrap_or_default().stamp, rows).await;
+            self.damaged.extend((!is_whole).then_some(key));
+        }
+        Ok(())
+    }
+
+    /// A slot's index, from its own head or else from the next slot's.
+    async fn index(&self, id: SlotId, copy: &Bytes) -> Result<Option<SlotIndex>, Error> {
+        let (cluster, next) = (self.census.catalog.cluster(), SlotId { slot: id.slot + 1, ..id });
+        if let Ok(head) = Head::decode(cluster, id, copy) {
+            return Ok(Some(head.own));
+        }
+        let head = Head::decode(cluster, next, &self.copies.remains(&next.key()).await?.unwrap_or_default());
+        Ok(head.into_iter().flat_map(|head| head.earlier).find(|index| index.slot == id.slot))
+    }
+
+    async fn add(&mut self, stamp: Sequence, rows: Vec<Packed>) {
+        let memtable = Memtable::default();
+        for rows in rows.iter().filter(|rows| !rows.is_empty()) {
+            memtable.append_packed(WriteOrder::default(), stamp, rows, |_| {});
+        }
+        if !memtable.is_empty() {
+            let mut flush =
+                engine(self.census).flush(vec![memtable.snapshot()], Arc::new(|_| Some(0..=u64::MAX)));
+            while let Some(built) = flush.next().await {
+                self.segments.push(built.into());
             }
         }
     }
-    (memtable, is_whole)
+}
+
+/// The backup's copies of some objects, damaged or not, in order.
+fn read<'a, Id: 'a>(
+    copies: &'a Copies<'a>,
+    objects: Vec<(Id, String)>,
+) -> impl Stream<Item = Result<(Id, String, Option<Bytes>), Error>> + Unpin {
+    let get =
+        move |(id, key): (Id, String)| async move { copies.remains(&key).await.map(|copy| (id, key, copy)) };
+    stream::iter(Vec::from_iter(objects.into_iter().map(get))).buffered(READS_AT_ONCE)
 }
 
 fn position(id: SlotId) -> StreamPosition {
