@@ -11,5 +11,5 @@ condition, and `SHOW MEASUREMENT CARDINALITY` gave 0 where InfluxDB gives no row
 
 **Cost.** With a condition, the schemas of all listed tables are loaded before the first is tested.
 
-**Tests.** The script, and `beside_influxdb.py counts`. Two of its 180 statements still differ: InfluxDB's `SHOW TAG VALUES CARDINALITY` counts nothing
-under `none = ''` or `_name = 'cpu'`, and Windlass counts the values of the series that pass.
+**Tests.** The script, and `beside_influxdb.py counts`. Two of its 180 statements were
+[mended later](influxql-count_of_values_passes_missing_tag.md).

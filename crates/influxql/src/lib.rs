@@ -10,6 +10,7 @@
 
 mod erase;
 mod formula;
+mod index_names;
 mod into;
 mod manage;
 mod output;

@@ -1,7 +1,7 @@
 """Prints the statements over several sources that Windlass and InfluxDB 1.6 answer differently.
 
     export PYTHONPATH=tests/bugs:tests/clients INFLUXD=... WINDLASS_BINARY=...
-    unshare -n sh -c 'ip link set lo up; python tests/bugs/influxql/beside_influxdb.py names pages counts'
+    unshare -n sh -c 'ip link set lo up; python tests/bugs/influxql/beside_influxdb.py names pages counts selectors'
 
 Run it before and after a change, since some of the differences are meant.
 """
@@ -59,6 +59,12 @@ def counts() -> Iterator[str]:
         yield f"SHOW {listed} WHERE ({test})" + ("" if "CARDINALITY" in listed else " AND time > 0")
 
 
+def selectors() -> Iterator[str]:
+    inner = "(SELECT last(v) AS v FROM cpu GROUP BY host)"
+    yield from [f"SELECT v FROM {inner}{rest}" for rest in (" ORDER BY time ASC", " ORDER BY time DESC", ", cpu")]
+    yield from [f"SELECT {call} FROM {inner}" for call in ("elapsed(v, 1s)", "integral(v)", "difference(v)")]
+
+
 def ask(statement: str) -> Any:
     status, said = http(f"{url}/query?{urllib.parse.urlencode({'db': DB, 'epoch': 's', 'q': statement})}", "", b"")
     result = json.loads(said)["results"][0] if status == 200 else {"error": str(status)}
@@ -74,7 +80,7 @@ with influxdb() as url, started() as rig:
     lines = [f"{point} {T0 + second}" for second, point in enumerate(POINTS)]
     assert http(f"{url}/write?db={DB}&precision=s", "", "\n".join(lines).encode())[0] == 204
     rig.write(lines)
-    statements = [statement for kind in (names, pages, counts) if kind.__name__ in sys.argv[1:] for statement in kind()]
+    statements = [statement for kind in (names, pages, counts, selectors) if kind.__name__ in sys.argv[1:] for statement in kind()]
     for statement in statements:
         theirs, ours = shown(ask(statement)), shown(rig.ask(statement))
         if not same(theirs, ours):

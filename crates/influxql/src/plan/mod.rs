@@ -16,6 +16,7 @@ use windlass_catalog::TableSchema;
 use windlass_sql::Result;
 
 use crate::formula::Formula;
+use crate::index_names::{self, SERIES_KEY, TAG_KEY, TAG_VALUE};
 use crate::invalid;
 use crate::output::{Column, Layout};
 use crate::read::{Databases, Policies, TABLES_AT_ONCE, Table};
@@ -147,6 +148,7 @@ impl Plan {
         };
         plan.layout.tags = plan.series_tags(select);
         if let Some(mut rest) = plan.condition.rest.take() {
+            plan.settle_index_names(&mut rest)?;
             rest.visit_columns(&mut |column| plan.settle_cast(column));
             plan.condition.rest = Some(rest);
         }
@@ -154,6 +156,18 @@ impl Plan {
         plan.add_columns(&fields)?;
         plan.check(select, !fields.is_empty())?;
         Ok(plan)
+    }
+
+    /// To a subquery's rows they are unknown names like any other.
+    fn settle_index_names(&self, condition: &mut Expr) -> Result<()> {
+        let exists = &|column: &Reference| !self.kinds_of(column).is_empty();
+        if self.tables.is_empty() {
+            return Ok(());
+        }
+        if self.subqueries.is_empty() {
+            index_names::pass_tests_of_tag_key(condition, exists);
+        }
+        index_names::refuse_within(condition, &[TAG_KEY, TAG_VALUE, SERIES_KEY], exists)
     }
 
     /// A name that no source has is empty text, even with `::field`. A field that some have is null in the other
@@ -388,6 +402,9 @@ impl Plan {
 
     fn check(&self, select: &Select, has_columns: bool) -> Result<()> {
         let calls = || self.calls.iter().map(|planned| &planned.call);
+        for column in calls().map(|call| &call.input).chain(&self.plain).filter(|_| !self.tables.is_empty()) {
+            index_names::refuse(column, index_names::ALL, &|column| !self.kinds_of(column).is_empty())?;
+        }
         let stands_alone = |call: &Call| {
             call.transforms.is_empty()
                 && matches!(call.reducer, Some(Reducer::Distinct | Reducer::Top { .. }))

@@ -7,14 +7,11 @@ use windlass_base::ColumnKind;
 use windlass_sql::Result;
 
 use super::series;
+use crate::index_names::{NAME, TAG_KEY};
 use crate::read::Table;
 use crate::syntax::{Cast, Expr, Reference};
 use crate::time::Condition;
 use crate::value::{Operator, Text, Value, text};
-
-/// Stands for the key whose values are being listed.
-const TAG_KEY: &str = "_tagKey";
-const NAME: &str = "_name";
 
 /// These statements are about tags, and dashboards write `wired = true` for a tag that says "true". So such a test
 /// also passes the text, and a field is compared as it always is.
@@ -54,6 +51,20 @@ pub(super) fn fail_fields(expr: &mut Expr, tables: &[Table]) {
     });
     if has_field {
         *expr = Expr::Literal(Value::Boolean(false));
+    }
+}
+
+/// To count tag values, InfluxDB 1 tests each series again, now with a missing tag as null and not as empty text. The
+/// measurement's name is missing then, too.
+pub(super) fn fail_missing_tags(expr: &mut Expr, table: &Table) {
+    if let Expr::Binary(left, Operator::And | Operator::Or, right) = expr {
+        return [left, right].into_iter().for_each(|side| fail_missing_tags(side, table));
+    }
+    let mut names = Vec::new();
+    expr.visit_columns(&mut |column| names.push(column.name.clone()));
+    for name in names {
+        let is_there = table.tag(&name).map_or(Expr::Literal(Value::Boolean(false)), |_| has(&name));
+        *expr = Expr::Binary(is_there.into(), Operator::And, expr.clone().into());
     }
 }
 

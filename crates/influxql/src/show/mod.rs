@@ -11,6 +11,7 @@ use windlass_scan::{Output, TimeRange};
 use windlass_sql::Result;
 
 use crate::formula::Formula;
+use crate::index_names::{self, SERIES_KEY, TAG_VALUE};
 use crate::invalid;
 use crate::output::{Key, Layout, Series, Sink};
 use crate::read::{Collector, Databases, Found, Policies, TABLES_AT_ONCE, Table, Wanted};
@@ -45,10 +46,19 @@ impl Listed {
             if matches!(show.listing, Listing::Series) && asks_index(&show, condition.range) {
                 rest.visit_columns(&mut |column| column.cast = column.cast.without_field());
             }
-            if !asks_index(&show, condition.range) {
+            let of_index = &[TAG_VALUE, SERIES_KEY];
+            let is_select = !asks_index(&show, condition.range);
+            let may_name_index = (is_select || matches!(show.listing, Listing::Series))
+                && index_names::refuse_within(rest, of_index, &|_| false).is_err();
+            if is_select || may_name_index {
                 let loads: Vec<_> = measurements.values().flatten().cloned().map(Found::load).collect();
                 let tables: Vec<_> = stream::iter(loads).buffered(TABLES_AT_ONCE).try_collect().await?;
-                conditions::fail_fields(rest, &tables.into_iter().flatten().collect::<Vec<_>>());
+                let tables = Vec::from_iter(tables.into_iter().flatten());
+                let exists = |column: &_| tables.iter().any(|table| table.column(column).is_some());
+                index_names::refuse_within(rest, of_index, &exists)?;
+                if is_select {
+                    conditions::fail_fields(rest, &tables);
+                }
             }
         }
         condition.rest = condition.rest.map(conditions::with_flags_as_text);
@@ -147,7 +157,10 @@ async fn list(show: &Show, condition: &Condition, name: Text, found: Vec<Found>)
 async fn list_table(show: &Show, condition: &Condition, table: &Table, rows: &mut Rows) -> Result<()> {
     let tags = table.sorted_tags();
     let listed = async |tags: &[Text], key| {
-        let condition = conditions::for_key(condition, table, key);
+        let mut condition = conditions::for_key(condition, table, key);
+        if let (Some(rest), Some(_), Some(_)) = (&mut condition.rest, key, show.count) {
+            conditions::fail_missing_tags(rest, table);
+        }
         match asks_index(show, condition.range) {
             true => series(table, &conditions::of_series(&condition, table), tags).await,
             false => series(table, &condition, tags).await,
