@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::records::{self, ADD_COLUMNS, CREATE_TABLE, Class, Target, is_attachment, record_type};
 use crate::wire::Wire;
-use crate::{Catalog, MemberState, Part, RawRecord};
+use crate::{Catalog, Part, RawRecord};
 
 const MAGIC: [u8; 4] = *b"WLOG";
 
@@ -178,7 +178,9 @@ impl Catalog {
                 return Err(DecodeError("a record names a table that does not exist"));
             }
         }
-        if ![CREATE_TABLE, ADD_COLUMNS, records::RAISE_FLOOR, records::FREE_SLOTS].contains(&record.id) {
+        if ![CREATE_TABLE, ADD_COLUMNS, records::RAISE_FLOOR, records::FREE_SLOTS, records::PIN]
+            .contains(&record.id)
+        {
             self.topology = self.sequence;
         }
         records::apply(record, Target::Catalog(self))
@@ -186,7 +188,7 @@ impl Catalog {
 
     /// Names the coordinator after an entry. A draining member gives the role up if anybody can take it.
     fn settle_role(&mut self, author: Author) {
-        let active = |id: &Incarnation| self.member(*id).is_some_and(|m| m.state == MemberState::Active);
+        let active = |id: &Incarnation| self.member(*id).is_some_and(|member| self.takes_work(member));
         let claimant = author.takes_role.then_some(author.incarnation);
         let coordinator = (claimant.filter(active))
             .or(self.coordinator.filter(active))

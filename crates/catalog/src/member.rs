@@ -1,6 +1,12 @@
 //! Who belongs to the cluster, and who used to.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use windlass_base::{Incarnation, Level};
+
+use crate::records::QUERY_ROLE;
+use crate::{Catalog, Change, Record, Scope};
 
 /// What a node says about itself when it joins.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -79,4 +85,41 @@ pub struct RosterEntry {
     pub level_since: i64,
     /// `None` while that run is a member.
     pub departure: Option<Departure>,
+}
+
+/// The mark of a query node. It is committed with the join, and goes with the member.
+pub(crate) fn query_role(name: &str, is_held: bool) -> Record {
+    let (scope, key) = (Scope::Cluster, Bytes::copy_from_slice(name.as_bytes()));
+    Record { id: QUERY_ROLE, skip_safe: false, tombstone: !is_held, scope, key, body: Bytes::new() }
+}
+
+impl Change {
+    /// Follows the join of a query node, in the same intent.
+    pub fn query_role(name: &str) -> Self {
+        Self::Attach(query_role(name, true))
+    }
+}
+
+impl Catalog {
+    /// Whether a member only answers requests. It never writes a stream, owns a shard or coordinates.
+    pub fn is_query_node(&self, member: &Member) -> bool {
+        self.level >= QUERY_ROLE.level()
+            && self.attachments.get(QUERY_ROLE, Scope::Cluster, member.name.as_bytes()).is_some()
+    }
+
+    /// The word that operators see.
+    pub fn role_of(&self, member: &Member) -> &'static str {
+        if self.is_query_node(member) { "query" } else { "node" }
+    }
+
+    /// The members that are no query nodes, in the order they joined. Some may be draining.
+    pub fn workers(&self) -> impl DoubleEndedIterator<Item = &Arc<Member>> {
+        self.members().filter(|member| !self.is_query_node(member))
+    }
+
+    /// Whether a member may be given a shard, a stream or the coordinator's role. If none may, any of
+    /// [`Self::workers`] has to do.
+    pub fn takes_work(&self, member: &Member) -> bool {
+        member.state == MemberState::Active && !self.is_query_node(member)
+    }
 }

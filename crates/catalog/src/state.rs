@@ -103,7 +103,7 @@ impl Catalog {
         self.held
     }
 
-    /// The last entry that changed anything but the creation of tables and columns, or a stream's floor.
+    /// The last entry that changed anything but the creation of tables and columns, a stream's floor or a pin.
     pub fn topology_sequence(&self) -> Sequence {
         self.topology
     }
@@ -151,7 +151,7 @@ impl Catalog {
         self.roster.values()
     }
 
-    /// The member that commits for the rest. There is one whenever there are members.
+    /// The member that commits for the rest. There is one whenever there are [workers](Self::workers).
     pub fn coordinator(&self) -> Option<Incarnation> {
         self.coordinator
     }
@@ -164,7 +164,7 @@ impl Catalog {
     /// The members in the order in which they would take over as coordinator: active ones first, and
     /// the newest first, since a rolling restart has already passed it.
     pub fn successors(&self) -> impl Iterator<Item = &Arc<Member>> {
-        let newest_first = |state| self.members().rev().filter(move |member| member.state == state);
+        let newest_first = |state| self.workers().rev().filter(move |member| member.state == state);
         newest_first(MemberState::Active).chain(newest_first(MemberState::Draining))
     }
 

@@ -16,6 +16,8 @@ pub struct LogConfig {
     pub create: bool,
     /// An entry that the log must have, unless its bucket has been restored since.
     pub bookmark: Option<Bookmark>,
+    /// Whether it joins as a [query node](windlass_catalog::Catalog::is_query_node).
+    pub query_node: bool,
     pub limits: Limits,
     /// Memory for table schemas.
     pub cache_bytes: usize,
@@ -37,6 +39,7 @@ impl Default for LogConfig {
             cluster: None,
             create: true,
             bookmark: None,
+            query_node: false,
             limits: Limits::default(),
             cache_bytes: 256 << 20,
             checkpoint_entries: 128,

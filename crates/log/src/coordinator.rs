@@ -282,7 +282,10 @@ impl Committer<'_> {
         }
         // A stand-in puts even an empty entry: that ends the term, and with it the copies of these batches
         // that the silent coordinator may still hold.
-        let joined = || Some(draft.catalog().member_named(replica.chain.identity.name.get()?)?.incarnation);
+        let joined = || match replica.chain.identity.name.get() {
+            Some(name) => Some(draft.catalog().member_named(name)?.incarnation),
+            None => Some(Author::default().incarnation),
+        };
         let entry = replica.chain.me().or_else(|| joined().filter(|_| draft.record_bytes() > 0));
         let entry = entry.filter(|_| draft.record_bytes() > 0 || !coordinating).map(|incarnation| {
             let (nonce, wall_time) = (replica.env.random(), replica.env.wall_nanos());

@@ -104,6 +104,12 @@ impl Log {
             name,
             "a log joins under one name"
         );
+        if replica.config.query_node {
+            // An older coordinator would not say why it refuses.
+            Intent::from(Change::query_role(name))
+                .check_level(&self.current())
+                .map_err(CommitError::Refused)?;
+        }
         self.refuse_a_copy().await?;
         self.serve_peers();
         let peer_address = replica.network.address().to_string();
@@ -119,6 +125,7 @@ impl Log {
                 return Err(replica.chain.stop(Halt::Departed(Departure::Replaced)).into());
             }
             changes.insert(0, Change::Join { node: node.clone(), follows, level, joined_at, nonce });
+            changes.extend(replica.config.query_node.then(|| Change::query_role(name)));
             match self.commit(changes).await {
                 Ok(_) => break,
                 Err(CommitError::Refused(Refusal::Overtaken)) if attempt < MAX_JOIN_ATTEMPTS => {}

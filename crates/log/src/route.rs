@@ -103,7 +103,8 @@ impl Replica {
             // A member with our address is an earlier run of this node.
             *member.peer_address != **self.network.address() && !silent.contains(&member.incarnation)
         });
-        let chosen = chosen.filter(|_| silent.len() < MAX_SILENT);
+        // A log that never joins, such as a backup's, reaches only the store.
+        let chosen = chosen.filter(|_| silent.len() < MAX_SILENT && self.chain.identity.name.get().is_some());
         let role = match chosen {
             Some(member) if Some(member.incarnation) == catalog.coordinator() => Role::Coordinator,
             Some(_) => Role::Successor,

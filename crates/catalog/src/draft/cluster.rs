@@ -3,6 +3,7 @@
 use windlass_base::{Epoch, Incarnation, Level, ShardId};
 
 use super::{Draft, Step};
+use crate::member::query_role;
 use crate::names::check_length;
 use crate::records::{Assign, Child, Depart, Drain, Forget, Join, Raise, Reshard, SetHold, Split};
 use crate::{Departure, Member, MemberState, NodeInfo, Position, Refusal, Scope, Shard};
@@ -46,10 +47,19 @@ impl Draft<'_> {
 
     pub(super) fn depart(&mut self, member: Incarnation, how: Departure) -> Step {
         if !self.catalog.has_departed(member) {
-            self.member(member)?;
+            self.clear_marks_of(member)?;
             self.write(Scope::Cluster, &Depart { member, how });
         }
         Ok(())
+    }
+
+    /// Ends what lasts only as long as a member does.
+    fn clear_marks_of(&mut self, incarnation: Incarnation) -> Step {
+        let member = self.member(incarnation)?;
+        let role = self.catalog.is_query_node(member).then(|| query_role(&member.name, false));
+        let ends: Vec<_> =
+            self.catalog.pins_of(incarnation).map(|pin| pin.id.tombstone()).chain(role).collect();
+        ends.iter().try_for_each(|record| self.attach(&record.as_raw()))
     }
 
     pub(super) fn forget(&mut self, name: &str) -> Step {
@@ -119,7 +129,8 @@ impl Draft<'_> {
         let ids = (self.catalog.next.shard.0..).map(ShardId);
         let record = Reshard {
             parents: shards.iter().map(|shard| shard.id).collect(),
-            forgotten: forgotten.to_vec(),
+            // A manifest that is being copied may still list their segments.
+            forgotten: if self.catalog.is_being_copied() { Vec::new() } else { forgotten.to_vec() },
             children: children
                 .iter()
                 .zip(ids)
@@ -155,8 +166,11 @@ impl Draft<'_> {
 
     /// A member that has begun to drain may already have seen itself without shards, and be about to leave.
     fn may_own(&self, owner: Incarnation) -> Step {
-        let is_active = |member: &Member| member.state == MemberState::Active;
-        if !is_active(self.member(owner)?) && self.catalog.members().any(|member| is_active(member)) {
+        let (catalog, member) = (&self.catalog, self.member(owner)?);
+        if catalog.is_query_node(member) {
+            return Err(Refusal::Invalid(format!("'{}' is a query node", member.name)).into());
+        }
+        if !catalog.takes_work(member) && catalog.members().any(|member| catalog.takes_work(member)) {
             return Err(Refusal::Invalid(format!("incarnation {owner} is draining")).into());
         }
         Ok(())

@@ -9,6 +9,7 @@ mod expiries;
 mod family;
 mod hints;
 mod lowering;
+mod pins;
 mod rollups;
 mod rules;
 mod schema;
@@ -115,7 +116,7 @@ impl<'a> Draft<'a> {
         self.undo = before.as_ref().map(|_| HashMap::default());
         let outcome = self.check_sender(sender, intent).and_then(|()| {
             intent.check_level(&self.catalog)?;
-            self.changes(&intent.changes)
+            self.pinning_for_former_owners(|draft| draft.changes(&intent.changes))
         });
         let Err(stop) = outcome else { return Verdict::Granted };
         if let Some((catalog, record_bytes)) = before {
@@ -168,6 +169,12 @@ impl<'a> Draft<'a> {
         match sender {
             Some(sender) => self.member(sender).map(drop),
             None if matches!(intent.changes[..], [Change::Join { .. }]) => Ok(()),
+            None if let [Change::Join { node, .. }, role] = &intent.changes[..]
+                && *role == Change::query_role(&node.name) =>
+            {
+                Ok(())
+            }
+            None if pins::is_an_outsiders(intent) => Ok(()),
             // A migration. If another has come first, the rest is no longer this node's to order.
             None if let [Change::Join { .. }, .., Change::Raise { level, .. }] = intent.changes[..] => {
                 if level > self.catalog.level {
@@ -223,6 +230,7 @@ impl<'a> Draft<'a> {
     }
 
     fn change(&mut self, change: &Change) -> Step {
+        self.check_pins(change)?;
         match *change {
             Change::EnsureDatabase { ref name } => self.ensure_database(name).map(drop),
             Change::EnsureTable { ref database, ref table, ref columns } => {

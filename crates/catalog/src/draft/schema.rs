@@ -9,7 +9,7 @@ use crate::records::{
 };
 use crate::schema::MAX_COLUMN_IDS;
 use crate::wire::Wire;
-use crate::{MemberState, Part, Quota, RawRecord, Refusal, Scope, TableSchema};
+use crate::{Part, Quota, RawRecord, Refusal, Scope, TableSchema};
 
 /// A schema and a directory are each held whole, and several times over while a checkpoint is written. These allow
 /// the most columns or tables with names of 134 bytes.
@@ -168,8 +168,8 @@ impl Draft<'_> {
     fn least_loaded(&self) -> Result<Incarnation, Refusal> {
         let mut counts = HashMap::<_, usize>::default();
         self.catalog.shards().for_each(|shard| *counts.entry(shard.owner).or_default() += 1);
-        (self.catalog.members())
-            .min_by_key(|member| (member.state != MemberState::Active, counts.get(&Some(member.incarnation))))
+        (self.catalog.workers())
+            .min_by_key(|member| (!self.catalog.takes_work(member), counts.get(&Some(member.incarnation))))
             .map(|member| member.incarnation)
             .ok_or_else(|| Refusal::NotFound("a member to hold the database".into()))
     }

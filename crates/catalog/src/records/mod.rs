@@ -157,10 +157,12 @@ registry! {
     69 REHEARSAL       Setting                 "a mark that rehearses a new level"
         => Undo::Clearing("POST /api/upgrade/rehearse with on=false");
 
-    // Readers.
-    70 PIN             Format                  "a pin" => Undo::Waiting;
+    // Readers. Pins free replaced segments without a fixed wait, and let a backup of S3 finish however busy the catalog
+    // is. Followers and query nodes let other nodes than its owner answer a shard's scans. They are off until the level
+    // can fall below them; turn them on with that. See journal/pins.md and journal/followers.md.
+    70 PIN             Setting                 "a pin" => Undo::Waiting;
     71 FOLLOWERS       Format                  "a follower" => Undo::Waiting;
-    72 QUERY_ROLE      Format                  "a query node" => Undo::Waiting;
+    72 QUERY_ROLE      Setting                 "a query node" => Undo::Clearing("stopping that node");
 
     // Queries.
     73 PUSHED_SCANS    Format                  "more work in a scan" => Undo::Waiting;

@@ -10,5 +10,6 @@ mod model;
 mod mutation;
 mod orders;
 mod pinned;
+mod readers;
 mod rollups;
 mod rules;
