@@ -99,7 +99,7 @@ pub(super) fn classify(key: &Expr, time: &Expr, plan: &LogicalPlan) -> Key {
         return Key::Time(found);
     }
     let shares_a_column = !key.column_refs().is_disjoint(&time.column_refs());
-    let has_all = |input: &LogicalPlan| {
+    let has_all = |input: &LogicalPlan, time: &Expr| {
         [key, time].iter().flat_map(|it| it.column_refs()).all(|column| input.schema().has_column(column))
     };
     let within = |input: &LogicalPlan, lower: &dyn Fn(&Expr) -> Option<Expr>| {
@@ -123,13 +123,12 @@ pub(super) fn classify(key: &Expr, time: &Expr, plan: &LogicalPlan) -> Key {
             expr.column_refs().into_iter().try_fold(expr.clone(), swap)
         }),
         LogicalPlan::TableScan(scan) if !shares_a_column && names_field(scan, key) => Some(Key::Field),
-        _ => plan
-            .inputs()
-            .first()
-            .into_iter()
-            .chain(plan.inputs().get(1))
-            .find(|it| has_all(it))
-            .map(|input| classify(key, time, input)),
+        _ => {
+            let twins = time.try_as_col().map(|column| twins(column, plan)).unwrap_or_default();
+            [time.clone()].into_iter().chain(twins.into_iter().map(Expr::Column)).find_map(|time| {
+                Some(classify(key, &time, plan.inputs().into_iter().find(|it| has_all(it, &time))?))
+            })
+        }
     };
     below.unwrap_or(if shares_a_column { Key::Unclear } else { Key::Device })
 }

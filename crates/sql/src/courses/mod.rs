@@ -20,6 +20,7 @@ mod bridge;
 mod calendar;
 mod call;
 mod grid;
+mod hidden;
 mod node;
 mod piece;
 mod pieces;

@@ -4,17 +4,21 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{JoinType, Result, ScalarValue};
+use datafusion::common::{Column, JoinType, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Distinct, Expr, ExprSchemable, Filter, LogicalPlan, Operator, binary_expr, cast, lit,
+    Aggregate, Between, BinaryExpr, Distinct, Expr, ExprSchemable, Filter, LogicalPlan, Operator,
+    binary_expr, cast, lit,
 };
 use windlass_scan::TimeRange;
 
-use super::grid::{TimeKey, by_own_time, instant};
+use super::grid::{Key, TimeKey, by_own_time, classify, clock, instant, replaced};
+use super::hidden::{are_seamless, is_time, place, source, takes_periods_from_rows};
 use crate::gapfill::{Ends, limits, twins};
 use crate::general::lower;
 use crate::push::{Constants, SECOND};
+
+const OF_ANOTHER_TIME: &str = "of a time that is then moved, rounded or put in a zone";
 
 /// What the conditions of a plan say of its time.
 #[derive(Clone, PartialEq)]
@@ -28,6 +32,8 @@ pub(super) struct Range {
     pub is_joined_to_periods: bool,
     /// The bounds that subqueries give. No row passes if one is NULL.
     pub computed: Vec<Expr>,
+    /// Where a range or a period is that had to stay in the plan.
+    pub hidden: Option<&'static str>,
 }
 
 /// `time op bound`, with the bound in nanoseconds.
@@ -46,7 +52,24 @@ impl Range {
         picks_points: false,
         is_joined_to_periods: false,
         computed: Vec::new(),
+        hidden: None,
     };
+
+    /// Adds conditions that were taken out too.
+    fn add(&mut self, other: Self) {
+        self.add_kept(&other, None);
+        self.ends = self.ends.clone().intersect(other.ends);
+        self.periods.extend(other.periods);
+        self.computed.extend(other.computed);
+    }
+
+    /// Adds conditions that stay where they are. A range among them is hidden at `place`.
+    fn add_kept(&mut self, other: &Self, place: Option<&'static str>) {
+        self.picks_points |= other.picks_points;
+        self.is_joined_to_periods |= other.is_joined_to_periods;
+        let limits_time = other.ends != Ends::ALL || !other.periods.is_empty();
+        self.hidden = self.hidden.or(other.hidden).or(place.filter(|_| limits_time));
+    }
 }
 
 impl Opener {
@@ -57,6 +80,7 @@ impl Opener {
         let within = |input: &LogicalPlan| {
             lower(time.clone(), plan, input).map(|time| self.open(input, &time, bounds)).transpose()
         };
+        let mut range = Range::ALL;
         match plan {
             LogicalPlan::Filter(filter) => {
                 let (input, mut range) = self.open(&filter.input, time, bounds)?;
@@ -65,21 +89,43 @@ impl Opener {
             }
             LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
                 let opened = plan.inputs().into_iter().map(within).collect::<Result<Option<Vec<_>>>>()?;
-                // Branches with ranges of their own are parts of one history.
-                if let Some(opened) = opened.filter(|all| all.iter().all(|it| it.1 == all[0].1)) {
+                let Some(opened) = opened else { return plan_err!("cannot tell where {time} comes from") };
+                if opened.iter().all(|it| it.1 == opened[0].1) {
                     let range = opened[0].1.clone();
                     return Ok((with_inputs(plan, opened.into_iter().map(|it| it.0))?, range));
+                }
+                // Branches whose ranges meet are parts of one history.
+                let is_whole = opened.iter().all(|it| it.1.periods.is_empty())
+                    && are_seamless(&Vec::from_iter(opened.iter().map(|it| &it.1.ends)));
+                for (_, own) in &opened {
+                    range
+                        .add_kept(own, (!is_whole).then_some("that differs between the branches of a UNION"));
                 }
             }
             LogicalPlan::Join(_)
             | LogicalPlan::AsOfJoin(_)
             | LogicalPlan::Sort(_)
-            | LogicalPlan::Distinct(Distinct::All(_)) => {
-                if let Some(side) = side_of(time, plan) {
-                    return self.open_side(plan, side, time, bounds);
+            | LogicalPlan::Distinct(Distinct::All(_))
+                if let Some(side) = side_of(time, plan) =>
+            {
+                return self.open_side(plan, side, time, bounds);
+            }
+            LogicalPlan::Aggregate(by) if let Some(key) = as_key(time, by) => {
+                let (input, range) = self.open(&by.input, key, bounds)?;
+                return Ok((with_inputs(plan, [input].into_iter())?, range));
+            }
+            _ => {
+                plan.inputs()
+                    .into_iter()
+                    .try_for_each(|input| self.look_into(input, plan, time, &mut range))?;
+                if let LogicalPlan::Join(join) = plan
+                    && let Some(condition) = &join.filter
+                {
+                    let mut own = Range::ALL;
+                    self.without_range(condition, time, plan, &mut own)?;
+                    range.add_kept(&own, Some("in the ON of this join"));
                 }
             }
-            _ => {}
         }
         let kind = time.get_type(plan.schema())?;
         let test = |(op, bound): &Bound| match (bound.as_literal(), &kind) {
@@ -88,7 +134,21 @@ impl Opener {
             }
             _ => binary_expr(cast(time.clone(), DataType::Int64), *op, bound.clone()),
         };
-        Ok((filtered(plan.clone(), conjunction(bounds.iter().map(test)))?, Range::ALL))
+        Ok((filtered(plan.clone(), conjunction(bounds.iter().map(test)))?, range))
+    }
+
+    /// Tells `range` of the conditions in an input of `step` that stays as it is.
+    fn look_into(
+        &self,
+        input: &LogicalPlan,
+        step: &LogicalPlan,
+        time: &Expr,
+        range: &mut Range,
+    ) -> Result<()> {
+        if let Some(time) = source(time, step, input) {
+            range.add_kept(&self.open(input, &time, &[])?.1, Some(place(step)));
+        }
+        Ok(())
     }
 
     /// As [`Self::open`], for a step whose input at `side` has `time`.
@@ -102,27 +162,34 @@ impl Opener {
         let mut inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
         let (opened, mut range) = self.open(&inputs[side], time, bounds)?;
         inputs[side] = opened;
-        let LogicalPlan::Join(join) = plan else {
-            return Ok((with_inputs(plan, inputs.into_iter())?, range));
-        };
         let twins = time.try_as_col().map(|column| twins(column, plan)).unwrap_or_default();
-        if join.join_type == JoinType::Inner
+        if let LogicalPlan::Join(join) = plan
             && let Some(twin) = twins.into_iter().find(|twin| inputs[1 - side].schema().has_column(twin))
         {
             let (opened, other) = self.open(&inputs[1 - side], &Expr::Column(twin), bounds)?;
-            inputs[1 - side] = opened;
-            range.ends = range.ends.intersect(other.ends);
-            range.periods.extend(other.periods);
-            range.computed.extend(other.computed);
-            range.picks_points |= other.picks_points;
-            range.is_joined_to_periods |= other.is_joined_to_periods;
+            if needs_match(join.join_type, side) {
+                range.add(other);
+                inputs[1 - side] = opened;
+            } else if other == range {
+                inputs[1 - side] = opened;
+            } else {
+                range.add_kept(&other, Some(place(plan)));
+            }
+        } else if let Some(other) = inputs.get(1 - side) {
+            self.look_into(other, plan, time, &mut range)?;
         }
-        // The condition of an outer join leaves out no row of the side that it keeps.
-        let mut join = join.clone();
-        if matches!((join.join_type, side), (JoinType::Inner, _) | (JoinType::Left, 1) | (JoinType::Right, 0))
-            && let Some(condition) = &join.filter
-        {
-            join.filter = self.without_range(condition, time, plan, &mut range)?;
+        let LogicalPlan::Join(mut join) = plan.clone() else {
+            return Ok((with_inputs(plan, inputs.into_iter())?, range));
+        };
+        if let Some(condition) = &join.filter {
+            let mut own = Range::ALL;
+            let left = self.without_range(condition, time, plan, &mut own)?;
+            if needs_match(join.join_type, side) {
+                join.filter = left;
+                range.add(own);
+            } else {
+                range.add_kept(&Range { picks_points: false, ..own }, Some("in the ON of this join"));
+            }
         }
         Ok((with_inputs(&LogicalPlan::Join(join), inputs.into_iter())?, range))
     }
@@ -137,7 +204,9 @@ impl Opener {
     ) -> Result<Option<Expr>> {
         let mut left = Vec::new();
         for term in split_conjunction(condition).into_iter().flat_map(halves) {
-            if pairs_rows(&term) || !self.take(&by_own_time(&term, time, plan), time, plan, range) {
+            let spelled = spelled_out(&term, time, plan, range);
+            range.is_joined_to_periods |= takes_periods_from_rows(&spelled, time);
+            if pairs_rows(&spelled) || !self.take(&spelled, time, plan, range) {
                 left.push(term);
                 continue;
             }
@@ -163,7 +232,7 @@ impl Opener {
             ends != Ends::ALL && matches!(term, Expr::BinaryExpr(it) if !it.op.is_logic_operator());
         range.computed.extend(ends.computed.iter().flatten().filter(|_| is_bound).cloned());
         // Ranges that are joined by OR are periods within the one that covers them.
-        range.ends = range.ends.clone().intersect(ends);
+        range.ends = range.ends.clone().intersect(ends.clone());
         if is_bound {
             return true;
         }
@@ -171,9 +240,53 @@ impl Opener {
             |key: &TimeKey| key.grid(TimeRange::ALL, self.constants).is_some_and(|it| it.width >= SECOND);
         let period =
             TimeKey::of(term, time, plan.schema()).filter(|it| it.kind == self.kind && is_coarse(it));
-        range.picks_points |= period.is_none();
-        period.map(|period| range.periods.push(period)).is_some()
+        if let Some(period) = period {
+            range.periods.push(period);
+            return true;
+        }
+        let is_limited = |column: &Column| {
+            is_time(column, plan)
+                && (limits(term, column, self.constants) != ends
+                    || TimeKey::of(term, &Expr::Column(column.clone()), plan.schema())
+                        .is_some_and(|it| is_coarse(&it)))
+        };
+        if time.column_refs().into_iter().any(is_limited) {
+            range.hidden = Some(OF_ANOTHER_TIME);
+        }
+        range.picks_points = true;
+        false
     }
+}
+
+/// `term` with `time` in the place of its twins, and with each column that is computed from it written out.
+fn spelled_out(term: &Expr, time: &Expr, plan: &LogicalPlan, range: &mut Range) -> Expr {
+    let term = by_own_time(term, time, plan);
+    let mut spelled = term.clone();
+    for column in term.column_refs().difference(&time.column_refs()).map(|&it| Expr::Column(it.clone())) {
+        match classify(&column, time, plan) {
+            Key::Time(key) if time.get_type(plan.schema()).is_ok_and(|kind| kind == key.kind) => {
+                spelled = replaced(&spelled, &column, &replaced(&key.value, &clock(), time));
+            }
+            Key::Time(_) => range.hidden = Some(OF_ANOTHER_TIME),
+            Key::Unclear if column.try_as_col().is_some_and(|it| is_time(it, plan)) => {
+                range.hidden = Some(OF_ANOTHER_TIME)
+            }
+            Key::Device | Key::Field | Key::Unclear => {}
+        }
+    }
+    spelled
+}
+
+/// The column that `time` is, if `by` groups by it. Leaving out its rows then changes no other group.
+fn as_key<'a>(time: &Expr, by: &'a Aggregate) -> Option<&'a Expr> {
+    let key = by.group_expr.get(by.schema.maybe_index_of_column(time.try_as_col()?)?)?;
+    instant(key, by.input.schema()).try_as_col().map(|_| key)
+}
+
+/// Whether a join leaves out each row of that side which matches none.
+fn needs_match(join: JoinType, side: usize) -> bool {
+    use JoinType::{Inner, Left, LeftSemi, Right, RightSemi};
+    matches!((join, side), (Inner | LeftSemi | RightSemi, _) | (Left, 1) | (Right, 0))
 }
 
 pub(super) fn names(expr: &Expr, time: &Expr) -> bool {
@@ -181,7 +294,7 @@ pub(super) fn names(expr: &Expr, time: &Expr) -> bool {
 }
 
 /// As `t.time = m.time` does.
-fn pairs_rows(term: &Expr) -> bool {
+pub(super) fn pairs_rows(term: &Expr) -> bool {
     matches!(term, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
         if left.try_as_col().is_some() && right.try_as_col().is_some())
 }

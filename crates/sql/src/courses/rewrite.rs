@@ -164,6 +164,13 @@ impl Rewriter {
     }
 
     fn bridge(&self, by: &Aggregate, range: &Range) -> Result<LogicalPlan> {
+        if let Some(place) = range.hidden {
+            return plan_err!(
+                "{0} needs the points on either side of a range, and cannot reach them past a range {place}: put the \
+                 range in the WHERE of the SELECT that calls {0}, on the time that it goes by",
+                self.name()
+            );
+        }
         self.check_steps(by, range)?;
         if range.is_joined_to_periods {
             return plan_err!(

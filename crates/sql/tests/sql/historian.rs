@@ -31,12 +31,82 @@ async fn a_range_is_found_however_it_is_written() {
         format!("(SELECT * FROM m WHERE id = 'a' UNION ALL SELECT * FROM m WHERE id = 'b') WHERE {RANGE}"),
         format!("m JOIN (SELECT id, site FROM asset) USING (id) WHERE {RANGE} AND site = 'x'"),
         format!("m WHERE {RANGE} AND id IN (SELECT id FROM asset)"),
+        format!("(SELECT id, time, sum(kwh) AS kwh, max(state) AS state FROM m WHERE {RANGE} GROUP BY id, time)"),
+        format!("(SELECT *, row_number() OVER (ORDER BY time) FROM m LIMIT 100) WHERE {RANGE}"),
+        format!(
+            "(SELECT x.id, x.time, y.kwh, x.state FROM (FROM m WHERE {RANGE}) x \
+             LEFT JOIN (FROM m WHERE {RANGE}) y ON x.time = y.time)"
+        ).replace("(FROM", "(SELECT * FROM"),
+        format!(
+            "(SELECT * FROM m WHERE time < '2025-03-01T00:02:00Z' \
+             UNION ALL SELECT * FROM m WHERE time >= '2025-03-01T00:02:00Z') WHERE {RANGE}"
+        ),
+        format!("(SELECT *, time AS t FROM m) WHERE {}", RANGE.replace("time", "t")),
+        "(SELECT *, date_part('minute', time) AS n FROM m) WHERE n BETWEEN 1 AND 4 AND time < '2025-03-01T01:00:00Z'".into(),
         "m WHERE time >= (SELECT min(time) FROM m) + interval '1 minute' AND time < '2025-03-01T00:05:00Z'"
             .into(),
         "m WHERE date_part('minute', time) BETWEEN 1 AND 4 AND time < '2025-03-01T01:00:00Z'".into(),
     ] {
         let sql = format!("SELECT id, {BOTH} FROM {source} GROUP BY id ORDER BY id");
         assert_eq!(rows(&database, &sql).await, ["a,240.0,150.0", "b,,240.0"], "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_range_that_cannot_be_lifted_is_refused() {
+    let database = Database::new(PLANT);
+    let part = format!("(SELECT * FROM m WHERE {RANGE})");
+    let minutes =
+        "generate_series(timestamp '2025-03-01', timestamp '2025-03-01T00:05:00', interval '1 minute') g(t)";
+    for (rows, cause) in [
+        (format!("SELECT time, lag(kwh) OVER (ORDER BY time) AS kwh FROM {part}"), "under a window"),
+        (
+            format!("SELECT lag(time) OVER (PARTITION BY id ORDER BY time) AS time, kwh FROM {part} p"),
+            "under a window",
+        ),
+        (format!("SELECT * FROM {part} ORDER BY time LIMIT 10"), "under a LIMIT"),
+        ("SELECT * FROM m WHERE date_part('minute', time) < 3 LIMIT 10".into(), "under a LIMIT"),
+        (
+            format!("SELECT date_bin('1 minute', p.time) AS time, max(kwh) AS kwh FROM {part} p GROUP BY 1"),
+            "under an aggregate",
+        ),
+        (format!("SELECT max(p.time) AS time, kwh FROM {part} p GROUP BY kwh"), "under an aggregate"),
+        (
+            format!(
+                "SELECT date_bin('1 minute', p.time) AS time, increase(kwh) AS kwh FROM {part} p GROUP BY id, 1"
+            ),
+            "a range",
+        ),
+        (format!("SELECT DISTINCT ON (kwh) kwh, time FROM {part}"), "under DISTINCT ON"),
+        (format!("SELECT time, x.kwh FROM {part} x FULL JOIN {part} y USING (time)"), "side of a join"),
+        (format!("SELECT x.time, y.kwh FROM m x LEFT JOIN {part} y ON x.time = y.time"), "side of a join"),
+        (
+            format!("SELECT x.time, y.kwh FROM m x ASOF JOIN {part} y MATCH_CONDITION (x.time >= y.time)"),
+            "side of a join",
+        ),
+        (format!("SELECT p.time + interval '1 hour' AS time, kwh FROM {part} p"), "moved"),
+        (format!("SELECT p.time::timestamp(0) AS time, kwh FROM {part} p"), "moved"),
+        (
+            "SELECT tz(m.time, 'Asia/Kolkata') AS time, kwh FROM m WHERE date_part('minute', m.time) < 3"
+                .into(),
+            "zone",
+        ),
+        (format!("SELECT * FROM {part} UNION ALL SELECT * FROM m WHERE id = 'none'"), "UNION"),
+        (format!("SELECT * FROM m JOIN {minutes} ON date_bin('1 minute', time) = t"), "from a join"),
+        (
+            format!(
+                "SELECT * FROM (SELECT *, date_bin('1 minute', time) AS b FROM m) JOIN {minutes} ON b = t"
+            ),
+            "from a join",
+        ),
+        (
+            format!("SELECT * FROM m WHERE date_bin('1 minute', time) IN (SELECT t FROM {minutes})"),
+            "from a join",
+        ),
+        ("SELECT * FROM m WHERE EXISTS (SELECT 1 FROM asset a WHERE m.time > a.time)".into(), "from a join"),
+    ] {
+        let message = database.refusal(&format!("SELECT increase(kwh) FROM ({rows})")).await;
+        assert!(message.contains(cause), "{rows}: {message}");
     }
 }
 
