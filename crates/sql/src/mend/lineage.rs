@@ -9,6 +9,8 @@ use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use windlass_base::HashSet;
 
+use super::bound::marked;
+use super::unsigned::holds_decimals;
 use super::{input_schema, type_of};
 
 /// One way in which values come about.
@@ -18,7 +20,7 @@ pub(super) struct Origin<'a> {
     pub holds: fn(&DataType) -> bool,
     /// Whether an expression of such a type is one, or `None` if that depends on its operands.
     pub makes: fn(&Expr, &DFSchema) -> Option<bool>,
-    /// The same for a column that is not followed: of an outer row, of a recursive query or of `unnest`.
+    /// The same for a column that is not followed: of an outer row or of a recursive query.
     pub presumes: &'a dyn Fn(&Column, &Field) -> bool,
 }
 
@@ -64,7 +66,6 @@ impl Origin<'_> {
         let is_such = |index: usize, column: &Column| {
             let call =
                 |calls: &[Expr]| (index + calls.len()).checked_sub(width).map(|at| computed(&calls[at]));
-            let presumed = || (self.presumes)(column, plan.schema().field(index));
             match plan {
                 LogicalPlan::Projection(select) => computed(&select.expr[index]),
                 LogicalPlan::Distinct(Distinct::On(on)) => computed(&on.select_expr[index]),
@@ -79,15 +80,26 @@ impl Origin<'_> {
                     })
                 }
                 LogicalPlan::Values(rows) => {
-                    presumed() || rows.values.iter().any(|row| computed(&row[index]))
+                    rows.values.iter().filter_map(|row| as_written(&row[index])).any(computed)
                 }
-                LogicalPlan::Unnest(_) => presumed() || passed_on(column),
-                _ if inputs.is_empty() => presumed(),
+                LogicalPlan::Unnest(unnest) => {
+                    passed_on(&schema.qualified_field(unnest.dependency_indices[index]).into())
+                }
+                _ if inputs.is_empty() => (self.presumes)(column, plan.schema().field(index)),
                 _ => passed_on(column),
             }
         };
         let columns = plan.schema().columns().into_iter().enumerate();
         columns.filter(|(index, column)| is_such(*index, column)).map(|(_, column)| column).collect()
+    }
+}
+
+/// A cell of `VALUES` before the planner made it a decimal like the rest of its column, unless it is a bare NULL.
+fn as_written(cell: &Expr) -> Option<&Expr> {
+    match cell {
+        Expr::Cast(it) if holds_decimals(it.field.data_type()) && marked(cell).is_none() => Some(&it.expr),
+        Expr::Literal(value, _) if value.is_null() => None,
+        _ => Some(cell),
     }
 }
 

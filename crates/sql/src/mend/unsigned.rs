@@ -145,7 +145,7 @@ pub(super) const ASKED: Origin = Origin {
     presumes: &|_, field| !is_marked(field),
 };
 
-fn holds_decimals(kind: &DataType) -> bool {
+pub(super) fn holds_decimals(kind: &DataType) -> bool {
     match kind {
         DataType::Struct(fields) => fields.iter().any(|field| holds_decimals(field.data_type())),
         DataType::List(item)

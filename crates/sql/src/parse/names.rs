@@ -404,7 +404,8 @@ pub(super) fn name_casts_in_values(body: &mut SetExpr) {
             [left, right].into_iter().for_each(|it| name_casts_in_values(it))
         }
         SetExpr::Values(rows) => own_exprs(rows, |expr| {
-            if matches!(expr, Expr::Cast { data_type: DataType::Decimal(_) | DataType::Numeric(_), .. }) {
+            let holds_decimals = |kind: String| kind.contains("DECIMAL") || kind.contains("NUMERIC");
+            if matches!(expr, Expr::Cast { data_type, .. } if holds_decimals(data_type.to_string())) {
                 name_cast(expr);
             }
         }),

@@ -9,6 +9,8 @@ async fn unsigned_and_signed_integers_together_are_integers() {
         ("SELECT ifnull(u, 0), ifnull(u, 0) / 4, u / -n FROM t ORDER BY time", "10,2,-3 123456789,30864197,-30864197 0,0,"),
         ("SELECT u / 1, (u - 1) / 2 / 1, u % 10 FROM big", "18446744073709551615,9223372036854775807,5"),
         ("SELECT u / 0 FROM t", "!zero"),
+        ("SELECT column1 / 2 FROM (VALUES (18446744073709551615), (-3))", "9223372036854775807 -1"),
+        ("SELECT unnest([u, n]) / 4 FROM t WHERE id = 'a'", "2 0"),
         ("SELECT x / 4 FROM (SELECT sum(u + 1) AS x FROM t WHERE id = 'a') q", "2"),
         ("SELECT x / 4 FROM (SELECT sum(CAST(u AS DECIMAL(20)) + 1) AS x FROM t WHERE id = 'a') q", "2.7500"),
         ("SELECT x / 4 FROM (SELECT u AS x FROM t WHERE id = 'a' UNION ALL SELECT 7) ORDER BY 1", "1 2"),
