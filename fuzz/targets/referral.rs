@@ -3,7 +3,7 @@
 
 #[path = "../../crates/ingest/src/gzip.rs"]
 mod gzip;
-#[path = "../../crates/server/src/referral/message.rs"]
+#[path = "../../crates/door/src/referral/message.rs"]
 mod message;
 #[path = "../../crates/ingest/src/refer/text.rs"]
 mod text;

@@ -18,9 +18,10 @@ use bytesize::ByteSize;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use windlass_base::Env;
+use windlass_door::{Door, Tokens};
 use windlass_node::{Node, NodeConfig};
 use windlass_peer::{Network, Service, TcpConfig, TcpNetwork};
-use windlass_server::{Config, Listener, Server, Tokens};
+use windlass_server::{Config, Listener, Server};
 use windlass_sql::{Engine, Limits};
 use windlass_tls::{Certificates, MIN_SECRET_BYTES};
 
@@ -107,14 +108,13 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     network.serve(&env, Service::Queries, Arc::new(move |ask: Bytes| std::future::ready(asked.report(&ask))));
     let memory_limit = memory.total.as_u64() as usize;
     let config = Config {
-        tokens,
         version: VERSION.into(),
-        request_memory_bytes: memory.requests,
         memory_limit,
         query_time: limits.time,
         older_nodes: Arc::new(upgrade::older_nodes::AtTheirUrls::new(node.clone(), access)),
     };
-    let server = Server::new(&env, node.clone(), network, engine, config);
+    let door = Door::open(&env, node.clone(), network, engine, tokens, memory.requests);
+    let server = Server::new(door, config);
     tokio::select! {
         () = server.run(listener, stop) => Ok(()),
         () = hurry => Ok(()),

@@ -1,40 +1,16 @@
-//! Finding the token in a request, however the client sends it, and the operator's tokens.
+//! Finding the token in a request, however the client sends it.
 
 use std::borrow::Cow;
 
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, header};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::Deserialize;
-use subtle::ConstantTimeEq;
+use windlass_door::{Caller, Confirm, Door};
 
-/// Long enough that it cannot be guessed over a network, if it is random.
-const MIN_TOKEN_BYTES: usize = 16;
-
-/// The operator's tokens. They come from the node's settings and never from the catalog, so they are valid
-/// from a node's first request, and during a store outage. Two are set while one replaces the other.
-pub struct Tokens(Vec<String>);
-
-impl Tokens {
-    pub fn new(tokens: Vec<String>) -> anyhow::Result<Self> {
-        let usable = |token: &String| {
-            token.len() >= MIN_TOKEN_BYTES && token.bytes().all(|byte| byte.is_ascii_graphic())
-        };
-        anyhow::ensure!(
-            !tokens.is_empty() && tokens.iter().all(usable),
-            "a token needs at least {MIN_TOKEN_BYTES} ASCII characters and no spaces; make one with `openssl rand -hex 24`"
-        );
-        Ok(Self(tokens))
-    }
-
-    pub(crate) fn contains(&self, presented: &[u8]) -> bool {
-        self.0.iter().any(|token| token.as_bytes().ct_eq(presented).into())
-    }
-}
-
-/// What may be the token in `presented`. Clients of InfluxDB 2 that are set up for 1.8 send `USER:PASSWORD`.
-pub(crate) fn readings(presented: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::once(presented).chain(presented.splitn(2, |byte| *byte == b':').skip(1))
+pub(crate) async fn identify(door: &Door, head: &Parts, confirm: Confirm) -> windlass_door::Result<Caller> {
+    door.identify(presented(&head.headers, &head.uri).as_deref(), confirm).await
 }
 
 pub(crate) fn presented<'a>(headers: &'a HeaderMap, uri: &Uri) -> Option<Cow<'a, [u8]>> {
@@ -66,6 +42,8 @@ fn from_v1_parameter(uri: &Uri) -> Option<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use windlass_door::Tokens;
+
     use super::*;
 
     const TOKEN: &str = "0123456789:abcdef";
@@ -76,8 +54,7 @@ mod tests {
             headers.insert(header::AUTHORIZATION, authorization.parse().unwrap());
         }
         let tokens = Tokens::new(vec!["the-token-being-retired".into(), TOKEN.into()]).unwrap();
-        presented(&headers, &uri.parse().unwrap())
-            .is_some_and(|token| readings(&token).any(|it| tokens.contains(it)))
+        presented(&headers, &uri.parse().unwrap()).is_some_and(|token| tokens.contains(&token))
     }
 
     #[test]

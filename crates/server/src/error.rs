@@ -1,7 +1,4 @@
-//! Refusals, with the status that makes each client do the right thing.
-//!
-//! Telegraf drops a batch on any 4xx and resends it on any 5xx. So 4xx is only for what can never succeed,
-//! and whatever time may cure is a 503.
+//! Refusals as HTTP responses.
 
 use std::fmt::Display;
 
@@ -9,9 +6,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
-
-/// Failovers and restarts take up to about this many seconds.
-const RETRY_WITHIN: u64 = 2;
+use windlass_door::Error;
 
 #[derive(Debug)]
 pub(crate) struct ApiError {
@@ -19,37 +14,42 @@ pub(crate) struct ApiError {
     pub message: String,
     /// Further keys of the body, such as the refused lines.
     pub details: Vec<(&'static str, Value)>,
-    /// `Retry-After` is drawn from 1 to this, so that clients who failed together do not come back together.
+    /// `Retry-After` is drawn from 1 to this.
     pub retry_within: u64,
 }
 
 pub(crate) type ApiResult<T = Response> = Result<T, ApiError>;
 
+impl<E: Into<Error>> From<E> for ApiError {
+    fn from(error: E) -> Self {
+        let Error { status, message, retry_within } = error.into();
+        Self { status, message, details: Vec::new(), retry_within }
+    }
+}
+
 impl ApiError {
     pub fn new(status: StatusCode, message: impl Display) -> Self {
-        Self { status, message: message.to_string(), details: Vec::new(), retry_within: RETRY_WITHIN }
+        Error::new(status, message).into()
     }
 
     pub fn invalid(message: impl Display) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, message)
+        Error::invalid(message).into()
     }
 
     pub fn not_found(message: impl Display) -> Self {
-        Self::new(StatusCode::NOT_FOUND, message)
+        Error::not_found(message).into()
     }
 
     pub fn conflict(message: impl Display) -> Self {
-        Self::new(StatusCode::CONFLICT, message)
+        Error::conflict(message).into()
     }
 
-    /// Nothing of the request took effect, or ever will.
     pub fn unavailable(message: impl Display) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
+        Error::unavailable(message).into()
     }
 
-    /// The request may have taken effect, or may yet.
     pub fn unknown_outcome(message: impl Display) -> Self {
-        Self::new(StatusCode::GATEWAY_TIMEOUT, message)
+        Error::unknown_outcome(message).into()
     }
 
     /// The body that clients of InfluxDB 2 parse.
@@ -82,22 +82,5 @@ impl ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         self.respond(json!({"error": self.message}))
-    }
-}
-
-impl From<windlass_sql::Error> for ApiError {
-    fn from(error: windlass_sql::Error) -> Self {
-        Self::new(StatusCode::from_u16(error.status()).expect("the engine gives real statuses"), error)
-    }
-}
-
-/// For refusals of access, and failures to decide on it.
-impl From<ApiError> for windlass_sql::Error {
-    fn from(error: ApiError) -> Self {
-        match error.status {
-            StatusCode::UNAUTHORIZED => Self::Unauthenticated(error.message),
-            StatusCode::FORBIDDEN => Self::Denied(error.message),
-            _ => Self::Unavailable(error.message),
-        }
     }
 }

@@ -11,6 +11,7 @@ use hyper::{Request, Version};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
+use windlass_door::slots::{Occupant, Order, Wait};
 
 use super::secure::Session;
 use super::socket::{Peer, Stream};
@@ -20,23 +21,6 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const PROBE_POLL: Duration = Duration::from_millis(5);
 /// Such a client closes its side right after its request. One that does so later than this has left.
 const HALF_CLOSE_WITHIN: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Order {
-    /// Take no more requests.
-    Finish,
-    Close,
-}
-
-/// How a connection is keeping the node waiting. Those that it does least harm to close come first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Wait {
-    /// It has never sent a whole request head.
-    Silent,
-    BetweenRequests,
-    /// It has yet to send a body, or to take an answer.
-    Slow,
-}
 
 pub(crate) struct Connection {
     pub client: SocketAddr,
@@ -99,24 +83,6 @@ impl Connection {
     /// Call this once for each request that had a body.
     pub fn body_ended(&self) {
         self.state.lock().arriving -= 1;
-    }
-
-    /// What the node is waiting for from this client, and since when.
-    pub(super) fn wait(&self) -> Option<(Wait, Instant)> {
-        let blocked_since = self.stream.lock().blocked_since;
-        let state = self.state.lock();
-        match (blocked_since, state.version) {
-            (Some(since), _) => Some((Wait::Slow, since)),
-            (None, None) => Some((Wait::Silent, state.since)),
-            _ if state.requests == 0 => Some((Wait::BetweenRequests, state.since)),
-            _ => (state.arriving == state.requests).then_some((Wait::Slow, state.since)),
-        }
-    }
-
-    pub(super) fn order(&self, order: Order) {
-        let mut state = self.state.lock();
-        state.order = state.order.max(Some(order));
-        state.task.wake_by_ref();
     }
 
     pub(super) fn take_order(&self, context: &Context<'_>) -> Option<Order> {
@@ -187,6 +153,25 @@ impl Connection {
         let is_blocked = self.stream.lock().blocked_since.is_some();
         !is_blocked
             && self.tls().map_or_else(|| self.stream.lock().send_ahead(), |tls| tls.lock().send_ahead())
+    }
+}
+
+impl Occupant for Connection {
+    fn wait(&self) -> Option<(Wait, Instant)> {
+        let blocked_since = self.stream.lock().blocked_since;
+        let state = self.state.lock();
+        match (blocked_since, state.version) {
+            (Some(since), _) => Some((Wait::Slow, since)),
+            (None, None) => Some((Wait::Silent, state.since)),
+            _ if state.requests == 0 => Some((Wait::BetweenRequests, state.since)),
+            _ => (state.arriving == state.requests).then_some((Wait::Slow, state.since)),
+        }
+    }
+
+    fn order(&self, order: Order) {
+        let mut state = self.state.lock();
+        state.order = state.order.max(Some(order));
+        state.task.wake_by_ref();
     }
 }
 

@@ -2,7 +2,6 @@
 
 mod connection;
 mod secure;
-mod slots;
 mod socket;
 
 use std::convert::Infallible;
@@ -27,17 +26,14 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use windlass_base::Env;
+use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Order, Slots};
 
-use self::connection::Order;
 pub(crate) use self::connection::{Connection, Exchange};
 use self::secure::Secure;
-pub(crate) use self::slots::Slots;
 use self::socket::Socket;
 use crate::routes::Routes;
 
 const BACKLOG: u32 = 4096;
-/// Also the limit on a request's headers.
-const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 /// About what a new connection and its first request cost. A thousand clients that connect at once take equal turns
 /// with the node's other work. Turns of a fixed number would leave them in the kernel for seconds when that is busy.
 const ACCEPT_TAKES: Duration = Duration::from_micros(300);
@@ -77,6 +73,7 @@ impl Listener {
     pub(crate) async fn accept(self, env: &Env, slots: &Slots, routes: Routes) -> Infallible {
         let mut http = Builder::new(Tasks(env.clone()));
         // `Connection::hung_up` tells a client that has gone from one that has only finished sending.
+        // The buffer's size is also the limit on a request's headers.
         http.http1().half_close(true).max_buf_size(CONNECTION_BUFFER_BYTES);
         let port = Arc::new(Port { http, tls: self.tls, routes });
         let mut turn_left = Duration::ZERO;
@@ -84,9 +81,11 @@ impl Listener {
             slots.make_room().await;
             match self.socket.accept().await {
                 Ok((stream, client)) => {
-                    let (port, slot) = (port.clone(), slots.take(Connection::new(stream, client)));
+                    let connection = Connection::new(stream, client);
+                    let (port, slot) = (port.clone(), slots.take(connection.clone()));
                     Tasks::spawn(env, async move {
-                        if let Err(error) = port.converse(&slot.connection).await {
+                        let _slot = slot;
+                        if let Err(error) = port.converse(&connection).await {
                             tracing::debug!(%client, %error, "a connection failed");
                         }
                     });

@@ -1,17 +1,17 @@
 //! `/api/cluster`, and the chores that an operator can ask of one node.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
 use tokio::time::timeout;
 use windlass_blob::last_inherited;
 use windlass_catalog::{Catalog, Departure};
+use windlass_door::{Caller, timestamp};
 use windlass_node::Session;
 
 use super::{Shared, upgrade};
 use crate::Server;
-use crate::access::Caller;
 use crate::api::{AbsentView, ClusterView, NodeView};
 use crate::error::{ApiError, ApiResult};
 
@@ -22,8 +22,8 @@ pub(super) async fn view(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
 ) -> ApiResult<Json<ClusterView>> {
-    let session = server.session().await?;
-    let read = || last_inherited(server.node.bucket(), session.log.current().cluster());
+    let session = server.door.session().await?;
+    let read = || last_inherited(server.door.node.bucket(), session.log.current().cluster());
     let (fresh, inherited) = tokio::join!(
         timeout(FRESH_PATIENCE, session.log.fresh()),
         timeout(FRESH_PATIENCE, server.last_inherited.get_or_try_init(read))
@@ -85,22 +85,18 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
     }
 }
 
-pub(super) fn timestamp(nanos: i64) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_nanos(nanos.max(0) as u64)).to_string()
-}
-
 pub(super) async fn flush(State(server): Shared) -> ApiResult<()> {
-    let session = server.session().await?;
+    let session = server.door.session().await?;
     session.shards.scrub();
     session.shards.flush_all().await;
     Ok(())
 }
 
 pub(super) async fn confirm_clock(State(server): Shared) -> ApiResult<()> {
-    let clock = server.session().await?.shards.clock();
+    let clock = server.door.session().await?.shards.clock();
     super::configure::retention::confirmed(clock.confirm()).await
 }
 
 pub(super) async fn compact(State(server): Shared) -> ApiResult<()> {
-    server.session().await?.shards.compact_all().await.map_err(ApiError::unavailable)
+    server.door.session().await?.shards.compact_all().await.map_err(ApiError::unavailable)
 }

@@ -16,14 +16,13 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use windlass_base::ColumnKind;
+use windlass_door::{Caller, Reading};
 use windlass_sql::{Answer, Ask, Encoder, Format, Report};
 
 use super::Shared;
 use super::input::Document;
 use crate::Server;
-use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
-use crate::reading::Reading;
 
 /// Nothing inline and nothing from elsewhere may run. Other nodes are only asked for data.
 const POLICY: &str =
@@ -100,13 +99,13 @@ pub(super) async fn activity(State(server): Shared) -> ApiResult<Json<Report>> {
         super::queries::ask(&server, Ask::Queries),
         super::queries::ask(&server, Ask::Usage { by_id: true })
     )?;
-    queries.usage = usage.named(&server.session().await?.log.current()).usage;
+    queries.usage = usage.named(&server.door.session().await?.log.current()).usage;
     Ok(Json(queries))
 }
 
 /// The bundled store's own table of its processes, or null for any other store.
 pub(super) async fn store(State(server): Shared) -> ApiResult<Json<Value>> {
-    let bucket = server.node.bucket();
+    let bucket = server.door.node.bucket();
     if bucket.kind() != windlass_blob::StoreKind::Bundled {
         return Ok(Json(json!({"status": null})));
     }
@@ -142,9 +141,9 @@ pub(super) async fn query(
     address: Option<Extension<std::net::SocketAddr>>,
     Document(Query { db, q }): Document<Query>,
 ) -> ApiResult {
-    let reading = Reading { server: server.clone(), caller, address: address.map(|address| address.0) };
+    let reading = Reading { door: server.door.clone(), caller, address: address.map(|address| address.0) };
     let request = windlass_sql::Request { database: db, sql: q, ..Default::default() };
-    let answer = server.engine.query(&reading, request).await?;
+    let answer = server.door.engine.query(&reading, request).await?;
     let mut sheet = Encoder::new(Format::Spreadsheet, &answer)?;
     let column = |field: &FieldRef| {
         let is_field = answer.kind_of(field).is_some_and(|kind| kind != ColumnKind::Tag);
@@ -159,10 +158,10 @@ pub(super) async fn query(
         let memory = quota.clone();
         let added;
         (added, page, sheet) =
-            server.env.compute(move || (memory.run(|| page.add(&batch, &mut sheet)), page, sheet)).await;
+            server.door.env.compute(move || (memory.run(|| page.add(&batch, &mut sheet)), page, sheet)).await;
         added.map_err(windlass_sql::Error::from)??;
     }
-    Ok(server.env.compute(move || Json(page).into_response()).await)
+    Ok(server.door.env.compute(move || Json(page).into_response()).await)
 }
 
 fn kind(data_type: &DataType) -> &'static str {

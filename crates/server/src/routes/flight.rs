@@ -11,11 +11,10 @@ use futures::StreamExt;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 use windlass_base::Budget;
+use windlass_door::{Confirm, Kind, Reading};
 
 use super::Shared;
-use crate::access::{Caller, Confirm};
-use crate::reading::Reading;
-use crate::traffic::Kind;
+use crate::auth::identify;
 
 /// All the messages of one call. It has room for the longest query, escaped as JSON.
 const MAX_BODY_BYTES: usize = 4 << 20;
@@ -23,7 +22,7 @@ const MAX_BODY_BYTES: usize = 4 << 20;
 /// Checks the token, and counts each `DoGet` as a query.
 pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     let (started, (head, body)) = (Instant::now(), request.into_parts());
-    let caller = match Caller::identify(&server, &head, Confirm::Now).await {
+    let caller = match identify(&server.door, &head, Confirm::Now).await {
         Ok(caller) => caller,
         Err(refusal) if refusal.status.is_server_error() => {
             return Status::unavailable(refusal.message).into_http();
@@ -32,11 +31,12 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     };
     let is_query = head.uri.path().ends_with("/DoGet");
     let service = windlass_flight::service(
-        server.engine.clone(),
-        Arc::new(Reading { server: server.clone(), caller, address: head.extensions.get().copied() }),
+        server.door.engine.clone(),
+        Arc::new(Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() }),
         Some(server.older_nodes.clone()),
     );
-    let Ok(response) = service.oneshot(Request::from_parts(head, charged(body, &server.bodies.budget))).await;
+    let Ok(response) =
+        service.oneshot(Request::from_parts(head, charged(body, &server.door.bodies.budget))).await;
     if is_query {
         let status = match Status::from_header_map(response.headers()).map(|status| status.code()) {
             None | Some(Code::Ok) => StatusCode::OK,
@@ -47,7 +47,7 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
             Some(Code::Internal) => StatusCode::INTERNAL_SERVER_ERROR,
             Some(_) => StatusCode::BAD_REQUEST,
         };
-        server.traffic.answered(Kind::Query, status, started.elapsed());
+        server.door.traffic.answered(Kind::Query, status, started.elapsed());
     }
     response.map(Body::new)
 }

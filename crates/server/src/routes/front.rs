@@ -10,13 +10,13 @@ use axum::http::{HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::Response;
 use hyper::body::{Frame, Incoming};
 use tower::ServiceExt;
+use windlass_door::Meter;
 
 use super::write::Api;
 use super::{query, write};
 use crate::Server;
 use crate::body::Sent;
 use crate::listener::Exchange;
-use crate::meter::Meter;
 
 #[derive(Clone)]
 pub(crate) struct Routes(Arc<(Arc<Server>, Router)>);
@@ -33,13 +33,13 @@ impl Routes {
     ) -> impl Future<Output = Response> + use<> {
         let routes = self.0.clone();
         let (mut head, body) = request.into_parts();
-        let body = Sent::new(&routes.0.env, &head.headers, body, &exchange.connection);
+        let body = Sent::new(&routes.0.door.env, &head.headers, body, &exchange.connection);
         // Boxed, because a connection would otherwise keep the room for it while it is idle.
         Box::pin(async move {
             let (server, router) = &*routes;
             let meter = Meter::default();
             let mut response = if let Some(api) = Api::of(&head) {
-                meter.run(pin!(write::respond(server, api, &head, body, &exchange, &meter))).await
+                meter.run(pin!(write::respond(&server.door, api, &head, body, &exchange, &meter))).await
             } else {
                 head.extensions.insert(exchange.connection.client);
                 let is_sql =
@@ -61,7 +61,9 @@ impl Routes {
             }
             // Moves clients off their kept-alive connections while that is harmless. Closing an idle connection
             // later would race with its next request.
-            if (server.is_draining() || server.slots.are_scarce()) && exchange.version < Version::HTTP_2 {
+            if (server.door.is_draining() || server.door.slots.are_scarce())
+                && exchange.version < Version::HTTP_2
+            {
                 response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
             if response.body().size_hint().exact().is_some() {

@@ -5,13 +5,13 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::Value;
 use windlass_catalog::{Catalog, Change, Hold, MAX_HOLDS, MAX_NAME_BYTES};
+use windlass_door::{Caller, commit, commit_unsigned, timestamp};
 use windlass_node::Session;
 use windlass_roll::{Phase, Roll};
 
 use super::input::{Document, Parameters};
-use super::{Shared, cluster, commit};
+use super::{Shared, cluster};
 use crate::Server;
-use crate::access::Caller;
 use crate::api::{ClusterView, HoldView, RollView};
 use crate::error::{ApiError, ApiResult};
 
@@ -33,7 +33,7 @@ pub(super) struct Follows {
 
 fn new_hold(server: &Server, caller: &Caller, name: &str, reason: &str) -> Change {
     let owner = if let Caller::Scoped(token) = caller { &token.name } else { "the operator" };
-    Hold::new(name, owner, reason, server.env.wall_nanos() / 1_000_000_000).put()
+    Hold::new(name, owner, reason, server.door.env.wall_nanos() / 1_000_000_000).put()
 }
 
 fn stored_roll(catalog: &Catalog) -> Option<Roll> {
@@ -68,7 +68,7 @@ pub(super) async fn put(
     if reason.len() > MAX_REASON_BYTES || reason.contains(char::is_control) {
         return Err(ApiError::invalid(format!("a reason is one line of at most {MAX_REASON_BYTES} bytes")));
     }
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     if catalog.holds().filter(|hold| hold.name != name).count() >= MAX_HOLDS {
         return Err(ApiError::invalid(format!("there may be at most {MAX_HOLDS} holds")));
     }
@@ -81,7 +81,7 @@ pub(super) async fn end(
     State(server): Shared,
     Parameters(Named { name, .. }): Parameters<Named>,
 ) -> ApiResult<Json<ClusterView>> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let mut changes = Vec::from_iter(catalog.hold_named(&name).map(|_| Hold::end(&name)));
     // A roll back has no hold, but is abandoned in the same way.
     let is_rolling_back = stored_roll(&catalog).is_some_and(|roll| roll.phase == Phase::RollingBack);
@@ -97,7 +97,7 @@ pub(super) async fn end(
 }
 
 pub(super) async fn roll(State(server): Shared) -> ApiResult<Json<Option<Value>>> {
-    let (_, catalog) = server.fresh().await?;
+    let (_, catalog) = server.door.fresh().await?;
     Ok(Json(catalog.roll().and_then(|json| serde_json::from_slice(json).ok())))
 }
 
@@ -111,7 +111,7 @@ pub(super) async fn save_roll(
     Document(body): Document<Value>,
 ) -> ApiResult<()> {
     let roll = Roll::deserialize(&body).map_err(ApiError::invalid)?;
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let stored = stored_roll(&catalog);
     let driver = stored.as_ref().map_or("", |it| &it.driver);
     if driver != follows && driver != roll.driver {
@@ -134,9 +134,9 @@ pub(super) async fn save_roll(
     }
     changes.extend(restore_unnamed(&catalog));
     match is_news {
-        true => commit(&session, changes).await.map(drop),
+        true => Ok(commit(&session, changes).await.map(drop)?),
         // Mere progress is kept out of the audit trail.
-        false => super::commit_unsigned(&session, changes).await.map(drop),
+        false => Ok(commit_unsigned(&session, changes).await.map(drop)?),
     }
 }
 
@@ -145,7 +145,7 @@ pub(super) fn describe_holds(catalog: &Catalog) -> Vec<HoldView> {
         name,
         owner,
         reason,
-        since: cluster::timestamp(since.saturating_mul(1_000_000_000)),
+        since: timestamp(since.saturating_mul(1_000_000_000)),
     };
     catalog.holds().map(view).collect()
 }

@@ -10,6 +10,7 @@ use axum::middleware::Next;
 use bytes::Bytes;
 use percent_encoding::percent_decode;
 use serde::de::DeserializeOwned;
+use windlass_door::body::Limits;
 
 use super::Shared;
 use crate::error::{ApiError, ApiResult};
@@ -78,6 +79,6 @@ pub(super) fn form<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, String> {
 
 pub(super) async fn small_body(server: &Server, request: Request) -> ApiResult<Bytes> {
     let (head, body) = request.into_parts();
-    let limits = body::Limits { max_bytes: MAX_DOCUMENT_BYTES, budget: server.bodies.budget.clone() };
-    limits.read(&head.headers, body).await
+    let limits = Limits { max_bytes: MAX_DOCUMENT_BYTES, budget: server.door.bodies.budget.clone() };
+    Ok(limits.read(body::is_gzipped(&head.headers)?, body).await?)
 }

@@ -1,6 +1,5 @@
 //! Which path does what.
 
-mod audit;
 mod cluster;
 mod configure;
 mod console;
@@ -24,12 +23,12 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::routing::{get, post};
+use windlass_door::{Confirm, on_behalf_of};
 
 pub(crate) use self::front::Routes;
 pub(crate) use self::links::Links;
-use self::order::{commit, commit_unsigned};
 use crate::Server;
-use crate::access::{Caller, Confirm};
+use crate::auth::identify;
 use crate::error::{ApiError, ApiResult};
 
 type Shared = State<Arc<Server>>;
@@ -83,13 +82,13 @@ fn router(server: Arc<Server>) -> Router {
 
 async fn admit(State((server, need)): State<(Arc<Server>, Need)>, request: Request, next: Next) -> ApiResult {
     let (mut head, body) = request.into_parts();
-    let caller = Caller::identify(&server, &head, Confirm::Now).await?;
+    let caller = identify(&server.door, &head, Confirm::Now).await?;
     if need == Need::Operator {
         caller.check_operator()?;
     }
     head.extensions.insert(caller.clone());
     let address = head.extensions.get().copied();
-    Ok(audit::on_behalf_of(&server, &caller, address, next.run(Request::from_parts(head, body))).await)
+    Ok(on_behalf_of(&server.door, &caller, address, next.run(Request::from_parts(head, body))).await)
 }
 
 async fn unknown_path(State(server): Shared, request: Request) -> ApiError {

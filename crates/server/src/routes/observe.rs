@@ -28,11 +28,11 @@ pub(super) async fn health(State(server): Shared, headers: HeaderMap) -> Respons
 }
 
 pub(super) async fn ready(State(server): Shared) -> ApiResult<&'static str> {
-    if server.is_draining() {
+    if server.door.is_draining() {
         Err(ApiError::unavailable("draining"))
-    } else if server.node.is_ready() {
+    } else if server.door.node.is_ready() {
         Ok("OK")
-    } else if server.node.session().is_some() {
+    } else if server.door.node.session().is_some() {
         Err(ApiError::unavailable("the store is not answering"))
     } else {
         Err(ApiError::unavailable("not a member of the cluster yet"))
@@ -50,22 +50,19 @@ pub(super) async fn ping(State(server): Shared, headers: HeaderMap) -> Response 
 }
 
 pub(super) async fn metrics(State(server): Shared) -> Response {
-    let metrics = server.env.metrics();
+    let metrics = server.door.env.metrics();
     let set = |name, help, value: usize| metrics.gauge(name, help).set(value as i64);
-    set("ready", "Whether the node should get traffic", server.node.is_ready().into());
+    set("ready", "Whether the node should get traffic", server.door.node.is_ready().into());
     set("resident_bytes", "Memory that the process holds", process::resident_bytes() as usize);
-    set("http_connections", "Open connections from clients", server.slots.open());
-    set("request_bytes", "Memory reserved for requests in progress", server.bodies.budget.used());
-    set("request_limit_bytes", "The most that requests may reserve", server.bodies.budget.limit());
     let build = [("version", server.version.clone()), ("level", SUPPORTED_LEVEL.0.to_string())];
     metrics
         .metric("build_info", "The release that runs here", Family::<_, Gauge>::default)
         .get_or_create(&build)
         .set(1);
-    server.admission.publish(metrics);
+    server.door.publish_metrics();
     let cpu = metrics.metric("cpu_seconds", "User and system time", Counter::<f64, AtomicU64>::default);
     cpu.inner().store(process::cpu_seconds().to_bits(), std::sync::atomic::Ordering::Relaxed);
-    if let Some(session) = server.node.session() {
+    if let Some(session) = server.door.node.session() {
         let catalog = session.log.current();
         let own = catalog.member(session.incarnation);
         set("members", "Nodes in the cluster", catalog.members().len());
@@ -96,8 +93,8 @@ pub(super) async fn traffic(
     State(server): Shared,
     Parameters(Since { since }): Parameters<Since>,
 ) -> Json<Value> {
-    let (now, started) = (server.traffic.now(), server.traffic.started);
-    let seconds = server.traffic.seconds(since..now);
+    let (now, started) = (server.door.traffic.now(), server.door.traffic.started);
+    let seconds = server.door.traffic.seconds(since..now);
     Json(
         json!({"now": now, "started": started, "resident_bytes": process::resident_bytes(), "seconds": seconds}),
     )

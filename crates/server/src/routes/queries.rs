@@ -9,7 +9,7 @@ use crate::Server;
 use crate::error::{ApiError, ApiResult};
 
 pub(super) async fn ask(server: &Server, ask: Ask) -> ApiResult<Report> {
-    Ok(Report::of_all(server.session().await?.reader.ask_every_node(ask.encode()).await))
+    Ok(Report::of_all(server.door.session().await?.reader.ask_every_node(ask.encode()).await))
 }
 
 pub(super) async fn list(State(server): Shared) -> ApiResult<Json<Report>> {

@@ -9,15 +9,14 @@ use axum::http::{HeaderMap, Method, header};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use serde::Deserialize;
+use windlass_door::{Confirm, Kind, Reading};
 use windlass_influxql::InfluxQl;
 use windlass_sql::{Format, Params};
 
 use super::input::{Document, parameters};
-use crate::access::{Caller, Confirm};
+use crate::Server;
+use crate::auth::identify;
 use crate::error::ApiResult;
-use crate::reading::Reading;
-use crate::traffic::Kind;
-use crate::{Server, referral};
 
 pub(super) const PATH: &str = "/api/v3/query_sql";
 
@@ -47,39 +46,36 @@ pub(super) async fn influxql(State(server): super::Shared, request: Request) -> 
 async fn run(server: Arc<Server>, request: Request, language: Language) -> Response {
     let started = Instant::now();
     let response = identify_and_answer(server.clone(), request, language).await.into_response();
-    server.traffic.answered(Kind::Query, response.status(), started.elapsed());
+    server.door.traffic.answered(Kind::Query, response.status(), started.elapsed());
     response
 }
 
 async fn identify_and_answer(server: Arc<Server>, request: Request, language: Language) -> ApiResult {
     let (head, body) = request.into_parts();
-    let caller = Caller::identify(&server, &head, Confirm::WhenReading).await?;
-    let reading = Reading { server, caller, address: head.extensions.get().copied() };
-    match answer(&reading, Request::from_parts(head, body), language).await {
-        Err(refusal) => Err(reading.explain(refusal).await),
-        answered => answered,
+    let caller = identify(&server.door, &head, Confirm::WhenReading).await?;
+    let reading = Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() };
+    let answered = answer(&server, &reading, Request::from_parts(head, body), language).await;
+    if let Some(status) = answered.as_ref().err().map(|refusal| refusal.status) {
+        reading.check_token_after(status).await?;
     }
+    answered
 }
 
-async fn answer(reading: &Reading, request: Request, language: Language) -> ApiResult {
+async fn answer(server: &Arc<Server>, reading: &Reading, request: Request, language: Language) -> ApiResult {
     let accepted = accepted_format(request.headers());
     let query: Query = match *request.method() {
-        Method::POST => Document::from_request(request, &reading.server).await?.0,
+        Method::POST => Document::from_request(request, server).await?.0,
         _ => parameters(request.uri())?,
     };
     let format_name = query.format.as_deref().unwrap_or(accepted);
     let format: Format = format_name.parse()?;
-    let engine = &reading.server.engine;
     let body = match language {
         Language::Sql => {
             let request = windlass_sql::Request { database: query.db, sql: query.q, params: query.params };
-            if let Some(answer) = referral::ask(reading, &request, format_name).await {
-                return Ok(respond(format.content_type(), windlass_sql::Body::Whole(answer)));
-            }
-            engine.respond(reading, request, format).await?
+            reading.respond(request, format_name).await?
         }
         Language::InfluxQl => {
-            let influxql = InfluxQl { engine: engine.clone(), source: Arc::new(reading.clone()) };
+            let influxql = InfluxQl { engine: server.door.engine.clone(), source: Arc::new(reading.clone()) };
             let table = influxql.table(&query.db, &query.q, query.params);
             Box::pin(async { table.await?.encode(format).await }).await?
         }

@@ -10,14 +10,15 @@ use tokio::time::{sleep, timeout};
 use windlass_base::Level;
 use windlass_catalog::{Catalog, Change, Hold, SUPPORTED_LEVEL, records};
 use windlass_cluster::{Outlook, UpgradeStatus};
+use windlass_door::{commit, patiently, timestamp};
 use windlass_node::Session;
 
 use super::configure::find_table;
 use super::input::parameters;
-use super::{Shared, cluster, commit, holds};
+use super::{Shared, cluster, holds};
+use crate::Server;
 use crate::api::{ClusterView, UpgradeView};
 use crate::error::{ApiError, ApiResult};
-use crate::{Server, patiently};
 
 const MAX_NAMED: usize = 10;
 /// How long a lowering's answer waits for the base, which takes a rewrite and a copy of the checkpoint.
@@ -50,7 +51,7 @@ pub(super) async fn act(
     Path(action): Path<String>,
     uri: Uri,
 ) -> ApiResult<Json<ClusterView>> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let changes = match &*action {
         "hold" => vec![Change::Hold],
         "resume" => holds::resume_unnamed(&catalog),
@@ -137,7 +138,7 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
         UpgradeStatus::of(&session.log, catalog, session.soak);
     let mut blockers: Vec<_> = blockers.into_iter().map(|blocker| blocker.name).collect();
     blockers.sort();
-    let rises_at = if let Outlook::RisesAt(time) = outlook { Some(cluster::timestamp(time)) } else { None };
+    let rises_at = if let Outlook::RisesAt(time) = outlook { Some(timestamp(time)) } else { None };
     const FINALIZE: &str = "`windlass upgrade finalize` raises it now.";
     let (outlook, summary) = match outlook {
         Outlook::Current => {
@@ -166,7 +167,7 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
             ),
         ),
         Outlook::RisesAt(time) => {
-            ("soaking", format!("The level rises to {supported} at {}. {FINALIZE}", cluster::timestamp(time)))
+            ("soaking", format!("The level rises to {supported} at {}. {FINALIZE}", timestamp(time)))
         }
     };
     UpgradeView {

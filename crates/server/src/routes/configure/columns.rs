@@ -12,14 +12,15 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 use windlass_base::ColumnKind;
 use windlass_catalog::{Change, ColumnSet, Hint, Note, Scope, TableSchema};
+use windlass_door::commit;
 use windlass_node::Session;
 
 use super::undo::{Destroyed, Dropped, destroy, purge};
 use super::{MAX_LOOKUPS, column_named, on_tables, table_named};
 use crate::Server;
 use crate::error::{ApiError, ApiResult};
+use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
-use crate::routes::{Shared, commit};
 
 /// Long enough for an owner to fail over.
 const ANNOUNCE_PATIENCE: Duration = Duration::from_secs(10);
@@ -124,7 +125,7 @@ async fn change_fields(
         lookups.next().ok_or_else(|| {
             ApiError::conflict("nothing was changed: others keep renaming or dropping these fields")
         })?;
-        let (session, catalog) = server.fresh().await?;
+        let (session, catalog) = server.door.fresh().await?;
         let (table, sequence) = (table_named(&session, &catalog, database, table).await?, catalog.sequence());
         let change = match change(&table) {
             Ok(change) => change,
@@ -168,7 +169,7 @@ pub(super) async fn describe(State(server): Shared, Document(notes): Document<No
         if changes.len() == 1 {
             return Err(ApiError::invalid("give a description, a unit or both"));
         }
-        commit(&session, changes).await.map(drop)
+        Ok(commit(&session, changes).await.map(drop)?)
     };
     on_tables(&server, &notes.db, slice::from_ref(&notes.table), order).await
 }

@@ -1,9 +1,10 @@
 //! Creating databases and tables in one commit with their retention.
 
 use windlass_catalog::Change;
+use windlass_door::Period;
 use windlass_node::Session;
 
-use super::retention::{Period, settled_time};
+use super::retention::settled_time;
 use super::undo::destroy;
 use crate::Server;
 use crate::error::ApiResult;

@@ -10,15 +10,14 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_catalog::records::DEED;
 use windlass_catalog::{Catalog, Change, Database, Hint, Limits, Quota, Scope, goes_with};
+use windlass_door::{Caller, Period, commit};
 
-use super::retention::Period;
 use super::undo::{Destroyed, Dropped, destroy, purge};
 use super::{MAX_LOOKUPS, create, database_named};
 use crate::Server;
-use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
+use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
-use crate::routes::{Shared, commit};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -52,7 +51,7 @@ pub(super) async fn list(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
 ) -> ApiResult<Json<Value>> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let rights = caller.confirm(&session, &catalog)?;
     let mut databases: Vec<_> =
         catalog.listed_databases().filter(|database| rights.may_read(&database.name)).collect();
@@ -71,7 +70,7 @@ pub(super) async fn list(
 }
 
 pub(super) async fn create(State(server): Shared, Document(new): Document<NewDatabase>) -> ApiResult<()> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let name = catalog.stored_name(&new.db).to_owned();
     if catalog.database_named(&name).is_some() {
         return Err(ApiError::conflict(format!("database {name} already exists")));
@@ -80,7 +79,7 @@ pub(super) async fn create(State(server): Shared, Document(new): Document<NewDat
 }
 
 pub(super) async fn limit(State(server): Shared, Document(new): Document<NewLimits>) -> ApiResult<()> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let (database, most) = (database_named(&catalog, &new.db)?, Limits::default());
     let given = [
         (Quota::Columns, "columns", new.columns, most.columns_per_table),
@@ -100,7 +99,7 @@ pub(super) async fn limit(State(server): Shared, Document(new): Document<NewLimi
     if changes.is_empty() {
         return Err(ApiError::invalid("give a limit on columns, on tables or on both"));
     }
-    commit(&session, changes).await.map(drop)
+    Ok(commit(&session, changes).await.map(drop)?)
 }
 
 /// Answers with the policies that went with it, the tokens that have lost their grants, and those that still have some.
@@ -108,7 +107,7 @@ pub(super) async fn remove(
     State(server): Shared,
     Parameters(Removal { db, keep_tokens, now }): Parameters<Removal>,
 ) -> ApiResult<Json<Value>> {
-    let (_, before) = server.fresh().await?;
+    let (_, before) = server.door.fresh().await?;
     let missing = ApiError::not_found(format!("database not found: {db}"));
     let destroyed = if before.family(&db).next().is_some() {
         let dropped = drop_family(&server, &db, keep_tokens, now).await?;
@@ -158,7 +157,7 @@ async fn try_to_drop_family(
     keep_tokens: bool,
     at_once: bool,
 ) -> ApiResult<Option<Destroyed>> {
-    let (session, mut catalog) = server.fresh().await?;
+    let (session, mut catalog) = server.door.fresh().await?;
     check_not_alias(&catalog, name)?;
     let is_empty = catalog.family(name).next().is_none();
     if is_empty && (keep_tokens || !catalog.tokens().any(|token| token.names(name))) {

@@ -19,10 +19,11 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::{delete, get, post, put};
 use windlass_catalog::{Catalog, Change, Column, Database, Hint, TableSchema};
+use windlass_door::patiently;
 use windlass_node::Session;
 
+use crate::Server;
 use crate::error::{ApiError, ApiResult};
-use crate::{Server, patiently};
 
 const DATABASE: &str = "/api/v3/configure/database";
 const TABLE: &str = "/api/v3/configure/table";
@@ -65,7 +66,7 @@ pub(super) async fn find_table(
     database: &str,
     name: &str,
 ) -> ApiResult<(Arc<Session>, Arc<TableSchema>)> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let table = table_named(&session, &catalog, database, name).await?;
     Ok((session, table))
 }
@@ -89,7 +90,7 @@ async fn on_tables<T, Given: Future<Output = ApiResult<T>>>(
     order: impl Fn(Arc<Session>, Change, Vec<Arc<TableSchema>>) -> Given,
 ) -> ApiResult<T> {
     for _ in 0..MAX_LOOKUPS {
-        let (session, catalog) = server.fresh().await?;
+        let (session, catalog) = server.door.fresh().await?;
         let (id, sequence, mut tables) =
             (database_named(&catalog, database)?.id, catalog.sequence(), Vec::new());
         for name in names {

@@ -1,6 +1,5 @@
 //! How long databases and tables keep their data.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,54 +11,16 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 use windlass_base::{DatabaseId, TableId};
 use windlass_catalog::{Change, Database, RollupChange, TableSchema};
+use windlass_door::{CATALOG_PATIENCE, MAX_PATIENCE, Period};
 use windlass_node::Session;
 use windlass_scan::{Aggregate, Output, Scan, TimeRange};
 
 use super::undo::destroy;
 use super::{DatabaseName, TableRemoval, database_named, on_tables};
+use crate::Server;
 use crate::error::{ApiError, ApiResult};
 use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
-use crate::routes::order::MAX_PATIENCE;
-use crate::{CATALOG_PATIENCE, Server};
-
-const FOREVER: &str = "forever";
-const DAY_SECONDS: u64 = 24 * 3600;
-
-/// A length of time such as `30d`, or `forever`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
-pub(in crate::routes) struct Period(pub Duration);
-
-impl TryFrom<String> for Period {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        // Whoever writes `6m` for six months would lose all but six minutes.
-        if text.split(|character: char| !character.is_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m"))
-        {
-            return Err(format!("the retention period {text} is ambiguous: write min or months"));
-        }
-        match humantime::parse_duration(&text) {
-            _ if text == FOREVER => Ok(Self(Duration::MAX)),
-            Ok(period) if !period.is_zero() => Ok(Self(period)),
-            _ => Err(format!(
-                "{text:?} is not a retention period: write one such as 12h, 30d, 2y or {FOREVER}"
-            )),
-        }
-    }
-}
-
-impl fmt::Display for Period {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match self.0.as_secs() {
-            u64::MAX => f.write_str(FOREVER),
-            seconds @ 1.. if seconds % DAY_SECONDS == 0 => write!(f, "{}d", seconds / DAY_SECONDS),
-            seconds @ 1.. if seconds % 3600 == 0 => write!(f, "{}h", seconds / 3600),
-            _ => write!(f, "{}s", self.0.as_secs_f64()),
-        }
-    }
-}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -221,25 +182,4 @@ async fn has_expired_rows(session: &Session, database: &Database, table: TableId
     };
     let frames = session.reader.begin().await.ok()?.scan(database.id, scan).await.ok()?;
     frames.try_any(async |frame| !frame.is_empty()).await.ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_period_reads_back_as_it_is_printed() {
-        for (text, printed) in
-            [("30d", "30d"), ("2w", "14d"), ("1y", "8766h"), ("90min", "5400s"), ("forever", "forever")]
-        {
-            let period = Period::try_from(text.to_owned()).unwrap();
-            assert_eq!(
-                (period.to_string(), Period::try_from(printed.to_owned())),
-                (printed.into(), Ok(period))
-            );
-        }
-        for text in ["6m", "6M", "1h 30m", "0s", "30", ""] {
-            assert!(Period::try_from(text.to_owned()).is_err(), "{text}");
-        }
-    }
 }

@@ -8,16 +8,16 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_catalog::{Database, Rollup, RollupChange, RollupTerms, Scope, TableSchema};
+use windlass_door::{Caller, Period, commit, patiently};
 use windlass_node::Session;
 
-use super::retention::{Period, settled_time};
+use super::retention::settled_time;
 use super::undo::destroy;
 use super::{DatabaseName, database_named, on_tables};
-use crate::access::Caller;
+use crate::Server;
 use crate::error::{ApiError, ApiResult};
+use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
-use crate::routes::{Shared, commit};
-use crate::{Server, patiently};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -52,7 +52,7 @@ pub(super) async fn create(State(server): Shared, Document(order): Document<Crea
         let (name, retention) = (order.name.as_str().into(), order.retention_period.map(|period| period.0));
         let (terms, now) = (RollupTerms { name, every, tables, retention }, settled_time(&session).await?);
         let creation = RollupChange::Create { terms, now }.of(database_named(&catalog, &order.db)?);
-        commit(&session, Vec::from_iter(hint.into_iter().chain([creation]))).await.map(drop)
+        Ok(commit(&session, Vec::from_iter(hint.into_iter().chain([creation]))).await.map(drop)?)
     };
     on_tables(&server, &order.db, &order.tables, give).await
 }
@@ -62,7 +62,7 @@ pub(super) async fn list(
     Extension(caller): Extension<Caller>,
     Parameters(named): Parameters<DatabaseName>,
 ) -> ApiResult<Json<Value>> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     caller.confirm(&session, &catalog)?.check_read(&named.db)?;
     let (database, mut rows) = (database_named(&catalog, &named.db)?, Vec::new());
     for rollup in database.listed_rollups() {
@@ -89,7 +89,7 @@ pub(super) async fn remove(
     State(server): Shared,
     Parameters(named): Parameters<Removal>,
 ) -> ApiResult<Json<Value>> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let database = database_named(&catalog, &named.db)?;
     let doomed: Vec<_> = match database.rollup_named(&named.name) {
         Some(rollup) => vec![rollup],
@@ -109,7 +109,7 @@ pub(super) async fn undrop(
     name: &str,
     new_name: Option<&str>,
 ) -> ApiResult<Json<Value>> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let database = database_named(&catalog, db)?;
     let rollup = dropped(database, name).max_by_key(|rollup| rollup.id).ok_or_else(|| {
         ApiError::not_found(format!("no rollup named {name} was dropped that can still be brought back"))

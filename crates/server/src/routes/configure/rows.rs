@@ -5,11 +5,12 @@ use chrono::DateTime;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use windlass_catalog::{Change, RowFilter};
+use windlass_door::commit;
 
 use super::{column_named, find_table};
 use crate::error::{ApiError, ApiResult};
+use crate::routes::Shared;
 use crate::routes::input::Document;
-use crate::routes::{Shared, commit};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -57,10 +58,10 @@ pub(super) async fn remove(State(server): Shared, Document(order): Document<Dele
     let (session, table) = find_table(&server, &order.db, &order.table).await?;
     let tags = order.tags.into_iter().map(|(name, value)| Ok((column_named(&table, &name)?.id, value)));
     let rows = RowFilter { first, last, tags: tags.collect::<ApiResult<_>>()? };
-    let nonce = server.env.random();
-    commit(&session, Change::DeleteRows { database: table.database, table: table.id, rows, nonce })
+    let nonce = server.door.env.random();
+    Ok(commit(&session, Change::DeleteRows { database: table.database, table: table.id, rows, nonce })
         .await
-        .map(drop)
+        .map(drop)?)
 }
 
 /// A deletion cannot be undone, so neither a unit nor a time zone is guessed.

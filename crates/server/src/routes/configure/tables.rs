@@ -13,17 +13,16 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::{Catalog, Change, Database, Directory, Note, Scope, TableSchema};
+use windlass_door::{Caller, Period, commit, patiently};
 use windlass_node::Session;
 
 use self::listing::json_list;
-use super::retention::{Period, settled_time};
+use super::retention::settled_time;
 use super::undo::{Destroyed, Dropped, destroy, purge};
 use super::{TableRemoval, create, database_named, find_table, on_tables, table_named};
-use crate::access::Caller;
 use crate::error::{ApiError, ApiResult};
-use crate::patiently;
+use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
-use crate::routes::{Shared, commit};
 
 const CONCURRENT_LISTINGS: usize = 16;
 const TYPE_NAMES: [(&str, ColumnKind); 6] = [
@@ -72,7 +71,7 @@ pub(super) async fn list(
     Extension(caller): Extension<Caller>,
     Parameters(Selection { db, table }): Parameters<Selection>,
 ) -> ApiResult {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let rights = caller.confirm(&session, &catalog)?;
     db.iter().try_for_each(|database| rights.check_read(database))?;
     if let Some(table) = table {
@@ -128,7 +127,7 @@ pub(super) async fn create(State(server): Shared, Document(new): Document<NewTab
     let tags = tags.into_iter().map(|name| Ok((name, ColumnKind::Tag)));
     let fields = fields.into_iter().map(|field| Ok((field.name, kind_named(&field.r#type)?)));
     let columns: Vec<_> = tags.chain(fields).collect::<ApiResult<_>>()?;
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let db = catalog.stored_name(&db).to_owned();
     if let Some(existing) = catalog.database_named(&db)
         && let Some(taken) = patiently(session.log.table(existing.id, &table)).await?
@@ -208,7 +207,7 @@ async fn destroy_with_emptied(
         Err(refusal) if matches!(refusal.status, StatusCode::BAD_REQUEST | StatusCode::CONFLICT) => {
             let now = patiently(session.log.table(database, &table.name)).await?;
             if now.is_none_or(|it| it.stands_in()) {
-                return Err(refusal);
+                return Err(refusal.into());
             }
             return Ok(Destroyed { catalog: commit(session, changes).await?, until: None });
         }

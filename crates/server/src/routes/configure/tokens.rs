@@ -6,14 +6,13 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_catalog::{Change, Grant, Terms, Token};
+use windlass_door::{Caller, commit, timestamp};
 use windlass_sql::Origin;
 
 use super::tables::listing::json_list;
-use crate::access::{self, Caller};
 use crate::error::{ApiError, ApiResult};
-use crate::routes::cluster::timestamp;
+use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
-use crate::routes::{Shared, commit};
 
 const EVERY_DATABASE: &str = "*";
 
@@ -96,9 +95,9 @@ pub(super) async fn create(
         );
         return Err(ApiError::invalid(message));
     }
-    let ((secret, hash), session) = (access::mint(), server.session().await?);
+    let ((secret, hash), session) = (windlass_door::mint(), server.door.session().await?);
     let grants = new.permissions.into_iter().flat_map(Permission::grants).collect();
-    let created_at = access::token_time(&session).await;
+    let created_at = windlass_door::token_time(&session).await;
     let expires_at =
         new.expiry_secs.map(|seconds| created_at.saturating_add(i64::from(seconds) * 1_000_000_000));
     if let Caller::Scoped(maker) = &caller
@@ -116,7 +115,7 @@ pub(super) async fn create(
 }
 
 pub(super) async fn list(State(server): Shared) -> ApiResult {
-    let (_, catalog) = server.fresh().await?;
+    let (_, catalog) = server.door.fresh().await?;
     let mut tokens: Vec<_> = catalog.tokens().map(|token| (token.name, token.hash)).collect();
     tokens.sort();
     let described =
@@ -125,9 +124,9 @@ pub(super) async fn list(State(server): Shared) -> ApiResult {
 }
 
 pub(super) async fn revoke(State(server): Shared, Parameters(named): Parameters<TokenName>) -> ApiResult<()> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let token = catalog.tokens().find(|token| token.name == named.token_name);
     let token =
         token.ok_or_else(|| ApiError::not_found(format!("no token is named {}", named.token_name)))?;
-    commit(&session, Change::RevokeToken { hash: token.hash }).await.map(drop)
+    Ok(commit(&session, Change::RevokeToken { hash: token.hash }).await.map(drop)?)
 }

@@ -10,16 +10,15 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use windlass_catalog::{Catalog, Change, Database, Hint, Scope, goes_with};
+use windlass_door::{CATALOG_PATIENCE, Period, commit, patiently, timestamp};
 use windlass_node::Session;
 
 use super::columns::matches;
-use super::retention::Period;
 use super::{database_named, find_table};
+use crate::Server;
 use crate::error::{ApiError, ApiResult};
-use crate::routes::cluster::timestamp;
+use crate::routes::Shared;
 use crate::routes::input::Document;
-use crate::routes::{Shared, commit};
-use crate::{CATALOG_PATIENCE, Server, patiently};
 
 /// A database, one of its tables or rollups, or some fields of a table.
 #[derive(Default, Deserialize)]
@@ -70,7 +69,7 @@ pub(super) async fn destroy(
     }
     // The later of the two, since a slow clock would cut the time short.
     let settled = timeout(CATALOG_PATIENCE, session.shards.settled_time()).await.ok().and_then(Result::ok);
-    let now = server.env.wall_nanos().max(settled.unwrap_or(i64::MIN));
+    let now = server.door.env.wall_nanos().max(settled.unwrap_or(i64::MIN));
     let until = now.saturating_add(i64::try_from(session.undo_window.as_nanos()).unwrap_or(i64::MAX));
     let hinted = |change: &Change| {
         let hint = period(change).map(|(database, _)| Hint::Undoable { until }.on(database));
@@ -155,7 +154,7 @@ type Found = (Arc<str>, Scope, i64);
 
 /// Each dropped thing that fits. A database's name fits its policies too.
 async fn find(server: &Server, named: &Dropped) -> ApiResult<(Arc<Session>, Arc<Catalog>, Vec<Found>)> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let among = |database: &Database, fits: &dyn Fn(Scope, &str) -> bool| -> Vec<_> {
         let fitting = database.hidden().filter(|(scope, hidden)| fits(*scope, &hidden.name));
         fitting.map(|(scope, hidden)| (hidden.name.clone(), scope, hidden.until)).collect()
@@ -189,7 +188,7 @@ async fn find(server: &Server, named: &Dropped) -> ApiResult<(Arc<Session>, Arc<
 
 /// Everything that can still be undone, the soonest to become final first.
 pub(super) async fn list(State(server): Shared) -> ApiResult<Json<Value>> {
-    let (session, catalog) = server.fresh().await?;
+    let (session, catalog) = server.door.fresh().await?;
     let mut rows = Vec::new();
     for database in catalog.databases() {
         let name = catalog.hidden(Scope::Database(database.id)).map_or(&database.name, |hidden| &hidden.name);

@@ -25,7 +25,7 @@ use windlass_peer::{Network, Service};
 use windlass_sql::{Body, Params, Request, Source};
 
 use self::message::{Referral, Reply};
-use crate::Server;
+use crate::Door;
 use crate::access::Caller;
 use crate::reading::Reading;
 
@@ -72,15 +72,15 @@ impl Referrals {
 
 /// The whole result in the format named, or `None` if this node must run the query.
 pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> Option<Bytes> {
-    let Reading { server, caller, address } = reading;
-    let (referrals, session) = (&server.referrals, server.node.session()?);
+    let Reading { door, caller, address } = reading;
+    let (referrals, session) = (&door.referrals, door.node.session()?);
     let catalog = Some(session.log.current()).filter(|catalog| session.log.refers(catalog))?;
     let database = catalog.database_named(&request.database)?;
     if referrals.keeps(database.id) || !request.params.is_empty() {
         return None;
     }
     // This node stamps the lines that it is sent by its own clock, so that is the one which must give `now()`.
-    let (table, sql) = request.as_one_scan(server.env.wall_nanos())?;
+    let (table, sql) = request.as_one_scan(door.env.wall_nanos())?;
     let shards = match database.shards() {
         only @ [_] => only,
         _ => {
@@ -109,22 +109,22 @@ pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> O
 }
 
 /// Answers the queries that other nodes refer to this one.
-pub(crate) fn serve(server: &Arc<Server>) {
-    // Weak, since the server holds the network.
-    let weak = Arc::downgrade(server);
+pub(crate) fn serve(door: &Arc<Door>) {
+    // Weak, since the door holds the network.
+    let weak = Arc::downgrade(door);
     let handler = move |message| handle(weak.clone(), message);
-    server.referrals.network.serve(&server.env, Service::Referral, Arc::new(handler));
+    door.referrals.network.serve(&door.env, Service::Referral, Arc::new(handler));
 }
 
-async fn handle(server: Weak<Server>, message: Bytes) -> Bytes {
-    let Some(server) = server.upgrade() else { return Reply::Failed.encode().into() };
-    let Ok(_room) = server.referrals.room.try_acquire() else { return Reply::TooMuch.encode().into() };
+async fn handle(door: Weak<Door>, message: Bytes) -> Bytes {
+    let Some(door) = door.upgrade() else { return Reply::Failed.encode().into() };
+    let Ok(_room) = door.referrals.room.try_acquire() else { return Reply::TooMuch.encode().into() };
     let started = Instant::now();
-    let body = timeout(PATIENCE, answer(server.clone(), &message)).await;
+    let body = timeout(PATIENCE, answer(door.clone(), &message)).await;
     let reply = match &body {
         Ok(Some((Body::Whole(body), database))) if body.len() <= MAX_ANSWER_BYTES => {
             // One that is handed back is counted by the node that then runs it.
-            server.engine.usage().answered(database, started.elapsed());
+            door.engine.usage().answered(database, started.elapsed());
             Reply::Answer(body)
         }
         Ok(None) => Reply::Failed,
@@ -133,18 +133,17 @@ async fn handle(server: Weak<Server>, message: Bytes) -> Bytes {
     reply.encode().into()
 }
 
-async fn answer(server: Arc<Server>, message: &[u8]) -> Option<(Body, Arc<Database>)> {
+async fn answer(door: Arc<Door>, message: &[u8]) -> Option<(Body, Arc<Database>)> {
     let Referral { token, address, database, sql, format } = Referral::decode(message).ok()?;
     // The query's own read of the tail shows whether the token still holds.
     let caller = match token {
-        Some(hash) => Caller::Scoped(server.node.session()?.log.current().token(&hash)?.into()),
+        Some(hash) => Caller::Scoped(door.node.session()?.log.current().token(&hash)?.into()),
         None => Caller::Operator,
     };
     let address = address.and_then(|address| address.parse::<SocketAddr>().ok());
-    let reading = Reading { server, caller, address };
+    let reading = Reading { door, caller, address };
     let request = Request { database: database.into(), sql: sql.into(), params: Params::default() };
-    let body =
-        reading.server.engine.uncounted().respond(&reading, request, format.parse().ok()?).await.ok()?;
+    let body = reading.door.engine.uncounted().respond(&reading, request, format.parse().ok()?).await.ok()?;
     Some((body, reading.tenant(database)?))
 }
 

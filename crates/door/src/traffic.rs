@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use axum::http::StatusCode;
+use http::StatusCode;
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
 use serde::Serialize;
@@ -16,14 +16,14 @@ const KEPT_SECONDS: usize = 300;
 const BUCKETS_PER_DOUBLING: f64 = 4.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Kind {
+pub enum Kind {
     Write,
     Query,
 }
 
 /// One second of one node. Histograms, unlike percentiles, can be added up across nodes.
 #[derive(Clone, Default, Serialize)]
-pub(crate) struct Second {
+pub struct Second {
     /// Since 1970.
     second: i64,
     points: u64,
@@ -37,7 +37,7 @@ pub(crate) struct Second {
     queries: BTreeMap<u8, u32>,
 }
 
-pub(crate) struct Traffic {
+pub struct Traffic {
     env: Env,
     requests: Family<[(&'static str, Label); 2], Counter>,
     pub refused_tokens: Counter,

@@ -17,7 +17,7 @@ struct Cluster {
 }
 
 /// When a write was sent, how long its answer took, and the refusal if it was one.
-type Answer = (Duration, Duration, Option<ApiError>);
+type Answer = (Duration, Duration, Option<Error>);
 
 impl Cluster {
     fn new(rate: usize, latency: Duration) -> Self {
@@ -25,7 +25,7 @@ impl Cluster {
         Self { admission, rate, latency, free_at: Mutex::new(Instant::now()) }
     }
 
-    async fn write(&self, database: &str, bytes: usize) -> ApiResult<()> {
+    async fn write(&self, database: &str, bytes: usize) -> Result<()> {
         let mut ticket = self.admission.enter(database, Some(bytes)).await?;
         if database == "distant" {
             ticket.read(async |_| sleep(SECOND).await).await;
@@ -33,7 +33,7 @@ impl Cluster {
         ticket.wait(bytes).await?;
         if database == "stuck" {
             sleep(4 * SECOND).await;
-            return Err(ApiError::unavailable("its shard does not answer"));
+            return Err(Error::unavailable("its shard does not answer"));
         }
         let done = {
             let mut free_at = self.free_at.lock();

@@ -12,15 +12,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use axum::http::StatusCode;
-use axum::http::request::Parts;
+use http::StatusCode;
 use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 use windlass_catalog::{Catalog, Token, TokenHash};
 use windlass_node::Session;
 
-use crate::error::{ApiError, ApiResult};
-use crate::{Server, auth, patiently};
+use crate::error::{Error, Result};
+use crate::tokens::readings;
+use crate::{Door, patiently};
 
 /// Begins every scoped token, so that other wrong tokens are refused without a read of the store.
 const SCOPED_PREFIX: &str = "wl_";
@@ -30,7 +30,7 @@ const EXPIRED: &str = "the token has expired";
 const CONFIRMED_FOR: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
-pub(crate) enum Caller {
+pub enum Caller {
     Operator,
     /// Any token that the catalog knows, an operator's named one included. Its grants may have changed since it was found.
     Scoped(Arc<Token>),
@@ -38,69 +38,70 @@ pub(crate) enum Caller {
 
 /// When a scoped token is checked against the log's tail.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Confirm {
+pub enum Confirm {
     Now,
-    /// By [`crate::reading::Reading`], on the read that every query makes anyway.
+    /// By [`crate::Reading`], on the read that every query makes anyway.
     WhenReading,
 }
 
 /// A new scoped token, of 192 random bits.
-pub(crate) fn mint() -> (String, TokenHash) {
+pub fn mint() -> (String, TokenHash) {
     let token = format!("{SCOPED_PREFIX}{}", hex::encode(rand::random::<[u8; 24]>()));
     let hash = Sha256::digest(&token).into();
     (token, hash)
 }
 
-impl Caller {
-    pub async fn identify(server: &Server, head: &Parts, confirm: Confirm) -> ApiResult<Self> {
+impl Door {
+    /// Whose token was `presented`.
+    pub async fn identify(&self, presented: Option<&[u8]>, confirm: Confirm) -> Result<Caller> {
         let refuse = |message| {
-            server.traffic.refused_tokens.inc();
-            ApiError::new(StatusCode::UNAUTHORIZED, message)
+            self.traffic.refused_tokens.inc();
+            Error::new(StatusCode::UNAUTHORIZED, message)
         };
-        let presented = auth::presented(&head.headers, &head.uri)
+        let presented = presented
             .ok_or_else(|| refuse("no token was sent: add the header `Authorization: Bearer TOKEN`"))?;
-        if auth::readings(&presented).any(|token| server.tokens.contains(token)) {
-            return Ok(Self::Operator);
+        if self.tokens.contains(presented) {
+            return Ok(Caller::Operator);
         }
-        let scoped =
-            auth::readings(&presented).filter(|token| token.starts_with(SCOPED_PREFIX.as_bytes())).last();
+        let scoped = readings(presented).filter(|token| token.starts_with(SCOPED_PREFIX.as_bytes())).last();
         let hash = Sha256::digest(scoped.ok_or_else(|| refuse(NOT_VALID))?).into();
-        let token = match server.session().await?.log.current().token(&hash) {
+        let token = match self.session().await?.log.current().token(&hash) {
             Some(token) if confirm == Confirm::WhenReading => Some(token),
-            _ => server.fresh().await?.1.token(&hash),
+            _ => self.fresh().await?.1.token(&hash),
         };
         let token = token.ok_or_else(|| refuse(NOT_VALID))?;
-        if token.terms.expires_at.is_some() && token.has_expired(token_time(&*server.session().await?).await)
-        {
+        if token.terms.expires_at.is_some() && token.has_expired(token_time(&*self.session().await?).await) {
             return Err(refuse(EXPIRED));
         }
-        Ok(Self::Scoped(token.into()))
+        Ok(Caller::Scoped(token.into()))
     }
+}
 
+impl Caller {
     /// What `catalog` allows it, unless it is revoked there or has expired by now.
-    pub fn confirm<'a>(&self, session: &Session, catalog: &'a Catalog) -> ApiResult<Rights<'a>> {
+    pub fn confirm<'a>(&self, session: &Session, catalog: &'a Catalog) -> Result<Rights<'a>> {
         match self {
             Self::Scoped(token)
                 if token.terms.expires_at.is_some()
                     && token.has_expired(session.shards.clock().for_tokens()) =>
             {
-                Err(ApiError::new(StatusCode::UNAUTHORIZED, EXPIRED))
+                Err(Error::new(StatusCode::UNAUTHORIZED, EXPIRED))
             }
             _ => self.rights(catalog),
         }
     }
 
     /// [`Self::confirm`] without the expiry.
-    pub fn rights<'a>(&self, catalog: &'a Catalog) -> ApiResult<Rights<'a>> {
+    pub fn rights<'a>(&self, catalog: &'a Catalog) -> Result<Rights<'a>> {
         let Self::Scoped(token) = self else { return Ok(Rights { catalog, token: None }) };
         match catalog.token(&token.hash) {
-            None => Err(ApiError::new(StatusCode::UNAUTHORIZED, NOT_VALID)),
+            None => Err(Error::new(StatusCode::UNAUTHORIZED, NOT_VALID)),
             token => Ok(Rights { catalog, token }),
         }
     }
 
     /// A token is an operator's or not for all its life.
-    pub fn check_operator(&self) -> ApiResult<()> {
+    pub fn check_operator(&self) -> Result<()> {
         match self {
             Self::Scoped(token) if !token.terms.operator => {
                 Err(forbidden(token, "do this: it takes the operator's token"))
@@ -111,14 +112,14 @@ impl Caller {
 }
 
 /// The time by which tokens are made and expire, whatever this node's own clock says.
-pub(crate) async fn token_time(session: &Session) -> i64 {
+pub async fn token_time(session: &Session) -> i64 {
     let clock = session.shards.clock();
     clock.check_wall().await;
     clock.for_tokens()
 }
 
 /// What one caller may do to the databases that names mean in one catalog.
-pub(crate) struct Rights<'a> {
+pub struct Rights<'a> {
     catalog: &'a Catalog,
     /// `None` for the nodes' own token.
     token: Option<Token>,
@@ -129,12 +130,12 @@ impl Rights<'_> {
         self.lacking(Token::may_read, database).is_none()
     }
 
-    pub fn check_read(&self, database: &str) -> ApiResult<()> {
+    pub fn check_read(&self, database: &str) -> Result<()> {
         let lacking = self.lacking(Token::may_read, database);
         lacking.map_or(Ok(()), |token| Err(forbidden(token, &format!("read the database {database}"))))
     }
 
-    pub fn check_write(&self, database: &str) -> ApiResult<()> {
+    pub fn check_write(&self, database: &str) -> Result<()> {
         let lacking = self.lacking(Token::may_write, database);
         lacking.map_or(Ok(()), |token| Err(forbidden(token, &format!("write to the database {database}"))))
     }
@@ -145,8 +146,8 @@ impl Rights<'_> {
     }
 }
 
-fn forbidden(token: &Token, action: &str) -> ApiError {
-    ApiError::new(StatusCode::FORBIDDEN, format!("the token {} may not {action}", token.name))
+fn forbidden(token: &Token, action: &str) -> Error {
+    Error::new(StatusCode::FORBIDDEN, format!("the token {} may not {action}", token.name))
 }
 
 /// One write's leave, which the receiver asks for in each catalog by which it resolves the database's name.
@@ -168,7 +169,7 @@ impl<'a> WritePermit<'a> {
     }
 
     /// For [`windlass_ingest::Permit`].
-    pub async fn in_session(&self, session: &Session) -> ApiResult<impl Fn(&Catalog, &str) -> bool + Sync> {
+    pub async fn in_session(&self, session: &Session) -> Result<impl Fn(&Catalog, &str) -> bool + Sync> {
         if let Caller::Scoped(token) = self.caller {
             if self.confirmed.is_none_or(|at| at.elapsed() > CONFIRMED_FOR) {
                 patiently(session.log.recent(CONFIRMED_FOR)).await?;

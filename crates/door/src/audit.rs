@@ -8,10 +8,9 @@ use windlass_catalog::records::{DATABASE_LIMIT, DEFAULT_POLICY, HOLD, ROLL};
 use windlass_catalog::{Catalog, Change, Deed, Intent, Quota, RollupChange, Scope, Token};
 use windlass_log::Log;
 
-use super::cluster::timestamp;
-use super::configure::retention::Period;
-use crate::Server;
+use crate::Door;
 use crate::access::Caller;
+use crate::times::{Period, timestamp};
 
 /// Every node holds the latest deeds, so each text in one is cut to about this.
 const MAX_TEXT_BYTES: usize = 256;
@@ -22,26 +21,26 @@ tokio::task_local! {
 }
 
 /// Runs `work`, and puts down to `caller` the changes that it commits.
-pub(super) async fn on_behalf_of<T>(
-    server: &Server,
+pub async fn on_behalf_of<T>(
+    door: &Door,
     caller: &Caller,
     address: Option<SocketAddr>,
     work: impl Future<Output = T>,
 ) -> T {
     let token = if let Caller::Scoped(token) = caller { token.name.clone() } else { String::new() };
     let address = address.map(|address| address.to_string()).unwrap_or_default();
-    let deed = Deed { time: server.env.wall_nanos(), token, address, ..Deed::default() };
+    let deed = Deed { time: door.env.wall_nanos(), token, address, ..Deed::default() };
     AUTHOR.scope((caller.clone(), deed), work).await
 }
 
 /// Who asks, if its token could lapse. That is checked before each commit, since a request's body or its earlier
 /// statements may have outlasted the token.
-pub(super) fn lapsing_author() -> Option<Caller> {
+pub(crate) fn lapsing_author() -> Option<Caller> {
     AUTHOR.try_with(|(caller, _)| caller.clone()).ok().filter(|caller| matches!(caller, Caller::Scoped(_)))
 }
 
 /// Adds its deed to an intent, and says what the intent does.
-pub(super) async fn sign(log: &Log, mut intent: Intent) -> (Intent, String) {
+pub(crate) async fn sign(log: &Log, mut intent: Intent) -> (Intent, String) {
     let (catalog, author) = (log.current(), AUTHOR.try_with(|(_, deed)| deed.clone()).ok());
     let mut deed = author.clone().unwrap_or_default();
     for change in intent.changes.iter().filter(|change| !change.is_bookkeeping()) {

@@ -11,14 +11,26 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::{HeaderMap, Version, header};
 use tokio::time::timeout;
 use windlass_base::{Env, step_aside};
+use windlass_door::body::{LARGE_BYTES, READ_TIMEOUT};
+use windlass_door::{Error, StatusCode};
 
-use super::{LARGE_BYTES, READ_TIMEOUT};
 use crate::listener::Connection;
 
 /// A large body is read in pieces of this size. Each wakes two threads, which costs as much as copying 100 KB.
 const GULP_BYTES: u64 = 256 << 10;
 /// More than HTTP and TLS can have taken from the socket and not yet handed on.
 const READ_AHEAD_BYTES: u64 = 384 << 10;
+
+pub(crate) fn is_gzipped(headers: &HeaderMap) -> Result<bool, Error> {
+    let encoding = headers.get(header::CONTENT_ENCODING).map_or(&[][..], |value| value.as_bytes());
+    let is_any = |names: [&str; 2]| names.iter().any(|name| encoding.eq_ignore_ascii_case(name.as_bytes()));
+    let is_gzipped = is_any(["gzip", "x-gzip"]);
+    if !is_gzipped && !is_any(["", "identity"]) {
+        let message = format!("Content-Encoding {} is not supported: use gzip", encoding.escape_ascii());
+        return Err(Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
+    }
+    Ok(is_gzipped)
+}
 
 /// Most clients send all of a body before they read the answer. If the node stopped reading, they would see a
 /// broken pipe and never the reason for a refusal. So when this is dropped, the rest is read and thrown away
@@ -113,4 +125,12 @@ async fn discard(mut body: Incoming) {
     let _aside = if is_large { Some(step_aside().await) } else { None };
     let read = async { while let Ok(Some(Ok(_))) = timeout(LONGEST_SILENCE, body.frame()).await {} };
     let _ = timeout(READ_TIMEOUT, read).await;
+}
+
+#[test]
+fn gzip_is_the_only_encoding() {
+    let sent_as =
+        |name: &str| is_gzipped(&HeaderMap::from_iter([(header::CONTENT_ENCODING, name.parse().unwrap())]));
+    assert!(sent_as("X-Gzip").unwrap() && !sent_as("identity").unwrap());
+    assert_eq!(sent_as("br").unwrap_err().status, 415);
 }

@@ -13,20 +13,20 @@ use tokio::time::{Instant, sleep, timeout};
 use windlass_catalog::family_of;
 
 use crate::access::Caller;
-use crate::error::ApiResult;
-use crate::{CATALOG_PATIENCE, Server, patiently};
+use crate::error::Result;
+use crate::{CATALOG_PATIENCE, Door, patiently};
 
 /// Twice this and [`DOUBT_AFTER`] are together under the second in which a revocation must take hold.
 const INTERVAL: Duration = Duration::from_millis(250);
 const DOUBT_AFTER: Duration = Duration::from_millis(400);
 
-pub(crate) async fn end_revoked_queries(server: &Server) -> Infallible {
+pub async fn end_revoked_queries(door: &Door) -> Infallible {
     loop {
-        server.env.doze(INTERVAL).await;
+        door.env.doze(INTERVAL).await;
         let (began, cause) = (Instant::now(), watch::Sender::new("the store is not answering".to_owned()));
         let mut reviewed = pin!(async {
-            while server.engine.runs_for_token(|_| true)
-                && let Err(failure) = review(server).await
+            while door.engine.runs_for_token(|_| true)
+                && let Err(failure) = review(door).await
             {
                 cause.send_replace(failure.message);
                 sleep(INTERVAL).await;
@@ -35,25 +35,25 @@ pub(crate) async fn end_revoked_queries(server: &Server) -> Infallible {
         if timeout(DOUBT_AFTER, &mut reviewed).await.is_ok() {
             continue;
         }
-        server.engine.doubt_tokens(true);
+        door.engine.doubt_tokens(true);
         while timeout(INTERVAL, &mut reviewed).await.is_err() {
             if began.elapsed() >= CATALOG_PATIENCE {
                 let why =
                     format!("this node cannot tell whether the query's token holds: {}", *cause.borrow());
-                server.engine.end_older_than(CATALOG_PATIENCE, &windlass_sql::Error::Unavailable(why));
+                door.engine.end_older_than(CATALOG_PATIENCE, &windlass_sql::Error::Unavailable(why));
             }
         }
-        server.engine.doubt_tokens(false);
+        door.engine.doubt_tokens(false);
     }
 }
 
-async fn review(server: &Server) -> ApiResult<()> {
-    let session = server.session().await?;
+async fn review(door: &Door) -> Result<()> {
+    let session = door.session().await?;
     patiently(session.log.recent(INTERVAL)).await?;
-    if server.engine.runs_for_token(|token| token.terms.expires_at.is_some()) {
+    if door.engine.runs_for_token(|token| token.terms.expires_at.is_some()) {
         session.shards.clock().check_wall().await;
     }
-    server.engine.end_unless(|token, databases| {
+    door.engine.end_unless(|token, databases| {
         // Taken for each query in turn, so that it is no older than that query's token and views.
         let catalog = session.log.current();
         let rights = Caller::Scoped(token.clone()).confirm(&session, &catalog)?;

@@ -14,7 +14,7 @@ const LONG_POLL: Duration = Duration::from_micros(300);
 const ASIDE_AFTER: u64 = 4;
 
 #[derive(Default)]
-pub(crate) struct Meter {
+pub struct Meter {
     nanos: AtomicU64,
     long_polls: AtomicU64,
     aside: OnceLock<Aside>,

@@ -1,49 +1,57 @@
-//! What one caller may read. SQL, InfluxQL and Flight open every database through this.
+//! What one caller may read. Every protocol and language opens every database through this.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use axum::http::StatusCode;
 use futures::{FutureExt, future};
+use http::StatusCode;
 use windlass_catalog::{Catalog, Database};
 use windlass_node::Session;
-use windlass_sql::{Attempt, Begun, Error, Origin, Source, View};
+use windlass_sql::{Attempt, Begun, Body, Error, Format, Origin, Request, Source, View};
 
-use crate::Server;
 use crate::access::Caller;
-use crate::error::{ApiError, ApiResult};
+use crate::error::Result;
+use crate::{Door, referral};
 
 #[derive(Clone)]
-pub(crate) struct Reading {
-    pub server: Arc<Server>,
+pub struct Reading {
+    pub door: Arc<Door>,
     pub caller: Caller,
     pub address: Option<SocketAddr>,
 }
 
 impl Reading {
-    /// A query that is refused for its text has read no tail, so its token may have been revoked, which is a 401.
-    pub async fn explain(&self, refusal: ApiError) -> ApiError {
-        if let (Caller::Scoped(_), StatusCode::BAD_REQUEST) = (&self.caller, refusal.status)
-            && let Ok((session, catalog)) = self.server.fresh().await
-            && let Err(lapsed) = self.caller.confirm(&session, &catalog)
-        {
-            return lapsed;
+    /// Answers a query in the format of that name, here or at the node that can do so at the least cost.
+    pub async fn respond(&self, request: Request, format_name: &str) -> Result<Body> {
+        let format: Format = format_name.parse()?;
+        match referral::ask(self, &request, format_name).await {
+            Some(answer) => Ok(Body::Whole(answer)),
+            None => Ok(self.door.engine.respond(self, request, format).await?),
         }
-        refusal
     }
 
-    fn check(&self, session: &Session, catalog: &Catalog, database: &str) -> ApiResult<()> {
+    /// A query that is refused for its text has read no tail, so its token may have been revoked, which is a 401.
+    pub async fn check_token_after(&self, refusal: StatusCode) -> Result<()> {
+        if let (Caller::Scoped(_), StatusCode::BAD_REQUEST) = (&self.caller, refusal)
+            && let Ok((session, catalog)) = self.door.fresh().await
+        {
+            self.caller.confirm(&session, &catalog)?;
+        }
+        Ok(())
+    }
+
+    fn check(&self, session: &Session, catalog: &Catalog, database: &str) -> Result<()> {
         self.caller.confirm(session, catalog)?.check_read(database)
     }
 
     /// The session in which to read. Nobody is refused on the word of a catalog that may be old.
-    async fn let_in(&self, database: &str) -> ApiResult<Arc<Session>> {
-        let session = self.server.session().await?;
+    async fn let_in(&self, database: &str) -> Result<Arc<Session>> {
+        let session = self.door.session().await?;
         if self.check(&session, &session.log.current(), database).is_ok() {
             return Ok(session);
         }
-        let (session, catalog) = self.server.fresh().await?;
+        let (session, catalog) = self.door.fresh().await?;
         self.check(&session, &catalog, database).map(|()| session)
     }
 }
@@ -56,12 +64,12 @@ impl Source for Reading {
     }
 
     fn tenant(&self, name: &str) -> Option<Arc<Database>> {
-        let catalog = self.server.node.session()?.log.current();
+        let catalog = self.door.node.session()?.log.current();
         self.caller.rights(&catalog).ok()?.may_read(name).then(|| catalog.database_meant(name).cloned())?
     }
 
     async fn databases(&self) -> Result<Vec<Arc<str>>, Error> {
-        let (session, catalog) = self.server.fresh().await?;
+        let (session, catalog) = self.door.fresh().await?;
         let rights = self.caller.confirm(&session, &catalog)?;
         Ok(catalog
             .listed_databases()

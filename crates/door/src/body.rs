@@ -3,41 +3,38 @@
 //! Memory is reserved before it is allocated, and as the bytes arrive, so a slow sender holds only about
 //! what it has sent. A spent budget means 503, which every writer retries.
 
-mod sent;
-
 use std::fmt::Display;
 use std::time::Duration;
 
-use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use futures::FutureExt;
+use http::StatusCode;
+use http_body::Body;
 use http_body_util::BodyExt;
-use hyper::body::Body;
 use tokio::time::timeout;
 use windlass_base::{Aside, Budget, Reservation, step_aside};
 use windlass_ingest::gzip;
 use windlass_line::influx1;
 
-pub(crate) use self::sent::Sent;
-use crate::error::{ApiError, ApiResult};
+use crate::error::{Error, Result};
 
 /// For the whole body. It allows 10 MiB at 1 Mbit/s.
-const READ_TIMEOUT: Duration = Duration::from_secs(90);
+pub const READ_TIMEOUT: Duration = Duration::from_secs(90);
 /// What a request costs besides its body: buffers, headers and its task.
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 /// This much text is inflated and parsed in about a millisecond. More would hold up the event loop.
-pub(crate) const LARGE_BYTES: usize = 512 << 10;
+pub const LARGE_BYTES: usize = 512 << 10;
 
 #[derive(Clone)]
-pub(crate) struct Limits {
+pub struct Limits {
     /// Before inflating and after.
     pub max_bytes: usize,
     pub budget: Budget,
 }
 
 /// One database's part of the memory that all have for the bodies of their writes.
-pub(crate) struct Share {
+pub struct Share {
     pub all: Budget,
     /// It only counts.
     pub own: Budget,
@@ -55,18 +52,18 @@ impl Share {
 
 /// Why a body was not read.
 #[derive(Debug)]
-pub(crate) enum Unread {
+pub enum Unread {
     NoMemory,
-    Refused(ApiError),
+    Refused(Error),
 }
 
-impl From<ApiError> for Unread {
-    fn from(refusal: ApiError) -> Self {
+impl From<Error> for Unread {
+    fn from(refusal: Error) -> Self {
         Self::Refused(refusal)
     }
 }
 
-impl From<Unread> for ApiError {
+impl From<Unread> for Error {
     fn from(unread: Unread) -> Self {
         match unread {
             Unread::NoMemory => {
@@ -110,7 +107,7 @@ impl AsRef<[u8]> for Charged {
 }
 
 /// A whole body as it was sent.
-pub(crate) struct Received {
+pub struct Received {
     sent: Charged,
     is_gzipped: bool,
     /// So that the task does not go back to the event loop only to leave it again.
@@ -118,26 +115,18 @@ pub(crate) struct Received {
 }
 
 impl Limits {
-    /// Reads the whole body, and inflates it if the headers say so.
-    pub async fn read(&self, headers: &HeaderMap, body: impl Source) -> ApiResult<Bytes> {
-        Ok(self.open(self.receive(headers, body, None).await?)?)
+    /// Reads the whole body, and inflates it if need be.
+    pub async fn read(&self, is_gzipped: bool, body: impl Source) -> Result<Bytes> {
+        Ok(self.open(self.receive(is_gzipped, body, None).await?)?)
     }
 
     pub async fn receive(
         &self,
-        headers: &HeaderMap,
+        is_gzipped: bool,
         body: impl Source,
         share: Option<&Share>,
     ) -> Result<Received, Unread> {
-        let encoding = headers.get(header::CONTENT_ENCODING).map_or(&[][..], |value| value.as_bytes());
-        let is_any =
-            |names: [&str; 2]| names.iter().any(|name| encoding.eq_ignore_ascii_case(name.as_bytes()));
-        let is_gzipped = is_any(["gzip", "x-gzip"]);
-        if !is_gzipped && !is_any(["", "identity"]) {
-            let message = format!("Content-Encoding {} is not supported: use gzip", encoding.escape_ascii());
-            return Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message).into());
-        }
-        let late = |_| ApiError::unavailable(format!("the body did not arrive within {READ_TIMEOUT:?}"));
+        let late = |_| Error::unavailable(format!("the body did not arrive within {READ_TIMEOUT:?}"));
         let mut collect = std::pin::pin!(self.collect(body, share));
         // A small body comes with its head, and needs no timer.
         let (sent, _aside) = match collect.as_mut().now_or_never() {
@@ -191,7 +180,7 @@ impl Limits {
         while let Some(frame) = body.frame().await {
             // Not a 400: the sender of a body that was cut short should send it again.
             let frame =
-                frame.map_err(|error| ApiError::unavailable(format!("the body was cut short: {error}")))?;
+                frame.map_err(|error| Error::unavailable(format!("the body was cut short: {error}")))?;
             let Ok(chunk) = frame.into_data() else { continue };
             let length = received.bytes.len() + chunk.len();
             if length > self.max_bytes {
@@ -217,10 +206,9 @@ impl Limits {
             match gzip::inflate_member(input, &mut output.bytes) {
                 Ok(rest) => input = rest,
                 Err(gzip::Failure::Damaged) => {
-                    return Err(ApiError::invalid(
-                        "the body is labelled gzip, but is not gzip or is damaged",
-                    )
-                    .into());
+                    return Err(
+                        Error::invalid("the body is labelled gzip, but is not gzip or is damaged").into()
+                    );
                 }
                 Err(gzip::Failure::NeedsRoom) if output.bytes.capacity() >= self.max_bytes => {
                     return Err(self.too_large());
@@ -238,18 +226,21 @@ impl Limits {
         let limit = ByteSize(self.max_bytes as u64);
         let message =
             format!("the body is larger than {limit}, before or after decompression: send it in parts");
-        ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message).into()
+        Error::new(StatusCode::PAYLOAD_TOO_LARGE, message).into()
     }
 }
 
 /// Any body of a request.
-pub(crate) trait Source: Body<Data = Bytes, Error: Display> + Unpin {}
+pub trait Source: Body<Data = Bytes, Error: Display> + Unpin {}
 
 impl<B: Body<Data = Bytes, Error: Display> + Unpin> Source for B {}
 
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+
+    use http_body::Frame;
+    use http_body_util::{Full, StreamBody};
 
     use super::*;
 
@@ -261,11 +252,12 @@ mod tests {
 
     /// Sends `bytes` in small chunks, with no length declared.
     async fn read(limits: &Limits, encoding: &str, bytes: &[u8]) -> Result<Bytes, u16> {
-        let headers = HeaderMap::from_iter([(header::CONTENT_ENCODING, encoding.parse().unwrap())]);
-        let chunks: Vec<_> =
-            bytes.chunks(1000).map(|chunk| Ok::<_, std::io::Error>(chunk.to_vec())).collect();
-        let body = axum::body::Body::from_stream(futures::stream::iter(chunks));
-        limits.read(&headers, body).await.map_err(|error| error.status.as_u16())
+        let chunks: Vec<_> = bytes
+            .chunks(1000)
+            .map(|chunk| Ok::<_, std::io::Error>(Frame::data(Bytes::copy_from_slice(chunk))))
+            .collect();
+        let body = StreamBody::new(futures::stream::iter(chunks));
+        limits.read(encoding == "gzip", body).await.map_err(|error| error.status.as_u16())
     }
 
     fn limits(max_bytes: usize, budget: usize) -> Limits {
@@ -297,16 +289,14 @@ mod tests {
             assert_eq!(read(&limits, "gzip", &good[..length]).await.unwrap_err(), 400);
         }
         assert_eq!(read(&limits, "gzip", &[&good[..], b"junk"].concat()).await.unwrap_err(), 400);
-        assert_eq!(read(&limits, "br", &good).await.unwrap_err(), 415);
     }
 
     #[tokio::test]
     async fn a_database_that_floods_the_node_leaves_memory_for_another() {
         let (limits, all) = (limits(1 << 20, 64 << 20), Budget::new(16 << 20));
         let [flood, other] = [(); 2].map(|()| Share { all: all.clone(), own: Budget::new(usize::MAX) });
-        let receive = async |share| {
-            limits.receive(&HeaderMap::new(), axum::body::Body::from(vec![b'x'; 1 << 20]), Some(share)).await
-        };
+        let receive =
+            async |share| limits.receive(false, Full::<Bytes>::from(vec![b'x'; 1 << 20]), Some(share)).await;
         let mut held = Vec::new();
         while let Ok(body) = receive(&flood).await {
             held.push(body);

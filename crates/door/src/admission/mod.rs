@@ -26,7 +26,7 @@ use windlass_base::{Budget, Env};
 use self::queue::{Entry, Key, Queue, Waiter};
 use self::window::Window;
 use crate::body::Share;
-use crate::error::{ApiError, ApiResult};
+use crate::error::{Error, Result};
 
 /// It outlasts a failover, and leaves a second of the four that a write may take.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
@@ -64,7 +64,7 @@ impl Admission {
     }
 
     /// The first step. Returns once a body of `bytes` may be read. With `None`, it is read without waiting.
-    pub async fn enter(&self, database: &str, bytes: Option<usize>) -> ApiResult<Ticket<'_>> {
+    pub async fn enter(&self, database: &str, bytes: Option<usize>) -> Result<Ticket<'_>> {
         let (key, now) = (self.keys.hash_one(database), Instant::now());
         let bytes = bytes.map(|bytes| bytes + REQUEST_COST_BYTES);
         let (own, (number, entry)) = {
@@ -144,7 +144,7 @@ impl Ticket<'_> {
     }
 
     /// The third step: waits until a body that inflates to `bytes` may be worked on.
-    pub async fn wait(&mut self, bytes: usize) -> ApiResult<()> {
+    pub async fn wait(&mut self, bytes: usize) -> Result<()> {
         let (cost, began) = (bytes + REQUEST_COST_BYTES, Instant::now());
         let woken = {
             let mut queue = self.admission.queue.lock();
@@ -185,12 +185,12 @@ impl Ticket<'_> {
     }
 
     /// The refusal of a write for which there is no room.
-    pub fn shed(&self) -> ApiError {
+    pub fn shed(&self) -> Error {
         self.admission.shed.inc();
         let retry_within = self.admission.queue.lock().tenant(self.key).refuse(Instant::now());
         let message =
             "this database is being sent more than the cluster can save; nothing was saved, so send it again";
-        ApiError { retry_within, ..ApiError::unavailable(message) }
+        Error { retry_within, ..Error::unavailable(message) }
     }
 }
 

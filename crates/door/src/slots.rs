@@ -11,14 +11,38 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use windlass_base::HashMap;
 
-use super::CONNECTION_BUFFER_BYTES;
-use super::connection::{Connection, Order, Wait};
-
+/// What a connection may buffer without reserving memory for it.
+pub const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 /// How often a full node, or one that is stopping, looks for connections to close.
 const URGENT_INTERVAL: Duration = Duration::from_millis(50);
 /// A full node closes up to one in so many of its connections at a time, since finding them reads all.
 const CLOSED_AT_ONCE: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Order {
+    /// Take no more requests.
+    Finish,
+    Close,
+}
+
+/// How a connection is keeping the node waiting. Those that it does least harm to close come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wait {
+    /// It has never sent a whole request head.
+    Silent,
+    BetweenRequests,
+    /// It has yet to send a body, or to take an answer.
+    Slow,
+}
+
+/// A connection of any protocol.
+pub trait Occupant: Send + Sync {
+    /// What the node is waiting for from this client, and since when.
+    fn wait(&self) -> Option<(Wait, Instant)>;
+
+    fn order(&self, order: Order);
+}
 
 /// How long a connection may keep a node waiting that has room.
 fn patience(wait: Wait) -> Duration {
@@ -36,20 +60,20 @@ fn patience_when_full(wait: Wait) -> Duration {
 }
 
 #[derive(Clone)]
-pub(crate) struct Slots(Arc<Shared>);
+pub struct Slots(Arc<Shared>);
 
 struct Shared {
     limit: usize,
     /// By their addresses in memory.
-    open: Mutex<HashMap<usize, Arc<Connection>>>,
+    open: Mutex<HashMap<usize, Arc<dyn Occupant>>>,
     count: AtomicUsize,
     freed: Notify,
 }
 
 /// A connection's place, until this is dropped.
-pub(super) struct Slot {
+pub struct Slot {
     slots: Slots,
-    pub connection: Arc<Connection>,
+    key: usize,
 }
 
 impl Slots {
@@ -70,14 +94,15 @@ impl Slots {
         self.open() > self.0.limit / 2
     }
 
-    pub(super) fn take(&self, connection: Arc<Connection>) -> Slot {
-        self.0.open.lock().insert(Arc::as_ptr(&connection).addr(), connection.clone());
+    pub fn take(&self, connection: Arc<dyn Occupant>) -> Slot {
+        let key = Arc::as_ptr(&connection).addr();
+        self.0.open.lock().insert(key, connection);
         self.0.count.fetch_add(1, Relaxed);
-        Slot { slots: self.clone(), connection }
+        Slot { slots: self.clone(), key }
     }
 
     /// Waits for a free slot. New connections wait in the kernel meanwhile.
-    pub(super) async fn make_room(&self) {
+    pub async fn make_room(&self) {
         let mut searched: Option<Instant> = None;
         while self.open() >= self.0.limit {
             if searched.is_none_or(|at| at.elapsed() >= URGENT_INTERVAL) {
@@ -130,9 +155,9 @@ impl Slots {
         self.overdue(patience).iter().for_each(|(_, connection)| connection.order(Order::Close));
     }
 
-    fn overdue(&self, patience: impl Fn(Wait) -> Duration) -> Vec<((Wait, Instant), Arc<Connection>)> {
+    fn overdue(&self, patience: impl Fn(Wait) -> Duration) -> Vec<((Wait, Instant), Arc<dyn Occupant>)> {
         let (now, open) = (Instant::now(), self.0.open.lock());
-        let overdue = |connection: &Arc<Connection>| {
+        let overdue = |connection: &Arc<dyn Occupant>| {
             let wait = connection.wait().filter(|&(wait, since)| now - since >= patience(wait))?;
             Some((wait, connection.clone()))
         };
@@ -143,7 +168,7 @@ impl Slots {
 impl Drop for Slot {
     fn drop(&mut self) {
         let slots = &self.slots.0;
-        slots.open.lock().remove(&Arc::as_ptr(&self.connection).addr());
+        slots.open.lock().remove(&self.key);
         slots.count.fetch_sub(1, Relaxed);
         slots.freed.notify_one();
     }

@@ -1,0 +1,150 @@
+//! The front door of a node. Whatever protocol a request comes by, it passes through here:
+//!
+//! | To | Call |
+//! |---|---|
+//! | make room for a connection | [`slots::Slots`] |
+//! | learn who is asking | [`Door::identify`] |
+//! | query | [`Reading::respond`], or the [`Engine`] with a [`Reading`] as its source |
+//! | write | [`Door::write`] |
+//! | change the catalog | [`commit`], within [`on_behalf_of`] |
+//!
+//! An adapter decodes requests and words the answers. It decides nothing about rights, turns or limits.
+
+mod access;
+mod admission;
+mod audit;
+pub mod body;
+mod error;
+mod meter;
+mod order;
+mod reading;
+mod referral;
+mod revocation;
+pub mod slots;
+mod times;
+mod tokens;
+mod traffic;
+mod write;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use windlass_base::{Budget, Env};
+use windlass_catalog::Catalog;
+use windlass_log::LogError;
+use windlass_node::{Node, Session};
+use windlass_peer::Network;
+use windlass_sql::Engine;
+
+pub use crate::access::{Caller, Confirm, Rights, mint, token_time};
+use crate::admission::Admission;
+pub use crate::audit::on_behalf_of;
+pub use crate::error::{Error, Result, StatusCode};
+pub use crate::meter::Meter;
+pub use crate::order::{MAX_PATIENCE, commit, commit_unsigned, with_patience};
+pub use crate::reading::Reading;
+use crate::referral::Referrals;
+pub use crate::revocation::end_revoked_queries;
+use crate::slots::Slots;
+pub use crate::times::{Period, timestamp};
+pub use crate::tokens::Tokens;
+pub use crate::traffic::{Kind, Traffic};
+pub use crate::write::{Policy, Refused, Sender, Write, in_time, write_target};
+
+/// The largest body, before or after decompression, if memory allows.
+const MAX_BODY_BYTES: usize = 32 << 20;
+/// A body is held twice while it is inflated, and must leave room for others.
+const LARGEST_BODIES_AT_ONCE: usize = 4;
+/// How long a request waits for a node that is between two incarnations. With the receiver's own
+/// patience, it stays inside Telegraf's five seconds.
+const REJOIN_PATIENCE: Duration = Duration::from_millis(400);
+
+/// How long a request waits for the catalog log.
+pub const CATALOG_PATIENCE: Duration = Duration::from_secs(4);
+
+/// A node as its clients see it.
+pub struct Door {
+    pub env: Env,
+    pub node: Node,
+    pub engine: Engine,
+    pub bodies: body::Limits,
+    pub slots: Slots,
+    pub traffic: Traffic,
+    tokens: Tokens,
+    admission: Admission,
+    referrals: Referrals,
+    draining: AtomicBool,
+}
+
+impl Door {
+    /// `request_memory_bytes` is for the requests in progress. The buffers of connections can take as much again.
+    pub fn open(
+        env: &Env,
+        node: Node,
+        network: Arc<dyn Network>,
+        engine: Engine,
+        tokens: Tokens,
+        request_memory_bytes: usize,
+    ) -> Arc<Self> {
+        // The largest body must fit an idle node, or its sender would be told to retry for ever.
+        let max_bytes = MAX_BODY_BYTES.min(request_memory_bytes / LARGEST_BODIES_AT_ONCE);
+        let door = Arc::new(Self {
+            env: env.clone(),
+            node,
+            engine,
+            bodies: body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) },
+            slots: Slots::new(request_memory_bytes / 2),
+            traffic: Traffic::new(env),
+            tokens,
+            admission: Admission::new(env, request_memory_bytes),
+            referrals: Referrals::new(env, network),
+            draining: false.into(),
+        });
+        referral::serve(&door);
+        door
+    }
+
+    /// Sets the gauges of connections, memory and the queue of writes.
+    pub fn publish_metrics(&self) {
+        let metrics = self.env.metrics();
+        let set = |name, help, value: usize| metrics.gauge(name, help).set(value as i64);
+        set("http_connections", "Open connections from clients", self.slots.open());
+        set("request_bytes", "Memory reserved for requests in progress", self.bodies.budget.used());
+        set("request_limit_bytes", "The most that requests may reserve", self.bodies.budget.limit());
+        self.admission.publish(metrics);
+    }
+
+    pub fn begin_to_drain(&self) {
+        self.draining.store(true, Relaxed);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining.load(Relaxed)
+    }
+
+    /// The session, and the catalog as of now.
+    pub async fn fresh(&self) -> Result<(Arc<Session>, Arc<Catalog>)> {
+        let session = self.session().await?;
+        let catalog = patiently(session.log.fresh()).await?;
+        Ok((session, catalog))
+    }
+
+    pub async fn session(&self) -> Result<Arc<Session>> {
+        if let Some(session) = self.node.session() {
+            return Ok(session);
+        }
+        match tokio::time::timeout(REJOIN_PATIENCE, self.node.joined()).await {
+            Ok(joined) => joined.map_err(Error::unavailable),
+            Err(_) => Err(Error::unavailable("this node is not a member of the cluster at the moment")),
+        }
+    }
+}
+
+/// Waits for a read of the catalog log.
+pub async fn patiently<T>(read: impl Future<Output = Result<T, LogError>>) -> Result<T> {
+    match tokio::time::timeout(CATALOG_PATIENCE, read).await {
+        Ok(result) => result.map_err(Error::unavailable),
+        Err(_) => Err(Error::unavailable("the catalog cannot be read: the store is not answering")),
+    }
+}

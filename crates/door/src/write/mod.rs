@@ -1,0 +1,182 @@
+//! A write of line protocol, from its token to its outcome.
+
+mod target;
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::time::timeout;
+use windlass_base::step_aside;
+use windlass_catalog::Catalog;
+use windlass_ingest::{Outcome, Precision, RefusedLine, Target, WriteOptions};
+use windlass_sql::WriteUsage;
+
+pub use self::target::{Policy, write_target};
+use crate::access::WritePermit;
+use crate::body::{LARGE_BYTES, Limits, Received, Share, Unread};
+use crate::{CATALOG_PATIENCE, Caller, Door, Error, Meter, Reading, Result, StatusCode};
+
+/// While a small database writes beside a flood, bodies leave the event loop from this size on.
+const FLOOD_BYTES: usize = 96 << 10;
+
+/// All that is known of a write before its body is read.
+#[derive(Clone, Copy)]
+pub struct Write<'a> {
+    /// It has just passed [`crate::Confirm::Now`].
+    pub caller: &'a Caller,
+    pub database: &'a str,
+    pub policy: Policy<'a>,
+    pub options: WriteOptions,
+    pub has_influx1_escapes: bool,
+    /// Clients of InfluxDB 1 test their settings with an empty write.
+    pub may_be_empty: bool,
+    pub arrived: Instant,
+}
+
+/// The connection that a write's body comes by.
+pub trait Sender: Send {
+    /// About how many bytes the kernel holds while the body is left unread. `None` if it must not be.
+    fn can_wait(&self) -> Option<usize>;
+
+    /// Reads the body with [`Limits::receive`]. It is called once.
+    fn receive(
+        &mut self,
+        limits: &Limits,
+        share: &Share,
+    ) -> impl Future<Output = Result<Received, Unread>> + Send;
+
+    /// Whether nobody waits for the answer.
+    fn is_abandoned(&self) -> impl Future<Output = bool> + Send;
+}
+
+/// The lines of a write that can never succeed.
+pub struct Refused {
+    /// The first few, and at least one.
+    pub lines: Vec<RefusedLine>,
+    pub count: usize,
+}
+
+impl Door {
+    /// Checks the caller's grant, waits for the database's turn, reads the body and saves it. `meter` times this call.
+    pub async fn write(
+        &self,
+        write: Write<'_>,
+        sender: impl Sender,
+        meter: &Meter,
+    ) -> Result<Option<Refused>> {
+        let Write { caller, database: named, policy, arrived, .. } = write;
+        let (database, _) = in_time(arrived.elapsed(), write_target(self, caller, named, policy)).await?;
+        let target = match policy {
+            Policy::Default if database == named => Target::DefaultOf(&database),
+            Policy::Default => Target::Default(&database),
+            Policy::InName | Policy::Named(_) => Target::Database(&database),
+        };
+        let (mut usage, permit) = (WriteUsage::default(), WritePermit::just_confirmed(caller));
+        let saved = self.save(write, target, &permit, sender, &mut usage).await;
+        if permit.was_refused() {
+            // Unless only the default policy has changed, and the write can be sent again, this is a 401 or a 403.
+            if saved.as_ref().is_err_and(|refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE) {
+                write_target(self, caller, named, policy).await?;
+            }
+        } else if let Some(catalog) = self.node.session().map(|session| session.log.current())
+            && let Some(written) = catalog.database_meant(&database)
+            && caller.rights(&catalog).is_ok_and(|rights| rights.check_write(&database).is_ok())
+        {
+            let usage = WriteUsage { refused: !matches!(saved, Ok(None)), cpu: meter.total(), ..usage };
+            self.engine.usage().wrote(written, usage);
+        }
+        saved
+    }
+
+    async fn save(
+        &self,
+        write: Write<'_>,
+        target: Target<'_>,
+        permit: &WritePermit<'_>,
+        mut sender: impl Sender,
+        usage: &mut WriteUsage,
+    ) -> Result<Option<Refused>> {
+        let Write { options, has_influx1_escapes, may_be_empty, arrived, .. } = write;
+        let mut ticket = self.admission.enter(target.name(), sender.can_wait()).await?;
+        // A write has one time limit. All but the time that its body takes to arrive counts against it.
+        let waited = arrived.elapsed();
+        let receive = async |share: &_| sender.receive(&self.bodies, share).await;
+        let received = match ticket.read(receive).await {
+            Err(Unread::NoMemory) => return Err(ticket.shed()),
+            received => received?,
+        };
+        let (read, bytes) = (Instant::now(), self.bodies.text_bytes(&received));
+        let turn = ticket.wait(bytes).await;
+        usage.waited = ticket.waited;
+        turn?;
+        let gives_way = || bytes >= FLOOD_BYTES && self.env.is_giving_way();
+        let _aside = if bytes >= LARGE_BYTES || gives_way() { Some(step_aside().await) } else { None };
+        let session = self.session().await?;
+        let permit = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
+        // Its client may since have written a newer value through another node, which this one would replace.
+        if sender.is_abandoned().await {
+            return Err(Error::unavailable("the client has closed the connection, so nothing was saved"));
+        }
+        let (receiver, sent) = (&session.receiver, self.bodies.as_sent(&received));
+        usage.bytes = bytes as u64;
+        let outcome = match receiver.refer(waited + read.elapsed(), target, permit, sent, options).await {
+            Some(outcome) => outcome,
+            None => {
+                let text = match has_influx1_escapes && all_read_influx1(&session.log.current()) {
+                    true => self.bodies.open_respelt(received)?,
+                    false => self.bodies.open(received)?,
+                };
+                usage.bytes = text.len() as u64;
+                if may_be_empty && windlass_line::first_line(&text).is_none() {
+                    return Ok(None);
+                }
+                receiver.write_after(waited + read.elapsed(), target, permit, text, options).await
+            }
+        };
+        let refused = verdict(outcome)?;
+        if refused.is_some() {
+            ticket.partly_saved()
+        } else {
+            ticket.saved()
+        }
+        Ok(refused)
+    }
+}
+
+impl Reading {
+    /// Saves lines that a query of this caller has made, with their times in nanoseconds.
+    pub async fn write_lines(&self, target: Target<'_>, lines: Bytes) -> Result<Option<Refused>> {
+        let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
+        let (session, leave) = (self.door.session().await?, WritePermit::new(&self.caller));
+        let permit = &leave.in_session(&session).await?;
+        let written = session.receiver.write_after(Duration::ZERO, target, permit, lines, options).await;
+        if leave.was_refused() {
+            self.caller.confirm(&session, &session.log.current())?.check_write(target.name())?;
+        }
+        verdict(written)
+    }
+}
+
+fn verdict(outcome: Outcome) -> Result<Option<Refused>> {
+    match outcome {
+        Outcome::Saved => Ok(None),
+        Outcome::Refused { lines, count } => Ok(Some(Refused { lines, count })),
+        Outcome::Invalid(message) => Err(Error::invalid(message)),
+        Outcome::Unavailable(message) => Err(Error::unavailable(message)),
+        Outcome::Unknown(message) => Err(Error::unknown_outcome(message)),
+    }
+}
+
+/// Runs a step that may read the catalog within what is left of the one time limit of a write that has `waited`.
+pub async fn in_time<T>(waited: Duration, step: impl Future<Output = Result<T>>) -> Result<T> {
+    let late =
+        |_| Error::unavailable("the catalog could not be read in time; nothing was saved, so send it again");
+    timeout(CATALOG_PATIENCE.saturating_sub(waited), step).await.map_err(late)?
+}
+
+/// A line must mean the same at every node, also at one that is restarting, or a resend would make a second point.
+fn all_read_influx1(catalog: &Catalog) -> bool {
+    let is_earlier =
+        |version: &str| ["0.3.", "0.4.", "0.5.", "0.6."].iter().any(|it| version.starts_with(it));
+    !catalog.roster().any(|node| is_earlier(&node.version))
+}
