@@ -33,6 +33,7 @@ mod builder;
 mod cell;
 mod key;
 mod packed;
+mod place;
 mod row;
 mod verdict;
 
@@ -40,5 +41,6 @@ pub use builder::{Fields, NearFields, RowsBuilder};
 pub use cell::{Cell, MAX_SCALE, Value};
 pub use key::{MAX_KEY_BYTES, SeriesKey, series_hash};
 pub use packed::{Cursor, Packed};
+pub use place::{PlaceBy, Places};
 pub use row::{Row, Rows, Run, run_columns};
 pub use verdict::{BatchId, Cause, Verdict};

@@ -95,7 +95,12 @@ impl Database {
         &self.shards
     }
 
-    /// The shard that holds one series.
+    /// The shard that holds the series with this key.
+    pub fn shard_of(&self, table: TableId, key: &[u8]) -> &Arc<Shard> {
+        self.shard_for(table, self.shards[0].place_by(table).place(key))
+    }
+
+    /// The shard that holds a table's series at this place.
     pub fn shard_for(&self, table: TableId, hash: u64) -> &Arc<Shard> {
         &self.shards[self.shard_index(Position { table, hash })]
     }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use windlass_base::{DatabaseId, Epoch, Incarnation, ShardId, TableId};
+use windlass_batch::{PlaceBy, Places};
 
 use crate::records::MANIFESTED;
 use crate::wire::Wire;
@@ -94,6 +95,16 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// What orders a table's series. It never changes while the shard lasts.
+    pub fn place_by(&self, _table: TableId) -> PlaceBy {
+        PlaceBy::HASH
+    }
+
+    /// The series of a table that it holds, if any.
+    pub fn places(&self, table: TableId) -> Option<Places> {
+        Some(Places::new(self.place_by(table), self.range.hashes_of(table)?))
+    }
+
     /// Whether the tenure that `owner` began at `epoch` still lasts.
     pub fn is_held_by(&self, owner: Incarnation, epoch: Epoch) -> bool {
         self.owner == Some(owner) && self.epoch == epoch

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use windlass_base::{
     DatabaseId, DecodeError, Epoch, Incarnation, Reader, RollupId, Sequence, ShardId, Writer,
 };
+use windlass_batch::PlaceBy;
 use windlass_scan::{Frame, Scan, TimeRange};
 
 /// The longest that an owner keeps a request waiting.
@@ -89,7 +90,9 @@ pub struct Help {
     pub sequence: Sequence,
     pub database: DatabaseId,
     /// The series of the table that belong to the shard.
-    pub hashes: RangeInclusive<u64>,
+    /// The places of the shard's series.
+    pub by: PlaceBy,
+    pub run: RangeInclusive<u64>,
     /// The segments to read, listed as in a manifest.
     pub segments: Vec<u8>,
     pub scan: Scan,
@@ -146,6 +149,8 @@ pub struct Page {
 }
 
 const OPEN_WITH_ROWS: u8 = 7;
+/// A [`Help`] with a shard that is cut by a tag.
+const HELP_BY_TAG: u8 = 80;
 
 impl Request {
     pub fn encode(&self) -> Bytes {
@@ -176,13 +181,14 @@ impl Request {
                 out.put_u64(cursor.0);
             }
             Self::Help(help) => {
-                out.put_u8(5);
+                out.put_u8(if help.by == PlaceBy::HASH { 5 } else { HELP_BY_TAG });
                 out.put_u64(help.cursor.0);
                 out.put_varint(help.asker);
                 out.put_varint(help.sequence);
                 out.put_varint(help.database);
-                out.put_u64(*help.hashes.start());
-                out.put_u64(*help.hashes.end());
+                help.by.0.into_iter().for_each(|tag| out.put_varint(tag));
+                out.put_u64(*help.run.start());
+                out.put_u64(*help.run.end());
                 out.put_bytes(&help.segments);
                 help.scan.encode(&mut out);
             }
@@ -228,12 +234,13 @@ impl Request {
             3 => Self::Close { cursor: CursorId(input.u64()?) },
             8 => Self::Reading { database: input.varint()?, millis: input.varint()? },
             4 => Self::Segments { shard: input.varint()?, epoch: input.varint()? },
-            5 => Self::Help(Help {
+            kind @ (5 | HELP_BY_TAG) => Self::Help(Help {
                 cursor: CursorId(input.u64()?),
                 asker: input.varint()?,
                 sequence: input.varint()?,
                 database: input.varint()?,
-                hashes: input.u64()?..=input.u64()?,
+                by: PlaceBy((kind == HELP_BY_TAG).then(|| input.varint()).transpose()?),
+                run: input.u64()?..=input.u64()?,
                 segments: input.bytes()?.to_vec(),
                 scan: Scan::decode(input)?,
             }),

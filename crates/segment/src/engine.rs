@@ -1,11 +1,12 @@
 //! The entry point, and the cache of decoded indexes.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use windlass_base::{ClusterId, Env, Hasher, RollupId, Sequence, TableId, Turns};
+use windlass_batch::Places;
 use windlass_scan::{Scan, TimeRange};
 
 use crate::format::{Layout, PIECE_BYTES, Root, TableEntry, TableIndex};
@@ -28,8 +29,8 @@ const PREPARED_SHARE: u64 = 32;
 const CACHE_SHARDS: usize = 2;
 const TYPICAL_INDEX_BYTES: usize = 8 << 10;
 
-/// For each table, the series hashes to keep; `None` drops the table.
-pub type Keep = Arc<dyn Fn(TableId) -> Option<RangeInclusive<u64>> + Send + Sync>;
+/// For each table, the series to keep; `None` drops the table.
+pub type Keep = Arc<dyn Fn(TableId) -> Option<Places> + Send + Sync>;
 
 /// Flushes, compacts and scans. A node has one; clones share its cache.
 ///
@@ -192,17 +193,17 @@ impl Engine {
         Flush::new(self, memtables, keep)
     }
 
-    /// Runs `scan`, which passes [`Scan::validate`], over the series whose hashes lie in `hashes`.
+    /// Runs `scan`, which passes [`Scan::validate`], over the series in `places`.
     ///
     /// `segments` are oldest first, and the memtables' writes come after all of theirs.
     pub fn scan(
         &self,
         scan: Scan,
-        hashes: RangeInclusive<u64>,
+        places: impl Into<Places>,
         segments: Vec<Segment>,
         memtables: Vec<Snapshot>,
     ) -> Execution {
-        Execution::new(self.clone(), scan, hashes, segments, memtables)
+        Execution::new(self.clone(), scan, places.into(), segments, memtables)
     }
 
     /// Merges `segments`, which are oldest first. See [`crate::plan_compaction`] for which may be.

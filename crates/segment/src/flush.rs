@@ -101,11 +101,13 @@ impl State {
         });
         while self.series.is_empty() {
             let Some(table) = tables.pop() else { return false };
-            let Some(hashes) = (self.keep)(table) else { continue };
+            let Some(places) = (self.keep)(table) else { continue };
             self.rewriter.erasures = Erasures::of(self.erase.as_ref(), table, TimeRange::ALL, self.stamps.0);
             for (position, memtable) in self.memtables.iter().enumerate() {
                 let all = memtable.series(table, &Probes::default()).into_iter();
-                self.series.extend(all.filter(|it| hashes.contains(&it.hash)).map(|it| (it, position)));
+                self.series.extend(
+                    all.filter(|it| places.contains_hashed(&it.key, it.hash)).map(|it| (it, position)),
+                );
             }
             if self.memtables.len() > 1 {
                 self.series.sort_by(|a, b| a.0.key.cmp(&b.0.key));

@@ -1,12 +1,12 @@
 //! Using guides to read only what may hold a scan's series: which volumes, which segments of a set, and which pieces
 //! of an index.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use windlass_base::{DecodeError, TableId};
+use windlass_batch::{PlaceBy, Places};
 use windlass_scan::TimeRange;
 
 use crate::engine::INLINE_INDEX_BYTES;
@@ -20,16 +20,17 @@ const MAX_PIECES: usize = 32;
 /// What a scan looks for.
 pub struct Sought<'a> {
     pub table: TableId,
-    pub hashes: &'a RangeInclusive<u64>,
+    pub places: &'a Places,
     pub time: TimeRange,
     pub probes: &'a Probes,
 }
 
 impl Sought<'_> {
     pub fn may_be_in(&self, summary: &Summary) -> bool {
+        let run = self.places.run(PlaceBy::HASH);
         summary.may_hold(self.table, self.time)
-            && summary.hashes.start() <= self.hashes.end()
-            && self.hashes.start() <= summary.hashes.end()
+            && summary.hashes.start() <= run.end()
+            && run.start() <= summary.hashes.end()
     }
 
     /// Whether [`Engine::narrow`] can tell more about one of [`sets`] than its summaries do.

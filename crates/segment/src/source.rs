@@ -68,10 +68,7 @@ impl Segment {
     /// What `keep` keeps of the series that count.
     pub(crate) fn narrow(&self, keep: &Keep) -> Keep {
         let (Some(visible), keep) = (self.visible.clone(), keep.clone()) else { return keep.clone() };
-        Arc::new(move |table| {
-            let (a, b) = (visible(table)?, keep(table)?);
-            Some(*a.start().max(b.start())..=*a.end().min(b.end())).filter(|both| !both.is_empty())
-        })
+        Arc::new(move |table| keep(table)?.and(&visible(table)?))
     }
 
     /// As [`RangeReader::read`], checked.

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use windlass_base::{ClusterId, DecodeError, TableId};
+use windlass_batch::Places;
 use windlass_scan::TimeRange;
 
 use crate::compact::{SETTLED_BYTES, Set, sets};
@@ -157,7 +158,7 @@ impl Engine {
                 return Ok(true);
             }
             // Another shard's erased rows count too, since this volume keeps their segments in the bucket.
-            let hashes = 0..=u64::MAX;
+            let places = Places::ALL;
             let is_new = |dropped: &(_, _)| dropped.1 > stamp && !before.dropped_columns.contains(dropped);
             if (is_kept && now.keep_from > time.min && before.keep_from <= time.max)
                 || now.dropped_columns.iter().any(is_new)
@@ -167,7 +168,7 @@ impl Engine {
             for delete in now.deletes.iter().filter(|delete| !before.deletes.contains(delete)) {
                 let probes = &Probes::all_of(&delete.tags);
                 if self
-                    .may_list(volume, &root, &Sought { table, hashes: &hashes, time: delete.time, probes })
+                    .may_list(volume, &root, &Sought { table, places: &places, time: delete.time, probes })
                     .await?
                 {
                     return Ok(true);

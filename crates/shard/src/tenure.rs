@@ -99,9 +99,8 @@ impl Tenure {
             .engine
             .erasing(erasures(&catalog, shard.database, now))
             .writing(crate::compact::format(&catalog));
-        let keep = move |table| {
-            shard.range.hashes_of(table).filter(|_| !catalog.is_table_dropped(shard.database, table))
-        };
+        let keep =
+            move |table| shard.places(table).filter(|_| !catalog.is_table_dropped(shard.database, table));
         (engine, Arc::new(keep))
     }
 

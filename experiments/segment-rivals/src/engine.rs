@@ -58,7 +58,7 @@ pub fn memtable(tables: &[Table]) -> Memtable {
 pub fn write<'a>(tables: &'a [Table], memtable: &Memtable) -> Flushed<'a> {
     let engine = Engine::new(Env::seeded(1), ClusterId(1), 1 << 28)
         .with_sizes(Sizes { segment_bytes: 1 << 30, ..Sizes::default() });
-    let built = block_on(engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(0..=u64::MAX))).next());
+    let built = block_on(engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(windlass_batch::Places::ALL))).next());
     Flushed { tables, engine, segment: built.expect("there are rows").into() }
 }
 

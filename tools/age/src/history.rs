@@ -164,7 +164,8 @@ impl Past<'_> {
         let (mut rows, memtable) = (RowsBuilder::default(), Memtable::default());
         rows.push(table.id, &key, time, [(table.field.0, value)]);
         memtable.append(WriteOrder { epoch: Epoch(0), slot: 0, position: 0 }, self.stamp, &rows.finish());
-        let mut flush = self.engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(0..=u64::MAX)));
+        let mut flush =
+            self.engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(windlass_batch::Places::ALL)));
         flush.next().await.context("a flush wrote nothing")
     }
 

@@ -3,10 +3,11 @@
 //! Decoded, an index and the places of its runs can be many times the size of the segment. So only one piece of the
 //! index is decoded at a time, and only the runs near the current series are listed.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use bytes::Bytes;
 use windlass_base::{ClusterId, ColumnId, ColumnKind, DecodeError, Sequence, TableId};
+use windlass_batch::Places;
 
 use crate::format::{Chunk, Root, TableEntry, TableIndex, bytes_at};
 use crate::{Keep, SegmentError, Summary};
@@ -23,7 +24,7 @@ pub struct Input {
     keep: Keep,
     remaining: std::vec::IntoIter<TableEntry>,
     /// The table that is being read, its series that are kept, and the pieces of its index that are still to come.
-    current: Option<(TableEntry, RangeInclusive<u64>, Range<usize>)>,
+    current: Option<(TableEntry, Places, Range<usize>)>,
     /// `None` at the end.
     pub table: Option<Table>,
 }
@@ -36,7 +37,7 @@ pub struct Table {
     pub index: TableIndex,
     /// The series that the input is at.
     pub series: usize,
-    hashes: RangeInclusive<u64>,
+    kept: Places,
     /// The segment from the table's first page on.
     pages: Bytes,
     /// The group, the column and the bytes of each page, by rising group.
@@ -97,12 +98,12 @@ impl Input {
     fn next_piece(&mut self) -> Result<Option<Table>, DecodeError> {
         if self.current.as_ref().is_none_or(|(.., pieces)| pieces.is_empty()) {
             self.current = self.remaining.find_map(|entry| {
-                let (hashes, pieces) =
+                let (kept, pieces) =
                     ((self.keep)(entry.table)?, entry.pieces.as_ref().map_or(1, |it| it.0.len()));
-                Some((entry, hashes, 0..pieces))
+                Some((entry, kept, 0..pieces))
             });
         }
-        let Some((entry, hashes, pieces)) = &mut self.current else { return Ok(None) };
+        let Some((entry, kept, pieces)) = &mut self.current else { return Ok(None) };
         let piece = pieces.next().expect("a table has a piece");
         let index = match entry.pieces.as_deref() {
             Some((all, _)) => {
@@ -125,7 +126,7 @@ impl Input {
             stamp: self.stamp,
             index,
             series: 0,
-            hashes: hashes.clone(),
+            kept: kept.clone(),
             pages: self.bytes.slice(entry.pages.start as usize..),
             places,
             listed: 0..0,
@@ -138,7 +139,8 @@ impl Input {
 impl Table {
     /// Moves to the first series that is kept, from the one at `from` on. False if there is none.
     fn seek(&mut self, from: usize) -> Result<bool, DecodeError> {
-        let is_kept = |&series: &usize| self.hashes.contains(&self.index.hash(series));
+        let is_kept =
+            |&series: &usize| self.kept.contains_hashed(self.index.key(series), self.index.hash(series));
         let Some(series) = (from..self.index.series_count()).find(is_kept) else { return Ok(false) };
         let chunks = self.index.chunks_of(series);
         if !chunks.is_empty() && chunks.end > self.listed.end {

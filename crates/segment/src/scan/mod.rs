@@ -25,13 +25,13 @@ mod view;
 mod walk;
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use windlass_base::Sequence;
+use windlass_batch::Places;
 use windlass_scan::{Frame, Merger, Output, Scan, TimeRange};
 
 use self::job::Job;
@@ -110,12 +110,12 @@ impl Execution {
     pub(crate) fn new(
         engine: Engine,
         scan: Scan,
-        hashes: RangeInclusive<u64>,
+        places: Places,
         segments: Vec<Segment>,
         memtables: Vec<Snapshot>,
     ) -> Self {
         let mut erasures = Erasures::of(engine.erase.as_ref(), scan.table, scan.time, Sequence(0));
-        let rolled = RolledScan::choose(&engine, &scan, &hashes, &erasures, &segments);
+        let rolled = RolledScan::choose(&engine, &scan, &places, &erasures, &segments);
         let stored = segments
             .iter()
             .map(|segment| &segment.summary)
@@ -129,7 +129,7 @@ impl Execution {
             Output::Top(top) => top.limit as usize * (1 + top.columns.len()) > engine.sizes.slice_cost,
             Output::Aggregate { .. } => scan.output.lists_points(),
         };
-        let query = Query::new(scan, hashes, erasures, FRAME_SLICES * engine.sizes.slice_cost);
+        let query = Query::new(scan, places, erasures, FRAME_SLICES * engine.sizes.slice_cost);
         let Some(rolled) = rolled.transpose() else {
             return Self {
                 passes_through,

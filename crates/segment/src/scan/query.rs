@@ -1,9 +1,9 @@
 //! A scan, prepared for running.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use windlass_base::{ColumnId, HashMap, TableId};
+use windlass_batch::Places;
 use windlass_scan::{Column, Formula, Output, Predicate, Scan, TimeRange, Top};
 
 use super::rollup::{Role, Windows, reaches};
@@ -15,7 +15,7 @@ use crate::tags::TagFilter;
 /// What every part of an execution shares.
 pub struct Query {
     pub table: TableId,
-    pub hashes: RangeInclusive<u64>,
+    pub places: Places,
     pub erasures: Erasures,
     pub tags: TagFilter,
     /// The only rows to read, if not all are.
@@ -35,7 +35,7 @@ pub struct Query {
 }
 
 impl Query {
-    pub fn new(scan: Scan, hashes: RangeInclusive<u64>, erasures: Erasures, frame_values: usize) -> Self {
+    pub fn new(scan: Scan, places: Places, erasures: Erasures, frame_values: usize) -> Self {
         let Scan { table, mut filters, output, formulas, .. } = scan;
         let tags = TagFilter::extract(&mut filters);
         filters.iter_mut().for_each(Predicate::sort_lists);
@@ -64,7 +64,7 @@ impl Query {
         formulas.iter().flat_map(Formula::fields).for_each(|field| _ = position(field));
         Self {
             table,
-            hashes,
+            places,
             erasures,
             tags,
             windows: None,

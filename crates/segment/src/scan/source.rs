@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use windlass_batch::Places;
 use windlass_scan::TimeRange;
 
 use super::query::Query;
@@ -43,14 +44,15 @@ impl Origin {
                 let candidates = index.candidates(&query.tags.probes);
                 let filtered = candidates.is_some() && query.tags.is_one_lookup();
                 let mut series = candidates.unwrap_or_else(|| (0..index.series_count() as u32).collect());
-                if query.hashes != (0..=u64::MAX) {
-                    series.retain(|&series| query.hashes.contains(&index.hash(series as usize)));
+                let holds = |places: &Places, series: u32| {
+                    places.contains_hashed(index.key(series as usize), index.hash(series as usize))
+                };
+                if !query.places.is_all() {
+                    series.retain(|&series| holds(&query.places, series));
                 }
                 if let Some(visible) = &segment.visible {
-                    let hashes = visible(query.table);
-                    series.retain(|&series| {
-                        hashes.as_ref().is_some_and(|it| it.contains(&index.hash(series as usize)))
-                    });
+                    let places = visible(query.table);
+                    series.retain(|&series| places.as_ref().is_some_and(|it| holds(it, series)));
                 }
                 if !time.covers(index.time) {
                     series.retain(|&series| chunks_in(&index, series as usize, time).next().is_some());
@@ -63,7 +65,9 @@ impl Origin {
             Self::Memory(snapshot) => {
                 let mut series = snapshot.series(query.table, &query.tags.probes);
                 series.retain(|s| {
-                    query.hashes.contains(&s.hash) && s.time.overlaps(time) && query.tags.accepts(&s.key)
+                    query.places.contains_hashed(&s.key, s.hash)
+                        && s.time.overlaps(time)
+                        && query.tags.accepts(&s.key)
                 });
                 Source::Memory { snapshot, series }
             }

@@ -101,7 +101,7 @@ impl History {
         let (start, end) = self.shard.hashes.clone().into_inner();
         let hashes = start + (end - start) / 8..=end - (end - start) / 8;
         self.shard.hashes = hashes.clone();
-        self.shard.keep = Arc::new(move |_| Some(hashes.clone()));
+        self.shard.keep = Arc::new(move |_| Some(hashes.clone().into()));
         self.forget_what_is_not_kept();
     }
 

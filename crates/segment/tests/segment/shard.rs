@@ -66,7 +66,7 @@ impl Shard {
             segments: Vec::new(),
             memtables: Default::default(),
             hashes: 0..=u64::MAX,
-            keep: Arc::new(|_| Some(0..=u64::MAX)),
+            keep: Arc::new(|_| Some(windlass_batch::Places::ALL)),
             slot: 0,
         }
     }

@@ -145,7 +145,9 @@ async fn salvage(
         let mut tables = segments::intact_tables(census, part, copy);
         tables.retain(|&table| taken.insert(table));
         if !tables.is_empty() {
-            let keep = Arc::new(move |table| visible.hashes_of(table).filter(|_| tables.contains(&table)));
+            let keep = Arc::new(move |table| {
+                visible.hashes_of(table).map(Into::into).filter(|_| tables.contains(&table))
+            });
             outputs.extend(
                 rewrite(census, database, holder, &engine(census), (part, copy.clone()), keep).await?,
             );
@@ -190,7 +192,7 @@ pub(super) async fn void_rollups(
         };
         let (engine, visible) =
             (engine(census).erasing(Erase { sequence, of_table: Arc::new(of_table) }), part.visible);
-        let keep = Arc::new(move |table| visible.hashes_of(table));
+        let keep = Arc::new(move |table| visible.hashes_of(table).map(Into::into));
         let outputs = rewrite(census, shard.database, manifest, &engine, (part, object.body), keep).await?;
         replace(manifest, part, outputs);
     }

@@ -205,7 +205,10 @@ impl<'a> Search<'a> {
             summary: part.summary.clone(),
             reader: Arc::new(Stored { bucket: bucket.clone(), key: key.clone() }),
             visible: Some(Arc::new(move |table| {
-                visible.hashes_of(table).filter(|_| tables.as_ref().is_none_or(|it| it.contains(&table)))
+                visible
+                    .hashes_of(table)
+                    .map(Into::into)
+                    .filter(|_| tables.as_ref().is_none_or(|it| it.contains(&table)))
             })),
             rolled: None,
         };
@@ -252,7 +255,7 @@ impl<'a> Search<'a> {
             let is_lost = tables.contains(&table) && !spared.contains(&table);
             let kept =
                 range.hashes_of(table).filter(|_| is_lost && catalog.may_hold_table(database, table))?;
-            Some(*kept.start().max(hashes.start())..=*kept.end().min(hashes.end()))
+            windlass_batch::Places::from(kept).and(&hashes.clone().into())
         };
         let oldest = Summary { stamp: Sequence(0), ..lost.summary.clone() };
         let engine = erasing(census, database, retired(census, database, &oldest).await?);

@@ -172,8 +172,8 @@ impl Replay<'_> {
             memtable.append_packed(WriteOrder::default(), stamp, rows, |_| {});
         }
         if !memtable.is_empty() {
-            let mut flush =
-                engine(self.census).flush(vec![memtable.snapshot()], Arc::new(|_| Some(0..=u64::MAX)));
+            let mut flush = engine(self.census)
+                .flush(vec![memtable.snapshot()], Arc::new(|_| Some(windlass_batch::Places::ALL)));
             while let Some(built) = flush.next().await {
                 self.segments.push(built.into());
             }

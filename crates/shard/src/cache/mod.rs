@@ -188,7 +188,8 @@ impl StoredSegment {
 
     pub fn for_engine(self: &Arc<Self>) -> Segment {
         let range = Some(self.part.visible).filter(|&range| range != ShardRange::ALL);
-        let visible = range.map(|range| Arc::new(move |table| range.hashes_of(table)) as Keep);
+        let visible =
+            range.map(|range| Arc::new(move |table| range.hashes_of(table).map(Into::into)) as Keep);
         Segment {
             summary: self.part.summary.clone(),
             reader: self.clone(),

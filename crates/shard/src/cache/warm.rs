@@ -27,7 +27,7 @@ const BLOCKS_PER_GET: usize = 16;
 /// The tables of a tenure's shard.
 fn tables_of(tenure: &Tenure) -> Keep {
     let shard = tenure.shard.clone();
-    Arc::new(move |table| shard.range.hashes_of(table))
+    Arc::new(move |table| shard.places(table))
 }
 
 /// For a segment that this node has just written.

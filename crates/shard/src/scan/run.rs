@@ -1,6 +1,5 @@
 //! What a cursor's task does: pin a snapshot, run the scan, and send its pages.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +7,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DatabaseId, Epoch, Sequence, ShardId, TableId};
+use windlass_batch::Places;
 use windlass_catalog::Catalog;
 use windlass_gather::message::{CursorId, Help, Open, Page, QueryId, Reply};
 use windlass_scan::{Frame, Scan, TimeRange};
@@ -39,7 +39,7 @@ pub(super) struct Run {
     /// At least as new as the query and as everything that it reads.
     pub catalog: Arc<Catalog>,
     pub database: DatabaseId,
-    pub hashes: RangeInclusive<u64>,
+    pub places: Places,
     pub segments: Vec<Arc<StoredSegment>>,
     pub memtables: Vec<Snapshot>,
     /// The time by which rows have expired. Until [`Self::learn_time`], none has.
@@ -156,7 +156,7 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
         // The segments may need a deletion that this catalog has retired.
         return Err(Reply::Busy);
     }
-    let Help { cursor, database, hashes, scan, .. } = help;
+    let Help { cursor, database, by, run: within, scan, .. } = help;
     scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
     let parts = Part::decode_all(&help.segments).map_err(|error| Reply::Failed(error.to_string()))?;
     let stored = |part| Arc::new(StoredSegment::new(owner.cache.clone(), database, part));
@@ -164,7 +164,7 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
         scan,
         catalog,
         database,
-        hashes,
+        places: Places::new(by, within),
         segments: parts.into_iter().map(stored).collect(),
         memtables: vec![],
         now: i64::MIN,
@@ -282,8 +282,8 @@ impl Run {
         if catalog.is_table_dropped(shard.database, scan.table) || scan.rollup.is_some_and(is_dropped) {
             return Err(Reply::Dropped);
         }
-        let hashes = shard.range.hashes_of(scan.table);
-        let hashes = hashes.ok_or_else(|| Reply::Failed("a scan names a shard without its table".into()))?;
+        let places = shard.places(scan.table);
+        let places = places.ok_or_else(|| Reply::Failed("a scan names a shard without its table".into()))?;
         // A scan of raw rows can do without a rollup that lacks a segment.
         let damaged =
             segments.iter().filter_map(|it| it.part.summary.rollup.filter(|_| it.damage().is_some()));
@@ -295,7 +295,7 @@ impl Run {
         let segments = segments.iter().filter(relevant).cloned().collect();
         let stamp = stamp.max(invalidated(&catalog, shard.database, scan.table));
         let (scan, database) = (scan.clone(), shard.database);
-        Ok((Self { scan, catalog, database, hashes, segments, memtables, now: i64::MIN }, stamp))
+        Ok((Self { scan, catalog, database, places, segments, memtables, now: i64::MIN }, stamp))
     }
 
     /// Picks a time at or after which the table's period was still in force. By a later one, the scan would hide
@@ -331,14 +331,14 @@ impl Run {
     }
 
     pub fn start(self, owner: &Owner) -> Running {
-        let Self { scan, catalog, database, hashes, segments, memtables, now } = self;
+        let Self { scan, catalog, database, places, segments, memtables, now } = self;
         let engine = owner
             .engine
             .erasing(erasures_for_queries(&catalog, database, now))
             .taking_turns(owner.scans.computing(&owner.env), database.into());
         let for_engine = segments.iter().map(StoredSegment::for_engine).collect();
         Running {
-            execution: engine.scan(scan, hashes, for_engine, memtables),
+            execution: engine.scan(scan, places, for_engine, memtables),
             database,
             segments,
             seat: None,

@@ -74,7 +74,8 @@ async fn part(
             asker: owner.me,
             sequence: run.catalog.sequence(),
             database: run.database,
-            hashes: run.hashes.clone(),
+            by: run.places.by(),
+            run: run.places.run(run.places.by()),
             segments: Part::encode_all(run.segments.iter().map(|segment| &segment.part)),
             scan: run.scan.clone(),
         };

@@ -46,7 +46,7 @@ pub async fn try_rows(env: &Env, input: Bytes) -> Result<(), DecodeError> {
         memtable.append_packed(STREAMED, stamp, &Packed::decode(input.slice_ref(rows))?, |_| {});
     }
     let engine = Engine::new(env.clone(), ClusterId(0), 0);
-    let mut flush = engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(0..=u64::MAX)));
+    let mut flush = engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(windlass_batch::Places::ALL)));
     while flush.next().await.is_some() {}
     Ok(())
 }

@@ -108,8 +108,10 @@ impl Past {
         let engine = Engine::new(self.env.clone(), catalog.cluster(), 1 << 20).writing(SegmentFormat::FIRST);
         for shard in catalog.shards() {
             let (manifest, memtable) = self.shards.get_mut(&shard.id).unwrap();
-            let mut flush =
-                engine.flush(vec![std::mem::take(memtable).snapshot()], Arc::new(|_| Some(0..=u64::MAX)));
+            let mut flush = engine.flush(
+                vec![std::mem::take(memtable).snapshot()],
+                Arc::new(|_| Some(windlass_batch::Places::ALL)),
+            );
             while let Some(built) = flush.next().await {
                 let part = Part::new(shard.id, shard.epoch, Rank::NONE, built.summary);
                 self.bucket.put(&part.file().key(shard.database), built.bytes).await.unwrap();

@@ -100,8 +100,8 @@ impl Planner {
         count: usize,
         time: TimeRange,
     ) -> Result<Vec<(Path, Source)>, SegmentError> {
-        let Query { table, hashes, tags, .. } = &*self.query;
-        let sought = Sought { table: *table, hashes, time, probes: &tags.probes };
+        let Query { table, places, tags, .. } = &*self.query;
+        let sought = Sought { table: *table, places, time, probes: &tags.probes };
         let taken: SmallVec<[_; 1]> = unopened.drain(unopened.len().saturating_sub(count)..).collect();
         let (mut segments, mut sources) = (SmallVec::<[_; 1]>::new(), Vec::new());
         for set in taken.iter().filter(|set| !sought.needs_guide(&set.segments)) {

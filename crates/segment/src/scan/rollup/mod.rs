@@ -13,11 +13,11 @@ mod stale;
 mod tally;
 mod write;
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use windlass_base::TableId;
+use windlass_batch::Places;
 use windlass_scan::{Aggregate, Column, Output, Predicate, Scan, TimeRange};
 
 use self::read::Figures;
@@ -54,7 +54,7 @@ pub enum Role {
 pub(super) struct TableReader {
     engine: Engine,
     table: TableId,
-    hashes: RangeInclusive<u64>,
+    places: Places,
     /// Of tags.
     filters: Vec<Predicate>,
     rules: RollupRules,
@@ -75,7 +75,7 @@ impl TableReader {
         adapt: impl FnOnce(&mut Query),
     ) -> Planner {
         let (time, frame_values) = (scan.time.intersect(erasures.unexpired()), self.engine.sizes.slice_cost);
-        let mut query = Query::new(scan, self.hashes.clone(), erasures, FRAME_SLICES * frame_values);
+        let mut query = Query::new(scan, self.places.clone(), erasures, FRAME_SLICES * frame_values);
         adapt(&mut query);
         Planner::new(self.engine.clone(), query, time, segments, memtables)
     }
@@ -110,7 +110,7 @@ impl RolledScan {
     pub fn choose(
         engine: &Engine,
         scan: &Scan,
-        hashes: &RangeInclusive<u64>,
+        places: &Places,
         erasures: &Erasures,
         segments: &[Segment],
     ) -> Result<Option<Self>, SegmentError> {
@@ -135,7 +135,7 @@ impl RolledScan {
             let reader = TableReader {
                 engine: engine.clone(),
                 table: scan.table,
-                hashes: hashes.clone(),
+                places: places.clone(),
                 filters: scan.filters.clone(),
                 rules,
                 erasures: Erasures { keep_from, ..erasures.clone() },

@@ -111,11 +111,11 @@ impl Order {
     }
 
     fn reader(&self, table: TableId) -> Option<TableReader> {
-        let hashes = (self.keep)(table)?;
+        let places = (self.keep)(table)?;
         let mut erasures = Erasures::of(self.engine.erase.as_ref(), table, TimeRange::ALL, Sequence(0));
         let rules = *erasures.rollups.iter().find(|rules| rules.id == self.rollup)?;
         erasures.keep_from = rules.reads_from();
-        Some(TableReader { engine: self.engine.clone(), table, hashes, filters: Vec::new(), rules, erasures })
+        Some(TableReader { engine: self.engine.clone(), table, places, filters: Vec::new(), rules, erasures })
     }
 
     /// Those that may have a stale bucket, by the roots alone.
